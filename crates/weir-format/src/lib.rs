@@ -1,0 +1,1 @@
+//! Artifact ids, encodings and limits of weir.

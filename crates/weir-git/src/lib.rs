@@ -1,0 +1,1 @@
+//! Git import and export for weir.

@@ -1,0 +1,1 @@
+//! Tree resolution, diff and merge over weir manifests.

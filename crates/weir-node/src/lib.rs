@@ -1,0 +1,1 @@
+//! The hub and leaf runtime of weir: sockets, TLS, threads and configuration.

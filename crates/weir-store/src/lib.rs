@@ -1,0 +1,1 @@
+//! The artifact log, index and closure gate of a weir node.

@@ -1,0 +1,1 @@
+//! The wire protocol and replication state machines of weir.

@@ -1,0 +1,1 @@
+//! Snapshot and checkout of a weir working tree.
