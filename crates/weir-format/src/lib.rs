@@ -1,1 +1,25 @@
-//! Artifact ids, encodings and limits of weir.
+//! Artifact ids, encodings and limits of weir. This crate does no I/O; docs/format.md specifies the bytes.
+//!
+//! An [`Artifact`] is decoded, validated content. A [`Record`] is the form in which an artifact is stored and
+//! sent. A [`Batch`] is a numbered group of records in one [`Origin`]'s stream.
+
+mod artifact;
+mod chunk_list;
+pub mod codec;
+pub mod delta;
+mod error;
+mod id;
+pub mod limits;
+mod manifest;
+mod name;
+mod record;
+mod stream;
+
+pub use artifact::Artifact;
+pub use chunk_list::{ChunkList, split_chunks};
+pub use error::FormatError;
+pub use id::{Id, Kind, Reference};
+pub use manifest::{Entry, FileState, Manifest, ManifestHeader, Mode};
+pub use name::{escape_path, unescape_path, validate_branch, validate_path};
+pub use record::{Encoding, Record, encode_records, parse_records};
+pub use stream::{Batch, Lane, Origin, VersionVector};

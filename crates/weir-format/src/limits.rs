@@ -1,0 +1,38 @@
+//! Every limit of weir. Input past a limit is refused with an error that names the limit.
+
+/// The largest blob. A larger file is a chunk list.
+pub const MAX_BLOB_BYTES: usize = 4 << 20;
+/// The most chunks in one chunk list: about 1 TiB of file content.
+pub const MAX_CHUNK_COUNT: usize = 1 << 20;
+/// The largest encoded chunk list.
+pub const MAX_CHUNK_LIST_BYTES: usize = MAX_CHUNK_COUNT * 32 + 16;
+/// The largest encoded manifest: about 1.7 million entries with 40-byte paths.
+pub const MAX_MANIFEST_BYTES: usize = 128 << 20;
+/// The largest administration record.
+pub const MAX_ADMIN_BYTES: usize = 64 << 10;
+/// The longest path, as Linux's `PATH_MAX` less its terminator.
+pub const MAX_PATH_BYTES: usize = 4095;
+/// The longest path component, as Linux's `NAME_MAX`.
+pub const MAX_PATH_COMPONENT_BYTES: usize = 255;
+/// The most parents of one manifest.
+pub const MAX_PARENT_COUNT: usize = 16_384;
+/// The longest branch name.
+pub const MAX_BRANCH_BYTES: usize = 255;
+/// The longest author.
+pub const MAX_AUTHOR_BYTES: usize = 1024;
+/// The longest commit message.
+pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
+/// The most extension headers of one manifest.
+pub const MAX_EXTENSION_COUNT: usize = 256;
+/// The longest extension header name.
+pub const MAX_EXTENSION_NAME_BYTES: usize = 64;
+/// The longest extension header value.
+pub const MAX_EXTENSION_VALUE_BYTES: usize = 2 << 20;
+/// The earliest manifest time, 0001-01-01T00:00:00Z, in microseconds since the Unix epoch.
+pub const MIN_TIME_MICROSECONDS: i64 = -62_135_596_800_000_000;
+/// The latest manifest time, 9999-01-01T00:00:00Z, in microseconds since the Unix epoch.
+pub const MAX_TIME_MICROSECONDS: i64 = 253_370_764_800_000_000;
+/// The longest baseline chain that a writer makes. Readers take any length.
+pub const MAX_BASELINE_CHAIN_LENGTH: usize = 64;
+/// The longest chain of blob deltas that a store reads through.
+pub const MAX_DELTA_CHAIN_LENGTH: usize = 32;

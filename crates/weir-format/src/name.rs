@@ -1,0 +1,67 @@
+//! The rules for paths and branch names, and the text form of a path.
+
+use std::borrow::Cow;
+
+use bstr::{ByteSlice, ByteVec};
+
+use crate::FormatError;
+use crate::limits::{MAX_BRANCH_BYTES, MAX_PATH_BYTES, MAX_PATH_COMPONENT_BYTES};
+
+/// Checks that `path` may appear in a manifest.
+pub fn validate_path(path: &[u8]) -> Result<(), FormatError> {
+    FormatError::check_limit("path length", path.len() as u64, MAX_PATH_BYTES)?;
+    let reason = if path.starts_with(b"/") {
+        Some("it is absolute")
+    } else if path.contains(&0) {
+        Some("it contains a NUL byte")
+    } else {
+        path.split(|&byte| byte == b'/').find_map(find_component_defect)
+    };
+    reason.map_or(Ok(()), |reason| Err(make_path_error(path, reason)))
+}
+
+fn find_component_defect(component: &[u8]) -> Option<&'static str> {
+    match component {
+        b"" => Some("it has an empty component"),
+        b"." | b".." => Some("it has a `.` or `..` component"),
+        _ if component.eq_ignore_ascii_case(b".weir") || component.eq_ignore_ascii_case(b".git") => {
+            Some("it has a `.weir` or `.git` component")
+        }
+        _ if component.len() > MAX_PATH_COMPONENT_BYTES => Some("it has a component of over 255 bytes"),
+        _ => None,
+    }
+}
+
+pub(crate) fn make_path_error(path: &[u8], reason: &'static str) -> FormatError {
+    FormatError::InvalidPath { path: escape_path(path).into_owned(), reason }
+}
+
+/// Checks that `branch` may appear in a manifest.
+pub fn validate_branch(branch: &str) -> Result<(), FormatError> {
+    FormatError::check_limit("branch name length", branch.len() as u64, MAX_BRANCH_BYTES)?;
+    let reason = if branch.is_empty() {
+        "it is empty"
+    } else if branch.bytes().any(|byte| byte == b' ' || byte.is_ascii_control()) {
+        "it contains a space or a control character"
+    } else {
+        return Ok(());
+    };
+    Err(FormatError::InvalidBranch { branch: branch.to_owned(), reason })
+}
+
+/// Returns the text form of `path`, for JSON. UTF-8 is unchanged unless it starts with `"`. Any other path is put in
+/// double quotes, with `\xNN` for bytes that are not UTF-8 and `\\` for a backslash.
+pub fn escape_path(path: &[u8]) -> Cow<'_, str> {
+    match std::str::from_utf8(path) {
+        Ok(text) if !text.starts_with('"') => Cow::Borrowed(text),
+        _ => Cow::Owned(format!("\"{}\"", path.escape_bytes())),
+    }
+}
+
+/// Reverses [`escape_path`].
+pub fn unescape_path(text: &str) -> Cow<'_, [u8]> {
+    match text.strip_prefix('"').and_then(|text| text.strip_suffix('"')) {
+        Some(quoted) => Cow::Owned(Vec::unescape_bytes(quoted)),
+        None => Cow::Borrowed(text.as_bytes()),
+    }
+}

@@ -1,0 +1,174 @@
+//! Origin streams: numbered batches of records, and the version vectors that say which ones a node holds.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{Reader, write_varint};
+use crate::{FormatError, Record, encode_records, parse_records};
+
+/// The class of traffic of a stream. Lanes use separate connections, so bulk data never delays a small push.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Lane {
+    Small = 0,
+    Bulk = 1,
+}
+
+/// The name of a stream. Each start of a hub draws new ones (I6), so a sequence number is never reused.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Origin(pub u64);
+
+impl Origin {
+    /// Unnumbered batches that stay on one node, such as repairs.
+    pub const LOCAL: Self = Self(0);
+    /// A leaf's own commits.
+    pub const OUTBOX: Self = Self(2);
+    const REPLICATED_BIT: u64 = 1 << 63;
+
+    /// Makes a replicated origin of `lane` from 62 of `random_bits`.
+    pub fn from_random(random_bits: u64, lane: Lane) -> Self {
+        Self(Self::REPLICATED_BIT | (random_bits & !1) | lane as u64)
+    }
+
+    /// The lane that the stream travels in.
+    pub fn lane(self) -> Lane {
+        if self.0 & 1 == 0 { Lane::Small } else { Lane::Bulk }
+    }
+
+    /// Whether the stream is a hub's, and so belongs in version vectors.
+    pub fn is_replicated(self) -> bool {
+        self.0 & Self::REPLICATED_BIT != 0
+    }
+
+    /// Appends the origin as eight little-endian bytes.
+    pub fn write_to(self, output: &mut Vec<u8>) {
+        output.extend_from_slice(&self.0.to_le_bytes());
+    }
+
+    /// Reads what [`Origin::write_to`] wrote.
+    pub fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
+        reader.read_array("origin").map(|bytes| Self(u64::from_le_bytes(bytes)))
+    }
+}
+
+impl fmt::Display for Origin {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+impl fmt::Debug for Origin {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+/// A group of records at one position of a stream. Cloning is cheap.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Batch {
+    pub origin: Origin,
+    /// Counts from 1 in each stream. It is 0 for [`Origin::LOCAL`].
+    pub sequence: u64,
+    /// The concatenated records, unverified.
+    pub body: Bytes,
+}
+
+impl Batch {
+    /// Encodes `records` as the body.
+    pub fn from_records(origin: Origin, sequence: u64, records: &[Record]) -> Self {
+        Self { origin, sequence, body: encode_records(records) }
+    }
+
+    /// Splits the body into its records, without copying payloads.
+    pub fn parse_records(&self) -> Result<Vec<Record>, FormatError> {
+        parse_records(self.body.clone())
+    }
+}
+
+/// For each origin, the last sequence number of a contiguous prefix of its stream. An absent origin is at 0.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionVector(BTreeMap<Origin, u64>);
+
+impl VersionVector {
+    /// Returns the last sequence number of `origin`.
+    pub fn get(&self, origin: Origin) -> u64 {
+        self.0.get(&origin).copied().unwrap_or(0)
+    }
+
+    /// Raises `origin` to `sequence`, and returns whether it was lower.
+    pub fn advance(&mut self, origin: Origin, sequence: u64) -> bool {
+        let is_lower = self.get(origin) < sequence;
+        if is_lower {
+            self.0.insert(origin, sequence);
+        }
+        is_lower
+    }
+
+    /// Sets `origin` to `sequence`, even if that lowers it.
+    pub fn set(&mut self, origin: Origin, sequence: u64) {
+        self.0.remove(&origin);
+        self.advance(origin, sequence);
+    }
+
+    /// Raises every origin to its position in `other`, and returns whether any was lower.
+    pub fn merge(&mut self, other: &Self) -> bool {
+        other.iter().fold(false, |is_changed, (origin, sequence)| self.advance(origin, sequence) | is_changed)
+    }
+
+    /// Whether this vector is at or past `other` in every origin.
+    pub fn includes(&self, other: &Self) -> bool {
+        other.iter().all(|(origin, sequence)| self.get(origin) >= sequence)
+    }
+
+    /// Returns the entries that are past those of `other`.
+    pub fn get_changes_since(&self, other: &Self) -> Self {
+        self.iter().filter(|&(origin, sequence)| sequence > other.get(origin)).collect()
+    }
+
+    /// Returns how many batches this vector has that `other` lacks.
+    pub fn count_batches_ahead_of(&self, other: &Self) -> u64 {
+        self.iter()
+            .map(|(origin, sequence)| sequence.saturating_sub(other.get(origin)))
+            .fold(0, u64::saturating_add)
+    }
+
+    /// The origins past 0, in order, with their last sequence numbers.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (Origin, u64)> + Clone + '_ {
+        self.0.iter().map(|(&origin, &sequence)| (origin, sequence))
+    }
+
+    /// Whether every origin is at 0.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Appends the entry count, then each origin and sequence number.
+    pub fn write_to(&self, output: &mut Vec<u8>) {
+        write_varint(output, self.0.len() as u64);
+        for (origin, sequence) in self.iter() {
+            origin.write_to(output);
+            write_varint(output, sequence);
+        }
+    }
+
+    /// Reads what [`VersionVector::write_to`] wrote.
+    pub fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
+        let origin_count = reader.read_count("origin count", usize::MAX)?;
+        (0..origin_count)
+            .map(|_| Ok((Origin::read_from(reader)?, reader.read_varint("sequence number")?)))
+            .collect()
+    }
+}
+
+impl FromIterator<(Origin, u64)> for VersionVector {
+    fn from_iter<T: IntoIterator<Item = (Origin, u64)>>(entries: T) -> Self {
+        let mut vector = Self::default();
+        for (origin, sequence) in entries {
+            vector.advance(origin, sequence);
+        }
+        vector
+    }
+}
