@@ -1,0 +1,175 @@
+//! What a command knows about its caller, and how it prints.
+
+use std::io::{self, IsTerminal, Read, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use serde::Serialize;
+use weir_api::{ApiError, ApiResult, ErrorCode};
+
+use crate::arguments::GlobalOptions;
+
+/// The bound on a wait if `--timeout` is absent.
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The caller's standard streams: this process's own, or those of a client of the daemon.
+pub trait Console: Send + Sync {
+    /// Writes all of `bytes` to the caller's stdout.
+    fn write_stdout(&self, bytes: &[u8]) -> io::Result<()>;
+    /// Writes all of `bytes` to the caller's stderr.
+    fn write_stderr(&self, bytes: &[u8]) -> io::Result<()>;
+    /// Reads from the caller's stdin, as [`Read::read`] does.
+    fn read_stdin(&self, buffer: &mut [u8]) -> io::Result<usize>;
+}
+
+/// The standard streams of this process.
+pub struct ProcessConsole;
+
+impl Console for ProcessConsole {
+    fn write_stdout(&self, bytes: &[u8]) -> io::Result<()> {
+        let mut stdout = io::stdout().lock();
+        stdout.write_all(bytes)?;
+        stdout.flush()
+    }
+
+    fn write_stderr(&self, bytes: &[u8]) -> io::Result<()> {
+        io::stderr().write_all(bytes)
+    }
+
+    fn read_stdin(&self, buffer: &mut [u8]) -> io::Result<usize> {
+        io::stdin().read(buffer)
+    }
+}
+
+/// The parts of the caller's process state that affect a command.
+#[derive(Clone, Debug)]
+pub struct Environment {
+    /// The absolute directory that relative paths start from, after `-C`.
+    pub working_directory: PathBuf,
+    /// `WEIR_AUTHOR`, or else the login name.
+    pub author: String,
+    /// `WEIR_TOKEN`.
+    pub token: Option<String>,
+    /// Whether progress lines may be drawn on stderr.
+    pub stderr_is_terminal: bool,
+}
+
+impl Environment {
+    /// Captures this process's environment, and applies `-C`.
+    pub fn capture(global: &GlobalOptions) -> ApiResult<Self> {
+        let directory = global.working_directory.as_deref().unwrap_or(Path::new("."));
+        let working_directory = directory.canonicalize().map_err(|error| {
+            ApiError::new(ErrorCode::NotFound, format!("cannot enter directory {directory:?}: {error}"))
+                .with_hint("pass an existing directory to `-C`")
+        })?;
+        let read_variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
+        Ok(Environment {
+            working_directory,
+            author: read_variable("WEIR_AUTHOR")
+                .or_else(|| read_variable("USER"))
+                .unwrap_or_else(|| "unknown".to_owned()),
+            token: read_variable("WEIR_TOKEN"),
+            stderr_is_terminal: io::stderr().is_terminal(),
+        })
+    }
+}
+
+/// One invocation of the command line.
+///
+/// A command may run inside the daemon, so it never uses the process's streams, environment variables or
+/// current directory. It prints exactly one result, or returns an error and prints nothing on stdout.
+#[derive(Clone)]
+pub struct Context {
+    /// Whether stdout is one JSON document.
+    pub json: bool,
+    /// The caller's directory and variables.
+    pub environment: Environment,
+    /// The value of `--timeout`, if it was given.
+    pub explicit_timeout: Option<Duration>,
+    start_time: Instant,
+    console: Arc<dyn Console>,
+}
+
+impl Context {
+    /// Creates the context of a command that starts now.
+    pub fn new(global: &GlobalOptions, environment: Environment, console: Arc<dyn Console>) -> Self {
+        Context {
+            json: global.json,
+            environment,
+            explicit_timeout: global.timeout,
+            start_time: Instant::now(),
+            console,
+        }
+    }
+
+    /// Returns the bound for a wait that starts now. An explicit `--timeout` bounds the sum of the command's
+    /// waits; the default applies to each wait, so long local work does not consume it.
+    pub fn get_timeout(&self) -> Duration {
+        match self.explicit_timeout {
+            Some(timeout) => timeout.saturating_sub(self.start_time.elapsed()),
+            None => DEFAULT_TIMEOUT,
+        }
+    }
+
+    /// Returns `path` as an absolute path, relative to the caller's directory.
+    pub fn resolve_path(&self, path: &Path) -> PathBuf {
+        self.environment.working_directory.join(path)
+    }
+
+    /// Prints the command's result: `document` with `--json`, and otherwise the text that `format_text`
+    /// returns, ending with a newline unless it is empty.
+    pub fn print_result(
+        &self,
+        document: &impl Serialize,
+        format_text: impl FnOnce() -> String,
+    ) -> ApiResult<()> {
+        let mut text = if self.json {
+            serde_json::to_string(document).expect("results serialize to JSON")
+        } else {
+            format_text()
+        };
+        if !text.is_empty() && !text.ends_with('\n') {
+            text.push('\n');
+        }
+        Ok(self.console.write_stdout(text.as_bytes())?)
+    }
+
+    /// Prints `message` as a line on stderr. A closed stderr does not fail the command.
+    pub fn print_notice(&self, message: &str) {
+        let _ = self.console.write_stderr(format!("{message}\n").as_bytes());
+    }
+
+    /// Returns the caller's stdout, unbuffered, for commands whose output is a byte stream.
+    pub fn get_stdout(&self) -> impl Write + Send + use<> {
+        ConsoleStream(self.console.clone())
+    }
+
+    /// Returns the caller's stdin, unbuffered.
+    pub fn get_stdin(&self) -> impl Read + Send + use<> {
+        ConsoleStream(self.console.clone())
+    }
+
+    /// Returns the caller's streams.
+    pub fn get_console(&self) -> &Arc<dyn Console> {
+        &self.console
+    }
+}
+
+struct ConsoleStream(Arc<dyn Console>);
+
+impl Write for ConsoleStream {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write_stdout(bytes).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Read for ConsoleStream {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read_stdin(buffer)
+    }
+}

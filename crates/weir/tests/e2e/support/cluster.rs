@@ -1,0 +1,126 @@
+//! A loopback cluster.
+
+use std::path::{Path, PathBuf};
+
+use parking_lot::Mutex;
+use serde_json::Value;
+use tempfile::TempDir;
+
+use super::{Agent, CommandExt, Outcome, Signal};
+use super::{build_command, get_string, is_process_running, send_signal, wait_until};
+
+/// One hub, as `cluster status` describes it.
+#[derive(Clone, Debug)]
+pub struct Hub {
+    pub name: String,
+    /// `None` while the hub is stopped.
+    pub pid: Option<u32>,
+    pub api_url: String,
+    pub data_directory: PathBuf,
+}
+
+/// Hubs started by `weir cluster up` in a temporary directory, which also holds the agents.
+pub struct Cluster {
+    temporary_directory: TempDir,
+    hubs: Mutex<Vec<Hub>>,
+}
+
+impl Cluster {
+    /// Starts `hub_count` hubs, named `hub-1` and so on, and returns when they serve.
+    pub fn start(hub_count: usize) -> Self {
+        let cluster = Cluster { temporary_directory: TempDir::new().unwrap(), hubs: Mutex::default() };
+        cluster.run_cluster_command(&["up", "--hubs", &hub_count.to_string()]).expect_success();
+        cluster
+    }
+
+    /// Returns the temporary directory, where a test may create its own files.
+    pub fn get_root(&self) -> &Path {
+        self.temporary_directory.path()
+    }
+
+    /// Returns the value of `--directory`.
+    pub fn get_directory(&self) -> PathBuf {
+        self.get_root().join("cluster")
+    }
+
+    /// Returns the path of `client.toml`.
+    pub fn get_client_config(&self) -> PathBuf {
+        self.get_directory().join("client.toml")
+    }
+
+    /// Returns the string `key` of `client.toml`, such as `token` or `ca_certificate`.
+    pub fn read_client_setting(&self, key: &str) -> String {
+        let table: toml::Table = std::fs::read_to_string(self.get_client_config()).unwrap().parse().unwrap();
+        table[key].as_str().unwrap().to_owned()
+    }
+
+    /// Runs `weir --json cluster ARGUMENTS --directory DIR`, and records the hubs' new process ids.
+    pub fn run_cluster_command(&self, arguments: &[&str]) -> Outcome {
+        let run = |arguments: &[&str]| {
+            build_command(["--json", "cluster"])
+                .args(arguments)
+                .arg("--directory")
+                .arg(self.get_directory())
+                .run()
+        };
+        let outcome = run(arguments);
+        if let Some(hubs) = run(&["status"]).parse_json()["hubs"].as_array() {
+            *self.hubs.lock() = hubs.iter().map(parse_hub).collect();
+        }
+        outcome
+    }
+
+    /// Starts the stopped hubs and returns when all serve.
+    pub fn restart(&self) {
+        self.run_cluster_command(&["up"]).expect_success();
+    }
+
+    /// Stops every hub cleanly.
+    pub fn stop(&self) {
+        self.run_cluster_command(&["down"]).expect_success();
+    }
+
+    /// Returns the hub named `name`.
+    pub fn get_hub(&self, name: &str) -> Hub {
+        self.hubs.lock().iter().find(|hub| hub.name == name).expect("the hub exists").clone()
+    }
+
+    /// Sends `signal`, such as `STOP` or `CONT`, to the hub named `name`.
+    pub fn signal_hub(&self, name: &str, signal: Signal) {
+        send_signal(self.get_hub(name).pid.expect("the hub is running"), signal);
+    }
+
+    /// Kills the hub named `name` with SIGKILL and returns when it has exited.
+    pub fn kill_hub(&self, name: &str) {
+        let pid = self.hubs.lock().iter_mut().find(|hub| hub.name == name).and_then(|hub| hub.pid.take());
+        let pid = pid.expect("the hub is running");
+        send_signal(pid, Signal::KILL);
+        wait_until("the hub has exited", || !is_process_running(pid));
+    }
+
+    /// Runs `weir clone` with the extra `options` into the directory `name`, which is also the author.
+    #[track_caller]
+    pub fn clone_agent(&self, name: &str, options: &[&str]) -> Agent {
+        let agent = Agent::new(self.get_root().join(name), name);
+        let mut command = build_command(["--json", "clone"]);
+        command.arg(self.get_client_config()).arg(&agent.directory).args(options).run().expect_success();
+        agent
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        let pids: Vec<u32> = self.hubs.get_mut().iter().filter_map(|hub| hub.pid).collect();
+        pids.iter().for_each(|pid| send_signal(*pid, Signal::KILL));
+        wait_until("the hubs have exited", || !pids.iter().any(|pid| is_process_running(*pid)));
+    }
+}
+
+fn parse_hub(hub: &Value) -> Hub {
+    Hub {
+        name: get_string(hub, "name"),
+        pid: hub["pid"].as_u64().map(|pid| pid as u32),
+        api_url: get_string(hub, "api_url"),
+        data_directory: get_string(hub, "data_directory").into(),
+    }
+}

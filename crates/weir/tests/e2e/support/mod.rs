@@ -1,0 +1,39 @@
+//! Fixtures that start real hubs and leaves in temporary directories, and stop them when dropped.
+#![allow(dead_code, unused_imports)]
+
+mod agent;
+mod cluster;
+mod process;
+
+use std::time::{Duration, Instant};
+
+pub use agent::Agent;
+pub use cluster::{Cluster, Hub};
+pub use process::{CommandExt, Outcome, build_command, is_process_running, send_signal};
+pub use rustix::process::Signal;
+
+/// Bounds every wait of a test. It is long because tests share a loaded machine.
+pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Polls `condition` until it holds, and panics with `description` after [`TEST_TIMEOUT`].
+#[track_caller]
+pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TEST_TIMEOUT;
+    while !condition() {
+        assert!(Instant::now() < deadline, "timed out waiting until {description}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// Returns the string `field` of every object in the array `list`.
+#[track_caller]
+pub fn collect_field(list: &serde_json::Value, field: &str) -> Vec<String> {
+    let items = list.as_array().unwrap_or_else(|| panic!("expected an array: {list}"));
+    items.iter().map(|item| get_string(item, field)).collect()
+}
+
+/// Returns the string `field` of `document`.
+#[track_caller]
+pub fn get_string(document: &serde_json::Value, field: &str) -> String {
+    document[field].as_str().unwrap_or_else(|| panic!("expected a string {field:?} in {document}")).to_owned()
+}

@@ -1,0 +1,25 @@
+//! Help, usage errors and completions.
+
+use crate::support::{CommandExt, build_command};
+
+#[test]
+fn usage_error_is_a_json_document_with_exit_status_2() {
+    let outcome = build_command(["checkout", "--json"]).run();
+    let error = outcome.expect_error(2, "usage");
+    assert!(error["message"].as_str().unwrap().contains("<REV>"), "{error}");
+    assert_eq!(error["retryable"], false);
+}
+
+#[test]
+fn malformed_timeout_is_a_usage_error() {
+    for timeout in ["--timeout=-1", "--timeout=nan", "--timeout=1e300", "--timeout=soon"] {
+        build_command(["--json", timeout, "push"]).run().expect_error(2, "usage");
+    }
+}
+
+#[test]
+fn completions_name_the_commands() {
+    for shell in ["bash", "zsh", "fish"] {
+        assert!(build_command(["completions", shell]).run().expect_success().contains("checkout"));
+    }
+}
