@@ -2,6 +2,8 @@
 
 use std::io;
 
+use weir_format::FormatError;
+
 use crate::{ApiError, ErrorCode};
 
 impl From<io::Error> for ApiError {
@@ -18,5 +20,18 @@ impl From<io::Error> for ApiError {
             io::ErrorKind::TimedOut => ApiError::new(ErrorCode::Timeout, error.to_string()),
             _ => ApiError::new(ErrorCode::Io, error.to_string()),
         }
+    }
+}
+
+impl From<FormatError> for ApiError {
+    fn from(error: FormatError) -> Self {
+        let code = match error {
+            FormatError::Malformed { .. } | FormatError::InvalidBranch { .. } => ErrorCode::InvalidInput,
+            FormatError::LimitExceeded { .. } => ErrorCode::LimitExceeded,
+            FormatError::UnsupportedVersion { .. } => ErrorCode::Incompatible,
+            FormatError::HashMismatch { .. } => ErrorCode::HashMismatch,
+            FormatError::InvalidPath { .. } => ErrorCode::InvalidPath,
+        };
+        ApiError::new(code, error.to_string())
     }
 }

@@ -47,8 +47,6 @@ error_codes! {
     Usage = "usage", 400, 2;
     /// A parameter, request body or input file is malformed.
     InvalidInput = "invalid_input", 400, 1;
-    /// A manifest or chunk list breaks a rule of the format.
-    InvalidArtifact = "invalid_artifact", 400, 1;
     /// A path is absolute, or has an empty or reserved component.
     InvalidPath = "invalid_path", 400, 1;
     /// A configuration file is unreadable or inconsistent.

@@ -2,5 +2,12 @@
 
 mod conversions;
 mod error;
+mod queries;
+mod records;
 
 pub use error::{ApiError, ApiResult, ErrorCode, ErrorDocument};
+pub use queries::{DeferredQuery, LeavesQuery, LogQuery, PageRequest, Queries, collect_pages};
+pub use records::{
+    DeferredPage, DeferredRecord, FileRecord, FilesPage, HeadRecord, LeavesPage, LogPage, ManifestRecord,
+    MissingRecord, Page, Revision, VisibleSummary,
+};

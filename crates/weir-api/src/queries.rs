@@ -1,0 +1,97 @@
+//! The read-only queries, as both a local store and a remote hub answer them.
+
+use std::io::Write;
+
+use serde::{Deserialize, Serialize};
+use weir_format::Id;
+use weir_format::limits::{DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE};
+
+use crate::{ApiError, ApiResult, DeferredPage, ErrorCode, FilesPage, LeavesPage, LogPage, Page, Revision};
+
+/// Which page of a list to return.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageRequest {
+    /// The most records, from 1. A page may be shorter although more follow. A value over [`MAX_PAGE_SIZE`] means
+    /// that size, and `None` means [`DEFAULT_PAGE_SIZE`].
+    pub limit: Option<usize>,
+    /// The `next_cursor` of the previous page.
+    pub cursor: Option<String>,
+}
+
+impl PageRequest {
+    /// Returns the effective limit.
+    pub fn get_limit(&self) -> ApiResult<usize> {
+        match self.limit {
+            None => Ok(DEFAULT_PAGE_SIZE),
+            Some(0) => Err(ApiError::new(ErrorCode::InvalidInput, "limit is 0, and must be at least 1")),
+            Some(limit) => Ok(limit.min(MAX_PAGE_SIZE)),
+        }
+    }
+}
+
+/// Which manifests [`Queries::list_manifests`] returns.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogQuery {
+    /// Only this manifest and its ancestors. `None` means every visible manifest.
+    pub start: Option<Id>,
+    /// Only manifests that change this file or directory, in the text form of [`weir_format::escape_path`].
+    pub path: Option<String>,
+}
+
+/// Which heads [`Queries::list_leaves`] returns.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeavesQuery {
+    pub branch: Option<String>,
+    /// Whether to leave out closed heads.
+    #[serde(default)]
+    pub open: bool,
+}
+
+/// Which manifests [`Queries::list_deferred`] returns.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeferredQuery {
+    /// Only this manifest, by id or unique prefix. The list is empty if the manifest is visible.
+    pub id: Option<String>,
+}
+
+/// The queries of `log`, `leaves`, `files`, `cat` and `deferred`. They read visible manifests only: a deferred one
+/// fails with [`ErrorCode::NotVisible`], and an absent one with [`ErrorCode::UnknownId`].
+pub trait Queries {
+    /// Resolves an id, a branch or a unique id prefix, in that order of precedence, to a visible manifest.
+    fn resolve_revision(&self, revision: &str) -> ApiResult<Revision>;
+
+    /// Lists manifests, newest first.
+    fn list_manifests(&self, query: &LogQuery, page: &PageRequest) -> ApiResult<LogPage>;
+
+    /// Lists heads.
+    fn list_leaves(&self, query: &LeavesQuery, page: &PageRequest) -> ApiResult<LeavesPage>;
+
+    /// Lists the files in the tree of `manifest_id`.
+    fn list_files(&self, manifest_id: Id, page: &PageRequest) -> ApiResult<FilesPage>;
+
+    /// Lists deferred manifests, each with everything that it is missing.
+    fn list_deferred(&self, query: &DeferredQuery, page: &PageRequest) -> ApiResult<DeferredPage>;
+
+    /// Writes the content of `path` in the tree of `manifest_id` to `output`, in bounded memory.
+    fn write_file(&self, manifest_id: Id, path: &[u8], output: &mut dyn Write) -> ApiResult<()>;
+}
+
+/// Follows cursors until the list ends or `limit` records are collected. Returns the records, and the cursor of
+/// the rest.
+pub fn collect_pages<P: Page>(
+    limit: Option<usize>,
+    mut fetch_page: impl FnMut(&PageRequest) -> ApiResult<P>,
+) -> ApiResult<(Vec<P::Record>, Option<String>)> {
+    let limit = limit.unwrap_or(usize::MAX);
+    let mut records = Vec::new();
+    let mut cursor = None;
+    loop {
+        let request = PageRequest { limit: Some((limit - records.len()).min(MAX_PAGE_SIZE)), cursor };
+        let (page_records, next_cursor) = fetch_page(&request)?.into_parts();
+        records.extend(page_records);
+        if next_cursor.is_none() || records.len() >= limit {
+            return Ok((records, next_cursor));
+        }
+        cursor = next_cursor;
+    }
+}
