@@ -1,1 +1,5 @@
-//! Load generator and benchmarks for weir.
+//! What weir's benchmarks share: seeded workloads, percentiles, and drivers for the `weir` binary.
+
+pub mod process;
+pub mod statistics;
+pub mod workload;

@@ -1,0 +1,84 @@
+//! Runs the `weir` binary as an agent or an operator would.
+
+use std::ffi::OsStr;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::Value;
+
+/// The path of a `weir` binary.
+#[derive(Clone, Debug)]
+pub struct Weir(pub PathBuf);
+
+impl Weir {
+    /// Returns the `weir` binary in the directory of the running benchmark.
+    pub fn find_sibling() -> Result<Self> {
+        let path = std::env::current_exe()?.with_file_name("weir");
+        ensure!(path.exists(), "{} does not exist; run `cargo build --release` first", path.display());
+        Ok(Self(path))
+    }
+
+    /// Runs a command with `--json` in `directory`, and returns its exit status and output.
+    pub fn run_unchecked(&self, directory: &Path, arguments: &[impl AsRef<OsStr>]) -> Result<(i32, Value)> {
+        let mut command = Command::new(&self.0);
+        command.arg("--json").arg("-C").arg(directory).args(arguments).stdin(Stdio::null());
+        let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
+        let document = serde_json::from_slice(&output.stdout).with_context(|| {
+            format!(
+                "{command:?} printed no JSON ({}): {}",
+                output.status,
+                String::from_utf8_lossy(&output.stderr)
+            )
+        })?;
+        Ok((output.status.code().unwrap_or(-1), document))
+    }
+
+    /// Runs a command with `--json` in `directory`, and fails unless it succeeds.
+    pub fn run(&self, directory: &Path, arguments: &[impl AsRef<OsStr>]) -> Result<Value> {
+        let (status, document) = self.run_unchecked(directory, arguments)?;
+        let name = arguments.first().map(|name| name.as_ref().to_string_lossy()).unwrap_or_default();
+        ensure!(status == 0, "weir {name} in {} exited with {status}: {document}", directory.display());
+        Ok(document)
+    }
+}
+
+/// Returns the string at `key` of a command's output.
+pub fn get_text<'a>(document: &'a Value, key: &str) -> Result<&'a str> {
+    document[key].as_str().with_context(|| format!("the output has no string {key:?}: {document}"))
+}
+
+/// A loopback cluster that is stopped when dropped.
+pub struct LocalCluster {
+    weir: Weir,
+    directory: PathBuf,
+}
+
+impl LocalCluster {
+    /// Starts `hub_count` hubs in the existing or new `directory`.
+    pub fn start(weir: &Weir, directory: &Path, hub_count: usize) -> Result<Self> {
+        std::fs::create_dir_all(directory)?;
+        let cluster = Self { weir: weir.clone(), directory: directory.canonicalize()? };
+        cluster.run_command(&["up", "--hubs", &hub_count.to_string()])?;
+        Ok(cluster)
+    }
+
+    /// Returns the path of the cluster's `client.toml`.
+    pub fn get_client_config(&self) -> PathBuf {
+        self.directory.join("client.toml")
+    }
+
+    /// Runs `weir cluster ARGUMENTS --directory DIRECTORY`.
+    pub fn run_command(&self, arguments: &[&str]) -> Result<Value> {
+        let directory = self.directory.to_string_lossy();
+        self.weir.run(&self.directory, &[&["cluster"], arguments, &["--directory", &directory]].concat())
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        if let Err(error) = self.run_command(&["down"]) {
+            eprintln!("cannot stop the cluster: {error:#}");
+        }
+    }
+}
