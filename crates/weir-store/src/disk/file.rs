@@ -1,0 +1,131 @@
+//! [`Disk`] on the operating system's file system.
+
+use std::fs::{self, File, OpenOptions};
+use std::io;
+use std::num::NonZeroU64;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::{Disk, DiskFile};
+
+/// Alignment of cache evictions. The kernel evicts only whole folios, which are at most this big.
+const EVICTION_ALIGNMENT_BYTES: u64 = 2 << 20;
+
+/// A directory of the operating system.
+#[derive(Debug)]
+pub struct FileDisk {
+    directory: PathBuf,
+}
+
+impl FileDisk {
+    /// Opens `directory`, durably creating it and its ancestors if they do not exist.
+    pub fn open(directory: impl AsRef<Path>) -> io::Result<Self> {
+        let directory = std::path::absolute(directory)?;
+        let created_count = directory.ancestors().take_while(|path| !path.exists()).count();
+        fs::create_dir_all(&directory).map_err(|error| add_path(error, &directory))?;
+        for parent in directory.ancestors().skip(1).take(created_count) {
+            File::open(parent)?.sync_all()?;
+        }
+        Ok(Self { directory })
+    }
+
+    fn open_file(&self, name: &str, create_new: bool) -> io::Result<Arc<dyn DiskFile>> {
+        let path = self.directory.join(name);
+        let result = OpenOptions::new().read(true).write(true).create_new(create_new).open(&path);
+        Ok(Arc::new(OpenFile(result.map_err(|error| add_path(error, &path))?)))
+    }
+}
+
+fn add_path(error: io::Error, path: &Path) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+impl Disk for FileDisk {
+    fn create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        // Truncating in place would invalidate the memory maps of the replaced file.
+        match self.remove(name) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => self.open_file(name, true),
+        }
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.open_file(name, false)
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.directory).map_err(|error| add_path(error, &self.directory))? {
+            let entry = entry?;
+            if let (false, Ok(name)) = (entry.file_type()?.is_dir(), entry.file_name().into_string()) {
+                names.push(name);
+            }
+        }
+        names.sort();
+        Ok(names)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let path = self.directory.join(name);
+        fs::remove_file(&path).map_err(|error| add_path(error, &path))
+    }
+
+    fn rename(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        let path = self.directory.join(old_name);
+        fs::rename(&path, self.directory.join(new_name)).map_err(|error| add_path(error, &path))
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        File::open(&self.directory)?.sync_all()
+    }
+
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        let statistics = rustix::fs::statvfs(&self.directory)?;
+        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+}
+
+#[derive(Debug)]
+struct OpenFile(File);
+
+impl DiskFile for OpenFile {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.0.read_exact_at(buffer, offset)
+    }
+
+    fn read_uncached_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        // Eviction is used instead of O_DIRECT, which would leave the stale pages in the cache
+        // and which some file systems refuse.
+        let start = offset - offset % EVICTION_ALIGNMENT_BYTES;
+        let end = (offset + buffer.len() as u64).next_multiple_of(EVICTION_ALIGNMENT_BYTES);
+        if let Some(length) = NonZeroU64::new(end - start) {
+            rustix::fs::fadvise(&self.0, start, Some(length), rustix::fs::Advice::DontNeed)?;
+        }
+        self.0.read_exact_at(buffer, offset)
+    }
+
+    fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.0.write_all_at(bytes, offset)
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+
+    fn get_size(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn set_size(&self, size_bytes: u64) -> io::Result<()> {
+        self.0.set_len(size_bytes)
+    }
+
+    fn map(&self) -> io::Result<Bytes> {
+        // SAFETY: `DiskFile::map` forbids later modification, and `create` replaces a file by
+        // unlinking it, so the mapped bytes never change.
+        Ok(Bytes::from_owner(unsafe { memmap2::Mmap::map(&self.0)? }))
+    }
+}

@@ -1,0 +1,75 @@
+//! The file operations of a store, behind traits, so that tests can inject disk faults.
+//!
+//! [`FileDisk`] is a directory of the operating system. [`MemoryDisk`] models one, with the
+//! weakest behavior that these traits allow.
+
+mod file;
+mod memory;
+mod memory_file;
+
+use std::fmt::Debug;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+pub use file::FileDisk;
+pub use memory::{DiskOperation, MemoryDisk};
+
+/// One directory of files, without subdirectories.
+///
+/// A creation, rename or removal is durable only after [`Disk::sync_directory`] returns.
+pub trait Disk: Debug + Send + Sync {
+    /// Creates an empty file, replacing any file called `name`.
+    fn create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+
+    /// Opens an existing file for reading and writing, or fails with `NotFound`.
+    fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+
+    /// Returns the names of all files, sorted.
+    fn list(&self) -> io::Result<Vec<String>>;
+
+    /// Removes a file. Its open handles and memory maps stay readable.
+    fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// Atomically renames a file, replacing any file called `new_name`.
+    fn rename(&self, old_name: &str, new_name: &str) -> io::Result<()>;
+
+    /// Makes all earlier creations, renames and removals durable.
+    fn sync_directory(&self) -> io::Result<()>;
+
+    /// Returns the free space of the file system.
+    fn get_available_bytes(&self) -> io::Result<u64>;
+}
+
+/// An open file of a [`Disk`].
+pub trait DiskFile: Debug + Send + Sync {
+    /// Fills `buffer` from `offset`, or fails with `UnexpectedEof`.
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+
+    /// Like [`DiskFile::read_exact_at`], but reads the device instead of the page cache.
+    ///
+    /// After a failed sync, the cache can hold bytes that no later sync writes. Call
+    /// [`DiskFile::sync_data`] first; what this method then returns is durable. It also evicts
+    /// the range from the cache, so that later reads agree with it.
+    fn read_uncached_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+
+    /// Writes `bytes` at `offset`. On an error, such as `StorageFull`, any prefix may be written.
+    ///
+    /// Until a sync returns, a power loss keeps any subset of the written 512-byte sectors.
+    fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+
+    /// Makes the content and size durable (`fdatasync`).
+    ///
+    /// After an error, the unsynced writes may be lost even if a later call succeeds.
+    fn sync_data(&self) -> io::Result<()>;
+
+    /// Returns the size in bytes.
+    fn get_size(&self) -> io::Result<u64>;
+
+    /// Truncates the file, or extends it with zeros.
+    fn set_size(&self, size_bytes: u64) -> io::Result<()>;
+
+    /// Maps the whole file into memory. The caller must never modify the file afterwards.
+    fn map(&self) -> io::Result<Bytes>;
+}
