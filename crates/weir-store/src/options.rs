@@ -1,0 +1,55 @@
+//! The sizes that differ between hubs, leaves and tests. None of them changes an answer or the stored format.
+
+/// Memory and file sizes of a store.
+#[derive(Clone, Debug)]
+pub struct StoreOptions {
+    /// Index entries that start a checkpoint. It bounds memory (about 150 bytes each) and the replay at a restart.
+    pub checkpoint_entry_count: usize,
+    /// The largest pre-written segment. Sizes start at a 64th of this and double.
+    pub max_prewritten_bytes: u32,
+    /// The size at which a segment ends although no pre-written one is ready.
+    pub max_segment_bytes: u32,
+    /// Recent batches kept in memory, so that forwarding them reads no file.
+    pub batch_cache_bytes: usize,
+    /// References that the gate checks in one [`crate::StoreWriter::promote`] call.
+    pub promotion_step_size: usize,
+    /// Log bytes that one scrub job checks.
+    pub scrub_step_bytes: u32,
+}
+
+impl StoreOptions {
+    /// Sizes for a hub, which has a machine to itself.
+    pub fn for_hub() -> Self {
+        Self {
+            checkpoint_entry_count: 256 << 10,
+            max_prewritten_bytes: 32 << 20,
+            max_segment_bytes: 256 << 20,
+            batch_cache_bytes: 32 << 20,
+            promotion_step_size: 4096,
+            scrub_step_bytes: 4 << 20,
+        }
+    }
+
+    /// Sizes for a leaf, of which one machine runs a hundred.
+    pub fn for_leaf() -> Self {
+        Self {
+            checkpoint_entry_count: 16 << 10,
+            max_prewritten_bytes: 4 << 20,
+            batch_cache_bytes: 256 << 10,
+            scrub_step_bytes: 1 << 20,
+            ..Self::for_hub()
+        }
+    }
+
+    /// Sizes at which a few commits reach every checkpoint, merge and segment boundary.
+    pub fn for_simulation() -> Self {
+        Self {
+            checkpoint_entry_count: 48,
+            max_prewritten_bytes: 8 << 10,
+            max_segment_bytes: 16 << 10,
+            batch_cache_bytes: 2 << 10,
+            promotion_step_size: 16,
+            scrub_step_bytes: 8 << 10,
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! The values that a store takes and returns.
+
+use weir_format::{Id, Origin, Reference};
+
+/// The number of an entry in this node's log, from 1. It orders batches; it means nothing on another node.
+pub type LogPosition = u64;
+
+/// How far an artifact has come on this node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Presence {
+    Absent,
+    /// Appended and readable, but not yet durable.
+    Staged,
+    /// Durable, together with its delta bases (I2).
+    Durable,
+    /// It was durable and counts for closure, but its bytes failed a check. It must not be confirmed to a peer.
+    Damaged,
+}
+
+/// What the index holds about a visible manifest.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ManifestInfo {
+    pub id: Id,
+    /// The index in this node's timeline, from 1. It exceeds that of every parent that was not exempt.
+    pub ordinal: u64,
+    /// One more than the greatest generation of the parents that were visible before it; 1 if there were none.
+    pub generation: u64,
+    /// Whether every ancestor was visible before it. If not, an ancestor may have a greater `generation`.
+    pub has_complete_history: bool,
+    pub parents: Vec<Id>,
+    pub branch: String,
+    pub time_microseconds: i64,
+    pub closed: bool,
+}
+
+/// A visible manifest with no visible child on its own branch.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Head {
+    pub id: Id,
+    pub branch: String,
+    pub time_microseconds: i64,
+    pub closed: bool,
+}
+
+/// Selects a page of heads. They are ordered by branch, then newest first by time and id.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct HeadQuery<'a> {
+    pub branch: Option<&'a str>,
+    pub open_only: bool,
+    /// The last head of the previous page. It need not be a head any more.
+    pub after: Option<Id>,
+}
+
+/// A permanent statement about a scoped leaf's horizon. Append it before the manifest that it names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ScopeRecord {
+    /// `manifest` may become visible without `parent`, unless that is also its baseline.
+    ExemptParent { manifest: Id, parent: Id },
+    /// The manifest is held only as a baseline, so it is not a head.
+    SuppressHead(Id),
+    /// The manifest is now within the scope: it is a head unless it has a visible child on its branch.
+    RestoreHead(Id),
+}
+
+/// What one flush or promotion step made available to readers.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Published {
+    /// Every entry up to this position is durable.
+    pub durable_position: LogPosition,
+    /// The numbered batches that became durable, in log order.
+    pub batches: Vec<(Origin, u64)>,
+    /// The artifacts that became durable for the first time, or were repaired.
+    pub artifacts: Vec<Reference>,
+    /// The manifests that became visible, in timeline order.
+    pub visible: Vec<Id>,
+}
+
+/// A consistent set of a store's counters.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StoreStatus {
+    pub blob_count: u64,
+    pub visible_count: u64,
+    /// The sum, modulo 2^256, of the visible manifests' ids.
+    pub visible_digest: [u8; 32],
+    pub head_count: u64,
+    /// Durable manifests that are not visible.
+    pub deferred_count: u64,
+    pub damaged_count: u64,
+    pub durable_position: LogPosition,
+    /// The bytes of the log, without its summaries.
+    pub log_bytes: u64,
+    pub index_bytes: u64,
+    pub index_run_count: u64,
+    /// Complete passes of the scrub over the log.
+    pub scrub_pass_count: u64,
+    pub is_disk_full: bool,
+    /// Why the store must be reopened, if it must.
+    pub failure: Option<String>,
+}
+
+/// What [`crate::StoreWriter::open`] found.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RecoveryReport {
+    /// The directory held no store.
+    pub is_new: bool,
+    /// The index was missing or damaged, and was rebuilt from the log.
+    pub is_index_rebuilt: bool,
+    pub replayed_entry_count: u64,
+    /// The bytes of an incomplete last write, which was never reported durable.
+    pub torn_tail_bytes: u64,
+    /// Entries that were durable, and of which both the log and the summary are damaged. The version vector ends
+    /// before them, so peers send them again. Until then this node may show less than it did.
+    pub lost_entry_count: u64,
+}
