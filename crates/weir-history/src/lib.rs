@@ -1,1 +1,42 @@
-//! Tree resolution, diff and merge over weir manifests.
+//! Trees, diffs, merges and history queries over weir manifests.
+//!
+//! [`History`] reads through a [`Repository`] and caches parsed manifests. Whatever creates artifacts sends them
+//! to a [`RecordSink`]. Every method blocks and may be called from many threads.
+//!
+//! ```
+//! use weir_format::{FileState, ManifestHeader, Mode};
+//! use weir_history::{Change, MemoryRepository, RecordSink};
+//!
+//! let (repository, history) = MemoryRepository::create_with_history();
+//! let content = history.write_content("hello\n".into(), None, &*repository)?;
+//! let file = FileState { mode: Mode::File, content };
+//! let change = Change { path: b"README".to_vec(), old: None, new: Some(file) };
+//! let header = ManifestHeader { branch: "main".to_owned(), ..ManifestHeader::default() };
+//! let manifest = history.build_manifest(header, None, [change.to_entry()])?;
+//! repository.write_manifest(&manifest)?;
+//! assert_eq!(history.diff(None, Some(manifest.id()))?, [change]);
+//! # Ok::<(), weir_history::HistoryError>(())
+//! ```
+
+mod baseline;
+mod content;
+mod error;
+mod graph;
+mod history;
+mod memory;
+mod merge;
+mod patch;
+mod repository;
+mod text;
+mod tree;
+
+pub use content::{ContentChunks, hash_file};
+pub use error::{HistoryError, Result};
+pub use graph::Log;
+pub use history::History;
+pub use memory::MemoryRepository;
+pub use merge::{Conflict, ConflictKind, Merge, MergeRequest, TreeMerge};
+pub use patch::{quote_path, write_patch};
+pub use repository::{GraphNode, RecordSink, Repository};
+pub use text::has_conflict_markers;
+pub use tree::{Change, Tree};

@@ -1,0 +1,122 @@
+//! Building a commit's manifest: the choice of its baseline, by skip deltas (journal/baselines.md).
+
+use std::collections::BTreeMap;
+
+use weir_format::limits::MAX_BASELINE_CHAIN_LENGTH;
+use weir_format::{Entry, Id, Manifest, ManifestHeader};
+
+use crate::tree::Overlay;
+use crate::{Change, History, Result, Tree};
+
+/// The extension header of a skip delta whose baseline is an ancestor, and whose entries name every path that
+/// changed on the way from it. A path's history jumps over such a delta.
+const SKIP_EXTENSION: &str = "skip";
+/// How many parents of a merge are tried as its baseline. Each costs a diff.
+const MAX_CANDIDATE_PARENT_COUNT: usize = 16;
+/// The chain length that collapses aim to stay below. The rest of the limit is slack for the random draw.
+const TARGET_CHAIN_LENGTH: usize = 60;
+/// A full manifest is due when the deltas of a chain have this many times the entries of its full manifest.
+const FULL_MANIFEST_RATIO: usize = 2;
+/// A due collapse of `n` entries happens with probability `BUDGET_SCALE * changed entries / n`.
+const BUDGET_SCALE: u64 = 8;
+
+impl History {
+    /// Builds the manifest whose tree is that of `base` with `changes` applied, and stores nothing.
+    ///
+    /// `base` is normally the first parent. `header.baseline` is ignored and chosen here. The result depends only on
+    /// the header and the resulting tree, so equal commits on different nodes get one id.
+    pub fn build_manifest<'a>(
+        &self,
+        header: ManifestHeader,
+        base: Option<Id>,
+        changes: impl IntoIterator<Item = Entry<'a>>,
+    ) -> Result<Manifest> {
+        let tree = self.load_tree(base)?.apply_changes(changes)?;
+        let parents = header.parents.iter().take(MAX_CANDIDATE_PARENT_COUNT);
+        let parent_trees = parents.map(|&parent| self.load_tree(parent)).collect::<Result<Vec<_>>>()?;
+        tree.build_manifest(header, &parent_trees)
+    }
+}
+
+impl Tree {
+    /// Returns this tree with `changes` applied. The result is only for reading and for [`Tree::build_manifest`]:
+    /// its id names no stored manifest.
+    pub fn apply_changes<'a>(&self, changes: impl IntoIterator<Item = Entry<'a>>) -> Result<Tree> {
+        let header =
+            ManifestHeader { baseline: self.id(), branch: "-".to_owned(), ..ManifestHeader::default() };
+        Ok(self.derive_tree(&Manifest::build(&header, changes)?).expect("the baseline is this tree"))
+    }
+
+    /// Builds a manifest that has this tree's files, as a delta on a link of one of `parent_trees`.
+    pub fn build_manifest(&self, mut header: ManifestHeader, parent_trees: &[Tree]) -> Result<Manifest> {
+        header.extensions.remove(SKIP_EXTENSION);
+        let deltas = parent_trees.iter().map(|parent| (parent, parent.diff(self)));
+        let Some((parent, changes)) = deltas.min_by_key(|(_, changes)| changes.len()) else {
+            return self.build_full_manifest(header);
+        };
+        header.baseline = parent.id();
+        let delta = Manifest::build(&header, changes.iter().map(Change::to_entry))?;
+        let chain = parent.derive_tree(&delta).expect("the baseline is the parent");
+        let entry_counts: Vec<usize> = chain.layers().iter().map(Manifest::entry_count).collect();
+        match choose_collapse_length(&entry_counts, delta.id().get_prefix()) {
+            1 => Ok(delta),
+            length if length == entry_counts.len() => self.build_full_manifest(header),
+            length => chain.collapse_layers(header, length),
+        }
+    }
+
+    fn build_full_manifest(&self, header: ManifestHeader) -> Result<Manifest> {
+        let entries = self.iterate_files().map(|(path, file)| Entry { path, file: Some(file) });
+        Ok(Manifest::build(&ManifestHeader { baseline: None, ..header }, entries)?)
+    }
+
+    /// Builds one delta with the effect of the newest `length` layers.
+    fn collapse_layers(&self, mut header: ManifestHeader, length: usize) -> Result<Manifest> {
+        let (collapsed_layers, kept_layers) = self.layers().split_at(length);
+        let baseline = Tree::from_layers(kept_layers.to_vec());
+        header.baseline = baseline.id();
+        if collapsed_layers.iter().all(|layer| find_skip_target(layer).is_some()) {
+            header.extensions.insert(SKIP_EXTENSION.to_owned(), Vec::new());
+        }
+        // The diff adds the implicit removals, and the overlay the paths that changed and changed back.
+        let changes = baseline.diff(self);
+        let named_entries = Overlay::new(collapsed_layers, b"").map(|entry| (entry.path, entry.file));
+        let files: BTreeMap<_, _> =
+            named_entries.chain(changes.iter().map(|change| (change.path.as_slice(), change.new))).collect();
+        Ok(Manifest::build(&header, files.into_iter().map(|(path, file)| Entry { path, file }))?)
+    }
+}
+
+/// Returns the baseline of `manifest` if it is an ancestor, and no path without an entry changed on the way.
+pub(crate) fn find_skip_target(manifest: &Manifest) -> Option<Id> {
+    let ManifestHeader { baseline, parents, extensions, .. } = manifest.header();
+    baseline.filter(|baseline| parents.contains(baseline) || extensions.contains_key(SKIP_EXTENSION))
+}
+
+/// Returns how many of the newest links become one. `entry_counts` lists the chain newest first, starting with the
+/// new delta, and `hash` is uniformly distributed.
+///
+/// A collapse is due when it joins enough links of similar size. The hash draws a budget with a heavy tail, and the
+/// longest due collapse within it wins. So of many commits on one parent, only a few write a large delta.
+fn choose_collapse_length(entry_counts: &[usize], hash: u64) -> usize {
+    let costs = entry_counts.iter().map(|count| count + 1);
+    let budget =
+        ((entry_counts[0] as u64 + 1) * BUDGET_SCALE).saturating_mul(u64::MAX / hash.max(1)) as usize;
+    let forced_length = (entry_counts.len() + 1).saturating_sub(MAX_BASELINE_CHAIN_LENGTH).max(1);
+    let (mut chosen_length, mut total_cost, mut largest_cost) = (forced_length, 0, 0);
+    for (length, cost) in (1..).zip(costs) {
+        total_cost += cost;
+        largest_cost = largest_cost.max(cost);
+        let kept_count = entry_counts.len() - length;
+        let is_due = if kept_count == 0 {
+            length >= TARGET_CHAIN_LENGTH / 4 && total_cost > (FULL_MANIFEST_RATIO + 1) * cost
+        } else {
+            let headroom = TARGET_CHAIN_LENGTH.saturating_sub(kept_count);
+            length * 3 >= headroom * 2 && total_cost * 4 >= largest_cost * length
+        };
+        if is_due && total_cost <= budget {
+            chosen_length = chosen_length.max(length);
+        }
+    }
+    chosen_length
+}

@@ -1,0 +1,150 @@
+//! Reading and writing file content: blobs, chunk lists and blob deltas.
+
+use std::io::{Read, Write};
+
+use bytes::Bytes;
+use weir_format::limits::MAX_BLOB_BYTES;
+use weir_format::{Artifact, ChunkList, Id, Kind, Record, Reference, split_chunks};
+
+use crate::{History, HistoryError, RecordSink, Result};
+
+/// A file's content as hash-checked pieces of at most [`MAX_BLOB_BYTES`], each read when it is requested.
+pub struct ContentChunks {
+    history: History,
+    chunk_ids: std::vec::IntoIter<Id>,
+}
+
+impl Iterator for ContentChunks {
+    type Item = Result<Bytes>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.chunk_ids.next().map(|id| self.history.read_blob(id))
+    }
+}
+
+/// Returns the reference that [`History::write_file`] would return for `source`, and stores nothing.
+pub fn hash_file(source: impl Read) -> Result<Reference> {
+    split_file(source, |_| Ok(()))
+}
+
+/// Passes the artifacts of a file to `visit`, a chunk list after its chunks, and returns the file's reference.
+fn split_file(mut source: impl Read, mut visit: impl FnMut(&Artifact) -> Result<()>) -> Result<Reference> {
+    let mut emit = |artifact: Artifact| visit(&artifact).map(|()| artifact.reference());
+    let mut prefix = Vec::with_capacity(16 << 10);
+    source.by_ref().take(MAX_BLOB_BYTES as u64 + 1).read_to_end(&mut prefix)?;
+    if prefix.len() <= MAX_BLOB_BYTES {
+        return emit(Artifact::parse(Kind::Blob, prefix.into())?);
+    }
+    let chunk_ids = split_chunks(prefix.as_slice().chain(source))
+        .map(|chunk| Ok(emit(Artifact::parse(Kind::Blob, chunk?)?)?.id))
+        .collect::<Result<Vec<_>>>()?;
+    emit(Artifact::ChunkList(ChunkList::build(&chunk_ids)?))
+}
+
+impl History {
+    /// Returns the content of the blob `id`.
+    pub fn read_blob(&self, id: Id) -> Result<Bytes> {
+        Ok(self.repository().read_artifact(Reference::blob(id))?.content().clone())
+    }
+
+    /// Streams the blob or chunk list `content`, in bounded memory.
+    pub fn read_chunks(&self, content: Reference) -> Result<ContentChunks> {
+        Ok(ContentChunks { history: self.clone(), chunk_ids: self.list_chunk_ids(content)?.into_iter() })
+    }
+
+    /// Writes the whole of `content` to `output`, and returns its length.
+    pub fn copy_content(&self, content: Reference, output: &mut dyn Write) -> Result<u64> {
+        self.read_chunks(content)?.try_fold(0, |length, chunk| {
+            let chunk = chunk?;
+            output.write_all(&chunk)?;
+            Ok(length + chunk.len() as u64)
+        })
+    }
+
+    /// Returns the whole of `content`, or `None` if it is a chunk list of more than `max_bytes`.
+    pub fn read_content(&self, content: Reference, max_bytes: usize) -> Result<Option<Bytes>> {
+        if content.kind == Kind::Blob {
+            return self.read_blob(content.id).map(Some);
+        }
+        let mut buffer = Vec::new();
+        for chunk in self.read_chunks(content)? {
+            buffer.extend_from_slice(&chunk?);
+            if buffer.len() > max_bytes {
+                return Ok(None);
+            }
+        }
+        Ok(Some(buffer.into()))
+    }
+
+    /// Returns the length of `content`. It reads every chunk, since a chunk list holds no lengths.
+    pub fn compute_content_length(&self, content: Reference) -> Result<u64> {
+        self.copy_content(content, &mut std::io::sink())
+    }
+
+    /// Sends the artifacts of the file `source` that the repository lacks to `sink`, in bounded memory.
+    /// `previous` is the stored content that the path had before, and serves as the delta base.
+    pub fn write_file(
+        &self,
+        source: impl Read,
+        previous: Option<Reference>,
+        sink: &dyn RecordSink,
+    ) -> Result<Reference> {
+        let previous_ids = previous.map(|content| self.list_chunk_ids(content));
+        let previous_ids = previous_ids.map_or(Ok(None), ignore_unreadable)?.unwrap_or_default();
+        // A changed chunk most likely replaces the one that followed the last unchanged chunk.
+        let mut base_index = 0;
+        split_file(source, |artifact| {
+            let id = artifact.reference().id;
+            let unchanged_offset = previous_ids.iter().skip(base_index).take(64).position(|&old| old == id);
+            let base_id = previous_ids.get(base_index).copied();
+            base_index += unchanged_offset.unwrap_or(0) + 1;
+            self.write_artifact(artifact, base_id, sink)
+        })
+    }
+
+    /// As [`History::write_file`], for content that is already in memory.
+    pub fn write_content(
+        &self,
+        content: Bytes,
+        previous: Option<Reference>,
+        sink: &dyn RecordSink,
+    ) -> Result<Reference> {
+        if content.len() > MAX_BLOB_BYTES {
+            return self.write_file(&*content, previous, sink);
+        }
+        let artifact = Artifact::parse(Kind::Blob, content)?;
+        let base_id = previous.filter(|previous| previous.kind == Kind::Blob).map(|previous| previous.id);
+        self.write_artifact(&artifact, base_id, sink)?;
+        Ok(artifact.reference())
+    }
+
+    /// Chain length needs no check here: each store keeps a whole copy where its own chain gets too long (I2).
+    fn write_artifact(&self, artifact: &Artifact, base_id: Option<Id>, sink: &dyn RecordSink) -> Result<()> {
+        if self.repository().contains_artifact(artifact.reference())? {
+            return Ok(());
+        }
+        let base = base_id.map_or(Ok(None), |id| ignore_unreadable(self.read_blob(id)))?;
+        sink.write_record(match base_id.zip(base) {
+            Some((base_id, base)) => Record::from_artifact_with_base(artifact, base_id, &base),
+            None => Record::from_artifact(artifact),
+        })
+    }
+
+    fn list_chunk_ids(&self, content: Reference) -> Result<Vec<Id>> {
+        if content.kind == Kind::Blob {
+            return Ok(vec![content.id]);
+        }
+        match self.repository().read_artifact(content)? {
+            Artifact::ChunkList(chunk_list) => Ok(chunk_list.chunk_ids().collect()),
+            _ => Err(HistoryError::Missing(Reference::chunk_list(content.id))),
+        }
+    }
+}
+
+/// A delta base is optional, so one that is missing or damaged must not fail the write.
+fn ignore_unreadable<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(HistoryError::Missing(_) | HistoryError::Damaged(_)) => Ok(None),
+        result => result.map(Some),
+    }
+}

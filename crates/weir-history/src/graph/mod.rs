@@ -1,0 +1,5 @@
+//! Walks over the history graph.
+
+mod log;
+
+pub use self::log::Log;

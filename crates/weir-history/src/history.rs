@@ -1,0 +1,95 @@
+//! The entry point: a repository with a cache of parsed manifests.
+
+use std::sync::Arc;
+
+use lru::LruCache;
+use parking_lot::Mutex;
+use weir_format::{Artifact, Id, Manifest, Reference};
+
+use crate::{Change, GraphNode, HistoryError, Repository, Result, Tree};
+
+/// Holds the chains of a few trees of 600,000 files. Memory is used only as manifests are read.
+const DEFAULT_CACHE_BYTES: usize = 256 << 20;
+/// The estimated size of a cached manifest's parsed header and cache entry.
+const CACHE_ENTRY_BYTES: usize = 512;
+
+/// Queries over a repository's visible manifests. Clones share one cache, so keep one for the process's lifetime.
+#[derive(Clone)]
+pub struct History {
+    repository: Arc<dyn Repository>,
+    cache: Arc<Mutex<ManifestCache>>,
+}
+
+impl History {
+    /// Reads through `repository`, with the default cache size.
+    pub fn new(repository: Arc<dyn Repository>) -> Self {
+        Self::with_cache_capacity(repository, DEFAULT_CACHE_BYTES)
+    }
+
+    /// Reads through `repository`, and caches at most `capacity_bytes` of manifests.
+    pub fn with_cache_capacity(repository: Arc<dyn Repository>, capacity_bytes: usize) -> Self {
+        let cache = ManifestCache { manifests: LruCache::unbounded(), used_bytes: 0, capacity_bytes };
+        Self { repository, cache: Arc::new(Mutex::new(cache)) }
+    }
+
+    /// The underlying repository.
+    pub fn repository(&self) -> &dyn Repository {
+        &*self.repository
+    }
+
+    /// Returns the manifest `id`, or fails with `NotVisible`.
+    pub fn read_manifest(&self, id: Id) -> Result<Manifest> {
+        // Only visible manifests are cached, and a visible manifest stays visible (P3).
+        if let Some(manifest) = self.cache.lock().manifests.get(&id) {
+            return Ok(manifest.clone());
+        }
+        self.get_visible_node(id)?;
+        let Artifact::Manifest(manifest) = self.repository.read_artifact(Reference::manifest(id))? else {
+            return Err(HistoryError::Missing(Reference::manifest(id)));
+        };
+        self.cache.lock().insert(manifest.clone());
+        Ok(manifest)
+    }
+
+    /// Returns the tree of the visible manifest `id`, or the empty tree for `None`.
+    pub fn load_tree(&self, id: impl Into<Option<Id>>) -> Result<Tree> {
+        let mut layers = Vec::new();
+        let mut next_id = id.into();
+        while let Some(id) = next_id {
+            let manifest = self.read_manifest(id)?;
+            next_id = manifest.header().baseline;
+            layers.push(manifest);
+        }
+        Ok(Tree::from_layers(layers))
+    }
+
+    /// Returns the changes from the tree of `old` to that of `new`, sorted by path. `None` is the empty tree.
+    pub fn diff(&self, old: Option<Id>, new: Option<Id>) -> Result<Vec<Change>> {
+        Ok(self.load_tree(old)?.diff(&self.load_tree(new)?))
+    }
+
+    pub(crate) fn get_visible_node(&self, id: Id) -> Result<GraphNode> {
+        self.repository.get_graph_node(id)?.ok_or(HistoryError::NotVisible(id))
+    }
+}
+
+struct ManifestCache {
+    manifests: LruCache<Id, Manifest>,
+    used_bytes: usize,
+    capacity_bytes: usize,
+}
+
+impl ManifestCache {
+    fn insert(&mut self, manifest: Manifest) {
+        let get_weight = |manifest: &Manifest| manifest.bytes().len() + CACHE_ENTRY_BYTES;
+        let weight = get_weight(&manifest);
+        if self.manifests.put(manifest.id(), manifest).is_none() {
+            self.used_bytes += weight;
+        }
+        while self.used_bytes > self.capacity_bytes
+            && let Some((_, evicted)) = self.manifests.pop_lru()
+        {
+            self.used_bytes -= get_weight(&evicted);
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! The traits through which this crate reads and writes artifacts.
+
+use weir_format::{Artifact, Id, Manifest, Record, Reference};
+
+use crate::Result;
+
+/// A visible manifest's position in the history graph.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct GraphNode {
+    pub parents: Vec<Id>,
+    /// Greater than every parent's generation if [`Repository::has_complete_history`]; otherwise only a hint.
+    pub generation: u64,
+    pub time_microseconds: i64,
+}
+
+/// Read access to a node's artifacts.
+pub trait Repository: Send + Sync {
+    /// Returns the hash-checked artifact, or fails with `Missing` or `Damaged`.
+    fn read_artifact(&self, reference: Reference) -> Result<Artifact>;
+
+    /// Returns whether the artifact is durable here, without reading it.
+    fn contains_artifact(&self, reference: Reference) -> Result<bool>;
+
+    /// Returns the graph node of the manifest `id`, or `None` if it is not visible.
+    fn get_graph_node(&self, id: Id) -> Result<Option<GraphNode>>;
+
+    /// Returns whether every manifest became visible after all its parents. It is false on a scoped leaf.
+    fn has_complete_history(&self) -> bool;
+}
+
+/// The destination of new artifacts.
+pub trait RecordSink: Sync {
+    /// Queues `record`, and blocks while the queue is full. A delta's base is stored or was written earlier.
+    fn write_record(&self, record: Record) -> Result<()>;
+
+    /// Returns when every record written so far is durable and readable, and every closed manifest is visible.
+    fn flush(&self) -> Result<()>;
+
+    /// Encodes and queues `manifest`.
+    fn write_manifest(&self, manifest: &Manifest) -> Result<()> {
+        self.write_record(Record::from_artifact(&Artifact::Manifest(manifest.clone())))
+    }
+}
