@@ -1,6 +1,7 @@
 //! The seeded workloads. docs/performance.md describes them.
 
 mod change;
+pub mod placeholder;
 mod text;
 mod tree;
 

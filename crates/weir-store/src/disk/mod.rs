@@ -6,6 +6,8 @@
 mod file;
 mod memory;
 mod memory_file;
+#[cfg(test)]
+mod tests;
 
 use std::fmt::Debug;
 use std::io;

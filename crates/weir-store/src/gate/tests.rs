@@ -262,7 +262,7 @@ fn missing_chunk_has_the_path_of_its_file() {
         Artifact::ChunkList(ChunkList::build(&chunks.clone().map(|c| c.reference().id)).unwrap());
     let manifest = make_manifest(0, &[], None, &[chunk_list.reference()]);
     let (mut store, mut gate) = (TestStore::default(), Gate::new());
-    [&manifest, &chunk_list, &chunks[0]].map(|artifact| store.deliver(&mut gate, artifact));
+    [&manifest, &chunk_list, &chunks[0]].into_iter().for_each(|artifact| store.deliver(&mut gate, artifact));
     store.drain(&mut gate);
     let expected = Missing {
         reference: chunks[1].reference(),
