@@ -1,5 +1,6 @@
 //! What weir's benchmarks share: seeded workloads, percentiles, and drivers for the `weir` binary.
 
+pub mod handoff;
 pub mod process;
 pub mod statistics;
 pub mod workload;

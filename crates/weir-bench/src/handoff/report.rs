@@ -1,0 +1,112 @@
+//! The raw samples of each machine, and their percentiles.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::agent::Measurements;
+use crate::statistics::{Summary, summarize_samples};
+
+const WINDOW_SECONDS: f64 = 10.0;
+const MAX_LISTED_ERROR_COUNT: usize = 5;
+
+/// One handoff.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Sample {
+    /// The scheduled start.
+    pub start_unix_seconds: f64,
+    /// The sender's preferred hub.
+    pub hub_index: usize,
+    pub measurements: Measurements,
+    pub error: Option<String>,
+}
+
+impl Sample {
+    fn get_handoff_ms(&self) -> f64 {
+        self.measurements.get("handoff_ms").copied().unwrap_or(f64::INFINITY)
+    }
+
+    /// An upper bound on the time from the commit being durable on the sender until it is visible on the receiver:
+    /// the handoff, less the sender's stages before that and the receiver's after it.
+    fn get_propagation_bound_ms(&self) -> Option<f64> {
+        let get_stage = |name: &str| self.measurements.get(name).copied();
+        let after_durable_ms =
+            self.get_handoff_ms() - get_stage("sender_commit_ms")? + get_stage("commit_acknowledged_ms")?;
+        Some(
+            after_durable_ms
+                - get_stage("checkout_write_ms").unwrap_or(0.0)
+                - get_stage("receiver_queue_ms").unwrap_or(0.0),
+        )
+    }
+}
+
+/// What one machine measured and found.
+#[derive(Serialize, Deserialize)]
+pub struct MachineRecord {
+    pub samples: Vec<Sample>,
+    /// The digest on which the machine's leaves and a hub agreed at the end.
+    pub visible_digest: Option<String>,
+    /// Wrong checkouts, and leaves that did not converge.
+    pub violations: Vec<String>,
+}
+
+/// The result of a run.
+#[derive(Serialize)]
+pub struct Report {
+    pub machine_count: usize,
+    pub failure_count: usize,
+    pub violation_count: usize,
+    /// The first few failures and violations.
+    pub errors: Vec<String>,
+    pub busiest_hub_share: f64,
+    pub handoff_ms: Summary,
+    /// The 10 s window of scheduled starts with the highest p99, among windows that start every second.
+    pub worst_window_handoff_ms: Summary,
+    pub propagation_bound_ms: Summary,
+    pub stages: BTreeMap<String, Summary>,
+}
+
+/// Combines the records of all machines.
+pub fn build_report(records: &[MachineRecord]) -> Report {
+    let samples: Vec<&Sample> = records.iter().flat_map(|record| &record.samples).collect();
+    let mut violations: Vec<String> = records.iter().flat_map(|record| record.violations.clone()).collect();
+    let digests: BTreeSet<&String> =
+        records.iter().filter_map(|record| record.visible_digest.as_ref()).collect();
+    if digests.len() > 1 {
+        violations.push(format!("machines ended with different digests: {digests:?}"));
+    }
+    let failures: Vec<&String> = samples.iter().filter_map(|sample| sample.error.as_ref()).collect();
+    let mut stages: BTreeMap<&String, Vec<f64>> = BTreeMap::new();
+    let mut hub_counts: BTreeMap<usize, usize> = BTreeMap::new();
+    for sample in &samples {
+        *hub_counts.entry(sample.hub_index).or_default() += 1;
+        for (name, &value) in sample.measurements.iter().filter(|(name, _)| *name != "handoff_ms") {
+            stages.entry(name).or_default().push(value);
+        }
+    }
+    Report {
+        machine_count: records.len(),
+        failure_count: failures.len(),
+        violation_count: violations.len(),
+        errors: violations.iter().chain(failures).take(MAX_LISTED_ERROR_COUNT).cloned().collect(),
+        busiest_hub_share: hub_counts.into_values().max().unwrap_or(0) as f64 / samples.len() as f64,
+        handoff_ms: summarize_samples(samples.iter().map(|sample| sample.get_handoff_ms())),
+        worst_window_handoff_ms: find_worst_window(&samples),
+        propagation_bound_ms: summarize_samples(
+            samples.iter().filter_map(|sample| sample.get_propagation_bound_ms()),
+        ),
+        stages: stages.into_iter().map(|(name, values)| (name.clone(), summarize_samples(values))).collect(),
+    }
+}
+
+fn find_worst_window(samples: &[&Sample]) -> Summary {
+    let starts = samples.iter().map(|sample| sample.start_unix_seconds);
+    let (first, last) = (starts.clone().fold(f64::MAX, f64::min), starts.fold(0.0, f64::max));
+    let summarize_window = |second: u32| {
+        let window = first + f64::from(second)..first + f64::from(second) + WINDOW_SECONDS;
+        let samples = samples.iter().filter(|sample| window.contains(&sample.start_unix_seconds));
+        summarize_samples(samples.map(|sample| sample.get_handoff_ms()))
+    };
+    let windows = (0..=(last - first - WINDOW_SECONDS).ceil() as u32).map(summarize_window);
+    windows.max_by(|left, right| left.p99.total_cmp(&right.p99)).unwrap_or_default()
+}

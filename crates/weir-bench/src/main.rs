@@ -1,0 +1,113 @@
+//! The load generator. docs/performance.md has the commands behind each figure.
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use clap::{Parser, Subcommand};
+use weir_bench::handoff::fleet::{Fleet, FleetOptions, TreeOptions, push_initial_tree};
+use weir_bench::handoff::report::{MachineRecord, build_report};
+use weir_bench::handoff::run::{LoadOptions, run_load};
+use weir_bench::process::{LocalCluster, Weir};
+
+/// An open-loop load generator for weir. It checks every answer and prints percentiles as JSON.
+#[derive(Parser)]
+struct Arguments {
+    /// The weir binary [default: the one beside this program]
+    #[arg(long, global = true)]
+    weir: Option<PathBuf>,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Measure the handoff on this machine alone, with a temporary cluster and leaves
+    Handoff {
+        /// Where to put the temporary directory; it must be on a real disk
+        #[arg(long, default_value = ".")]
+        directory: PathBuf,
+        #[command(flatten)]
+        fleet: FleetOptions,
+        #[command(flatten)]
+        load: LoadOptions,
+    },
+    /// Write the agent workload's initial tree into a directory
+    WriteTree {
+        directory: PathBuf,
+        #[command(flatten)]
+        tree: TreeOptions,
+    },
+    /// Several machines, step 1: push the initial tree to an empty cluster, from one machine
+    PushTree {
+        client_config: PathBuf,
+        directory: PathBuf,
+        #[command(flatten)]
+        tree: TreeOptions,
+    },
+    /// Several machines, step 2: clone this machine's leaves
+    CreateLeaves {
+        client_config: PathBuf,
+        directory: PathBuf,
+        #[command(flatten)]
+        fleet: FleetOptions,
+    },
+    /// Several machines, step 3: run this machine's share of the load, and print its samples
+    RunAgents {
+        directory: PathBuf,
+        /// HOST:PORT of every machine's load generator, in order of --machine-index
+        #[arg(long, value_delimiter = ',')]
+        machines: Vec<String>,
+        #[command(flatten)]
+        load: LoadOptions,
+    },
+    /// Several machines, step 4: combine the machines' samples
+    Report { sample_files: Vec<PathBuf> },
+}
+
+fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    let find_weir =
+        || arguments.weir.as_ref().map_or_else(Weir::find_sibling, |path| Ok(Weir(path.canonicalize()?)));
+    match arguments.command {
+        Command::Handoff { directory, fleet, load } => {
+            let weir = find_weir()?;
+            let directory = tempfile::Builder::new().prefix("weir-bench-").tempdir_in(directory)?;
+            let cluster = LocalCluster::start(&weir, &directory.path().join("cluster"), fleet.hubs)?;
+            push_initial_tree(&weir, &cluster.get_client_config(), directory.path(), &fleet.tree)?;
+            let fleet = Fleet::create(&weir, &cluster.get_client_config(), directory.path(), fleet)?;
+            // The load must not compete with the write-back of the working trees' creation.
+            rustix::fs::syncfs(fs::File::open(directory.path())?)?;
+            let record = run_load(&weir, &fleet, &load, &[]);
+            fleet.control_daemons(&weir, "stop")?;
+            print_report(&[record?])
+        }
+        Command::WriteTree { directory, tree } => {
+            println!("{}", serde_json::json!({ "byte_count": tree.build_tree().write_files(&directory)? }));
+            Ok(())
+        }
+        Command::PushTree { client_config, directory, tree } => {
+            push_initial_tree(&find_weir()?, &client_config, &directory, &tree)
+        }
+        Command::CreateLeaves { client_config, directory, fleet } => {
+            Fleet::create(&find_weir()?, &client_config, &directory, fleet).map(drop)
+        }
+        Command::RunAgents { directory, machines, load } => {
+            let (weir, fleet) = (find_weir()?, Fleet::open(&directory)?);
+            fleet.control_daemons(&weir, "start")?;
+            println!("{}", serde_json::to_string(&run_load(&weir, &fleet, &load, &machines)?)?);
+            Ok(())
+        }
+        Command::Report { sample_files } => {
+            let read_record = |path| Ok(serde_json::from_slice(&fs::read(path)?)?);
+            print_report(&sample_files.iter().map(read_record).collect::<Result<Vec<_>>>()?)
+        }
+    }
+}
+
+fn print_report(records: &[MachineRecord]) -> Result<()> {
+    let report = build_report(records);
+    println!("{}", serde_json::to_string(&report)?);
+    ensure!(report.violation_count == 0, "the run had {} violations", report.violation_count);
+    Ok(())
+}
