@@ -40,3 +40,16 @@ pub const MAX_DELTA_CHAIN_LENGTH: usize = 32;
 pub const DEFAULT_PAGE_SIZE: usize = 1000;
 /// The most records in a page of a list. A larger `limit` means this one.
 pub const MAX_PAGE_SIZE: usize = 100_000;
+
+/// The largest frame body: one manifest of the largest size, with room for other records.
+pub const MAX_FRAME_BYTES: usize = MAX_MANIFEST_BYTES + (16 << 20);
+/// The largest first frame of a connection, which is read before the sender is authenticated.
+pub const MAX_HELLO_BYTES: usize = 4096;
+/// The longest name of a hub, leaf, token or repository, and the longest token or address.
+pub const MAX_NAME_BYTES: usize = 255;
+/// The longest error message on the wire. A longer one is truncated.
+pub const MAX_ERROR_BYTES: usize = 2048;
+/// The most references in one list of a wire message.
+pub const MAX_MESSAGE_REFERENCE_COUNT: usize = 1 << 20;
+/// The most unacknowledged pushes on one client connection.
+pub const MAX_PENDING_PUSH_COUNT: usize = 16_384;

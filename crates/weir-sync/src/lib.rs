@@ -1,1 +1,24 @@
-//! The wire protocol and replication state machines of weir.
+//! The wire protocol and the replication state machines of weir. docs/protocol.md describes both.
+//!
+//! [`Hub`] and [`Leaf`] implement [`StateMachine`]: they take [`Input`]s and return [`Action`]s, so the same code
+//! runs on real sockets and in the simulator.
+#![allow(dead_code, unused_variables)]
+
+mod admin;
+mod driver;
+mod error;
+mod options;
+mod status;
+mod stub;
+mod wire;
+
+pub use admin::{Access, AdminChange, AdminKey, HubAddress, Membership, Token, hash_token};
+pub use driver::{Action, ConnectionId, Endpoint, Input, LogLevel, Request, Response, StateMachine, Time};
+pub use error::{ErrorCode, SyncError};
+pub use options::{HubOptions, LeafOptions, Scope, Tuning};
+pub use status::{Counters, FetchAttempts, PeerStatus, SharedState, Status};
+pub use stub::{Hub, Inbound, Job, JobOutput, Leaf};
+pub use wire::{
+    Condition, Digest, FRAME_HEADER_BYTES, Hello, Message, NodeState, PROTOCOL_VERSION, PeerState, Progress,
+    parse_frame_header,
+};

@@ -1,0 +1,142 @@
+//! The interface between a state machine and the driver that does its I/O.
+//!
+//! The driver's loop is: pass every queued [`Input`] to [`StateMachine::handle_input`], call
+//! [`StateMachine::poll_actions`] once, perform the actions, and sleep until the next input or
+//! [`StateMachine::get_next_timeout`]. Taking many inputs for each poll is what coalesces batches and writes.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_format::Id;
+use weir_store::{Store, VerifiedRecords};
+
+use crate::{HubAddress, Inbound, Job, JobOutput, SharedState, Status, SyncError};
+
+/// Monotonic time since an arbitrary start, which the driver chooses.
+pub type Time = Duration;
+
+/// A hub or a leaf. It does no network I/O, waits for no write, and reads no clock.
+pub trait StateMachine: Send {
+    /// Applies one event. Events for a connection that has been closed are ignored.
+    fn handle_input(&mut self, now: Time, input: Input);
+    /// Runs the timers that are due, and appends everything that the driver must do to `actions`.
+    fn poll_actions(&mut self, now: Time, actions: &mut Vec<Action>);
+    /// Returns when to call [`StateMachine::poll_actions`] again if no input arrives. It may be in the past.
+    fn get_next_timeout(&self) -> Time;
+    /// Describes the node's connections and backlog.
+    fn get_status(&self, now: Time) -> Status;
+    /// The store's read handle.
+    fn store(&self) -> &Store;
+    /// The state that other threads read without going through the driver.
+    fn shared(&self) -> &SharedState;
+}
+
+/// The name of a connection. None is ever reused within a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum ConnectionId {
+    /// Numbered by the state machine, in [`Action::Connect`].
+    Outbound(u64),
+    /// Numbered by the driver, in [`Input::Accepted`].
+    Inbound(u64),
+}
+
+/// What to connect to.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Endpoint {
+    /// The driver must check that the certificate names this hub.
+    Hub(HubAddress),
+    /// The leaf daemon on this machine that serves as the relay. The driver knows its socket.
+    Relay,
+}
+
+/// An event for a state machine.
+#[derive(Debug)]
+pub enum Input {
+    /// An [`Action::Connect`] succeeded.
+    Connected { connection: ConnectionId },
+    /// A hub accepted a TLS connection, or a leaf accepted a local one that asks for its feed.
+    /// `certified_hub` is the name in a verified client certificate.
+    Accepted { connection: ConnectionId, certified_hub: Option<String> },
+    /// A frame arrived, and [`Inbound::decode`] has run on it. Frames of one connection must stay in order.
+    /// Read a connection's first frame with the limit `MAX_HELLO_BYTES` and the others with `MAX_FRAME_BYTES`.
+    Received { connection: ConnectionId, inbound: Inbound },
+    /// Part of a frame arrived. Send this about every 100 ms during a long frame, so a slow link is not a timeout.
+    Receiving { connection: ConnectionId },
+    /// A connection failed or ended, or an [`Action::Connect`] failed.
+    Disconnected { connection: ConnectionId, reason: String },
+    /// An [`Action::RunJob`] finished.
+    JobFinished(JobOutput),
+    /// A request from this process. It gets one [`Action::Reply`], unless it is cancelled. It has no timeout.
+    Request { request_id: u64, request: Request },
+    /// The caller of a request stopped waiting. A write or push may still take effect.
+    CancelRequest { request_id: u64 },
+    /// The wall clock, in seconds since the Unix epoch: send it about once a second. It decides token expiry and
+    /// the ages in status output, and nothing else.
+    WallClock { unix_time: u64 },
+}
+
+/// Something that the driver must do.
+#[derive(Debug)]
+pub enum Action {
+    /// Connect, then send [`Input::Connected`] or [`Input::Disconnected`]. The state machine times the attempt.
+    Connect { connection: ConnectionId, endpoint: Endpoint },
+    /// Write `frames`: whole frames, or consecutive parts of them. Credit windows bound the queue, so it needs no
+    /// limit. Coalesce what is queued for a connection into one write.
+    Send { connection: ConnectionId, frames: Bytes },
+    /// Try briefly to write what is queued, then close. It also cancels an [`Action::Connect`].
+    Close { connection: ConnectionId },
+    /// Call [`Job::run`] on another thread, and return the output in [`Input::JobFinished`]. Jobs block on the
+    /// disk and may run concurrently in any order. Never queue a flush ([`Job::is_flush`]) behind another job.
+    RunJob(Job),
+    /// The outcome of an [`Input::Request`].
+    Reply { request_id: u64, result: Result<Response, SyncError> },
+    /// These manifests became visible, in timeline order.
+    Visible(Vec<Id>),
+    /// A hub's durable position (I9). Replace a file outside the data directory with these bytes, atomically and
+    /// in order, and pass them as `HubOptions::recorded_position` at the next start. At most one a second.
+    RecordPosition(Bytes),
+    /// A leaf learned a new list of hubs. Its store keeps the list too, so persisting it is optional.
+    HubsChanged(Vec<HubAddress>),
+    /// An event for the operator's log.
+    Log { level: LogLevel, message: String },
+    /// A write or fsync failed. Drop the state machine, and reopen the store or exit.
+    Stop { reason: String },
+}
+
+/// The severity of an [`Action::Log`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LogLevel {
+    Info,
+    Warning,
+}
+
+/// A request from the node's own process.
+#[derive(Debug)]
+pub enum Request {
+    /// Hub: store `records` durably on two hubs (P1), and with `require_visible` make their manifests visible on
+    /// both. `sender` is a token's name. Replies [`Response::Acknowledged`].
+    Push { records: VerifiedRecords, require_visible: bool, sender: String },
+    /// Leaf: append `records` to the outbox, from which they are pushed. Replies [`Response::Done`] once they are
+    /// durable here and the gate has processed them. Keep each request to a few MiB, and a few in flight.
+    Write { records: VerifiedRecords },
+    /// Leaf: replies [`Response::Acknowledged`] once everything written before this request is acknowledged.
+    /// Fails if a hub refuses it for a reason that is not retryable.
+    WaitUntilAcknowledged,
+    /// Leaf: replies [`Response::Done`] once the leaf has all that its hub had at some time after this request.
+    Pull,
+    /// Replies [`Response::Done`] once the manifest is visible. A leaf fsyncs its feed without delay meanwhile, and
+    /// a scoped leaf fetches the manifest.
+    WaitUntilVisible { id: Id },
+    /// Scoped leaf: adds `scope` to its scope permanently. Replies [`Response::Done`] once it has fetched that.
+    WidenScope { scope: crate::Scope },
+}
+
+/// The successful outcome of a [`Request`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Response {
+    Done,
+    /// The two hubs that hold the push, or a leaf's latest push. Empty if the leaf has never pushed.
+    Acknowledged {
+        hubs: Vec<String>,
+    },
+}

@@ -1,0 +1,81 @@
+//! The error that refuses a connection, a push or a local request.
+
+use serde::Serialize;
+
+/// Why something was refused. The discriminants are part of the wire format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+#[repr(u8)]
+pub enum ErrorCode {
+    /// The other side speaks another protocol version.
+    UnsupportedVersion = 0,
+    /// The other side belongs to another cluster.
+    WrongRepository = 1,
+    /// The token is unknown, revoked or expired, or the hub is not a member.
+    Unauthenticated = 2,
+    /// The sender may not send this message, such as a push with a read token.
+    PermissionDenied = 3,
+    /// A frame or an artifact is malformed, exceeds a limit or does not match its hash.
+    InvalidInput = 4,
+    /// A delta's base is absent. Send the whole blob instead.
+    MissingBase = 5,
+    /// The artifacts are stored, but a manifest that had to become visible still lacks references.
+    Incomplete = 6,
+    /// The hub is recovering, isolated or being removed, or the leaf has no hub.
+    Unavailable = 7,
+    /// The hub holds too much unacknowledged data.
+    Overloaded = 8,
+    /// The disk is full or has failed.
+    StorageFailure = 9,
+    /// The artifact exists on no node that was asked.
+    NotFound = 10,
+    /// The token has too many deferred manifests.
+    QuotaExceeded = 11,
+}
+
+impl ErrorCode {
+    /// Every code, indexed by its discriminant.
+    pub(crate) const ALL: [Self; 12] = [
+        Self::UnsupportedVersion,
+        Self::WrongRepository,
+        Self::Unauthenticated,
+        Self::PermissionDenied,
+        Self::InvalidInput,
+        Self::MissingBase,
+        Self::Incomplete,
+        Self::Unavailable,
+        Self::Overloaded,
+        Self::StorageFailure,
+        Self::NotFound,
+        Self::QuotaExceeded,
+    ];
+
+    /// Whether the same request may succeed later or at another hub.
+    pub fn is_retryable(self) -> bool {
+        matches!(
+            self,
+            Self::Incomplete | Self::Unavailable | Self::Overloaded | Self::StorageFailure | Self::NotFound
+        )
+    }
+}
+
+/// A refusal, with a message that names the cause.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
+#[error("{message}")]
+pub struct SyncError {
+    pub code: ErrorCode,
+    pub message: String,
+}
+
+impl SyncError {
+    /// Makes an error of `code`.
+    pub fn new(code: ErrorCode, message: impl ToString) -> Self {
+        Self { code, message: message.to_string() }
+    }
+}
+
+impl From<weir_format::FormatError> for SyncError {
+    fn from(error: weir_format::FormatError) -> Self {
+        Self::new(ErrorCode::InvalidInput, error)
+    }
+}

@@ -1,0 +1,118 @@
+//! What a hub or a leaf is started with.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use weir_format::Id;
+
+use crate::{HubAddress, Token};
+
+/// The configuration of a [`crate::Hub`].
+#[derive(Clone, Debug)]
+pub struct HubOptions {
+    pub repository: String,
+    pub name: String,
+    /// The configured hubs, this one included. Admin records change the list.
+    pub hubs: Vec<HubAddress>,
+    /// The configured tokens. Admin records change the list.
+    pub tokens: Vec<Token>,
+    /// The result of [`crate::AdminKey::get_public_key`].
+    pub admin_public_key: [u8; 32],
+    /// The bytes of the last [`crate::Action::RecordPosition`], if there was one.
+    pub recorded_position: Option<Bytes>,
+    /// Fresh random bits at every start: the origins are drawn from them (I6).
+    pub seed: u64,
+    /// The wall clock at the start, as in [`crate::Input::WallClock`].
+    pub unix_time: u64,
+    pub tuning: Tuning,
+}
+
+/// The configuration of a [`crate::Leaf`].
+#[derive(Clone, Debug)]
+pub struct LeafOptions {
+    pub repository: String,
+    /// A label for status output on hubs.
+    pub name: String,
+    pub token: String,
+    /// The configured hubs. A list that was learned from a hub replaces it. If empty, the leaf stays offline.
+    pub hubs: Vec<HubAddress>,
+    /// The hub to try first. Otherwise the leaf chooses at random, which spreads leaves evenly.
+    pub preferred_hub: Option<String>,
+    /// Whether to take the feed from [`crate::Endpoint::Relay`] while that is available.
+    pub use_relay: bool,
+    /// `None` makes a full replica. A scope that is recorded in the store takes precedence.
+    pub scope: Option<Scope>,
+    /// Fresh random bits at every start.
+    pub seed: u64,
+    /// The wall clock at the start, as in [`crate::Input::WallClock`].
+    pub unix_time: u64,
+    pub tuning: Tuning,
+}
+
+/// The part of a repository that a scoped leaf holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Scope {
+    /// Globs (`*` and `?`) of the branches whose heads the leaf follows. Empty means every branch, unless
+    /// `revisions` is given.
+    pub branches: Vec<String>,
+    /// How many generations to hold from each head or revision, itself included. `None` is the whole history.
+    pub depth: Option<u32>,
+    /// Manifests to hold whatever their branch.
+    pub revisions: Vec<Id>,
+}
+
+/// Timeouts and windows. None of them changes an answer.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// How often an idle hub reports to its peers and subscribers.
+    pub heartbeat_interval: Duration,
+    /// The silence after which a leaf looks for another hub, and a hub stops counting on a peer.
+    pub failover_timeout: Duration,
+    /// The silence after which a connection to a hub or a relay is closed, and the limit on making one.
+    pub connection_timeout: Duration,
+    /// The silence after which a client's connection is closed.
+    pub client_timeout: Duration,
+    /// How long a hub whose disk shows no loss waits for absent peers at its start (I9).
+    pub recovery_timeout: Duration,
+    /// The longest delay between two requests for a missing artifact.
+    pub max_fetch_interval: Duration,
+    /// The most references a second that a hub requests by id. A leaf requests a hundredth of it.
+    pub fetch_rate: usize,
+    /// How long a leaf may delay the fsync of its feed while nothing waits for it, to share one among batches.
+    pub feed_flush_delay: Duration,
+    /// The unconfirmed bytes that may be in flight on one connection, indexed by lane.
+    pub window_bytes: [usize; 2],
+    /// A write to the outbox of more than this travels in the bulk lane.
+    pub bulk_threshold_bytes: usize,
+    /// The size up to which a hub coalesces pushes into a batch, and at which it splits replies.
+    pub batch_bytes: usize,
+    /// The unacknowledged bytes, for each lane, past which a hub refuses pushes as overloaded.
+    pub max_pending_bytes: usize,
+    /// The interval between steps of the scrub.
+    pub scrub_interval: Duration,
+    /// The interval between comparisons of the visible set with another node's.
+    pub digest_interval: Duration,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            heartbeat_interval: Duration::from_millis(100),
+            failover_timeout: Duration::from_millis(350),
+            connection_timeout: Duration::from_secs(5),
+            client_timeout: Duration::from_secs(30),
+            recovery_timeout: Duration::from_secs(1),
+            max_fetch_interval: Duration::from_secs(20),
+            fetch_rate: 2000,
+            feed_flush_delay: Duration::from_millis(20),
+            window_bytes: [4 << 20, 24 << 20],
+            bulk_threshold_bytes: 1 << 20,
+            batch_bytes: 256 << 10,
+            max_pending_bytes: 192 << 20,
+            scrub_interval: Duration::from_secs(2),
+            digest_interval: Duration::from_secs(5),
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! What a state machine reports about itself.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, PoisonError, RwLock};
+
+use serde::Serialize;
+use weir_format::Reference;
+
+use crate::{Membership, NodeState, Scope};
+
+/// The state of a hub or a leaf. The store reports its own counters.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Status {
+    pub name: String,
+    pub state: NodeState,
+    /// How long the node has been in `state`.
+    pub state_age_seconds: f64,
+    /// One sentence on why the node is not serving, or on what last went wrong for a leaf.
+    pub detail: Option<String>,
+    /// The peers that a recovering hub is waiting for.
+    pub waiting_for: Vec<String>,
+    /// A hub's peers.
+    pub peers: Vec<PeerStatus>,
+    /// The hub that a leaf is connected to.
+    pub hub: Option<String>,
+    /// Whether a leaf's feed comes from a relay.
+    pub uses_relay: bool,
+    pub scope: Option<Scope>,
+    /// Connected clients.
+    pub client_count: u64,
+    /// Clients that follow this node's feed.
+    pub subscriber_count: u64,
+    /// A hub's pending pushes, or the writes in a leaf's outbox.
+    pub unacknowledged_count: u64,
+    /// Batches that another node is known to have and this one lacks.
+    pub backlog_batch_count: u64,
+    /// Whether another node has the same vector and a different visible set. A reconciliation is then running.
+    pub digest_alarm: bool,
+    pub counters: Counters,
+}
+
+/// A hub's view of one peer.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct PeerStatus {
+    pub name: String,
+    pub address: String,
+    /// Whether the peer is connected and has been heard within the failover timeout.
+    pub connected: bool,
+    /// The state that the peer last reported.
+    pub state: Option<NodeState>,
+    /// The time since the peer was last heard, or since this hub started.
+    pub silence_seconds: f64,
+    /// Durable batches here that the peer has not reported.
+    pub lag_batch_count: u64,
+}
+
+/// Totals since the start of the process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Counters {
+    pub acknowledged_push_count: u64,
+    pub rejected_push_count: u64,
+    /// The sum of the times from the start of a push to its acknowledgement.
+    pub acknowledgement_microseconds: u64,
+    /// Acknowledgements by latency: entry `i` counts those under `2^i` times 250 microseconds that no earlier
+    /// entry counts, and the last one counts the rest.
+    pub acknowledgement_histogram: [u64; 16],
+    pub refused_connection_count: u64,
+    pub received_batch_count: u64,
+    pub duplicate_batch_count: u64,
+    pub sent_batch_count: u64,
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+    pub flush_count: u64,
+    /// References that this node requested by id.
+    pub requested_reference_count: u64,
+    pub fetched_artifact_count: u64,
+    pub failover_count: u64,
+}
+
+/// The requests that a node has made for what one deferred artifact lacks (I8).
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FetchAttempts {
+    pub attempt_count: u32,
+    /// The nodes that the latest attempt asked.
+    pub asked: Arc<[String]>,
+}
+
+/// A cloneable handle to the state that threads other than the driver's read.
+#[derive(Clone, Debug, Default)]
+pub struct SharedState(Arc<SharedFields>);
+
+#[derive(Debug, Default)]
+struct SharedFields {
+    state: RwLock<NodeState>,
+    membership: RwLock<Arc<Membership>>,
+    attempts: Mutex<HashMap<Reference, FetchAttempts>>,
+}
+
+impl SharedState {
+    /// Returns the node's state. A hub must answer no query while it is [`NodeState::Recovering`] (I9).
+    pub fn get_state(&self) -> NodeState {
+        *self.0.state.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Returns a hub's current hubs and tokens.
+    pub fn get_membership(&self) -> Arc<Membership> {
+        self.0.membership.read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    /// Returns the requests made since the start of the process for what the deferred `reference` lacks.
+    pub fn get_attempts(&self, reference: Reference) -> FetchAttempts {
+        self.lock_attempts().get(&reference).cloned().unwrap_or_default()
+    }
+
+    pub(crate) fn set_state(&self, state: NodeState) {
+        *self.0.state.write().unwrap_or_else(PoisonError::into_inner) = state;
+    }
+
+    pub(crate) fn set_membership(&self, membership: Arc<Membership>) {
+        *self.0.membership.write().unwrap_or_else(PoisonError::into_inner) = membership;
+    }
+
+    pub(crate) fn lock_attempts(&self) -> std::sync::MutexGuard<'_, HashMap<Reference, FetchAttempts>> {
+        self.0.attempts.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

@@ -1,0 +1,342 @@
+//! The encoding of [`Message`]: a frame is a little-endian `u32` length, a tag byte and the fields.
+
+use bytes::Bytes;
+use weir_format::codec::{Reader, write_bytes, write_reference, write_varint};
+use weir_format::limits::{MAX_ERROR_BYTES, MAX_MESSAGE_REFERENCE_COUNT, MAX_NAME_BYTES};
+use weir_format::{Batch, FormatError, Id, Lane, Origin, Reference, VersionVector};
+
+use super::{Condition, Digest, Hello, Message, NodeState, PROTOCOL_VERSION, PeerState, Progress};
+use crate::{ErrorCode, SyncError};
+
+/// The size of the length that precedes each frame body.
+pub const FRAME_HEADER_BYTES: usize = 4;
+
+const MAGIC: [u8; 4] = *b"weir";
+
+/// Returns the body length that `header` announces, or an error if it exceeds `max_body_bytes`.
+pub fn parse_frame_header(
+    header: [u8; FRAME_HEADER_BYTES],
+    max_body_bytes: usize,
+) -> Result<usize, SyncError> {
+    Ok(FormatError::check_limit("frame size", u32::from_le_bytes(header).into(), max_body_bytes)?)
+}
+
+impl Message {
+    /// Returns the whole frame: header and body.
+    pub fn encode(&self) -> Bytes {
+        let mut frame = Vec::with_capacity(64 + self.get_records().map_or(0, Bytes::len));
+        self.write_frame(&mut frame);
+        frame.into()
+    }
+
+    /// Appends the whole frame to `output`.
+    pub fn write_frame(&self, output: &mut Vec<u8>) {
+        let start = output.len();
+        output.extend_from_slice(&[0; FRAME_HEADER_BYTES]);
+        self.write_body(output);
+        let body_length = (output.len() - start - FRAME_HEADER_BYTES) as u32;
+        output[start..start + FRAME_HEADER_BYTES].copy_from_slice(&body_length.to_le_bytes());
+    }
+
+    /// Returns the concatenated records that the message carries, if it carries any.
+    pub fn get_records(&self) -> Option<&Bytes> {
+        match self {
+            Self::Batch(Batch { body: records, .. })
+            | Self::Push { records, .. }
+            | Self::Artifacts { records, .. } => Some(records),
+            _ => None,
+        }
+    }
+
+    fn write_body(&self, output: &mut Vec<u8>) {
+        match self {
+            Self::Hello(hello) => {
+                output.push(0);
+                output.extend_from_slice(&MAGIC);
+                write_varint(output, PROTOCOL_VERSION);
+                write_bytes(output, hello.repository.as_bytes());
+                write_bytes(output, hello.name.as_bytes());
+                output.extend_from_slice(&[hello.lane as u8, hello.token.is_some().into()]);
+                hello.token.iter().for_each(|token| write_bytes(output, token.as_bytes()));
+            }
+            Self::Welcome { name, state } => {
+                output.extend_from_slice(&[1, *state as u8]);
+                write_bytes(output, name.as_bytes());
+            }
+            Self::Refused(error) => {
+                output.push(2);
+                write_error(output, error);
+            }
+            Self::Progress(progress) => {
+                output.extend_from_slice(&[3, progress.state as u8]);
+                write_varint(output, progress.consumed_bytes);
+                progress.durable_changes.write_to(output);
+            }
+            Self::Synchronize(peer) => {
+                output.extend_from_slice(&[4, peer.state as u8]);
+                peer.origins.iter().for_each(|origin| origin.write_to(output));
+                peer.durable.write_to(output);
+                peer.remembered.write_to(output);
+            }
+            Self::Subscribe { vector } => {
+                output.push(5);
+                vector.write_to(output);
+            }
+            Self::SubscribeOrigin { origin, after } => {
+                output.push(6);
+                write_position(output, *origin, *after);
+            }
+            Self::UnsubscribeOrigin { origin } => {
+                output.push(7);
+                origin.write_to(output);
+            }
+            Self::Batch(batch) => {
+                output.push(8);
+                write_position(output, batch.origin, batch.sequence);
+            }
+            Self::Push { request_id, require_visible, .. } => {
+                output.extend_from_slice(&[9, (*require_visible).into()]);
+                write_varint(output, *request_id);
+            }
+            Self::Acknowledged { request_id, hubs } => {
+                output.push(10);
+                write_varint(output, *request_id);
+                hubs.iter().for_each(|name| write_bytes(output, name.as_bytes()));
+            }
+            Self::Rejected { request_id, error } => {
+                output.push(11);
+                write_varint(output, *request_id);
+                write_error(output, error);
+            }
+            Self::Confirm(conditions) => {
+                output.push(12);
+                write_list(output, conditions, |output, (number, condition)| {
+                    write_varint(output, *number);
+                    write_condition(output, condition);
+                });
+            }
+            Self::Confirmed(numbers) => {
+                output.push(13);
+                write_list(output, numbers, |output, number| write_varint(output, *number));
+            }
+            Self::Pull { request_id } => {
+                output.push(14);
+                write_varint(output, *request_id);
+            }
+            Self::Position { request_id, vector } => {
+                output.push(15);
+                write_varint(output, *request_id);
+                vector.write_to(output);
+            }
+            Self::Fetch { is_urgent, references } => {
+                output.extend_from_slice(&[16, (*is_urgent).into()]);
+                write_references(output, references);
+            }
+            Self::Artifacts { is_last, .. } => output.extend_from_slice(&[17, (*is_last).into()]),
+            Self::Digest(digest) => {
+                output.push(18);
+                output.extend_from_slice(&digest.vector_hash.to_le_bytes());
+                output.extend_from_slice(&digest.visible_hash.to_le_bytes());
+            }
+            Self::ListVisible { cursor } => {
+                output.push(19);
+                write_varint(output, *cursor);
+            }
+            Self::VisibleList { next_cursor, ids } => {
+                output.push(20);
+                write_varint(output, *next_cursor);
+                write_ids(output, ids);
+            }
+        }
+        // Records come last and need no length of their own.
+        output.extend_from_slice(self.get_records().map_or(&[], |records| records));
+    }
+
+    /// Decodes a frame body, without copying records. It does not parse or verify them.
+    pub fn decode(body: &Bytes) -> Result<Self, SyncError> {
+        let reader = &mut Reader::new(body);
+        let read_rest = |reader: &mut Reader<'_>| {
+            body.slice_ref(std::mem::replace(reader, Reader::new(&[])).get_remaining())
+        };
+        let message = match reader.read_byte("message tag")? {
+            0 => Self::Hello(read_hello(reader)?),
+            1 => Self::Welcome { state: read_state(reader)?, name: read_name(reader, "node name")? },
+            2 => Self::Refused(read_error(reader)?),
+            3 => Self::Progress(Progress {
+                state: read_state(reader)?,
+                consumed_bytes: reader.read_varint("consumed bytes")?,
+                durable_changes: read_vector(reader)?,
+            }),
+            4 => Self::Synchronize(PeerState {
+                state: read_state(reader)?,
+                origins: [read_origin(reader)?, read_origin(reader)?],
+                durable: read_vector(reader)?,
+                remembered: read_vector(reader)?,
+            }),
+            5 => Self::Subscribe { vector: read_vector(reader)? },
+            6 => Self::SubscribeOrigin { origin: read_origin(reader)?, after: read_sequence(reader)? },
+            7 => Self::UnsubscribeOrigin { origin: read_origin(reader)? },
+            8 => Self::Batch(Batch {
+                origin: read_origin(reader)?,
+                sequence: read_sequence(reader)?,
+                body: read_rest(reader),
+            }),
+            9 => Self::Push {
+                require_visible: read_flag(reader)?,
+                request_id: read_request_id(reader)?,
+                records: read_rest(reader),
+            },
+            10 => Self::Acknowledged {
+                request_id: read_request_id(reader)?,
+                hubs: [read_name(reader, "hub name")?, read_name(reader, "hub name")?],
+            },
+            11 => Self::Rejected { request_id: read_request_id(reader)?, error: read_error(reader)? },
+            12 => Self::Confirm(read_list(reader, |reader| {
+                Ok((read_request_id(reader)?, read_condition(reader)?))
+            })?),
+            13 => Self::Confirmed(read_list(reader, read_request_id)?),
+            14 => Self::Pull { request_id: read_request_id(reader)? },
+            15 => Self::Position { request_id: read_request_id(reader)?, vector: read_vector(reader)? },
+            16 => Self::Fetch { is_urgent: read_flag(reader)?, references: read_references(reader)? },
+            17 => Self::Artifacts { is_last: read_flag(reader)?, records: read_rest(reader) },
+            18 => Self::Digest(Digest {
+                vector_hash: u64::from_le_bytes(reader.read_array("vector hash")?),
+                visible_hash: u64::from_le_bytes(reader.read_array("visible hash")?),
+            }),
+            19 => Self::ListVisible { cursor: reader.read_varint("cursor")? },
+            20 => Self::VisibleList { next_cursor: reader.read_varint("cursor")?, ids: read_ids(reader)? },
+            tag => return Err(FormatError::malformed("message tag", format!("unknown tag {tag}")).into()),
+        };
+        reader.finish("message")?;
+        Ok(message)
+    }
+}
+
+type ReadResult<T> = Result<T, FormatError>;
+
+fn read_hello(reader: &mut Reader<'_>) -> Result<Hello, SyncError> {
+    if reader.read_array("magic number")? != MAGIC {
+        return Err(FormatError::malformed("magic number", "the sender is not a weir node").into());
+    }
+    let version = reader.read_varint("protocol version")?;
+    if version != PROTOCOL_VERSION {
+        let message =
+            format!("protocol version {version} is not supported: this node speaks {PROTOCOL_VERSION}");
+        return Err(SyncError::new(ErrorCode::UnsupportedVersion, message));
+    }
+    Ok(Hello {
+        repository: read_name(reader, "repository id")?,
+        name: read_name(reader, "node name")?,
+        lane: read_choice(reader, "lane", &[Lane::Small, Lane::Bulk])?,
+        token: read_flag(reader)?.then(|| read_name(reader, "token")).transpose()?,
+    })
+}
+
+fn read_choice<T: Copy>(reader: &mut Reader<'_>, field: &'static str, choices: &[T]) -> ReadResult<T> {
+    let tag = reader.read_byte(field)?;
+    let choice = choices.get(usize::from(tag)).copied();
+    choice.ok_or_else(|| FormatError::malformed(field, format!("unknown tag {tag}")))
+}
+
+fn read_flag(reader: &mut Reader<'_>) -> ReadResult<bool> {
+    read_choice(reader, "flag", &[false, true])
+}
+
+fn read_state(reader: &mut Reader<'_>) -> ReadResult<NodeState> {
+    use NodeState::*;
+    read_choice(reader, "node state", &[Serving, Recovering, Isolated, DiskFull, Failed, Draining, Removed])
+}
+
+fn read_name(reader: &mut Reader<'_>, field: &'static str) -> ReadResult<String> {
+    reader.read_text(field, MAX_NAME_BYTES).map(str::to_owned)
+}
+
+fn read_request_id(reader: &mut Reader<'_>) -> ReadResult<u64> {
+    reader.read_varint("request id")
+}
+
+/// Keeps sequence numbers below 2^63, so that adding to them cannot overflow.
+fn check_sequence(sequence: u64) -> ReadResult<u64> {
+    FormatError::check_limit("sequence number", sequence, usize::MAX >> 1).map(|_| sequence)
+}
+
+fn read_sequence(reader: &mut Reader<'_>) -> ReadResult<u64> {
+    check_sequence(reader.read_varint("sequence number")?)
+}
+
+fn check_origin(origin: Origin) -> ReadResult<Origin> {
+    match origin.is_replicated() {
+        true => Ok(origin),
+        false => Err(FormatError::malformed("origin", format!("{origin} is not a hub's stream"))),
+    }
+}
+
+fn read_origin(reader: &mut Reader<'_>) -> ReadResult<Origin> {
+    check_origin(Origin::read_from(reader)?)
+}
+
+fn read_vector(reader: &mut Reader<'_>) -> ReadResult<VersionVector> {
+    let vector = VersionVector::read_from(reader)?;
+    vector
+        .iter()
+        .try_for_each(|(origin, sequence)| check_origin(origin).and(check_sequence(sequence)).map(drop))?;
+    Ok(vector)
+}
+
+fn write_position(output: &mut Vec<u8>, origin: Origin, sequence: u64) {
+    origin.write_to(output);
+    write_varint(output, sequence);
+}
+
+fn write_error(output: &mut Vec<u8>, error: &SyncError) {
+    output.push(error.code as u8);
+    write_bytes(output, &error.message.as_bytes()[..error.message.floor_char_boundary(MAX_ERROR_BYTES)]);
+}
+
+fn read_error(reader: &mut Reader<'_>) -> ReadResult<SyncError> {
+    let code = read_choice(reader, "error code", &ErrorCode::ALL)?;
+    Ok(SyncError::new(code, reader.read_text("error message", MAX_ERROR_BYTES)?))
+}
+
+fn write_list<T>(output: &mut Vec<u8>, items: &[T], write_item: impl Fn(&mut Vec<u8>, &T)) {
+    write_varint(output, items.len() as u64);
+    items.iter().for_each(|item| write_item(output, item));
+}
+
+fn read_list<T>(
+    reader: &mut Reader<'_>,
+    read_item: impl Fn(&mut Reader<'_>) -> ReadResult<T>,
+) -> ReadResult<Vec<T>> {
+    (0..reader.read_count("list length", MAX_MESSAGE_REFERENCE_COUNT)?).map(|_| read_item(reader)).collect()
+}
+
+fn write_references(output: &mut Vec<u8>, references: &[Reference]) {
+    write_list(output, references, |output, reference| write_reference(output, *reference));
+}
+
+fn read_references(reader: &mut Reader<'_>) -> ReadResult<Vec<Reference>> {
+    read_list(reader, |reader| reader.read_reference("reference"))
+}
+
+fn write_ids(output: &mut Vec<u8>, ids: &[Id]) {
+    write_list(output, ids, |output, id| output.extend_from_slice(&id.0));
+}
+
+fn read_ids(reader: &mut Reader<'_>) -> ReadResult<Vec<Id>> {
+    read_list(reader, |reader| reader.read_id("id"))
+}
+
+fn write_condition(output: &mut Vec<u8>, condition: &Condition) {
+    output.push(condition.position.is_some().into());
+    condition.position.iter().for_each(|&(origin, sequence)| write_position(output, origin, sequence));
+    write_references(output, &condition.durable);
+    write_ids(output, &condition.visible);
+}
+
+fn read_condition(reader: &mut Reader<'_>) -> ReadResult<Condition> {
+    let position = match read_flag(reader)? {
+        true => Some((read_origin(reader)?, read_sequence(reader)?)),
+        false => None,
+    };
+    Ok(Condition { position, durable: read_references(reader)?, visible: read_ids(reader)? })
+}

@@ -1,0 +1,141 @@
+//! The messages that nodes exchange. docs/protocol.md specifies their bytes and their order.
+//!
+//! A minimal client sends [`Message::Hello`], receives [`Message::Welcome`], and then sends [`Message::Push`] and
+//! receives [`Message::Acknowledged`] or [`Message::Rejected`]. It may ignore every other message, and must send
+//! something, such as an empty [`Message::Progress`], at least every 30 seconds.
+
+mod codec;
+
+use bytes::Bytes;
+use serde::Serialize;
+use weir_format::{Batch, Id, Lane, Origin, Reference, VersionVector};
+
+pub use codec::{FRAME_HEADER_BYTES, parse_frame_header};
+
+use crate::SyncError;
+
+/// The version of the wire protocol. Nodes refuse any other.
+pub const PROTOCOL_VERSION: u64 = 1;
+
+/// One message. Cloning is cheap for those that carry records.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Message {
+    /// The first message from the side that connects.
+    Hello(Hello),
+    /// Accepts a connection.
+    Welcome { name: String, state: NodeState },
+    /// Refuses a connection or ends it. The sender then closes it.
+    Refused(SyncError),
+    /// A heartbeat that also returns credit and reports new durable batches.
+    Progress(Progress),
+    /// Between hubs, once a connection: the sender's complete state.
+    Synchronize(PeerState),
+    /// Asks for the feed of the connection's lane: every batch past `vector` that is durable on two hubs.
+    Subscribe { vector: VersionVector },
+    /// Between hubs: asks for the batches of `origin` that follow the sequence number `after`.
+    SubscribeOrigin { origin: Origin, after: u64 },
+    /// Between hubs: ends a [`Message::SubscribeOrigin`].
+    UnsubscribeOrigin { origin: Origin },
+    /// The next batch of a subscribed stream.
+    Batch(Batch),
+    /// Asks a hub to store `records` (see [`weir_format::encode_records`]) durably on two hubs. With
+    /// `require_visible`, the manifests among them must also become visible on both.
+    Push { request_id: u64, require_visible: bool, records: Bytes },
+    /// The push holds on the two named hubs (P1).
+    Acknowledged { request_id: u64, hubs: [String; 2] },
+    /// The request failed. Pushes are idempotent, so a retry is always safe.
+    Rejected { request_id: u64, error: SyncError },
+    /// Between hubs: asks for a [`Message::Confirmed`] as soon as each condition holds on the receiver.
+    Confirm(Vec<(u64, Condition)>),
+    /// The conditions with these numbers hold on the sender.
+    Confirmed(Vec<u64>),
+    /// Asks for the receiver's current vector.
+    Pull { request_id: u64 },
+    /// Answers a [`Message::Pull`].
+    Position { request_id: u64, vector: VersionVector },
+    /// Asks for whole artifacts by id. Unless `is_urgent`, the receiver leaves out what is in flight to the sender.
+    Fetch { is_urgent: bool, references: Vec<Reference> },
+    /// Answers a [`Message::Fetch`], in one or more parts. `is_last` means that the rest was not found.
+    Artifacts { is_last: bool, records: Bytes },
+    /// The sender's visible set at one vector, for comparison with the receiver's.
+    Digest(Digest),
+    /// Asks for a page of the receiver's visible manifests, from the local ordinal `cursor`.
+    ListVisible { cursor: u64 },
+    /// Answers a [`Message::ListVisible`]. An empty page ends the list.
+    VisibleList { next_cursor: u64, ids: Vec<Id> },
+}
+
+/// The introduction of the side that connects.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Hello {
+    /// The repository id of the cluster.
+    pub repository: String,
+    /// A hub's name, or a label that identifies a client in status output.
+    pub name: String,
+    pub lane: Lane,
+    /// A client's token. A hub sends none, and its certificate must name it.
+    pub token: Option<String>,
+}
+
+/// What a node can do at present. The discriminants are part of the wire format.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+#[repr(u8)]
+pub enum NodeState {
+    /// A hub that answers and acknowledges, or a leaf that follows a feed.
+    #[default]
+    Serving = 0,
+    /// A hub that is catching up (I9). It serves only its peers and its status.
+    Recovering = 1,
+    /// A hub with no responsive peer, or a leaf with no feed. It answers reads from what it has.
+    Isolated = 2,
+    /// The disk is full. The node answers reads, and resumes when space returns.
+    DiskFull = 3,
+    /// A write or fsync failed. The node must restart.
+    Failed = 4,
+    /// A removed hub that is waiting for two other hubs to hold all that it has.
+    Draining = 5,
+    /// A removed hub that is safe to shut down.
+    Removed = 6,
+}
+
+/// The body of [`Message::Progress`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    pub state: NodeState,
+    /// The total body length of the batches from this connection that the sender has made durable or discarded.
+    pub consumed_bytes: u64,
+    /// Between hubs: the entries of the sender's durable vector that changed since it last reported.
+    pub durable_changes: VersionVector,
+}
+
+/// The body of [`Message::Synchronize`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PeerState {
+    pub state: NodeState,
+    /// The streams that the sender writes, indexed by lane.
+    pub origins: [Origin; 2],
+    pub durable: VersionVector,
+    /// What the receiver has announced as durable in the past. If it holds less now, its disk lost data (I9).
+    pub remembered: VersionVector,
+}
+
+/// What must hold on a hub for it to count towards the acknowledgement of a push (I7).
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Condition {
+    /// The batch, as origin and sequence number, that must be durable. It holds the push's new artifacts.
+    pub position: Option<(Origin, u64)>,
+    /// Other artifacts that must be durable: those that the first hub already had.
+    pub durable: Vec<Reference>,
+    /// Manifests that must be visible.
+    pub visible: Vec<Id>,
+}
+
+/// The body of [`Message::Digest`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Digest {
+    /// A hash of the sender's durable vector.
+    pub vector_hash: u64,
+    /// The first bytes of the order-independent digest of the sender's visible set.
+    pub visible_hash: u64,
+}
