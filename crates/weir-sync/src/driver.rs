@@ -80,8 +80,9 @@ pub enum Input {
 pub enum Action {
     /// Connect, then send [`Input::Connected`] or [`Input::Disconnected`]. The state machine times the attempt.
     Connect { connection: ConnectionId, endpoint: Endpoint },
-    /// Write `frames`: whole frames, or consecutive parts of them. Credit windows bound the queue, so it needs no
-    /// limit. Coalesce what is queued for a connection into one write.
+    /// Write `frames`: whole frames, or consecutive parts of them. Coalesce what is queued for a connection into
+    /// one write. Credit windows bound the batches in the queue. To bound the replies to a client that does not
+    /// read them, stop reading from it while its queue is longer than any window.
     Send { connection: ConnectionId, frames: Bytes },
     /// Try briefly to write what is queued, then close. It also cancels an [`Action::Connect`].
     Close { connection: ConnectionId },
@@ -127,6 +128,9 @@ pub enum Request {
     /// Replies [`Response::Done`] once the manifest is visible. A leaf fsyncs its feed without delay meanwhile, and
     /// a scoped leaf fetches the manifest.
     WaitUntilVisible { id: Id },
+    /// Replies [`Response::Done`] once everything staged is durable. Send it before a clean exit, so that a leaf
+    /// remembers its latest acknowledgements.
+    Flush,
     /// Scoped leaf: adds `scope` to its scope permanently. Replies [`Response::Done`] once it has fetched that.
     WidenScope { scope: crate::Scope },
 }

@@ -104,7 +104,7 @@ impl AdminChange {
         Ok(change)
     }
 
-    fn write_to(&self, output: &mut Vec<u8>) {
+    pub(crate) fn write_to(&self, output: &mut Vec<u8>) {
         match self {
             Self::AddHub { hub, generation } => {
                 output.push(0);
@@ -130,7 +130,7 @@ impl AdminChange {
         }
     }
 
-    fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
+    pub(crate) fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
         let read_name =
             |reader: &mut Reader<'_>, field| reader.read_text(field, MAX_NAME_BYTES).map(str::to_owned);
         Ok(match reader.read_byte("admin record tag")? {

@@ -6,7 +6,7 @@ use weir_format::limits::{MAX_ERROR_BYTES, MAX_MESSAGE_REFERENCE_COUNT, MAX_NAME
 use weir_format::{Batch, FormatError, Id, Lane, Origin, Reference, VersionVector};
 
 use super::{Condition, Digest, Hello, Message, NodeState, PROTOCOL_VERSION, PeerState, Progress};
-use crate::{ErrorCode, SyncError};
+use crate::{AdminChange, ErrorCode, SyncError};
 
 /// The size of the length that precedes each frame body.
 pub const FRAME_HEADER_BYTES: usize = 4;
@@ -128,11 +128,16 @@ impl Message {
                 write_varint(output, *request_id);
                 vector.write_to(output);
             }
-            Self::Fetch { is_urgent, references } => {
-                output.extend_from_slice(&[16, (*is_urgent).into()]);
+            Self::Fetch { request_id, references } => {
+                output.push(16);
+                write_varint(output, *request_id);
                 write_references(output, references);
             }
-            Self::Artifacts { is_last, .. } => output.extend_from_slice(&[17, (*is_last).into()]),
+            Self::Artifacts { request_id, searched_count, .. } => {
+                output.push(17);
+                write_varint(output, *request_id);
+                write_varint(output, *searched_count);
+            }
             Self::Digest(digest) => {
                 output.push(18);
                 output.extend_from_slice(&digest.vector_hash.to_le_bytes());
@@ -146,6 +151,11 @@ impl Message {
                 output.push(20);
                 write_varint(output, *next_cursor);
                 write_ids(output, ids);
+            }
+            Self::Unsubscribe => output.push(21),
+            Self::HubChanges(changes) => {
+                output.push(22);
+                write_list(output, changes, |output, change| change.write_to(output));
             }
         }
         // Records come last and need no length of their own.
@@ -197,14 +207,20 @@ impl Message {
             13 => Self::Confirmed(read_list(reader, read_request_id)?),
             14 => Self::Pull { request_id: read_request_id(reader)? },
             15 => Self::Position { request_id: read_request_id(reader)?, vector: read_vector(reader)? },
-            16 => Self::Fetch { is_urgent: read_flag(reader)?, references: read_references(reader)? },
-            17 => Self::Artifacts { is_last: read_flag(reader)?, records: read_rest(reader) },
+            16 => Self::Fetch { request_id: read_request_id(reader)?, references: read_references(reader)? },
+            17 => Self::Artifacts {
+                request_id: read_request_id(reader)?,
+                searched_count: reader.read_varint("searched count")?,
+                records: read_rest(reader),
+            },
             18 => Self::Digest(Digest {
                 vector_hash: u64::from_le_bytes(reader.read_array("vector hash")?),
                 visible_hash: u64::from_le_bytes(reader.read_array("visible hash")?),
             }),
             19 => Self::ListVisible { cursor: reader.read_varint("cursor")? },
             20 => Self::VisibleList { next_cursor: reader.read_varint("cursor")?, ids: read_ids(reader)? },
+            21 => Self::Unsubscribe,
+            22 => Self::HubChanges(read_list(reader, AdminChange::read_from)?),
             tag => return Err(FormatError::malformed("message tag", format!("unknown tag {tag}")).into()),
         };
         reader.finish("message")?;

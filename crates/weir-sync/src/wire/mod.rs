@@ -12,7 +12,7 @@ use weir_format::{Batch, Id, Lane, Origin, Reference, VersionVector};
 
 pub use codec::{FRAME_HEADER_BYTES, parse_frame_header};
 
-use crate::SyncError;
+use crate::{AdminChange, SyncError};
 
 /// The version of the wire protocol. Nodes refuse any other.
 pub const PROTOCOL_VERSION: u64 = 1;
@@ -53,16 +53,21 @@ pub enum Message {
     Pull { request_id: u64 },
     /// Answers a [`Message::Pull`].
     Position { request_id: u64, vector: VersionVector },
-    /// Asks for whole artifacts by id. Unless `is_urgent`, the receiver leaves out what is in flight to the sender.
-    Fetch { is_urgent: bool, references: Vec<Reference> },
-    /// Answers a [`Message::Fetch`], in one or more parts. `is_last` means that the rest was not found.
-    Artifacts { is_last: bool, records: Bytes },
+    /// Asks for whole artifacts by id. Hubs also ask clients, for what their deferred manifests lack.
+    Fetch { request_id: u64, references: Vec<Reference> },
+    /// Answers a [`Message::Fetch`]. Those of its first `searched_count` references that are not among `records`
+    /// were not found. The rest did not fit, and can be requested again.
+    Artifacts { request_id: u64, searched_count: u64, records: Bytes },
     /// The sender's visible set at one vector, for comparison with the receiver's.
     Digest(Digest),
     /// Asks for a page of the receiver's visible manifests, from the local ordinal `cursor`.
     ListVisible { cursor: u64 },
     /// Answers a [`Message::ListVisible`]. An empty page ends the list.
     VisibleList { next_cursor: u64, ids: Vec<Id> },
+    /// Ends a [`Message::Subscribe`].
+    Unsubscribe,
+    /// From a hub to a client: the changes to the configured list of hubs.
+    HubChanges(Vec<AdminChange>),
 }
 
 /// The introduction of the side that connects.
