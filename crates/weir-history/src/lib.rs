@@ -27,6 +27,7 @@ mod memory;
 mod merge;
 mod patch;
 mod repository;
+mod store;
 mod text;
 mod tree;
 

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use weir_format::{Artifact, Id, Kind, Record, Reference};
+use weir_format::{Artifact, Id, Kind, Manifest, Record, Reference};
 
 use crate::{GraphNode, History, HistoryError, RecordSink, Repository, Result};
 
@@ -18,7 +18,23 @@ struct State {
     nodes: HashMap<Id, GraphNode>,
     timeline: Vec<Id>,
     written_bytes: u64,
-    has_hidden_manifests: bool,
+}
+
+impl State {
+    fn link_manifest(&mut self, manifest: &Manifest) {
+        let header = manifest.header();
+        let parent_nodes = header.parents.iter().map(|parent| self.nodes.get(parent));
+        let node = GraphNode {
+            parents: header.parents.clone(),
+            generation: parent_nodes.clone().flatten().map(|node| node.generation).max().unwrap_or(0) + 1,
+            has_complete_history: { parent_nodes }
+                .all(|node| node.is_some_and(|node| node.has_complete_history)),
+            time_microseconds: header.time_microseconds,
+        };
+        if self.nodes.insert(manifest.id(), node).is_none() {
+            self.timeline.push(manifest.id());
+        }
+    }
 }
 
 impl MemoryRepository {
@@ -33,11 +49,16 @@ impl MemoryRepository {
         self.0.write().artifacts.remove(&reference)
     }
 
-    /// Removes the manifest `id` from the graph, as if it were beyond a scoped leaf's horizon.
-    pub fn hide_manifest(&self, id: Id) {
-        let mut state = self.0.write();
-        state.nodes.remove(&id);
-        state.has_hidden_manifests = true;
+    /// Returns a copy with the graph of a scoped leaf on which exactly `ids` became visible, in that order.
+    pub fn create_scoped_copy(&self, ids: &[Id]) -> Self {
+        let mut state = State { artifacts: self.0.read().artifacts.clone(), ..State::default() };
+        for &id in ids {
+            if let Some(Artifact::Manifest(manifest)) = state.artifacts.get(&Reference::manifest(id)).cloned()
+            {
+                state.link_manifest(&manifest);
+            }
+        }
+        Self(RwLock::new(state))
     }
 
     /// Returns every manifest's id, in the order of first writing.
@@ -63,10 +84,6 @@ impl Repository for MemoryRepository {
     fn get_graph_node(&self, id: Id) -> Result<Option<GraphNode>> {
         Ok(self.0.read().nodes.get(&id).cloned())
     }
-
-    fn has_complete_history(&self) -> bool {
-        !self.0.read().has_hidden_manifests
-    }
 }
 
 impl RecordSink for MemoryRepository {
@@ -81,16 +98,7 @@ impl RecordSink for MemoryRepository {
             });
         }
         if let Artifact::Manifest(manifest) = &artifact {
-            let header = manifest.header();
-            let generations = header.parents.iter().filter_map(|id| Some(state.nodes.get(id)?.generation));
-            let node = GraphNode {
-                generation: generations.max().unwrap_or(0) + 1,
-                parents: header.parents.clone(),
-                time_microseconds: header.time_microseconds,
-            };
-            if state.nodes.insert(record.id, node).is_none() {
-                state.timeline.push(record.id);
-            }
+            state.link_manifest(manifest);
         }
         state.written_bytes += record.get_encoded_length() as u64;
         state.artifacts.insert(record.reference(), artifact);

@@ -8,8 +8,10 @@ use crate::Result;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GraphNode {
     pub parents: Vec<Id>,
-    /// Greater than every parent's generation if [`Repository::has_complete_history`]; otherwise only a hint.
+    /// Greater than every ancestor's generation if `has_complete_history`; otherwise only a hint.
     pub generation: u64,
+    /// Whether every ancestor became visible before this manifest. It can be false only on a scoped leaf.
+    pub has_complete_history: bool,
     pub time_microseconds: i64,
 }
 
@@ -23,9 +25,6 @@ pub trait Repository: Send + Sync {
 
     /// Returns the graph node of the manifest `id`, or `None` if it is not visible.
     fn get_graph_node(&self, id: Id) -> Result<Option<GraphNode>>;
-
-    /// Returns whether every manifest became visible after all its parents. It is false on a scoped leaf.
-    fn has_complete_history(&self) -> bool;
 }
 
 /// The destination of new artifacts.
