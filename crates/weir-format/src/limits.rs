@@ -53,3 +53,21 @@ pub const MAX_ERROR_BYTES: usize = 2048;
 pub const MAX_MESSAGE_REFERENCE_COUNT: usize = 1 << 20;
 /// The most unacknowledged pushes on one client connection.
 pub const MAX_PENDING_PUSH_COUNT: usize = 16_384;
+/// The fewest hubs in a cluster: an acknowledgement needs two copies.
+pub const MIN_HUB_COUNT: usize = 2;
+/// The most hubs in a cluster, which is a full mesh.
+pub const MAX_HUB_COUNT: usize = 64;
+/// The longest hub name, which is a DNS label.
+pub const MAX_HUB_NAME_BYTES: usize = 63;
+/// The largest configuration file.
+pub const MAX_CONFIG_FILE_BYTES: usize = 1 << 20;
+/// The most client connections of one hub or relay, if its descriptor limit allows. Hubs' connections are exempt.
+pub const MAX_CLIENT_CONNECTION_COUNT: usize = 16_384;
+/// The most concurrent TLS handshakes of one hub. One more aborts the oldest.
+pub const MAX_HANDSHAKE_COUNT: usize = 4096;
+/// The longest TLS handshake.
+pub const MAX_HANDSHAKE_SECONDS: u64 = 10;
+/// The memory for large frames that clients are sending to one node. A further frame waits.
+pub const MAX_CLIENT_FRAME_MEMORY_BYTES: usize = 4 * MAX_FRAME_BYTES;
+/// The most unsent bytes on one connection. A peer that does not read is then disconnected.
+pub const MAX_SEND_QUEUE_BYTES: usize = 2 * MAX_FRAME_BYTES;

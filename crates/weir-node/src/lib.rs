@@ -1,1 +1,32 @@
-//! The hub and leaf runtime of weir: sockets, TLS, threads and configuration.
+//! The hub and leaf runtime of weir: configuration, TLS, sockets and threads around the state machines of
+//! [`weir_sync`].
+//!
+//! [`run_hub`] runs a hub on the caller's tokio runtime. [`LeafHandle`] runs a leaf on a thread of its own and
+//! has blocking methods. [`WireClient`] talks to a hub without a store.
+
+mod certificates;
+mod client;
+mod config;
+mod descriptors;
+mod driver;
+mod error;
+mod files;
+mod frames;
+mod hub;
+mod leaf;
+mod metrics;
+pub mod provision;
+mod storage;
+pub mod tls;
+mod unix_socket;
+
+pub use certificates::CertifiedKey;
+pub use client::{WireClient, WireReceiver, WireSender};
+pub use config::{AdminConfig, ClientConfig, HubConfig, ScopeConfig, parse_address, validate_hubs};
+pub use driver::{PendingRequest, StopReason, get_unix_time};
+pub use error::{IoContext, NodeError};
+pub use files::write_private_file;
+pub use hub::{HttpHandler, HubHandle, RecentPushes, RunningHub, run_hub};
+pub use leaf::{Connectivity, LEAF_CONFIG_FILE, LEAF_DIRECTORY, LEAF_STORE_DIRECTORY, LeafHandle};
+pub use storage::lock_directory;
+pub use unix_socket::{bind_unix_socket, connect_unix_socket};

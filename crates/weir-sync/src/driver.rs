@@ -144,3 +144,13 @@ pub enum Response {
         hubs: Vec<String>,
     },
 }
+
+impl Response {
+    /// Returns the hubs of an acknowledgement, and none for any other response.
+    pub fn into_hubs(self) -> Vec<String> {
+        match self {
+            Self::Acknowledged { hubs } => hubs,
+            _ => Vec::new(),
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! The cluster's certificate authority and the certificates that identify hubs.
+//!
+//! A hub's identity is the DNS name `NAME.hub.weir.internal` in its certificate, so it does not depend on
+//! the address through which the hub is reached. The certificate also names the hub's host, for HTTPS
+//! clients. Certificates are valid from 1975 to 4096: a wrong clock must not partition the cluster, and
+//! removal from the membership, not expiry, revokes a hub.
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
+    KeyPair, KeyUsagePurpose,
+};
+use rustls::pki_types::CertificateDer;
+
+use crate::config::parse_address;
+use crate::error::NodeError;
+use weir_sync::HubAddress;
+
+pub(crate) const HUB_IDENTITY_SUFFIX: &str = ".hub.weir.internal";
+
+/// A certificate and its private key, both as PEM text.
+#[derive(Clone)]
+pub struct CertifiedKey {
+    pub certificate: String,
+    pub private_key: String,
+}
+
+/// Generates a self-signed certificate authority whose subject names `repository`.
+pub fn generate_authority(repository: &str) -> Result<CertifiedKey, NodeError> {
+    let generate = || -> Result<CertifiedKey, rcgen::Error> {
+        let key = KeyPair::generate()?;
+        let mut parameters = CertificateParams::default();
+        parameters.distinguished_name = build_subject(&format!("weir cluster {repository:.16}"));
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        Ok(CertifiedKey {
+            certificate: parameters.self_signed(&key)?.pem(),
+            private_key: key.serialize_pem(),
+        })
+    };
+    generate().map_err(|error| {
+        NodeError::InvalidArgument(format!("cannot generate a certificate authority: {error}"))
+    })
+}
+
+/// Generates a key for `hub` and a certificate that is valid for both ends of a TLS connection.
+pub fn issue_hub_certificate(authority: &CertifiedKey, hub: &HubAddress) -> Result<CertifiedKey, NodeError> {
+    let issue = || -> Result<CertifiedKey, rcgen::Error> {
+        let issuer =
+            Issuer::from_ca_cert_pem(&authority.certificate, KeyPair::from_pem(&authority.private_key)?)?;
+        let key = KeyPair::generate()?;
+        let mut parameters = CertificateParams::new([
+            format_hub_identity(&hub.name),
+            parse_address(&hub.address).map_or("", |(host, _)| host).to_owned(),
+        ])?;
+        parameters.distinguished_name = build_subject(&hub.name);
+        parameters.is_ca = IsCa::ExplicitNoCa;
+        parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        parameters.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        parameters.use_authority_key_identifier_extension = true;
+        let certificate = parameters.signed_by(&key, &issuer)?.pem();
+        Ok(CertifiedKey { certificate, private_key: key.serialize_pem() })
+    };
+    issue().map_err(|error| {
+        NodeError::InvalidArgument(format!("cannot issue a certificate for hub {}: {error}", hub.name))
+    })
+}
+
+/// Returns the DNS name under which the hub `hub_name` proves its identity.
+pub(crate) fn format_hub_identity(hub_name: &str) -> String {
+    format!("{hub_name}{HUB_IDENTITY_SUFFIX}")
+}
+
+/// Returns the hub name in `certificate`. Does not verify the certificate.
+pub(crate) fn parse_hub_name(certificate: &CertificateDer<'_>) -> Option<String> {
+    let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+    certificate.valid_dns_names().find_map(|name| name.strip_suffix(HUB_IDENTITY_SUFFIX)).map(str::to_owned)
+}
+
+fn build_subject(common_name: &str) -> DistinguishedName {
+    let mut subject = DistinguishedName::new();
+    subject.push(DnType::CommonName, common_name);
+    subject
+}

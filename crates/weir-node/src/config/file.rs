@@ -1,0 +1,67 @@
+//! Reading and writing TOML configuration files.
+//!
+//! Files that passed through an editor, a shell redirection or a clipboard still load: byte order marks,
+//! UTF-16, CRLF and indented PEM text are accepted. Errors never quote the file, which holds secrets.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::Path;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
+use weir_format::limits::MAX_CONFIG_FILE_BYTES;
+
+use crate::error::{IoContext, NodeError};
+use crate::files::write_private_file;
+
+/// Parses the file at `path` and passes the result to `validate`, whose error gets the path added.
+pub(crate) fn load_toml<T: DeserializeOwned>(
+    path: &Path,
+    validate: impl FnOnce(&mut T) -> Result<(), NodeError>,
+) -> Result<T, NodeError> {
+    let build_error = |reason: String| NodeError::InvalidConfig { path: path.to_owned(), reason };
+    let mut bytes = Vec::new();
+    File::open(path)
+        .and_then(|file| file.take(MAX_CONFIG_FILE_BYTES as u64 + 1).read_to_end(&mut bytes))
+        .with_operation(|| format!("read {}", path.display()))?;
+    if bytes.len() > MAX_CONFIG_FILE_BYTES {
+        return Err(build_error(format!("it is larger than {MAX_CONFIG_FILE_BYTES} bytes")));
+    }
+    let text = decode_text(&bytes).ok_or_else(|| build_error("it is not UTF-8 or UTF-16 text".into()))?;
+    let mut value =
+        toml::from_str(&text).map_err(|error| match error.span().filter(|span| span.end > 0) {
+            Some(span) => {
+                let line_number = text.bytes().take(span.start).filter(|&byte| byte == b'\n').count() + 1;
+                build_error(format!("line {line_number}: {}", error.message()))
+            }
+            None => build_error(error.message().to_owned()),
+        })?;
+    validate(&mut value).map_err(|error| build_error(error.to_string()))?;
+    Ok(value)
+}
+
+/// Writes `value` with mode 0600 below the one-line `comment`.
+pub(crate) fn save_toml<T: Serialize>(path: &Path, comment: &str, value: &T) -> Result<(), NodeError> {
+    let text = toml::to_string(value)
+        .map_err(|error| NodeError::InvalidConfig { path: path.to_owned(), reason: error.to_string() })?;
+    write_private_file(path, format!("# {comment}\n{text}").as_bytes())
+}
+
+/// Deserializes text without blank lines and without the whitespace around each line.
+pub(crate) fn deserialize_pem<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+    let text = String::deserialize(deserializer)?;
+    Ok(text.lines().map(str::trim).filter(|line| !line.is_empty()).flat_map(|line| [line, "\n"]).collect())
+}
+
+fn decode_text(bytes: &[u8]) -> Option<String> {
+    let decode_utf16 = |bytes: &[u8], decode_unit: fn([u8; 2]) -> u16| {
+        let (units, remainder) = bytes.as_chunks::<2>();
+        let units = units.iter().copied().map(decode_unit);
+        char::decode_utf16(units).collect::<Result<String, _>>().ok().filter(|_| remainder.is_empty())
+    };
+    match bytes {
+        [0xff, 0xfe, rest @ ..] => decode_utf16(rest, u16::from_le_bytes),
+        [0xfe, 0xff, rest @ ..] => decode_utf16(rest, u16::from_be_bytes),
+        [0xef, 0xbb, 0xbf, rest @ ..] | rest => String::from_utf8(rest.to_vec()).ok(),
+    }
+}

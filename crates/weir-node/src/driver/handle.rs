@@ -1,0 +1,195 @@
+//! Access to a running state machine from other tasks and threads.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use weir_format::limits::MAX_CLIENT_FRAME_MEMORY_BYTES;
+use weir_store::Store;
+use weir_sync::{ConnectionId, HubAddress, Input, Request, Response, SharedState, Status, SyncError};
+
+use super::{Callback, Event, StopReason};
+use crate::error::NodeError;
+use crate::metrics::StageMetrics;
+
+/// A cloneable handle to a driver.
+#[derive(Clone)]
+pub(crate) struct DriverHandle(Arc<Fields>);
+
+struct Fields {
+    store: Store,
+    shared: SharedState,
+    events: mpsc::UnboundedSender<Event>,
+    metrics: StageMetrics,
+    client_frame_memory: Arc<Semaphore>,
+    /// Numbers requests and inbound connections.
+    next_id: AtomicU64,
+    visible_count: watch::Sender<u64>,
+    stop_reason: watch::Sender<Option<StopReason>>,
+    learned_hubs: Mutex<Option<Vec<HubAddress>>>,
+}
+
+impl DriverHandle {
+    pub(super) fn new(store: Store, shared: SharedState, events: mpsc::UnboundedSender<Event>) -> Self {
+        Self(Arc::new(Fields {
+            visible_count: watch::Sender::new(store.get_visible_count()),
+            store,
+            shared,
+            events,
+            metrics: StageMetrics::default(),
+            client_frame_memory: Arc::new(Semaphore::new(MAX_CLIENT_FRAME_MEMORY_BYTES)),
+            next_id: AtomicU64::new(0),
+            stop_reason: watch::Sender::new(None),
+            learned_hubs: Mutex::new(None),
+        }))
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.0.store
+    }
+
+    pub fn shared(&self) -> &SharedState {
+        &self.0.shared
+    }
+
+    pub fn metrics(&self) -> &StageMetrics {
+        &self.0.metrics
+    }
+
+    pub fn subscribe_visible_count(&self) -> watch::Receiver<u64> {
+        self.0.visible_count.subscribe()
+    }
+
+    pub fn get_learned_hubs(&self) -> Option<Vec<HubAddress>> {
+        self.0.learned_hubs.lock().clone()
+    }
+
+    pub async fn get_status(&self) -> Result<Status, NodeError> {
+        let (sender, receiver) = oneshot::channel();
+        self.send_event(Event::GetStatus(Box::new(|status| drop(sender.send(status)))));
+        receiver.await.map_err(|_| NodeError::Stopped)
+    }
+
+    /// Returns after the state machine has applied everything that was sent to it before.
+    pub fn get_status_blocking(&self) -> Result<Status, NodeError> {
+        let (sender, receiver) = sync_channel(1);
+        self.send_event(Event::GetStatus(Box::new(move |status| drop(sender.send(status)))));
+        receiver.recv().map_err(|_| NodeError::Stopped)
+    }
+
+    /// Runs `request` for at most `timeout`. Dropping the future cancels it.
+    pub async fn run_request(&self, request: Request, timeout: Duration) -> Result<Response, NodeError> {
+        let (sender, receiver) = oneshot::channel();
+        let mut guard = self.send_request(request, Box::new(|result| drop(sender.send(result))));
+        match tokio::time::timeout(timeout, receiver).await {
+            Ok(result) => guard.finish(result.ok()),
+            Err(_) => Err(NodeError::Timeout { timeout, detail: self.get_status().await?.detail }),
+        }
+    }
+
+    /// Starts `request`, for a thread that waits by blocking.
+    pub fn begin_request(&self, request: Request) -> PendingRequest {
+        let (sender, receiver) = sync_channel(1);
+        let guard = self.send_request(request, Box::new(move |result| drop(sender.send(result))));
+        PendingRequest { guard, receiver }
+    }
+
+    pub fn request_stop(&self) {
+        self.send_event(Event::Stop(StopReason::Requested));
+    }
+
+    pub fn get_stop_reason(&self) -> Option<StopReason> {
+        self.0.stop_reason.borrow().clone()
+    }
+
+    pub async fn wait_until_stopped(&self) -> StopReason {
+        let mut receiver = self.0.stop_reason.subscribe();
+        let reason = receiver.wait_for(Option::is_some).await.ok().and_then(|reason| reason.clone());
+        reason.expect("the handle keeps the sender, and the value is set")
+    }
+
+    fn send_request(&self, request: Request, reply: Callback<Result<Response, SyncError>>) -> RequestGuard {
+        let request_id = self.0.next_id.fetch_add(1, Ordering::Relaxed);
+        self.send_event(Event::Request { request_id, request, reply });
+        RequestGuard { handle: self.clone(), request_id, is_finished: false }
+    }
+
+    /// After a stop the event is dropped, which fails its callback's receiver.
+    pub(super) fn send_event(&self, event: Event) {
+        let _ = self.0.events.send(event);
+    }
+
+    pub(super) fn send_input(&self, input: Input) {
+        self.send_event(Event::Input(input));
+    }
+
+    pub(super) fn allocate_inbound_id(&self) -> ConnectionId {
+        ConnectionId::Inbound(self.0.next_id.fetch_add(1, Ordering::Relaxed))
+    }
+
+    pub(super) fn client_frame_memory(&self) -> &Arc<Semaphore> {
+        &self.0.client_frame_memory
+    }
+
+    pub(super) fn publish_visible_count(&self) {
+        self.0.visible_count.send_replace(self.0.store.get_visible_count());
+    }
+
+    pub(super) fn set_learned_hubs(&self, hubs: Vec<HubAddress>) {
+        *self.0.learned_hubs.lock() = Some(hubs);
+    }
+
+    pub(super) fn set_stopped(&self, reason: StopReason) {
+        self.0.stop_reason.send_replace(Some(reason));
+    }
+}
+
+/// Cancels its request when dropped, unless the request has finished.
+struct RequestGuard {
+    handle: DriverHandle,
+    request_id: u64,
+    is_finished: bool,
+}
+
+impl RequestGuard {
+    /// `result` is `None` if the driver dropped the request.
+    fn finish(&mut self, result: Option<Result<Response, SyncError>>) -> Result<Response, NodeError> {
+        self.is_finished = true;
+        Ok(result.ok_or(NodeError::Stopped)??)
+    }
+}
+
+impl Drop for RequestGuard {
+    fn drop(&mut self) {
+        if !self.is_finished {
+            self.handle.send_input(Input::CancelRequest { request_id: self.request_id });
+        }
+    }
+}
+
+/// A request that a leaf is working on. Dropping it stops the wait; a write may still take effect.
+#[must_use]
+pub struct PendingRequest {
+    guard: RequestGuard,
+    receiver: Receiver<Result<Response, SyncError>>,
+}
+
+impl PendingRequest {
+    /// Blocks until the request finishes. After [`NodeError::Timeout`] it may be called again.
+    pub fn wait(&mut self, timeout: Duration) -> Result<Response, NodeError> {
+        match self.receiver.recv_timeout(timeout) {
+            Err(RecvTimeoutError::Timeout) => {
+                // The status takes a round trip through the state machine, so a zero timeout gets one poll too.
+                let detail = self.guard.handle.get_status_blocking()?.detail;
+                match self.receiver.try_recv() {
+                    Ok(result) => self.guard.finish(Some(result)),
+                    Err(_) => Err(NodeError::Timeout { timeout, detail }),
+                }
+            }
+            result => self.guard.finish(result.ok()),
+        }
+    }
+}

@@ -1,0 +1,256 @@
+//! Runs a hub's or a leaf's state machine on real sockets, threads and clocks.
+//!
+//! One task owns the state machine. Everything else sends it [`Event`]s: a task for each connection, which
+//! also decrypts and verifies; the flush thread; background jobs; and [`DriverHandle`]s. It applies all
+//! queued events before it polls for actions, so batches and writes grow with the load and nothing waits
+//! for a timer when there is none.
+
+mod connection;
+mod dialer;
+mod handle;
+mod jobs;
+mod receive;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Instant, SystemTime};
+
+use bytes::Bytes;
+use tokio::sync::{mpsc, watch};
+use weir_sync::{Action, ConnectionId, Input, LogLevel, Request, Response, StateMachine, Status, SyncError};
+
+pub(crate) use dialer::Dialer;
+pub(crate) use handle::DriverHandle;
+pub use handle::PendingRequest;
+
+use crate::error::NodeError;
+use crate::metrics::Stage;
+use connection::ConnectionHandle;
+use jobs::JobRunner;
+use receive::ReceivePermit;
+
+/// Bounds the delay that a backlog of events adds to the first one's actions.
+const MAX_EVENTS_PER_POLL: usize = 512;
+
+/// Why a node stopped.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StopReason {
+    /// It was asked to.
+    Requested,
+    /// A write or fsync failed. No job is running, so the store may be opened again.
+    StoreFailed(String),
+    /// A bug. Jobs may still be running, so the process must exit.
+    Panicked,
+}
+
+type Callback<T> = Box<dyn FnOnce(T) + Send>;
+
+enum Event {
+    Input(Input),
+    Frame { input: Input, verified_time: Instant, permit: ReceivePermit },
+    Accepted { connection: ConnectionId, certified_hub: Option<String>, handle: ConnectionHandle },
+    Request { request_id: u64, request: Request, reply: Callback<Result<Response, SyncError>> },
+    GetStatus(Callback<Status>),
+    Stop(StopReason),
+}
+
+/// Starts a task on the current runtime that drives `machine`, whose clock began at `start_time`.
+/// `recorded_position` receives each [`Action::RecordPosition`].
+pub(crate) fn start_driver(
+    machine: impl StateMachine + 'static,
+    start_time: Instant,
+    dialer: Dialer,
+    recorded_position: Option<watch::Sender<Bytes>>,
+) -> Result<DriverHandle, NodeError> {
+    let (event_sender, events) = mpsc::unbounded_channel();
+    let handle = DriverHandle::new(machine.store().clone(), machine.shared().clone(), event_sender);
+    let driver = Driver {
+        machine,
+        start_time,
+        unix_time: 0,
+        jobs: JobRunner::start(handle.clone())?,
+        handle: handle.clone(),
+        dialer: Arc::new(dialer),
+        recorded_position,
+        connections: HashMap::new(),
+        replies: HashMap::new(),
+        status_replies: Vec::new(),
+        permits: Vec::new(),
+        stop_reason: None,
+    };
+    let task = tokio::spawn(driver.run(events));
+    let stopped_handle = handle.clone();
+    tokio::spawn(async move { stopped_handle.set_stopped(task.await.unwrap_or(StopReason::Panicked)) });
+    Ok(handle)
+}
+
+/// Returns the wall clock in seconds since the Unix epoch.
+pub fn get_unix_time() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs())
+}
+
+struct Driver<M> {
+    machine: M,
+    start_time: Instant,
+    /// The wall clock as the state machine last heard it.
+    unix_time: u64,
+    handle: DriverHandle,
+    jobs: JobRunner,
+    dialer: Arc<Dialer>,
+    recorded_position: Option<watch::Sender<Bytes>>,
+    connections: HashMap<ConnectionId, ConnectionHandle>,
+    replies: HashMap<u64, Callback<Result<Response, SyncError>>>,
+    status_replies: Vec<Callback<Status>>,
+    /// Held for the frames of this iteration until their actions have been performed.
+    permits: Vec<ReceivePermit>,
+    stop_reason: Option<StopReason>,
+}
+
+impl<M: StateMachine> Driver<M> {
+    async fn run(mut self, mut events: mpsc::UnboundedReceiver<Event>) -> StopReason {
+        let mut received = Vec::new();
+        let mut actions = Vec::new();
+        let mut timer = std::pin::pin!(tokio::time::sleep_until(self.start_time.into()));
+        loop {
+            self.run_iteration(&mut received, &mut actions);
+            if let Some(reason) = self.stop_reason.clone() {
+                self.connections.clear();
+                self.replies.clear();
+                if reason == StopReason::Panicked || self.jobs.is_idle() {
+                    return reason;
+                }
+                events.recv_many(&mut received, MAX_EVENTS_PER_POLL).await;
+                continue;
+            }
+            let timeout = self.machine.get_next_timeout();
+            if timeout <= self.start_time.elapsed() {
+                // The timer would round this up to the next millisecond.
+                tokio::task::yield_now().await;
+                received.extend(std::iter::from_fn(|| events.try_recv().ok()).take(MAX_EVENTS_PER_POLL));
+                continue;
+            }
+            // A timer that fires early costs one empty iteration, which is cheaper than moving it every time.
+            let deadline = self.start_time.checked_add(timeout).map(tokio::time::Instant::from_std);
+            if let Some(deadline) =
+                deadline.filter(|&deadline| timer.is_elapsed() || deadline < timer.deadline())
+            {
+                timer.as_mut().reset(deadline);
+            }
+            tokio::select! {
+                biased;
+                _ = events.recv_many(&mut received, MAX_EVENTS_PER_POLL) => {}
+                () = &mut timer, if deadline.is_some() => {}
+            }
+        }
+    }
+
+    fn run_iteration(&mut self, events: &mut Vec<Event>, actions: &mut Vec<Action>) {
+        let iteration_start = Instant::now();
+        let unix_time = get_unix_time();
+        if std::mem::replace(&mut self.unix_time, unix_time) != unix_time {
+            self.apply_input(Input::WallClock { unix_time });
+        }
+        for event in events.drain(..) {
+            self.handle_event(event);
+        }
+        // A requested stop still polls, so that a checkpoint in progress is completed.
+        if !self.has_failed() {
+            self.machine.poll_actions(self.start_time.elapsed(), actions);
+        }
+        for action in actions.drain(..) {
+            self.perform_action(action);
+        }
+        self.permits.clear();
+        for reply in self.status_replies.drain(..) {
+            reply(self.machine.get_status(self.start_time.elapsed()));
+        }
+        self.handle.metrics().observe(Stage::StateMachine, iteration_start);
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::Input(input) => {
+                match &input {
+                    Input::Disconnected { connection, .. } => drop(self.connections.remove(connection)),
+                    Input::CancelRequest { request_id } => drop(self.replies.remove(request_id)),
+                    Input::JobFinished(_) => self.jobs.count_finished_job(),
+                    _ => {}
+                }
+                self.apply_input(input);
+            }
+            Event::Frame { input, verified_time, permit } => {
+                self.handle.metrics().observe(Stage::Queue, verified_time);
+                self.permits.push(permit);
+                self.apply_input(input);
+            }
+            Event::Accepted { connection, certified_hub, handle } => {
+                self.connections.insert(connection, handle);
+                self.apply_input(Input::Accepted { connection, certified_hub });
+            }
+            Event::Request { request_id, request, reply } => {
+                if self.stop_reason.is_none() {
+                    self.replies.insert(request_id, reply);
+                    self.apply_input(Input::Request { request_id, request });
+                }
+            }
+            Event::GetStatus(reply) => self.status_replies.push(reply),
+            Event::Stop(reason) => self.begin_stop(reason),
+        }
+    }
+
+    fn perform_action(&mut self, action: Action) {
+        match action {
+            Action::Connect { connection, endpoint } => {
+                let handle = self.dialer.clone().start_connection(&self.handle, connection, endpoint);
+                self.connections.insert(connection, handle);
+            }
+            Action::Send { connection, frames } => {
+                if self.connections.get(&connection).is_some_and(|handle| !handle.enqueue_frames(frames)) {
+                    self.connections.remove(&connection);
+                    let reason = "the other side does not read, and the send queue is full".to_owned();
+                    self.handle.send_input(Input::Disconnected { connection, reason });
+                }
+            }
+            Action::Close { connection } => drop(self.connections.remove(&connection)),
+            Action::RunJob(job) => self.jobs.start_job(job),
+            Action::Reply { request_id, result } => {
+                if let Some(reply) = self.replies.remove(&request_id) {
+                    reply(result);
+                }
+            }
+            Action::Visible(_) => self.handle.publish_visible_count(),
+            Action::RecordPosition(position) => {
+                if let Some(sender) = &self.recorded_position {
+                    sender.send_replace(position);
+                }
+            }
+            Action::HubsChanged(hubs) => self.handle.set_learned_hubs(hubs),
+            Action::Log { level: LogLevel::Info, message } => tracing::info!("{message}"),
+            Action::Log { level: LogLevel::Warning, message } => tracing::warn!("{message}"),
+            Action::Stop { reason } => {
+                tracing::error!(reason, "the store failed");
+                self.begin_stop(StopReason::StoreFailed(reason));
+            }
+        }
+    }
+
+    fn apply_input(&mut self, input: Input) {
+        if !self.has_failed() {
+            self.machine.handle_input(self.start_time.elapsed(), input);
+        }
+    }
+
+    fn has_failed(&self) -> bool {
+        self.stop_reason.as_ref().is_some_and(|reason| *reason != StopReason::Requested)
+    }
+
+    fn begin_stop(&mut self, reason: StopReason) {
+        if reason == StopReason::Requested {
+            // The stop waits for the job that this starts, so the reply is not needed.
+            self.apply_input(Input::Request { request_id: u64::MAX, request: Request::Flush });
+        }
+        if !self.has_failed() || reason == StopReason::Panicked {
+            self.stop_reason = Some(reason);
+        }
+    }
+}

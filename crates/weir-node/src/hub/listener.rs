@@ -1,0 +1,158 @@
+//! Accepting TLS connections, within limits, and routing each by its ALPN name.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinSet;
+use tokio_rustls::TlsAcceptor;
+use weir_format::limits::{MAX_HANDSHAKE_COUNT, MAX_HANDSHAKE_SECONDS};
+use weir_sync::{ErrorCode, Message, SyncError};
+
+use super::{HttpHandler, HubHandle};
+use crate::certificates::parse_hub_name;
+use crate::descriptors::{ACCEPT_RETRY_DELAY, get_client_connection_limit, get_handshake_limit};
+use crate::error::{IoContext, NodeError};
+use crate::metrics::Stage;
+use crate::storage::{RELEASE_POLL_INTERVAL, RELEASE_TIMEOUT};
+use crate::tls::{ServerStream, WIRE_PROTOCOL, prepare_socket};
+
+/// How long a client that is over the limit gets to read the refusal.
+const REFUSAL_TIMEOUT: Duration = Duration::from_millis(500);
+const HTTP_OVERLOADED: &[u8] =
+    b"HTTP/1.1 503 Service Unavailable\r\nretry-after: 1\r\ncontent-length: 0\r\nconnection: close\r\n\r\n";
+
+/// Listens on `address`, waiting briefly for a killed predecessor to release it.
+pub(super) async fn bind_listener(address: SocketAddr) -> Result<TcpListener, NodeError> {
+    let bind = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(MAX_HANDSHAKE_COUNT as u32)
+    };
+    let deadline = Instant::now() + RELEASE_TIMEOUT;
+    loop {
+        match bind() {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse && Instant::now() < deadline => {
+                tokio::time::sleep(RELEASE_POLL_INTERVAL).await;
+            }
+            result => return result.with_operation(|| format!("listen on {address}")),
+        }
+    }
+}
+
+/// Serves connections forever. Dropping the future ends them all.
+///
+/// At the handshake limit the oldest handshake is aborted, so that silent connections cannot keep peers out.
+pub(super) async fn accept_connections(
+    hub: &HubHandle,
+    listener: TcpListener,
+    tls_config: Arc<rustls::ServerConfig>,
+    http_handler: HttpHandler,
+) {
+    let handshake_limit = get_handshake_limit();
+    let admission = Admission {
+        hub: hub.clone(),
+        acceptor: TlsAcceptor::from(tls_config),
+        client_permits: Arc::new(Semaphore::new(get_client_connection_limit())),
+    };
+    let (mut handshakes, mut connections) = (JoinSet::new(), JoinSet::new());
+    let mut handshakes_by_age = BTreeMap::new();
+    let mut accepted_count = 0u64;
+    loop {
+        tokio::select! {
+            biased;
+            Some(_) = connections.join_next() => {}
+            Some(result) = handshakes.join_next() => {
+                let Ok((number, admitted)) = result else { continue };
+                handshakes_by_age.remove(&number);
+                if let Some(admitted) = admitted {
+                    connections.spawn(serve_connection(hub.clone(), admitted, http_handler.clone()));
+                }
+            }
+            result = listener.accept() => match result {
+                Ok((socket, _)) => {
+                    accepted_count += 1;
+                    let handshake = admission.clone().admit_connection(socket);
+                    let task = handshakes.spawn(async move { (accepted_count, handshake.await) });
+                    handshakes_by_age.insert(accepted_count, task);
+                    if handshakes_by_age.len() > handshake_limit {
+                        handshakes_by_age.pop_first().inspect(|(_, oldest)| oldest.abort());
+                    }
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            },
+        }
+    }
+}
+
+#[derive(Clone)]
+struct Admission {
+    hub: HubHandle,
+    acceptor: TlsAcceptor,
+    client_permits: Arc<Semaphore>,
+}
+
+struct AdmittedConnection {
+    stream: ServerStream,
+    certified_hub: Option<String>,
+    _client_permit: Option<OwnedSemaphorePermit>,
+}
+
+impl Admission {
+    async fn admit_connection(self, socket: TcpStream) -> Option<AdmittedConnection> {
+        let start_time = Instant::now();
+        let handshake = self.acceptor.accept(prepare_socket(socket).ok()?);
+        let result = tokio::time::timeout(Duration::from_secs(MAX_HANDSHAKE_SECONDS), handshake).await;
+        let metrics = self.hub.driver.metrics();
+        let Ok(Ok(stream)) = result else {
+            metrics.failed_handshakes.inc();
+            return None;
+        };
+        metrics.observe(Stage::Handshake, start_time);
+        let certified_hub =
+            stream.get_ref().1.peer_certificates().and_then(<[_]>::first).and_then(parse_hub_name);
+        let client_permit = match certified_hub {
+            Some(_) => None,
+            None => match self.client_permits.try_acquire_owned() {
+                Ok(permit) => Some(permit),
+                Err(_) => {
+                    metrics.connections_over_limit.inc();
+                    let _ = tokio::time::timeout(REFUSAL_TIMEOUT, refuse_connection(stream)).await;
+                    return None;
+                }
+            },
+        };
+        Some(AdmittedConnection { stream, certified_hub, _client_permit: client_permit })
+    }
+}
+
+async fn serve_connection(hub: HubHandle, admitted: AdmittedConnection, http_handler: HttpHandler) {
+    let AdmittedConnection { stream, certified_hub, _client_permit } = admitted;
+    if is_wire_protocol(&stream) {
+        hub.driver.serve_connection(stream, certified_hub).await;
+    } else {
+        http_handler(hub, stream).await;
+    }
+}
+
+async fn refuse_connection(mut stream: ServerStream) -> io::Result<u64> {
+    let error = SyncError::new(ErrorCode::Overloaded, "the hub is at its limit of client connections");
+    let refusal =
+        if is_wire_protocol(&stream) { Message::Refused(error).encode() } else { HTTP_OVERLOADED.into() };
+    stream.write_all(&refusal).await?;
+    stream.shutdown().await?;
+    tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+}
+
+fn is_wire_protocol(stream: &ServerStream) -> bool {
+    stream.get_ref().1.alpn_protocol() == Some(WIRE_PROTOCOL)
+}

@@ -1,0 +1,212 @@
+//! A hub: a store, its state machine, and one TLS port for peers, leaves and HTTPS.
+
+mod listener;
+mod position;
+mod recent;
+
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+use weir_format::Id;
+use weir_store::{Store, StoreOptions, VerifiedRecords};
+use weir_sync::{Hub, HubOptions, Request, Response, SharedState, Status, Token, Tuning};
+
+pub use recent::RecentPushes;
+
+use crate::config::HubConfig;
+use crate::driver::{Dialer, DriverHandle, StopReason, get_unix_time, start_driver};
+use crate::error::NodeError;
+use crate::metrics::render_metrics;
+use crate::storage::{lock_directory, open_store};
+use crate::tls::{ServerStream, WIRE_PROTOCOL, build_client_config, build_server_config};
+use recent::CounterHistory;
+
+/// The first and the longest pause before a failed store is opened again.
+const REOPEN_DELAYS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(30));
+
+/// Serves one HTTPS connection. The future is dropped when the hub stops.
+pub type HttpHandler =
+    Arc<dyn Fn(HubHandle, ServerStream) -> Pin<Box<dyn Future<Output = ()> + Send>> + Send + Sync>;
+
+/// Runs a hub until `shutdown` completes. After a failed write or fsync, it closes its connections and
+/// recovers its store as after a crash, again and again if need be.
+pub async fn run_hub(
+    config: &HubConfig,
+    http_handler: HttpHandler,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), NodeError> {
+    let mut shutdown = pin!(shutdown);
+    let mut hub = RunningHub::start(config, http_handler.clone()).await?;
+    let mut reopen_delay = REOPEN_DELAYS.0;
+    loop {
+        let start_time = Instant::now();
+        let is_shutdown = tokio::select! {
+            () = &mut shutdown => true,
+            _ = hub.handle.wait_until_stopped() => false,
+        };
+        match hub.stop().await {
+            StopReason::Panicked => return Err(NodeError::Stopped),
+            StopReason::StoreFailed(_) if !is_shutdown => {}
+            _ => return Ok(()),
+        }
+        if start_time.elapsed() > REOPEN_DELAYS.1 {
+            reopen_delay = REOPEN_DELAYS.0;
+        }
+        hub = loop {
+            if tokio::time::timeout(reopen_delay, &mut shutdown).await.is_ok() {
+                return Ok(());
+            }
+            reopen_delay = REOPEN_DELAYS.1.min(reopen_delay * 2);
+            match RunningHub::start(config, http_handler.clone()).await {
+                Ok(hub) => break hub,
+                Err(error) => tracing::error!(%error, "cannot reopen the store"),
+            }
+        };
+    }
+}
+
+/// A hub that runs on the current tokio runtime, until it is stopped or its store fails.
+pub struct RunningHub {
+    pub handle: HubHandle,
+    /// Ends once the hub has released its port, its position file and its data directory.
+    task: JoinHandle<()>,
+}
+
+impl RunningHub {
+    /// Recovers the store and starts to listen. The hub then catches up with its peers before it serves.
+    pub async fn start(config: &HubConfig, http_handler: HttpHandler) -> Result<Self, NodeError> {
+        config.validate()?;
+        let key = config.get_certified_key();
+        let server_config = build_server_config(&config.ca_certificate, &key)?;
+        let tls_config = build_client_config(&config.ca_certificate, WIRE_PROTOCOL, Some(&key))?;
+        let owned_config = config.clone();
+        let (lock, machine) = tokio::task::spawn_blocking(move || recover_state_machine(owned_config))
+            .await
+            .map_err(|_| NodeError::Stopped)??;
+        let start_time = Instant::now();
+        // The port opens only after recovery, so that clients fail over at once instead of timing out.
+        let listener = listener::bind_listener(config.listen).await?;
+        let (position_sender, positions) = watch::channel(Default::default());
+        let dialer = Dialer { tls_config, relay_socket: None };
+        let driver = start_driver(machine, start_time, dialer, Some(position_sender))?;
+        let handle = HubHandle { driver, name: config.name.as_str().into(), history: Arc::default() };
+        tracing::info!(name = config.name, address = %config.listen, "listening");
+
+        let (hub, position_file) = (handle.clone(), config.position_file.clone());
+        let task = tokio::spawn(async move {
+            let serve = async {
+                tokio::select! {
+                    _ = hub.wait_until_stopped() => {}
+                    () = listener::accept_connections(&hub, listener, server_config, http_handler) => {}
+                    () = hub.history.record_samples(&hub.driver) => {}
+                }
+            };
+            tokio::join!(serve, position::write_positions(position_file, positions));
+            drop(lock);
+        });
+        Ok(Self { handle, task })
+    }
+
+    /// Stops the hub, and returns when it may be started again.
+    pub async fn stop(self) -> StopReason {
+        self.handle.driver.request_stop();
+        match self.task.await {
+            Ok(()) => self.handle.wait_until_stopped().await,
+            Err(_) => StopReason::Panicked,
+        }
+    }
+}
+
+fn recover_state_machine(config: HubConfig) -> Result<(std::fs::File, Hub), NodeError> {
+    let lock = lock_directory(&config.data_directory)?;
+    let recorded_position = position::read_position(&config.position_file)?;
+    let (writer, recovery) = open_store(&config.data_directory, StoreOptions::for_hub())?;
+    let options = HubOptions {
+        repository: config.repository,
+        name: config.name,
+        hubs: config.hubs,
+        tokens: config.tokens,
+        admin_public_key: config.admin_public_key,
+        recorded_position,
+        seed: rand::random(),
+        unix_time: get_unix_time(),
+        tuning: Tuning::default(),
+    };
+    Ok((lock, Hub::new(Duration::ZERO, options, writer, &recovery)?))
+}
+
+/// A cloneable handle to a running hub.
+#[derive(Clone)]
+pub struct HubHandle {
+    driver: DriverHandle,
+    name: Arc<str>,
+    history: Arc<CounterHistory>,
+}
+
+impl HubHandle {
+    /// The hub's name.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// The store's read handle. No query may be answered from it while the hub is recovering (I9).
+    pub fn store(&self) -> &Store {
+        self.driver.store()
+    }
+
+    /// The hub's state, membership and requests for missing artifacts, without a round trip to its task.
+    pub fn shared(&self) -> &SharedState {
+        self.driver.shared()
+    }
+
+    /// Returns the token whose secret is `secret`, unless it is unknown, revoked or expired.
+    pub fn authenticate_token(&self, secret: &str) -> Result<Token, NodeError> {
+        Ok(self.shared().get_membership().authenticate_token(secret, get_unix_time())?.clone())
+    }
+
+    /// Returns the hub's state, peers and counters.
+    pub async fn get_status(&self) -> Result<Status, NodeError> {
+        self.driver.get_status().await
+    }
+
+    /// Returns the rate and latency of pushes in about the last minute, up to `status`.
+    pub fn get_recent_pushes(&self, status: &Status) -> RecentPushes {
+        self.history.summarize(&status.counters)
+    }
+
+    /// Returns the names of two hubs once each holds `records` durably (P1) and, with `require_visible`,
+    /// shows their manifests. `sender` is the token's name. After a timeout the outcome is unknown.
+    pub async fn push(
+        &self,
+        records: VerifiedRecords,
+        require_visible: bool,
+        sender: &str,
+        timeout: Duration,
+    ) -> Result<Vec<String>, NodeError> {
+        let request = Request::Push { records, require_visible, sender: sender.to_owned() };
+        self.driver.run_request(request, timeout).await.map(Response::into_hubs)
+    }
+
+    /// Returns once the manifest `id` is visible here.
+    pub async fn wait_until_visible(&self, id: Id, timeout: Duration) -> Result<(), NodeError> {
+        self.driver.run_request(Request::WaitUntilVisible { id }, timeout).await.map(drop)
+    }
+
+    /// Returns a watch of the number of visible manifests, which is the last ordinal of the timeline.
+    pub fn subscribe_visible_count(&self) -> watch::Receiver<u64> {
+        self.driver.subscribe_visible_count()
+    }
+
+    /// Returns the hub's metrics in the OpenMetrics text format.
+    pub async fn render_metrics(&self) -> Result<String, NodeError> {
+        Ok(render_metrics(self.get_status().await?, self.store(), self.driver.metrics()))
+    }
+
+    /// Returns once the hub has stopped.
+    pub async fn wait_until_stopped(&self) -> StopReason {
+        self.driver.wait_until_stopped().await
+    }
+}

@@ -1,0 +1,271 @@
+//! A leaf: a store, and a thread that keeps it in sync with the hubs.
+//!
+//! Its directory holds `config.toml`, the store and the feed socket. The caller holds the lock that keeps
+//! other processes out of it. An idle leaf has two threads, one for the network and one for fsync.
+
+use std::fs;
+use std::os::unix::net::UnixListener;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::io::BufReader;
+use tokio::sync::Semaphore;
+use weir_format::limits::MAX_NAME_BYTES;
+use weir_format::{Id, Record};
+use weir_store::{Store, StoreError, StoreOptions};
+use weir_sync::{Leaf, Request, Response, Scope, SharedState, Status, Tuning};
+
+use crate::config::ClientConfig;
+use crate::descriptors::{ACCEPT_RETRY_DELAY, get_client_connection_limit};
+use crate::driver::{Dialer, DriverHandle, PendingRequest, StopReason, get_unix_time, start_driver};
+use crate::error::{IoContext, NodeError};
+use crate::frames::READ_BUFFER_BYTES;
+use crate::storage::open_store;
+use crate::tls::{WIRE_PROTOCOL, build_client_config};
+use crate::unix_socket::bind_unix_socket;
+
+/// The name of a leaf's directory inside its first working tree.
+pub const LEAF_DIRECTORY: &str = ".weir";
+/// The name of the configuration file inside a leaf's directory.
+pub const LEAF_CONFIG_FILE: &str = "config.toml";
+/// The name of the store inside a leaf's directory.
+pub const LEAF_STORE_DIRECTORY: &str = "store";
+const FEED_SOCKET_FILE: &str = "feed.sock";
+/// A hundred leaves share a disk and any damage has copies on every hub, so a leaf scrubs slowly.
+const SCRUB_INTERVAL: Duration = Duration::from_secs(60);
+
+/// How much of the network a leaf uses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Connectivity {
+    /// No connections. Writes stay in the outbox.
+    Offline,
+    /// Connects to hubs, for the duration of one command.
+    Client,
+    /// Also serves its feed to other leaves on this machine, so any daemon can be a relay.
+    Daemon,
+}
+
+/// A cloneable handle to an open leaf. Its methods block. Dropping the last handle stops the leaf.
+#[derive(Clone)]
+pub struct LeafHandle(Arc<Fields>);
+
+struct Fields {
+    driver: DriverHandle,
+    config: ClientConfig,
+    thread: Mutex<Option<JoinHandle<()>>>,
+}
+
+impl LeafHandle {
+    /// Makes `directory`, such as `DIR/.weir`, a leaf of the cluster in `config`, which also gives its
+    /// preferred hub, relay and scope.
+    pub fn create(directory: &Path, config: &ClientConfig) -> Result<(), NodeError> {
+        if let Some(name) = &config.preferred_hub {
+            config.find_hub(name)?;
+        }
+        fs::create_dir_all(directory).with_operation(|| format!("create {}", directory.display()))?;
+        config.save(&directory.join(LEAF_CONFIG_FILE))
+    }
+
+    /// Recovers the leaf in `directory` and starts its thread. `token_override` replaces the configured token.
+    pub fn open(
+        directory: &Path,
+        connectivity: Connectivity,
+        token_override: Option<&str>,
+    ) -> Result<Self, NodeError> {
+        let mut config = ClientConfig::load(&directory.join(LEAF_CONFIG_FILE))?;
+        if let Some(token) = token_override {
+            token.trim().clone_into(&mut config.token);
+        }
+        let (writer, _) = open_store(&directory.join(LEAF_STORE_DIRECTORY), StoreOptions::for_leaf())?;
+        let machine = Leaf::new(Duration::ZERO, build_options(directory, &config, connectivity), writer)?;
+        let dialer = Dialer {
+            tls_config: build_client_config(&config.ca_certificate, WIRE_PROTOCOL, None)?,
+            relay_socket: config.relay.as_deref().map(get_relay_socket),
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .thread_name("weir-job")
+            .build()
+            .with_operation(|| "start the leaf's runtime".into())?;
+        let context = runtime.enter();
+        let feed_listener = (connectivity == Connectivity::Daemon)
+            .then(|| bind_unix_socket(&directory.join(FEED_SOCKET_FILE)).and_then(register_listener))
+            .transpose()
+            .with_operation(|| format!("listen on {}", directory.join(FEED_SOCKET_FILE).display()))?;
+        let driver = start_driver(machine, Instant::now(), dialer, None)?;
+        if let Some(listener) = feed_listener {
+            tokio::spawn(serve_feed(driver.clone(), listener));
+        }
+        drop(context);
+        let thread_driver = driver.clone();
+        let run = move || {
+            runtime.block_on(thread_driver.wait_until_stopped());
+            // The jobs have finished. What may remain, such as a DNS lookup, is not worth waiting for.
+            runtime.shutdown_background();
+        };
+        let thread = std::thread::Builder::new().name("weir-leaf".into()).spawn(run);
+        let thread = thread.with_operation(|| "start the leaf's thread".into())?;
+        Ok(Self(Arc::new(Fields { driver, config, thread: Mutex::new(Some(thread)) })))
+    }
+
+    /// The store's read handle.
+    pub fn store(&self) -> &Store {
+        self.0.driver.store()
+    }
+
+    /// The leaf's state and its requests for missing artifacts, without a round trip to its thread.
+    pub fn shared(&self) -> &SharedState {
+        self.0.driver.shared()
+    }
+
+    /// Returns the leaf's configuration, with the latest list of hubs that it has learned.
+    pub fn get_config(&self) -> ClientConfig {
+        let mut config = self.0.config.clone();
+        config.hubs = self.0.driver.get_learned_hubs().unwrap_or(config.hubs);
+        config
+    }
+
+    /// Returns the leaf's connection and backlog.
+    pub fn get_status(&self) -> Result<Status, NodeError> {
+        self.0.driver.get_status_blocking()
+    }
+
+    /// Verifies `records` on this thread and appends them to the outbox, from which they are pushed. The
+    /// request finishes once they are fsynced and their manifests have passed the gate. Keep each call to a
+    /// few MiB, and a few in flight.
+    pub fn begin_write(&self, records: &[Record]) -> Result<PendingRequest, NodeError> {
+        let records = match self.store().verify_records(records) {
+            // The base may be in an earlier write that the state machine has not staged yet.
+            Err(StoreError::MissingBase(_)) => {
+                self.get_status().map(|_| self.store().verify_records(records))?
+            }
+            result => result,
+        }?;
+        Ok(self.begin_request(Request::Write { records }))
+    }
+
+    /// Starts `request`, for a caller that shows progress while it waits.
+    pub fn begin_request(&self, request: Request) -> PendingRequest {
+        self.0.driver.begin_request(request)
+    }
+
+    /// Returns after `records` are fsynced in the outbox; see [`LeafHandle::begin_write`].
+    pub fn write_records(&self, records: &[Record], timeout: Duration) -> Result<(), NodeError> {
+        self.begin_write(records)?.wait(timeout).map(drop)
+    }
+
+    /// Returns once everything written so far is acknowledged, with the hubs that hold the latest write.
+    pub fn push(&self, timeout: Duration) -> Result<Vec<String>, NodeError> {
+        self.begin_request(Request::WaitUntilAcknowledged).wait(timeout).map(Response::into_hubs)
+    }
+
+    /// Returns once the leaf has all that its hub had at the call.
+    pub fn pull(&self, timeout: Duration) -> Result<(), NodeError> {
+        self.begin_request(Request::Pull).wait(timeout).map(drop)
+    }
+
+    /// Returns once the manifest `id` is visible here. A scoped leaf fetches it.
+    pub fn wait_until_visible(&self, id: Id, timeout: Duration) -> Result<(), NodeError> {
+        if self.store().is_visible(id)? {
+            return Ok(());
+        }
+        self.begin_request(Request::WaitUntilVisible { id }).wait(timeout).map(drop)
+    }
+
+    /// Adds `scope` to a scoped leaf permanently, and returns once that has been fetched.
+    pub fn widen_scope(&self, scope: Scope, timeout: Duration) -> Result<(), NodeError> {
+        self.begin_request(Request::WidenScope { scope }).wait(timeout).map(drop)
+    }
+
+    /// Blocks until the leaf stops. After [`StopReason::StoreFailed`], open it again to recover.
+    pub fn wait_until_stopped(&self) -> StopReason {
+        self.0.wait_until_stopped()
+    }
+
+    /// Closes the connections, and returns when nothing writes to the store any more.
+    pub fn shutdown(&self) {
+        self.0.shutdown();
+    }
+}
+
+impl Fields {
+    fn wait_until_stopped(&self) -> StopReason {
+        // The lock is held during the join, so a second caller also returns only after the stop.
+        let mut thread = self.thread.lock();
+        let _ = thread.take().map(JoinHandle::join);
+        self.driver.get_stop_reason().unwrap_or(StopReason::Panicked)
+    }
+
+    fn shutdown(&self) {
+        self.driver.request_stop();
+        self.wait_until_stopped();
+    }
+}
+
+impl Drop for Fields {
+    fn drop(&mut self) {
+        self.shutdown();
+    }
+}
+
+fn build_options(
+    directory: &Path,
+    config: &ClientConfig,
+    connectivity: Connectivity,
+) -> weir_sync::LeafOptions {
+    let is_online = connectivity != Connectivity::Offline;
+    weir_sync::LeafOptions {
+        repository: config.repository.clone(),
+        name: build_leaf_name(directory),
+        token: config.token.clone(),
+        hubs: if is_online { config.hubs.clone() } else { Vec::new() },
+        preferred_hub: config.preferred_hub.clone(),
+        use_relay: is_online && config.relay.is_some(),
+        scope: config.scope.to_scope(),
+        seed: rand::random(),
+        unix_time: get_unix_time(),
+        tuning: Tuning { scrub_interval: SCRUB_INTERVAL, ..Tuning::default() },
+    }
+}
+
+/// Returns `HOST:WORKING_TREE`, by which an operator finds the sender of a deferred manifest.
+fn build_leaf_name(directory: &Path) -> String {
+    let working_tree = directory.parent().and_then(Path::file_name).unwrap_or_default();
+    let host = rustix::system::uname();
+    let mut name = format!("{}:{}", host.nodename().to_string_lossy(), working_tree.to_string_lossy());
+    name.truncate(name.floor_char_boundary(MAX_NAME_BYTES));
+    name
+}
+
+fn get_relay_socket(relay_working_tree: &Path) -> PathBuf {
+    relay_working_tree.join(LEAF_DIRECTORY).join(FEED_SOCKET_FILE)
+}
+
+fn register_listener(listener: UnixListener) -> std::io::Result<tokio::net::UnixListener> {
+    listener.set_nonblocking(true)?;
+    tokio::net::UnixListener::from_std(listener)
+}
+
+async fn serve_feed(driver: DriverHandle, listener: tokio::net::UnixListener) {
+    let connection_permits = Arc::new(Semaphore::new(get_client_connection_limit()));
+    loop {
+        match listener.accept().await {
+            // A leaf that is refused here takes its feed from a hub.
+            Ok((stream, _)) => {
+                let Ok(permit) = connection_permits.clone().try_acquire_owned() else { continue };
+                let driver = driver.clone();
+                tokio::spawn(async move {
+                    driver.serve_connection(BufReader::with_capacity(READ_BUFFER_BYTES, stream), None).await;
+                    drop(permit);
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection to the feed socket");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}

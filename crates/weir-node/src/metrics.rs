@@ -1,0 +1,206 @@
+//! Latency histograms of the driver's stages, and a hub's Prometheus metrics. docs/runbooks.md lists them.
+
+use std::fmt;
+use std::time::Instant;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use weir_store::{Store, StoreStatus};
+use weir_sync::{NodeState, PeerStatus, Status};
+
+use crate::driver::get_unix_time;
+
+/// A step that the driver times.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Stage {
+    /// Accepting a TLS connection.
+    Handshake,
+    /// Decoding a frame, and reconstructing and hashing its records.
+    Verify,
+    /// A verified frame's wait for the state machine.
+    Queue,
+    /// One iteration of the state machine.
+    StateMachine,
+    /// One group commit.
+    Flush,
+    /// Encrypting and writing what is queued for one connection.
+    Send,
+    /// A checkpoint, index merge, scrub step or other job.
+    BackgroundJob,
+}
+
+/// The label of each [`Stage`], in its order.
+const STAGE_NAMES: [&str; 7] =
+    ["handshake", "verify", "queue", "state_machine", "flush", "send", "background_job"];
+
+/// What the driver measures itself. Clones share their values.
+#[derive(Clone, Debug)]
+pub(crate) struct StageMetrics {
+    histograms: [Histogram; STAGE_NAMES.len()],
+    pub failed_handshakes: Counter,
+    pub connections_over_limit: Counter,
+}
+
+impl Default for StageMetrics {
+    fn default() -> Self {
+        Self {
+            histograms: STAGE_NAMES.map(|_| Histogram::new(exponential_buckets(8e-6, 2.0, 21))),
+            failed_handshakes: Counter::default(),
+            connections_over_limit: Counter::default(),
+        }
+    }
+}
+
+impl StageMetrics {
+    /// Records that `stage` ran from `start_time` until now.
+    pub fn observe(&self, stage: Stage, start_time: Instant) {
+        self.histograms[stage as usize].observe(start_time.elapsed().as_secs_f64());
+    }
+}
+
+/// Returns the upper bound, in seconds, of entry `index` of [`weir_sync::Counters::acknowledgement_histogram`].
+pub(crate) fn get_acknowledgement_bound(index: usize) -> f64 {
+    (250u64 << index) as f64 / 1e6
+}
+
+/// Returns the metrics of a hub in the OpenMetrics text format.
+pub(crate) fn render_metrics(status: Status, store: &Store, stages: &StageMetrics) -> String {
+    let oldest_arrival_time = store.list_deferred(0, 1).first().map(|deferred| deferred.arrival.time_seconds);
+    let mut registry = Registry::with_prefix("weir");
+    registry.register_collector(Box::new(Snapshot {
+        status,
+        store: store.get_status(),
+        oldest_deferred_age_seconds: oldest_arrival_time
+            .map_or(0, |time| get_unix_time().saturating_sub(time)),
+        stages: stages.clone(),
+    }));
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a string succeeds");
+    text
+}
+
+#[derive(Debug)]
+struct Snapshot {
+    status: Status,
+    store: StoreStatus,
+    oldest_deferred_age_seconds: u64,
+    stages: StageMetrics,
+}
+
+impl Collector for Snapshot {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        self.encode_gauges(&mut encoder)?;
+        self.encode_counters(&mut encoder)?;
+        self.encode_peers(&mut encoder)?;
+        self.encode_histograms(&mut encoder)
+    }
+}
+
+impl Snapshot {
+    fn encode_gauges(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let Self { status, store, .. } = self;
+        let connected_peer_count = status.peers.iter().filter(|peer| peer.connected).count() as u64;
+        for (name, help, value) in [
+            ("serving", "Whether the hub acknowledges pushes", (status.state == NodeState::Serving).into()),
+            ("recovering", "Whether the hub is catching up", (status.state == NodeState::Recovering).into()),
+            ("disk_full", "Whether writes are refused for lack of space", store.is_disk_full.into()),
+            (
+                "digest_alarm",
+                "Whether a peer has the same vector and other manifests",
+                status.digest_alarm.into(),
+            ),
+            ("peers", "Other members of the cluster", status.peers.len() as u64),
+            ("connected_peers", "Peers that are responsive", connected_peer_count),
+            ("clients", "Connected wire clients", status.client_count),
+            ("subscribers", "Clients that follow the feed", status.subscriber_count),
+            ("unacknowledged_pushes", "Pushes that wait for two copies", status.unacknowledged_count),
+            ("backlog_batches", "Batches that a peer has and this hub lacks", status.backlog_batch_count),
+            ("blobs", "Stored blobs", store.blob_count),
+            ("visible_manifests", "Visible manifests", store.visible_count),
+            ("heads", "Heads, open and closed", store.head_count),
+            ("deferred_manifests", "Manifests with missing references", store.deferred_count),
+            ("deferred_oldest_age_seconds", "Age of the oldest deferral", self.oldest_deferred_age_seconds),
+            ("damaged_artifacts", "Artifacts that await repair", store.damaged_count),
+            ("log_bytes", "Size of the log", store.log_bytes),
+            ("index_bytes", "Size of the index", store.index_bytes),
+        ] {
+            let gauge = ConstGauge::new(i64::try_from(value).unwrap_or(i64::MAX));
+            gauge.encode(encoder.encode_descriptor(name, help, None, MetricType::Gauge)?)?;
+        }
+        Ok(())
+    }
+
+    fn encode_counters(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let (counters, stages) = (&self.status.counters, &self.stages);
+        let refused_count = counters.refused_connection_count + stages.connections_over_limit.get();
+        for (name, help, value) in [
+            ("acknowledged_pushes", "Pushes that two hubs hold", counters.acknowledged_push_count),
+            ("rejected_pushes", "Pushes that were refused", counters.rejected_push_count),
+            ("refused_connections", "Connections that were refused", refused_count),
+            ("failed_handshakes", "TLS handshakes that failed or timed out", stages.failed_handshakes.get()),
+            ("received_batches", "Batches from peers", counters.received_batch_count),
+            (
+                "duplicate_batches",
+                "Received batches that were already stored",
+                counters.duplicate_batch_count,
+            ),
+            ("sent_batches", "Batches to peers and subscribers", counters.sent_batch_count),
+            ("received_bytes", "Bytes of wire frames received", counters.received_bytes),
+            ("sent_bytes", "Bytes of wire frames sent", counters.sent_bytes),
+            ("flushes", "Group commits", counters.flush_count),
+            ("requested_references", "Missing artifacts requested by id", counters.requested_reference_count),
+            ("fetched_artifacts", "Artifacts obtained by id", counters.fetched_artifact_count),
+            ("scrub_passes", "Complete passes of the scrub over the log", self.store.scrub_pass_count),
+        ] {
+            ConstCounter::new(value).encode(encoder.encode_descriptor(
+                name,
+                help,
+                None,
+                MetricType::Counter,
+            )?)?;
+        }
+        Ok(())
+    }
+
+    fn encode_peers(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let mut encode_family = |name, help, get_value: fn(&PeerStatus) -> f64| {
+            let mut family = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+            self.status.peers.iter().try_for_each(|peer| {
+                ConstGauge::new(get_value(peer))
+                    .encode(family.encode_family(&[("peer", peer.name.as_str())])?)
+            })
+        };
+        encode_family("peer_lag_batches", "Batches that the peer lacks", |peer| peer.lag_batch_count as f64)?;
+        encode_family("peer_silence_seconds", "Time since the peer was heard", |peer| peer.silence_seconds)
+    }
+
+    fn encode_histograms(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let counters = &self.status.counters;
+        let counts = &counters.acknowledgement_histogram;
+        // The encoder prints `f64::MAX` as `+Inf`.
+        let get_bound =
+            |index| if index + 1 < counts.len() { get_acknowledgement_bound(index) } else { f64::MAX };
+        let buckets: Vec<_> =
+            counts.iter().enumerate().map(|(index, &count)| (get_bound(index), count)).collect();
+        let help = "Time from the arrival of a push to its acknowledgement";
+        encoder
+            .encode_descriptor("push_acknowledgement_seconds", help, None, MetricType::Histogram)?
+            .encode_histogram::<NoLabelSet>(
+            counters.acknowledgement_microseconds as f64 / 1e6,
+            counts.iter().sum(),
+            &buckets,
+            None,
+        )?;
+        let help = "Time spent in each stage of handling a frame";
+        let mut family = encoder.encode_descriptor("stage_seconds", help, None, MetricType::Histogram)?;
+        STAGE_NAMES
+            .iter()
+            .zip(&self.stages.histograms)
+            .try_for_each(|(name, histogram)| histogram.encode(family.encode_family(&[("stage", *name)])?))
+    }
+}

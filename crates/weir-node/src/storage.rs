@@ -1,0 +1,60 @@
+//! Opening a store in a directory of the file system.
+
+use std::fs::{DirBuilder, File, TryLockError};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use weir_store::disk::FileDisk;
+use weir_store::{RecoveryReport, StoreOptions, StoreWriter};
+
+use crate::error::{IoContext, NodeError};
+
+/// How long a killed predecessor may take to release its lock and its port.
+pub(crate) const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Creates `directory` if needed, and takes a kernel lock on it that lasts until the result is dropped.
+pub fn lock_directory(directory: &Path) -> Result<File, NodeError> {
+    let lock = || {
+        DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+        let file = File::open(directory)?;
+        let deadline = Instant::now() + RELEASE_TIMEOUT;
+        loop {
+            match file.try_lock() {
+                Ok(()) => return Ok(file),
+                Err(TryLockError::Error(error)) => return Err(error),
+                Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
+                    std::thread::sleep(RELEASE_POLL_INTERVAL);
+                }
+                Err(TryLockError::WouldBlock) => {
+                    return Err(io::Error::new(io::ErrorKind::ResourceBusy, "another process is using it"));
+                }
+            }
+        }
+    };
+    lock().with_operation(|| format!("lock the directory {}", directory.display()))
+}
+
+/// Creates or recovers the store in `directory`. The caller holds the lock.
+pub(crate) fn open_store(
+    directory: &Path,
+    options: StoreOptions,
+) -> Result<(StoreWriter, RecoveryReport), NodeError> {
+    let start_time = Instant::now();
+    let disk = FileDisk::open(directory).with_operation(|| format!("open {}", directory.display()))?;
+    let (writer, report) = StoreWriter::open(Arc::new(disk), options)?;
+    tracing::info!(
+        directory = %directory.display(),
+        seconds = start_time.elapsed().as_secs_f64(),
+        report.is_new,
+        report.is_index_rebuilt,
+        report.replayed_entry_count,
+        report.torn_tail_bytes,
+        report.lost_entry_count,
+        "opened the store"
+    );
+    Ok((writer, report))
+}
