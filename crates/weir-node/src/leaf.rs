@@ -180,6 +180,11 @@ impl LeafHandle {
         self.begin_request(Request::WidenScope { scope }).wait(timeout).map(drop)
     }
 
+    /// Returns why the leaf stopped, if it has.
+    pub fn get_stop_reason(&self) -> Option<StopReason> {
+        self.0.driver.get_stop_reason()
+    }
+
     /// Blocks until the leaf stops. After [`StopReason::StoreFailed`], open it again to recover.
     pub fn wait_until_stopped(&self) -> StopReason {
         self.0.wait_until_stopped()

@@ -17,11 +17,12 @@ pub(crate) const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Creates `directory` if needed, and takes a kernel lock on it that lasts until the result is dropped.
-pub fn lock_directory(directory: &Path) -> Result<File, NodeError> {
+/// Waits up to `timeout` for another holder.
+pub fn lock_directory(directory: &Path, timeout: Duration) -> Result<File, NodeError> {
     let lock = || {
         DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
         let file = File::open(directory)?;
-        let deadline = Instant::now() + RELEASE_TIMEOUT;
+        let deadline = Instant::now() + timeout;
         loop {
             match file.try_lock() {
                 Ok(()) => return Ok(file),

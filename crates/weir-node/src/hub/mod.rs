@@ -20,7 +20,7 @@ use crate::config::HubConfig;
 use crate::driver::{Dialer, DriverHandle, StopReason, get_unix_time, start_driver};
 use crate::error::NodeError;
 use crate::metrics::render_metrics;
-use crate::storage::{lock_directory, open_store};
+use crate::storage::{RELEASE_TIMEOUT, lock_directory, open_store};
 use crate::tls::{ServerStream, WIRE_PROTOCOL, build_client_config, build_server_config};
 use recent::CounterHistory;
 
@@ -121,7 +121,7 @@ impl RunningHub {
 }
 
 fn recover_state_machine(config: HubConfig) -> Result<(std::fs::File, Hub), NodeError> {
-    let lock = lock_directory(&config.data_directory)?;
+    let lock = lock_directory(&config.data_directory, RELEASE_TIMEOUT)?;
     let recorded_position = position::read_position(&config.position_file)?;
     let (writer, recovery) = open_store(&config.data_directory, StoreOptions::for_hub())?;
     let options = HubOptions {

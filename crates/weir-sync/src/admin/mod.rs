@@ -11,7 +11,7 @@ pub use record::{Access, AdminChange, AdminKey, HubAddress, Token, hash_token};
 use crate::{ErrorCode, SyncError};
 
 /// The hubs and tokens of a cluster. It depends on the set of applied changes, never on their order.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Membership {
     /// The highest generation of each name, with its address.
     added_hubs: BTreeMap<String, (u64, String)>,
