@@ -2,9 +2,16 @@
 
 use std::io;
 
-use weir_format::FormatError;
+use weir_format::{FormatError, Kind, Reference};
+use weir_history::HistoryError;
+use weir_node::NodeError;
+use weir_store::StoreError;
+use weir_sync::SyncError;
 
 use crate::{ApiError, ErrorCode};
+
+const DISK_FULL_HINT: &str = "free disk space, then retry";
+const DAMAGE_HINT: &str = "retry: the node is fetching a good copy";
 
 impl From<io::Error> for ApiError {
     fn from(error: io::Error) -> Self {
@@ -15,7 +22,7 @@ impl From<io::Error> for ApiError {
         };
         match error.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
-                ApiError::new(ErrorCode::DiskFull, error.to_string()).with_hint("free disk space, then retry")
+                ApiError::new(ErrorCode::DiskFull, error.to_string()).with_hint(DISK_FULL_HINT)
             }
             io::ErrorKind::TimedOut => ApiError::new(ErrorCode::Timeout, error.to_string()),
             _ => ApiError::new(ErrorCode::Io, error.to_string()),
@@ -33,5 +40,97 @@ impl From<FormatError> for ApiError {
             FormatError::InvalidPath { .. } => ErrorCode::InvalidPath,
         };
         ApiError::new(code, error.to_string())
+    }
+}
+
+impl From<StoreError> for ApiError {
+    fn from(error: StoreError) -> Self {
+        let create_error = |code| ApiError::new(code, error.to_string());
+        match &error {
+            StoreError::Invalid(cause) => cause.clone().into(),
+            StoreError::MissingBase(_) => create_error(ErrorCode::UnknownId),
+            StoreError::Damaged(_) | StoreError::UnreadableBatch { .. } => {
+                create_error(ErrorCode::Damaged).with_hint(DAMAGE_HINT)
+            }
+            StoreError::DiskFull => create_error(ErrorCode::DiskFull).with_hint(DISK_FULL_HINT),
+            StoreError::Io { .. } => create_error(ErrorCode::Io),
+            StoreError::Failed { .. } => create_error(ErrorCode::Unavailable),
+            StoreError::UnsupportedFormat { .. } => create_error(ErrorCode::Incompatible),
+            StoreError::OutOfOrder { .. } => create_error(ErrorCode::Internal),
+        }
+    }
+}
+
+impl From<SyncError> for ApiError {
+    fn from(error: SyncError) -> Self {
+        use weir_sync::ErrorCode as SyncCode;
+        let create_error = |code| ApiError::new(code, &error.message);
+        match error.code {
+            SyncCode::UnsupportedVersion | SyncCode::WrongRepository => create_error(ErrorCode::Incompatible),
+            SyncCode::Unauthenticated => create_error(ErrorCode::Unauthenticated)
+                .with_hint("use the token of a current client.toml, or create one with `weir token create`"),
+            SyncCode::PermissionDenied => create_error(ErrorCode::Forbidden),
+            SyncCode::InvalidInput | SyncCode::MissingBase => create_error(ErrorCode::InvalidInput),
+            SyncCode::Incomplete => create_error(ErrorCode::NotVisible),
+            SyncCode::Unavailable | SyncCode::Overloaded | SyncCode::StorageFailure => {
+                create_error(ErrorCode::Unavailable).with_hint("retry, here or at another hub")
+            }
+            SyncCode::NotFound => create_error(ErrorCode::UnknownId),
+            SyncCode::QuotaExceeded => create_error(ErrorCode::QuotaExceeded)
+                .with_hint("run `weir deferred`, and supply what is missing with `weir blob put`"),
+        }
+    }
+}
+
+impl From<HistoryError> for ApiError {
+    fn from(error: HistoryError) -> Self {
+        let message = error.to_string();
+        match error {
+            HistoryError::NotVisible(id) => ApiError::new(ErrorCode::NotVisible, message)
+                .with_hint(format!("run `weir wait {id}` to wait for it"))
+                .with_detail("id", id),
+            HistoryError::Missing(reference) => ApiError::from_unknown(reference),
+            HistoryError::Damaged(_) => ApiError::new(ErrorCode::Damaged, message).with_hint(DAMAGE_HINT),
+            HistoryError::HistoryMissing { missing } => ApiError::new(ErrorCode::HistoryMissing, message)
+                .with_hint("connect to a hub and retry, or run `weir scope widen`")
+                .with_detail("missing_ancestors", missing),
+            HistoryError::Format(cause) => cause.into(),
+            HistoryError::Io(cause) => cause.into(),
+            HistoryError::Storage(cause) => cause
+                .downcast::<ApiError>()
+                .map(|cause| *cause)
+                .or_else(|cause| cause.downcast::<StoreError>().map(|cause| (*cause).into()))
+                .or_else(|cause| cause.downcast::<NodeError>().map(|cause| (*cause).into()))
+                .unwrap_or_else(|_| ApiError::new(ErrorCode::Io, message)),
+        }
+    }
+}
+
+impl From<NodeError> for ApiError {
+    fn from(error: NodeError) -> Self {
+        let message = error.to_string();
+        match error {
+            NodeError::InvalidConfig { .. } => ApiError::new(ErrorCode::InvalidConfig, message),
+            NodeError::InvalidArgument(_) => ApiError::new(ErrorCode::InvalidInput, message),
+            NodeError::Io { source, .. } => ApiError { message, ..source.into() },
+            NodeError::UnknownHub { .. } => ApiError::new(ErrorCode::NotFound, message),
+            NodeError::Store(cause) => cause.into(),
+            NodeError::Refused(cause) => cause.into(),
+            NodeError::Timeout { .. } => ApiError::new(ErrorCode::Timeout, message),
+            NodeError::Stopped => ApiError::new(ErrorCode::Unavailable, message),
+        }
+    }
+}
+
+impl ApiError {
+    /// Returns the error for an artifact that this node does not hold.
+    pub fn from_unknown(reference: Reference) -> Self {
+        let hint = match reference.kind {
+            Kind::Manifest => format!("it may be in transit: run `weir wait {}`", reference.id),
+            _ => "it may be in transit: retry".to_owned(),
+        };
+        ApiError::new(ErrorCode::UnknownId, format!("{reference} is not stored on this node"))
+            .with_hint(hint)
+            .with_detail("id", reference.id)
     }
 }

@@ -2,12 +2,14 @@
 
 mod conversions;
 mod error;
+mod local;
 mod queries;
 mod records;
 
 pub use error::{ApiError, ApiResult, ErrorCode, ErrorDocument};
+pub use local::{LocalQueries, TimelinePosition};
 pub use queries::{DeferredQuery, LeavesQuery, LogQuery, PageRequest, Queries, collect_pages};
 pub use records::{
-    DeferredPage, DeferredRecord, FileRecord, FilesPage, HeadRecord, LeavesPage, LogPage, ManifestRecord,
-    MissingRecord, Page, Revision, VisibleSummary,
+    DeferredPage, DeferredRecord, FileRecord, FilesPage, HeadRecord, HubStatus, LeavesPage, LogPage,
+    ManifestRecord, MissingRecord, Page, Revision, VisibleSummary,
 };

@@ -97,6 +97,29 @@ pub struct VisibleSummary {
     pub deferred_count: u64,
 }
 
+/// What a hub reports about itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HubStatus {
+    /// The name, state, peers and counters.
+    #[serde(flatten)]
+    pub node: weir_sync::Status,
+    #[serde(flatten)]
+    pub summary: VisibleSummary,
+    pub head_count: u64,
+    pub blob_count: u64,
+    /// Artifacts that failed a hash check and await a good copy.
+    pub damaged_count: u64,
+    pub log_bytes: u64,
+}
+
+impl HubStatus {
+    /// Combines the status of a hub's state machine with that of its store.
+    pub fn new(node: weir_sync::Status, store: &weir_store::StoreStatus) -> Self {
+        let &weir_store::StoreStatus { head_count, blob_count, damaged_count, log_bytes, .. } = store;
+        Self { node, summary: store.into(), head_count, blob_count, damaged_count, log_bytes }
+    }
+}
+
 /// One page of a list.
 pub trait Page {
     /// The type of the list's elements.

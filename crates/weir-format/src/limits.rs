@@ -71,3 +71,13 @@ pub const MAX_HANDSHAKE_SECONDS: u64 = 10;
 pub const MAX_CLIENT_FRAME_MEMORY_BYTES: usize = 4 * MAX_FRAME_BYTES;
 /// The most unsent bytes on one connection. A peer that does not read is then disconnected.
 pub const MAX_SEND_QUEUE_BYTES: usize = 2 * MAX_FRAME_BYTES;
+/// A page of a list ends at the record that takes it to about this size, whatever its `limit`.
+pub const MAX_PAGE_BYTES: usize = 16 << 20;
+/// The shortest id prefix that names a manifest.
+pub const MIN_ID_PREFIX_LENGTH: usize = 4;
+/// The largest JSON request body: about a million manifest entries.
+pub const MAX_JSON_BODY_BYTES: usize = 128 << 20;
+/// The most bytes of request bodies that one hub buffers. Further uploads wait, then are refused as retryable.
+pub const MAX_BUFFERED_BODY_BYTES: usize = 1 << 30;
+/// The largest `wait_seconds` of an HTTP request.
+pub const MAX_WAIT_SECONDS: u64 = 600;

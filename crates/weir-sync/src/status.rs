@@ -3,13 +3,13 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, PoisonError, RwLock};
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use weir_format::Reference;
 
 use crate::{Membership, NodeState, Scope};
 
 /// The state of a hub or a leaf. The store reports its own counters.
-#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     pub name: String,
     pub state: NodeState,
@@ -40,7 +40,7 @@ pub struct Status {
 }
 
 /// A hub's view of one peer.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PeerStatus {
     pub name: String,
     pub address: String,
@@ -55,7 +55,7 @@ pub struct PeerStatus {
 }
 
 /// Totals since the start of the process.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {
     pub acknowledged_push_count: u64,
     pub rejected_push_count: u64,

@@ -7,7 +7,7 @@
 mod codec;
 
 use bytes::Bytes;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use weir_format::{Batch, Id, Lane, Origin, Reference, VersionVector};
 
 pub use codec::{FRAME_HEADER_BYTES, parse_frame_header};
@@ -83,7 +83,7 @@ pub struct Hello {
 }
 
 /// What a node can do at present. The discriminants are part of the wire format.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[repr(u8)]
 pub enum NodeState {

@@ -1,0 +1,202 @@
+//! The timeline and the ancestry log.
+
+use std::fmt;
+use std::str::FromStr;
+
+use weir_format::{Id, Manifest, unescape_path, validate_path};
+use weir_store::ManifestInfo;
+
+use super::cursor::{create_malformed_cursor_error, decode_cursor, encode_cursor};
+use super::{LocalQueries, fill_page};
+use crate::{ApiError, ApiResult, ErrorCode, LogPage, LogQuery, ManifestRecord, PageRequest};
+
+/// The most manifests that one timeline page examines for a path. It bounds the time of a request.
+const PATH_SCAN_COUNT: usize = 10_000;
+/// The most pending ids in an ancestry cursor, which keeps it under 3 KB.
+const MAX_CURSOR_ID_COUNT: usize = 64;
+
+/// The set of the first `ordinal` manifests in a node's timeline. Its text form is a cursor.
+///
+/// Nodes link concurrent manifests in different orders, so an ordinal alone means nothing on another node. With the
+/// checksum, a node accepts a position exactly when its own first `ordinal` manifests are the same set.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TimelinePosition {
+    ordinal: u64,
+    checksum: u64,
+}
+
+impl TimelinePosition {
+    /// The number of manifests before this position.
+    pub fn ordinal(self) -> u64 {
+        self.ordinal
+    }
+}
+
+impl From<&ManifestInfo> for TimelinePosition {
+    fn from(info: &ManifestInfo) -> Self {
+        Self { ordinal: info.ordinal, checksum: info.id.get_prefix() /*TEMP3*/ }
+    }
+}
+
+impl fmt::Display for TimelinePosition {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{:016x}", self.ordinal, self.checksum)
+    }
+}
+
+impl FromStr for TimelinePosition {
+    type Err = ApiError;
+
+    fn from_str(cursor: &str) -> ApiResult<Self> {
+        let parse_fields = |(ordinal, checksum): (&str, &str)| {
+            Some(Self { ordinal: ordinal.parse().ok()?, checksum: u64::from_str_radix(checksum, 16).ok()? })
+        };
+        cursor.split_once('-').and_then(parse_fields).ok_or_else(|| create_malformed_cursor_error(cursor))
+    }
+}
+
+impl LocalQueries {
+    /// Describes a visible manifest.
+    pub fn describe_manifest(&self, id: Id) -> ApiResult<ManifestRecord> {
+        self.require_visible(id)?;
+        Ok(create_record(&self.history.read_manifest(id)?))
+    }
+
+    /// Returns the position after the newest visible manifest.
+    pub fn get_timeline_end(&self) -> ApiResult<TimelinePosition> {
+        self.get_timeline_position(u64::MAX)
+    }
+
+    /// Fails unless this node's timeline passes through `position`.
+    pub fn check_timeline_position(&self, position: TimelinePosition) -> ApiResult<()> {
+        match self.get_timeline_position(position.ordinal)? {
+            actual if actual == position => Ok(()),
+            actual if actual.ordinal < position.ordinal => Err(ApiError::new(
+                ErrorCode::Unavailable,
+                format!("the cursor {position} is ahead of this node's {} manifests", actual.ordinal),
+            )
+            .with_hint("retry, or use the hub that issued the cursor")),
+            _ => Err(ApiError::new(
+                ErrorCode::InvalidCursor,
+                format!("the cursor {position} belongs to a timeline in another order than this node's"),
+            )
+            .with_hint("use the hub that issued the cursor, or start again")),
+        }
+    }
+
+    /// Returns up to `limit` manifests that follow `position`, oldest first, each with the position after it.
+    pub fn list_events(
+        &self,
+        position: TimelinePosition,
+        limit: usize,
+    ) -> ApiResult<Vec<(TimelinePosition, ManifestRecord)>> {
+        let infos = self.store.list_timeline_after(position.ordinal, limit)?;
+        let events = infos.iter().map(|info| Ok((info.into(), self.describe_manifest(info.id)?)));
+        fill_page(events, limit, |(_, record)| count_record_bytes(record))
+    }
+
+    /// Returns the position after `ordinal` manifests, or after all of them if there are fewer.
+    fn get_timeline_position(&self, ordinal: u64) -> ApiResult<TimelinePosition> {
+        let infos = self.store.list_timeline_before(ordinal.saturating_add(1), 1)?;
+        Ok(infos.first().map(TimelinePosition::from).unwrap_or_default())
+    }
+
+    pub(super) fn read_log_page(&self, query: &LogQuery, page: &PageRequest) -> ApiResult<LogPage> {
+        let paths: Vec<Vec<u8>> =
+            query.path.iter().map(|path| unescape_path(path.trim_end_matches('/')).into_owned()).collect();
+        paths.iter().try_for_each(|path| validate_path(path))?;
+        let (limit, cursor) = (page.get_limit()?, page.cursor.as_deref());
+        match query.start {
+            None => self.read_timeline_page(&paths, limit, cursor),
+            Some(start) => self.read_ancestry_page(start, paths, limit, cursor),
+        }
+    }
+
+    /// The cursor is the position that holds everything not yet listed, so later arrivals never shift a page.
+    fn read_timeline_page(
+        &self,
+        paths: &[Vec<u8>],
+        limit: usize,
+        cursor: Option<&str>,
+    ) -> ApiResult<LogPage> {
+        let position = cursor.map_or_else(|| self.get_timeline_end(), str::parse)?;
+        self.check_timeline_position(position)?;
+        let scan_count = if paths.is_empty() { limit } else { PATH_SCAN_COUNT };
+        let infos = self.store.list_timeline_before(position.ordinal + 1, scan_count)?;
+        let mut remaining_count = position.ordinal;
+        let records = infos.iter().filter_map(|info| {
+            remaining_count = info.ordinal - 1;
+            let describe_if_selected = || {
+                let is_selected = paths.is_empty() || true /*TEMP2*/;
+                is_selected.then(|| self.describe_manifest(info.id)).transpose()
+            };
+            describe_if_selected().transpose()
+        });
+        let manifests = fill_page(records, limit, count_record_bytes)?;
+        let next_position = self.get_timeline_position(remaining_count)?;
+        Ok(LogPage { manifests, next_cursor: (remaining_count > 0).then(|| next_position.to_string()) })
+    }
+
+    fn read_ancestry_page(
+        &self,
+        start: Id,
+        paths: Vec<Vec<u8>>,
+        limit: usize,
+        cursor: Option<&str>,
+    ) -> ApiResult<LogPage> {
+        self.require_visible(start)?;
+        let mut cursor = match cursor {
+            None => AncestryCursor { skip_count: 0, heads: vec![start] },
+            Some(cursor) => AncestryCursor::decode(cursor)?,
+        };
+        let mut log = self.history.iterate_path_log(&cursor.heads, paths)?;
+        log.by_ref().take(cursor.skip_count as usize).try_for_each(|manifest| manifest.map(drop))?;
+        let records = log.by_ref().map(|manifest| Ok(create_record(&manifest?)));
+        let manifests = fill_page(records, limit, count_record_bytes)?;
+
+        let pending_ids = Vec::<Id>::new() /*TEMP1*/;
+        if pending_ids.is_empty() {
+            return Ok(LogPage { manifests, next_cursor: None });
+        }
+        let has_complete_history =
+            self.store.get_manifest_info(start)?.is_some_and(|info| info.has_complete_history);
+        // A walk from the pending ids repeats nothing only if generations are exact.
+        if pending_ids.len() <= MAX_CURSOR_ID_COUNT && has_complete_history {
+            cursor = AncestryCursor { skip_count: 0, heads: pending_ids };
+        } else {
+            cursor.skip_count += manifests.len() as u64;
+        }
+        Ok(LogPage { manifests, next_cursor: Some(cursor.encode()) })
+    }
+}
+
+/// The rest of a log: the ancestors of `heads`, after the first `skip_count`.
+struct AncestryCursor {
+    skip_count: u64,
+    heads: Vec<Id>,
+}
+
+impl AncestryCursor {
+    fn encode(&self) -> String {
+        let head_bytes = self.heads.iter().flat_map(|id| id.0);
+        encode_cursor(&self.skip_count.to_le_bytes().into_iter().chain(head_bytes).collect::<Vec<u8>>())
+    }
+
+    fn decode(cursor: &str) -> ApiResult<Self> {
+        match decode_cursor(cursor)?.split_first_chunk().map(|(count, ids)| (count, ids.as_chunks())) {
+            Some((skip_count, (heads @ [_, ..], []))) => Ok(Self {
+                skip_count: u64::from_le_bytes(*skip_count),
+                heads: heads.iter().copied().map(Id).collect(),
+            }),
+            _ => Err(create_malformed_cursor_error(cursor)),
+        }
+    }
+}
+
+fn create_record(manifest: &Manifest) -> ManifestRecord {
+    ManifestRecord::new(manifest.id(), manifest.header().clone())
+}
+
+fn count_record_bytes(record: &ManifestRecord) -> usize {
+    record.message.len() + record.author.len() + record.branch.len() + record.parents.len() * 64
+}

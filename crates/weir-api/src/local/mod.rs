@@ -1,0 +1,148 @@
+//! The queries, answered from this node's store.
+
+mod cursor;
+mod deferred;
+mod log;
+mod revision;
+#[cfg(test)]
+mod tests;
+
+use std::io::Write;
+
+use weir_format::limits::MAX_PAGE_BYTES;
+use weir_format::{FileState, Id, escape_path};
+use weir_history::{History, Tree};
+use weir_store::{HeadQuery, Store, StoreStatus};
+use weir_sync::SharedState;
+
+use self::cursor::{decode_cursor, decode_id_cursor, encode_cursor};
+pub use self::log::TimelinePosition;
+use crate::{
+    ApiError, ApiResult, DeferredPage, DeferredQuery, ErrorCode, FileRecord, FilesPage, HeadRecord,
+    LeavesPage, LeavesQuery, LogPage, LogQuery, PageRequest, Queries, Revision, VisibleSummary,
+};
+
+/// The estimated JSON size of a record, apart from its fields of variable length.
+const RECORD_BYTES: usize = 128;
+
+/// Answers [`Queries`] from a store. Every method blocks on the disk. Cloning is cheap.
+#[derive(Clone)]
+pub struct LocalQueries {
+    store: Store,
+    history: History,
+    shared_state: SharedState,
+}
+
+impl LocalQueries {
+    /// `history` reads `store`. `shared_state` supplies the fetch attempts of deferred manifests.
+    pub fn new(store: Store, history: History, shared_state: SharedState) -> Self {
+        Self { store, history, shared_state }
+    }
+
+    /// The store.
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    /// The cache of manifests.
+    pub fn history(&self) -> &History {
+        &self.history
+    }
+
+    /// Returns the counts and the digest of one state of the store.
+    pub fn get_summary(&self) -> VisibleSummary {
+        VisibleSummary::from(&self.store.get_status())
+    }
+
+    /// Returns the tree of a visible manifest.
+    pub fn load_tree(&self, manifest_id: Id) -> ApiResult<Tree> {
+        self.require_visible(manifest_id)?;
+        Ok(self.history.load_tree(manifest_id)?)
+    }
+
+    /// Returns the file at `path` in the tree of a visible manifest.
+    pub fn find_file(&self, manifest_id: Id, path: &[u8]) -> ApiResult<FileState> {
+        self.load_tree(manifest_id)?.find_file(path).ok_or_else(|| {
+            let message = format!("manifest {manifest_id:.12} has no file {:?}", escape_path(path));
+            ApiError::new(ErrorCode::NotFound, message)
+                .with_hint(format!("run `weir files {manifest_id:.12}` to list its files"))
+        })
+    }
+}
+
+impl Queries for LocalQueries {
+    fn resolve_revision(&self, revision: &str) -> ApiResult<Revision> {
+        self.find_revision(revision)
+    }
+
+    fn list_manifests(&self, query: &LogQuery, page: &PageRequest) -> ApiResult<LogPage> {
+        self.read_log_page(query, page)
+    }
+
+    fn list_leaves(&self, query: &LeavesQuery, page: &PageRequest) -> ApiResult<LeavesPage> {
+        let limit = page.get_limit()?;
+        let after = page.cursor.as_deref().map(decode_id_cursor).transpose()?;
+        if let Some(id) = after {
+            self.require_visible(id).map_err(|error| error.with_context("cannot resume at the cursor"))?;
+        }
+        let head_query = HeadQuery { branch: query.branch.as_deref(), open_only: query.open, after };
+        let mut heads = self.store.list_heads(head_query, limit + 1)?;
+        let next_cursor = (heads.len() > limit).then(|| encode_cursor(&heads[limit - 1].id.0));
+        heads.truncate(limit);
+        let leaves = heads.into_iter().map(|head| HeadRecord {
+            id: head.id,
+            branch: head.branch,
+            closed: head.closed,
+        });
+        Ok(LeavesPage { leaves: leaves.collect(), next_cursor })
+    }
+
+    fn list_files(&self, manifest_id: Id, page: &PageRequest) -> ApiResult<FilesPage> {
+        let limit = page.get_limit()?;
+        let start_path = page.cursor.as_deref().map(decode_cursor).transpose()?.unwrap_or_default();
+        let tree = self.load_tree(manifest_id)?;
+        let mut remaining = tree.iterate_files_from(&start_path);
+        let records = remaining.by_ref().map(|(path, file)| Ok(FileRecord::new(path, file)));
+        let files = fill_page(records, limit, |file| file.path.len())?;
+        Ok(FilesPage { files, next_cursor: remaining.next().map(|(path, _)| encode_cursor(path)) })
+    }
+
+    fn list_deferred(&self, query: &DeferredQuery, page: &PageRequest) -> ApiResult<DeferredPage> {
+        self.read_deferred_page(query, page)
+    }
+
+    fn write_file(&self, manifest_id: Id, path: &[u8], output: &mut dyn Write) -> ApiResult<()> {
+        self.history.copy_content(self.find_file(manifest_id, path)?.content, output)?;
+        Ok(())
+    }
+}
+
+impl From<&StoreStatus> for VisibleSummary {
+    fn from(status: &StoreStatus) -> Self {
+        Self {
+            visible_count: status.visible_count,
+            visible_digest: Id(status.visible_digest).to_string(),
+            deferred_count: status.deferred_count,
+        }
+    }
+}
+
+/// Takes up to `limit` records, and fewer once they reach [`MAX_PAGE_BYTES`]. It reads no record that it does not
+/// return. `count_bytes` gives the size of a record's fields of variable length.
+fn fill_page<T>(
+    records: impl Iterator<Item = ApiResult<T>>,
+    limit: usize,
+    count_bytes: impl Fn(&T) -> usize,
+) -> ApiResult<Vec<T>> {
+    let mut page = Vec::new();
+    let mut page_bytes = 0;
+    for record in records.take(limit) {
+        let record = record?;
+        page_bytes += RECORD_BYTES + count_bytes(&record);
+        page.push(record);
+        if page_bytes >= MAX_PAGE_BYTES {
+            break;
+        }
+    }
+    Ok(page)
+}
