@@ -1,0 +1,26 @@
+//! Properties and seed inputs of weir's parsers. The libFuzzer targets in fuzz/ and this crate's seeded mutation
+//! test run the same checks.
+
+mod format;
+
+/// A parser under test.
+pub struct Target {
+    /// The name of the libFuzzer target.
+    pub name: &'static str,
+    /// Returns whether the parser accepts the input. Panics if a property does not hold.
+    pub check: fn(&[u8]) -> bool,
+    /// Returns valid inputs to mutate.
+    pub create_seeds: fn() -> Vec<Vec<u8>>,
+}
+
+/// Manifests and chunk lists.
+pub const MANIFEST: Target =
+    Target { name: "manifest", check: format::check_manifest, create_seeds: format::create_manifest_seeds };
+/// Concatenated records.
+pub const RECORD: Target =
+    Target { name: "record", check: format::check_records, create_seeds: format::create_record_seeds };
+/// Blob deltas.
+pub const DELTA: Target =
+    Target { name: "delta", check: format::check_delta, create_seeds: format::create_delta_seeds };
+/// Every target.
+pub const TARGETS: [Target; 3] = [MANIFEST, RECORD, DELTA];
