@@ -1,0 +1,48 @@
+"""Tests weir_client.py against the cluster whose client.toml is named by WEIR_CLIENT_CONFIG."""
+
+import os
+import unittest
+from dataclasses import replace
+from itertools import islice
+from pathlib import Path
+
+from weir_client import Client, WeirError
+
+CHUNKED_FILE_SIZE_BYTES = 5 << 20
+
+
+class ClientTest(unittest.TestCase):
+    """Each test writes to a branch of its own."""
+
+    def setUp(self) -> None:
+        self.client = Client.load(Path(os.environ["WEIR_CLIENT_CONFIG"]))
+
+    def test_pushed_files_are_readable_on_another_hub(self) -> None:
+        files = {"src/naïve file?.txt": b"text\n", "large.bin": os.urandom(CHUNKED_FILE_SIZE_BYTES)}
+        result = self.client.push_files(files, "handoff", "Add two files")
+        self.assertEqual(result["state"], "visible")
+        self.assertGreaterEqual(len(result["acknowledged_by"]), 2)
+        other_client = replace(self.client, hub_index=1)
+        for path, content in files.items():
+            self.assertEqual(other_client.read_file(result["id"], path), content)
+
+    def test_second_push_keeps_the_files_of_the_first(self) -> None:
+        self.client.push_files({"a": b"1"}, "chain", "First")
+        manifest_id = self.client.push_files({"b": b"2"}, "chain", "Second")["id"]
+        files = self.client.list_records(f"/v1/manifests/{manifest_id}/files", "files", limit="1")
+        self.assertEqual([file["path"] for file in files], ["a", "b"])
+
+    def test_events_list_parents_before_children(self) -> None:
+        expected_ids = [
+            self.client.push_files({"counter": bytes([index])}, "events", "Count")["id"]
+            for index in range(3)
+        ]
+        events = replace(self.client, hub_index=2).follow_events("start")
+        event_ids = (event["id"] for event in events if event["branch"] == "events")
+        self.assertEqual(list(islice(event_ids, 3)), expected_ids)
+
+    def test_invalid_path_is_not_retryable(self) -> None:
+        with self.assertRaises(WeirError) as context:
+            self.client.push_files({"../outside": b""}, "invalid", "Invalid path")
+        self.assertEqual(context.exception.code, "invalid_path")
+        self.assertFalse(context.exception.retryable)

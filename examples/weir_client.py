@@ -1,0 +1,192 @@
+"""A client of weir's HTTP API that uses only the Python standard library (3.11 or later).
+
+Usage:
+    python3 weir_client.py CLIENT_TOML push -m MESSAGE [--branch NAME] FILE...
+    python3 weir_client.py CLIENT_TOML follow [--from-start] [--count N]
+"""
+
+import argparse
+import http.client
+import json
+import ssl
+import sys
+import time
+import tomllib
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from itertools import islice
+from pathlib import Path
+from typing import Any
+from urllib.parse import quote, urlencode
+
+JsonObject = dict[str, Any]
+
+SOCKET_TIMEOUT_SECONDS = 60.0
+RETRY_DELAY_SECONDS = 0.2
+MAX_ATTEMPT_COUNT = 10
+WAIT_SECONDS = 10
+
+
+class WeirError(Exception):
+    """An error document that a hub returned."""
+
+    def __init__(self, error: JsonObject) -> None:
+        super().__init__(f"{error['code']}: {error['message']}")
+        self.code: str = error["code"]
+        self.retryable: bool = error["retryable"]
+
+
+@dataclass
+class Client:
+    """Sends each request to one hub, and moves to the next hub after a retryable failure."""
+
+    addresses: list[str]
+    token: str
+    tls_context: ssl.SSLContext
+    hub_index: int = 0
+
+    @classmethod
+    def load(cls, config_path: Path) -> "Client":
+        """Reads the hub addresses, token and CA certificate from a client.toml."""
+        config = tomllib.loads(config_path.read_text(encoding="utf-8"))
+        return cls(
+            addresses=[hub["address"] for hub in config["hubs"]],
+            token=config["token"],
+            tls_context=ssl.create_default_context(cadata=config["ca_certificate"]),
+        )
+
+    def send_once(self, method: str, target: str, body: bytes | None) -> http.client.HTTPResponse:
+        """Sends one request to the current hub. Raises WeirError unless the status is 200."""
+        connection = http.client.HTTPSConnection(
+            self.addresses[self.hub_index], context=self.tls_context, timeout=SOCKET_TIMEOUT_SECONDS
+        )
+        headers = {"Authorization": f"Bearer {self.token}", "Connection": "close"}
+        connection.request(method, target, body, headers)
+        response = connection.getresponse()
+        if response.status != http.client.OK:
+            with response:
+                raise WeirError(json.load(response)["error"])
+        return response
+
+    def send(self, method: str, target: str, body: bytes | None = None) -> http.client.HTTPResponse:
+        """Sends a request, with retries. Every write is idempotent, so a retry is safe."""
+        for _ in range(MAX_ATTEMPT_COUNT - 1):
+            try:
+                return self.send_once(method, target, body)
+            except WeirError as error:
+                if not error.retryable:
+                    raise
+            except (OSError, http.client.HTTPException):
+                pass
+            self.hub_index = (self.hub_index + 1) % len(self.addresses)
+            time.sleep(RETRY_DELAY_SECONDS)
+        return self.send_once(method, target, body)
+
+    def request_json(self, method: str, target: str, body: bytes | None = None) -> JsonObject:
+        """Sends a request and parses the response."""
+        with self.send(method, target, body) as response:
+            document: JsonObject = json.load(response)
+            return document
+
+    def list_records(self, path: str, key: str, **parameters: str) -> Iterator[JsonObject]:
+        """Yields the records under `key` from every page of a list."""
+        while True:
+            page = self.request_json("GET", f"{path}?{urlencode(parameters)}")
+            yield from page[key]
+            if page["next_cursor"] is None:
+                return
+            parameters["cursor"] = page["next_cursor"]
+
+    def read_file(self, manifest_id: str, path: str) -> bytes:
+        """Returns one file of a manifest, after waiting for the manifest to become visible."""
+        target = f"/v1/manifests/{manifest_id}/files/{quote(path)}?wait_seconds={WAIT_SECONDS}"
+        with self.send("GET", target) as response:
+            return response.read()
+
+    def push_files(self, files: Mapping[str, bytes], branch: str, message: str) -> JsonObject:
+        """Pushes a check-in that writes `files` on top of one open head of `branch`."""
+        heads = self.list_records("/v1/leaves", "leaves", branch=branch, open="true")
+        parents = [head["id"] for head in islice(heads, 1)]
+        entries = []
+        for path, content in files.items():
+            blob = self.request_json("POST", "/v1/blobs", content)
+            entries.append({"path": path, "mode": "file", "id": blob["id"], "kind": blob["kind"]})
+        manifest = {
+            "parents": parents,
+            "baseline": parents[0] if parents else None,
+            "branch": branch,
+            "author": "python-example",
+            "time": datetime.now(UTC).isoformat(timespec="seconds"),
+            "message": message,
+            "entries": entries,
+        }
+        return self.request_json("POST", "/v1/manifests", json.dumps(manifest).encode())
+
+    def follow_events(self, cursor: str | None = None) -> Iterator[JsonObject]:
+        """Yields each manifest that becomes visible after `cursor`, at least once."""
+        while True:
+            target = "/v1/events" if cursor is None else f"/v1/events?cursor={quote(cursor)}"
+            try:
+                response = self.send("GET", target)
+            except WeirError as error:
+                if error.code != "invalid_cursor":
+                    raise
+                # This hub linked the manifests in another order: replay, so that none is missed.
+                cursor = "start"
+                continue
+            with response:
+                for event in parse_events(response):
+                    cursor = event["id"]
+                    if event["event"] == "manifest":
+                        yield json.loads(event["data"])
+
+
+def parse_events(response: http.client.HTTPResponse) -> Iterator[dict[str, str]]:
+    """Yields the fields of each complete server-sent event, until the connection ends."""
+    fields: dict[str, str] = {}
+    try:
+        for line in response:
+            name, _, value = line.decode().rstrip("\n").partition(": ")
+            if name:
+                fields[name] = value
+            elif line == b"\n" and fields:
+                yield fields
+                fields = {}
+    except (OSError, http.client.HTTPException):
+        return
+
+
+def parse_arguments() -> argparse.Namespace:
+    """Parses the command line."""
+    parser = argparse.ArgumentParser(description="Push a check-in to weir, or follow its events.")
+    parser.add_argument("config", type=Path, help="the path of client.toml")
+    commands = parser.add_subparsers(dest="command", required=True)
+    push = commands.add_parser("push", help="push FILEs, under their relative paths")
+    push.add_argument("-m", "--message", required=True)
+    push.add_argument("--branch", default="main")
+    push.add_argument("files", nargs="+", type=Path, metavar="FILE")
+    follow = commands.add_parser("follow", help="print newly visible manifests, one a line")
+    follow.add_argument("--from-start", action="store_true", help="replay the timeline first")
+    follow.add_argument("--count", type=int, help="exit after COUNT manifests")
+    return parser.parse_args()
+
+
+def main() -> None:
+    """Runs the command line."""
+    arguments = parse_arguments()
+    try:
+        client = Client.load(arguments.config)
+        if arguments.command == "push":
+            files = {path.as_posix(): path.read_bytes() for path in arguments.files}
+            print(json.dumps(client.push_files(files, arguments.branch, arguments.message)))
+        else:
+            events = client.follow_events("start" if arguments.from_start else None)
+            for manifest in islice(events, arguments.count):
+                print(json.dumps(manifest), flush=True)
+    except (WeirError, OSError) as error:
+        sys.exit(f"error: {error}")
+
+
+if __name__ == "__main__":
+    main()
