@@ -1,0 +1,86 @@
+//! The checks that precede a handler: the token, its access, and the hub's readiness.
+
+use axum::extract::{Request, State};
+use axum::http::{HeaderMap, HeaderValue, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use weir_api::{ApiError, ApiResult, ErrorCode};
+use weir_sync::Access;
+
+use super::context::Context;
+use super::response::{HttpError, HttpResult};
+
+/// The authenticated client of a request.
+#[derive(Clone)]
+pub struct Caller {
+    /// The token's name.
+    pub name: String,
+    /// The token, for a stream to check again.
+    pub secret: String,
+    access: Access,
+}
+
+impl Caller {
+    /// Fails if the token is read-only.
+    pub fn check_write_access(&self) -> ApiResult<()> {
+        if self.access < Access::Write {
+            let message = format!("the token {:?} is read-only", self.name);
+            return Err(ApiError::new(ErrorCode::Forbidden, message).with_hint("use a write token"));
+        }
+        Ok(())
+    }
+}
+
+/// Requires a bearer token, with write access unless the method only reads. Adds the [`Caller`] to the request.
+pub async fn require_token(State(context): State<Context>, mut request: Request, next: Next) -> HttpResult {
+    let secret =
+        get_credentials(request.headers(), "Bearer").ok_or_else(create_missing_token_error)?.to_owned();
+    let token = context.authenticate_token(&secret)?;
+    let caller = Caller { name: token.name, secret, access: token.access };
+    if !request.method().is_safe() {
+        caller.check_write_access()?;
+    }
+    request.extensions_mut().insert(caller);
+    Ok(next.run(request).await)
+}
+
+/// Requires a token as a bearer token or as the password of Basic authentication, which makes a browser prompt.
+///
+/// Only the status page accepts Basic credentials. A browser attaches them to cross-site requests too, so they must
+/// never authorize a write or serve a user's file.
+pub async fn require_browser_token(State(context): State<Context>, request: Request, next: Next) -> Response {
+    let headers = request.headers();
+    let secret =
+        get_credentials(headers, "Bearer").map(str::to_owned).or_else(|| get_basic_password(headers));
+    match secret.ok_or_else(create_missing_token_error).and_then(|secret| context.authenticate_token(&secret))
+    {
+        Ok(_) => next.run(request).await,
+        Err(error) => {
+            let challenge = HeaderValue::from_static("Basic realm=\"weir: the password is a token\"");
+            ([(header::WWW_AUTHENTICATE, challenge)], HttpError(error)).into_response()
+        }
+    }
+}
+
+/// Refuses the request while the hub must not answer queries (I9).
+pub async fn require_caught_up(State(context): State<Context>, request: Request, next: Next) -> HttpResult {
+    context.check_caught_up()?;
+    Ok(next.run(request).await)
+}
+
+fn get_credentials<'a>(headers: &'a HeaderMap, expected_scheme: &str) -> Option<&'a str> {
+    let (scheme, credentials) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case(expected_scheme).then(|| credentials.trim())
+}
+
+fn get_basic_password(headers: &HeaderMap) -> Option<String> {
+    let credentials = String::from_utf8(STANDARD.decode(get_credentials(headers, "Basic")?).ok()?).ok()?;
+    Some(credentials.split_once(':')?.1.to_owned())
+}
+
+fn create_missing_token_error() -> ApiError {
+    ApiError::new(ErrorCode::Unauthenticated, "the request has no bearer token")
+        .with_hint("send `Authorization: Bearer TOKEN`, with the `token` of client.toml")
+}

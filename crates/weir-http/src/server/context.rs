@@ -1,0 +1,135 @@
+//! What handlers share: the hub, the queries, and the limits on threads and memory.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::Serialize;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use weir_api::{ApiError, ApiResult, ErrorCode, HubStatus, LocalQueries};
+use weir_format::limits::{MAX_BUFFERED_BODY_BYTES, MAX_WAIT_SECONDS};
+use weir_format::{Id, Record};
+use weir_history::History;
+use weir_node::{HubHandle, NodeError};
+use weir_sync::{NodeState, Token};
+
+use super::request::create_input_error;
+use super::response::{HttpResult, create_json_response};
+
+/// How many threads of the runtime's blocking pool HTTP requests may occupy. The hub's own jobs need the rest.
+const BLOCKING_THREAD_COUNT: usize = 64;
+/// How long a group of records may wait for its acknowledgement, and a request for body memory.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The state of every request. Cloning is cheap.
+#[derive(Clone)]
+pub struct Context(Arc<Fields>);
+
+struct Fields {
+    hub: HubHandle,
+    queries: LocalQueries,
+    blocking_threads: Arc<Semaphore>,
+    body_bytes: Arc<Semaphore>,
+}
+
+impl Context {
+    pub fn new(hub: HubHandle) -> Self {
+        let history = History::new(Arc::new(hub.store().clone()));
+        Self(Arc::new(Fields {
+            queries: LocalQueries::new(hub.store().clone(), history, hub.shared().clone()),
+            hub,
+            blocking_threads: Arc::new(Semaphore::new(BLOCKING_THREAD_COUNT)),
+            body_bytes: Arc::new(Semaphore::new(MAX_BUFFERED_BODY_BYTES)),
+        }))
+    }
+
+    pub fn hub(&self) -> &HubHandle {
+        &self.0.hub
+    }
+
+    /// Runs `work`, which may read the disk or hash much data, off the runtime's threads.
+    pub async fn run_blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&LocalQueries) -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<T> {
+        let permit =
+            self.0.blocking_threads.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let context = self.clone();
+        let task = tokio::task::spawn_blocking(move || {
+            let _permit = permit;
+            work(&context.0.queries)
+        });
+        task.await.map_err(|error| ApiError::new(ErrorCode::Internal, error.to_string()))?
+    }
+
+    /// Runs `query` and serializes its result, both off the runtime's threads.
+    pub async fn answer_query<T: Serialize>(
+        &self,
+        query: impl FnOnce(&LocalQueries) -> ApiResult<T> + Send + 'static,
+    ) -> HttpResult {
+        Ok(self.run_blocking(|queries| Ok(create_json_response(&query(queries)?))).await?)
+    }
+
+    /// Waits until `byte_count` more bytes of request bodies may be buffered.
+    pub async fn reserve_body_bytes(&self, byte_count: usize) -> ApiResult<OwnedSemaphorePermit> {
+        let reservation = self.0.body_bytes.clone().acquire_many_owned(byte_count as u32);
+        tokio::time::timeout(WRITE_TIMEOUT, reservation).await.ok().and_then(Result::ok).ok_or_else(|| {
+            let message = format!("other uploads hold this hub's {MAX_BUFFERED_BODY_BYTES} bytes of buffers");
+            ApiError::new(ErrorCode::Unavailable, message).with_hint("retry, here or at another hub")
+        })
+    }
+
+    /// Returns the valid token `secret`.
+    pub fn authenticate_token(&self, secret: &str) -> ApiResult<Token> {
+        // A hub that is catching up may not have the token's record yet, so its refusal must be retryable.
+        self.hub().authenticate_token(secret).or_else(|error| self.check_caught_up().and(Err(error.into())))
+    }
+
+    /// Fails while the hub may lack something that it showed or confirmed before (I9), or follows no peers.
+    pub fn check_caught_up(&self) -> ApiResult<()> {
+        let (code, reason) = match self.hub().shared().get_state() {
+            NodeState::Serving | NodeState::Isolated | NodeState::DiskFull | NodeState::Draining => {
+                return Ok(());
+            }
+            NodeState::Recovering => (ErrorCode::Recovering, "is catching up with its peers"),
+            NodeState::Failed => (ErrorCode::Unavailable, "is reopening its store after a failed write"),
+            NodeState::Removed => (ErrorCode::Unavailable, "has been removed from the cluster"),
+        };
+        let name = self.hub().name();
+        Err(ApiError::new(code, format!("hub {name} {reason}"))
+            .with_hint(format!("retry, here or at another hub; `weir status --hub {name}` has details")))
+    }
+
+    pub async fn get_status(&self) -> ApiResult<HubStatus> {
+        Ok(HubStatus::new(self.hub().get_status().await?, &self.hub().store().get_status()))
+    }
+
+    /// Returns when the manifest is visible or `wait_seconds` have passed. The caller's query reports which.
+    pub async fn wait_until_visible(&self, id: Id, wait_seconds: Option<f64>) -> ApiResult<()> {
+        let Some(wait_seconds) = wait_seconds else { return Ok(()) };
+        if !(0.0..=MAX_WAIT_SECONDS as f64).contains(&wait_seconds) {
+            let message = format!("wait_seconds is {wait_seconds}, and must be from 0 to {MAX_WAIT_SECONDS}");
+            return Err(create_input_error(message));
+        }
+        match self.hub().wait_until_visible(id, Duration::from_secs_f64(wait_seconds)).await {
+            Ok(()) | Err(NodeError::Timeout { .. }) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Returns the names of two hubs once each holds `records` durably.
+    pub async fn push_records(
+        &self,
+        records: Vec<Record>,
+        require_visible: bool,
+        sender: &str,
+    ) -> ApiResult<Vec<String>> {
+        let records = self.run_blocking(move |queries| Ok(queries.store().verify_records(&records)?)).await?;
+        self.hub().push(records, require_visible, sender, WRITE_TIMEOUT).await.map_err(|error| match error {
+            NodeError::Timeout { .. } | NodeError::Stopped => {
+                ApiError::new(ErrorCode::OutcomeUnknown, format!("the push was not acknowledged: {error}"))
+                    .with_hint("send the same request again, here or at another hub: pushes are idempotent")
+            }
+            error => error.into(),
+        })
+    }
+}

@@ -1,0 +1,123 @@
+//! The routes, and the life of a connection.
+
+mod access;
+mod archive;
+mod context;
+mod events;
+mod monitoring;
+mod reads;
+mod request;
+mod response;
+mod status_page;
+mod writes;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::http::{HeaderValue, Method, Uri, header};
+use axum::middleware::{from_fn_with_state, map_response};
+use axum::response::Response;
+use axum::routing::{get, post};
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
+use tokio::io::AsyncWriteExt;
+use weir_api::{ApiError, ErrorCode};
+use weir_node::tls::ServerStream;
+use weir_node::{HttpHandler, HubHandle};
+
+use self::context::Context;
+use self::response::{HttpError, create_response};
+
+/// The OpenAPI 3.1 description of the API, as YAML.
+pub const OPENAPI_DOCUMENT: &str = include_str!("../../openapi.yaml");
+
+/// How long a connection may take to send the headers of its next request.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a closing connection discards input. Closing with unread input resets the connection, and a client that
+/// is still uploading would lose the error response.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
+/// No response may run a script, load a resource or be framed, whatever a user's text or file holds.
+const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'";
+
+/// Returns the function that serves a hub's HTTPS connections.
+pub fn create_handler() -> HttpHandler {
+    let current: Mutex<Option<(HubHandle, Router)>> = Mutex::new(None);
+    Arc::new(move |hub, stream| {
+        let mut current = current.lock();
+        // Connections share caches and limits, until the hub reopens its store after a failed write.
+        current.take_if(|(cached_hub, _)| !std::ptr::eq(cached_hub.store(), hub.store()));
+        let (_, router) = current.get_or_insert_with(|| (hub.clone(), create_router(Context::new(hub))));
+        Box::pin(serve_connection(router.clone(), stream))
+    })
+}
+
+fn create_router(context: Context) -> Router {
+    let repository_routes = Router::new()
+        .route("/v1/blobs", post(writes::post_blob))
+        .route("/v1/blobs/{id}", get(reads::get_blob).put(writes::put_blob))
+        .route("/v1/manifests", post(writes::post_manifest))
+        .route("/v1/manifests/{id}", get(reads::get_manifest))
+        .route("/v1/manifests/{id}/files", get(reads::list_files))
+        .route("/v1/manifests/{id}/files/{*path}", get(reads::get_file))
+        .route("/v1/manifests/{id}/archive", get(reads::get_archive))
+        .route("/v1/push", post(writes::post_push))
+        .route("/v1/revision", get(reads::resolve_revision))
+        .route("/v1/timeline", get(reads::list_timeline))
+        .route("/v1/leaves", get(reads::list_leaves))
+        .route("/v1/deferred", get(reads::list_deferred))
+        .route("/v1/events", get(events::stream_events))
+        .route_layer(from_fn_with_state(context.clone(), access::require_caught_up));
+    let token_routes = repository_routes
+        .route("/v1/status", get(monitoring::get_status))
+        .route("/v1/membership", get(monitoring::get_membership))
+        .route("/metrics", get(monitoring::get_metrics))
+        .route("/v1/openapi.yaml", get(async || create_response("application/yaml", OPENAPI_DOCUMENT)))
+        .route_layer(from_fn_with_state(context.clone(), access::require_token));
+    let browser_routes = Router::new()
+        .route("/", get(status_page::get_status_page))
+        .route_layer(from_fn_with_state(context.clone(), access::require_browser_token));
+    token_routes
+        .merge(browser_routes)
+        .route("/healthz", get(monitoring::get_health))
+        .fallback(async |method, uri| create_route_error(ErrorCode::NotFound, &method, &uri))
+        .method_not_allowed_fallback(async |method, uri| {
+            create_route_error(ErrorCode::MethodNotAllowed, &method, &uri)
+        })
+        .layer(map_response(add_security_headers))
+        .with_state(context)
+}
+
+fn create_route_error(code: ErrorCode, method: &Method, uri: &Uri) -> HttpError {
+    ApiError::new(code, format!("there is no route {method} {:.200}", uri.path()))
+        .with_hint("GET /v1/openapi.yaml lists the routes")
+        .into()
+}
+
+async fn add_security_headers(mut response: Response) -> Response {
+    let headers = response.headers_mut();
+    headers.insert(header::CONTENT_SECURITY_POLICY, HeaderValue::from_static(CONTENT_SECURITY_POLICY));
+    headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    response
+}
+
+async fn serve_connection(router: Router, mut stream: ServerStream) {
+    let result = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEADER_TIMEOUT)
+        .serve_connection(TokioIo::new(&mut stream), TowerToHyperService::new(router))
+        .await;
+    if let Err(error) = result {
+        // No TLS close_notify is sent, so even an HTTP/1.0 client can tell an aborted body from a whole one.
+        tracing::debug!(%error, "an HTTP connection failed");
+        return;
+    }
+    let discard_input = async {
+        stream.shutdown().await?;
+        tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+    };
+    let _ = tokio::time::timeout(LINGER_TIMEOUT, discard_input).await;
+}

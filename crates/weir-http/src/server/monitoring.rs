@@ -1,0 +1,42 @@
+//! The routes that answer while the hub is recovering.
+
+use axum::Extension;
+use axum::extract::State;
+use serde_json::json;
+use weir_api::{ApiError, ErrorCode};
+use weir_sync::NodeState;
+
+use super::access::Caller;
+use super::context::Context;
+use super::response::{HttpResult, create_json_response, create_response};
+
+/// `GET /v1/status`
+pub async fn get_status(State(context): State<Context>) -> HttpResult {
+    Ok(create_json_response(&context.get_status().await?))
+}
+
+/// `GET /v1/membership`: the hubs and the hashes of the tokens, for the administration commands.
+pub async fn get_membership(
+    State(context): State<Context>,
+    Extension(caller): Extension<Caller>,
+) -> HttpResult {
+    caller.check_write_access()?;
+    Ok(create_json_response(&*context.hub().shared().get_membership()))
+}
+
+/// `GET /metrics`
+pub async fn get_metrics(State(context): State<Context>) -> HttpResult {
+    let metrics = context.hub().render_metrics().await?;
+    Ok(create_response("application/openmetrics-text; version=1.0.0; charset=utf-8", metrics))
+}
+
+/// `GET /healthz`: 200 only while the hub acknowledges pushes. It needs no token, so it tells only the state.
+pub async fn get_health(State(context): State<Context>) -> HttpResult {
+    let state = context.hub().shared().get_state();
+    let code = match state {
+        NodeState::Serving => return Ok(create_json_response(&json!({"state": state}))),
+        NodeState::Recovering => ErrorCode::Recovering,
+        _ => ErrorCode::Unavailable,
+    };
+    Err(ApiError::new(code, "the hub is not serving").with_detail("state", state).into())
+}

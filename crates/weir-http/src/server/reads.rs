@@ -1,0 +1,195 @@
+//! The routes that read manifests, files, blobs and lists.
+
+use axum::extract::State;
+use axum::http::Uri;
+use percent_encoding::percent_decode_str;
+use serde::{Deserialize, Serialize};
+use weir_api::{
+    ApiError, ApiResult, DeferredQuery, LeavesQuery, LogQuery, ManifestRecord, PageRequest, Queries,
+};
+use weir_format::{Id, Reference, unescape_path, validate_path};
+use weir_history::HistoryError;
+
+use super::archive::Archive;
+use super::context::Context;
+use super::request::{NoParameters, Parameters, PathId};
+use super::response::{HttpResult, create_stream_response};
+
+const BINARY_CONTENT_TYPE: &str = "application/octet-stream";
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WaitParameters {
+    wait_seconds: Option<f64>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FilesParameters {
+    wait_seconds: Option<f64>,
+    limit: Option<usize>,
+    cursor: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TimelineParameters {
+    start: Option<Id>,
+    path: Option<String>,
+    limit: Option<usize>,
+    cursor: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LeavesParameters {
+    branch: Option<String>,
+    #[serde(default)]
+    open: bool,
+    limit: Option<usize>,
+    cursor: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DeferredParameters {
+    id: Option<String>,
+    limit: Option<usize>,
+    cursor: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RevisionParameters {
+    name: String,
+}
+
+#[derive(Serialize)]
+struct VisibleManifest {
+    state: &'static str,
+    #[serde(flatten)]
+    record: ManifestRecord,
+}
+
+/// `GET /v1/manifests/{id}`
+pub async fn get_manifest(
+    State(context): State<Context>,
+    PathId(id): PathId,
+    Parameters(WaitParameters { wait_seconds }): Parameters<WaitParameters>,
+) -> HttpResult {
+    context.wait_until_visible(id, wait_seconds).await?;
+    context
+        .answer_query(move |queries| {
+            Ok(VisibleManifest { state: "visible", record: queries.describe_manifest(id)? })
+        })
+        .await
+}
+
+/// `GET /v1/manifests/{id}/files`
+pub async fn list_files(
+    State(context): State<Context>,
+    PathId(id): PathId,
+    Parameters(FilesParameters { wait_seconds, limit, cursor }): Parameters<FilesParameters>,
+) -> HttpResult {
+    context.wait_until_visible(id, wait_seconds).await?;
+    context.answer_query(move |queries| queries.list_files(id, &PageRequest { limit, cursor })).await
+}
+
+/// `GET /v1/manifests/{id}/files/{path}`
+pub async fn get_file(
+    State(context): State<Context>,
+    PathId(id): PathId,
+    Parameters(WaitParameters { wait_seconds }): Parameters<WaitParameters>,
+    uri: Uri,
+) -> HttpResult {
+    let path = parse_file_path(&uri)?;
+    context.wait_until_visible(id, wait_seconds).await?;
+    let chunks = context
+        .run_blocking(move |queries| {
+            Ok(queries.history().read_chunks(queries.find_file(id, &path)?.content)?)
+        })
+        .await?;
+    create_stream_response(context, BINARY_CONTENT_TYPE, chunks.map(|chunk| Ok(chunk?))).await
+}
+
+/// `GET /v1/manifests/{id}/archive`
+pub async fn get_archive(
+    State(context): State<Context>,
+    PathId(id): PathId,
+    Parameters(WaitParameters { wait_seconds }): Parameters<WaitParameters>,
+) -> HttpResult {
+    context.wait_until_visible(id, wait_seconds).await?;
+    let archive = context.run_blocking(move |queries| Archive::new(queries, id)).await?;
+    create_stream_response(context, "application/x-tar", archive).await
+}
+
+/// `GET /v1/blobs/{id}`: a blob, or the whole file that a chunk list stands for.
+pub async fn get_blob(
+    State(context): State<Context>,
+    PathId(id): PathId,
+    _: Parameters<NoParameters>,
+) -> HttpResult {
+    let chunks = context
+        .run_blocking(move |queries| {
+            let history = queries.history();
+            let content = match history.repository().read_artifact(Reference::chunk_list(id)) {
+                Err(HistoryError::Missing(_)) => Reference::blob(id),
+                result => {
+                    // An absent chunk must be an error response, not a truncated body.
+                    for chunk in result?.references() {
+                        if !history.repository().contains_artifact(chunk)? {
+                            return Err(ApiError::from_unknown(chunk).with_context(Reference::chunk_list(id)));
+                        }
+                    }
+                    Reference::chunk_list(id)
+                }
+            };
+            Ok(history.read_chunks(content)?)
+        })
+        .await?;
+    create_stream_response(context, BINARY_CONTENT_TYPE, chunks.map(|chunk| Ok(chunk?))).await
+}
+
+/// `GET /v1/revision`
+pub async fn resolve_revision(
+    State(context): State<Context>,
+    Parameters(RevisionParameters { name }): Parameters<RevisionParameters>,
+) -> HttpResult {
+    context.answer_query(move |queries| queries.resolve_revision(&name)).await
+}
+
+/// `GET /v1/timeline`
+pub async fn list_timeline(
+    State(context): State<Context>,
+    Parameters(TimelineParameters { start, path, limit, cursor }): Parameters<TimelineParameters>,
+) -> HttpResult {
+    let (query, page) = (LogQuery { start, path }, PageRequest { limit, cursor });
+    context.answer_query(move |queries| queries.list_manifests(&query, &page)).await
+}
+
+/// `GET /v1/leaves`
+pub async fn list_leaves(
+    State(context): State<Context>,
+    Parameters(LeavesParameters { branch, open, limit, cursor }): Parameters<LeavesParameters>,
+) -> HttpResult {
+    let (query, page) = (LeavesQuery { branch, open }, PageRequest { limit, cursor });
+    context.answer_query(move |queries| queries.list_leaves(&query, &page)).await
+}
+
+/// `GET /v1/deferred`
+pub async fn list_deferred(
+    State(context): State<Context>,
+    Parameters(DeferredParameters { id, limit, cursor }): Parameters<DeferredParameters>,
+) -> HttpResult {
+    let (query, page) = (DeferredQuery { id }, PageRequest { limit, cursor });
+    context.answer_query(move |queries| queries.list_deferred(&query, &page)).await
+}
+
+/// Returns the `{path}` of `/v1/manifests/{id}/files/{path}`: a path's text form, or bytes that are not UTF-8.
+fn parse_file_path(uri: &Uri) -> ApiResult<Vec<u8>> {
+    let bytes = percent_decode_str(uri.path().splitn(6, '/').nth(5).unwrap_or_default()).collect();
+    let path =
+        String::from_utf8(bytes).map_or_else(|error| error.into_bytes(), |text| unescape_path(&text).into());
+    validate_path(&path)?;
+    Ok(path)
+}

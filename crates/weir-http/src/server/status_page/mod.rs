@@ -1,0 +1,209 @@
+//! The read-only status page. It is rendered on the hub and has no script. maud escapes every value.
+
+mod graph;
+
+use axum::extract::State;
+use maud::{DOCTYPE, Markup, PreEscaped, html};
+use weir_api::{
+    ApiResult, DeferredQuery, DeferredRecord, HubStatus, LogQuery, ManifestRecord, PageRequest, Queries,
+};
+use weir_node::RecentPushes;
+use weir_sync::NodeState;
+
+use super::context::Context;
+use super::response::{HttpResult, create_response};
+
+const REFRESH_SECONDS: u32 = 10;
+const HISTORY_ROW_COUNT: usize = 40;
+const DEFERRED_ROW_COUNT: usize = 20;
+const MISSING_ROW_COUNT: usize = 4;
+const MAX_TEXT_LENGTH: usize = 200;
+
+/// `GET /`
+pub async fn get_status_page(State(context): State<Context>) -> HttpResult {
+    let status = context.get_status().await?;
+    let recent_pushes = context.hub().get_recent_pushes(&status.node);
+    let readiness = context.check_caught_up();
+    let page = context.run_blocking(move |queries| {
+        let create_page = |limit| PageRequest { limit: Some(limit), cursor: None };
+        let deferred = readiness.clone().and_then(|()| {
+            Ok(queries.list_deferred(&DeferredQuery::default(), &create_page(DEFERRED_ROW_COUNT))?.deferred)
+        });
+        let manifests = readiness.and_then(|()| {
+            Ok(queries.list_manifests(&LogQuery::default(), &create_page(HISTORY_ROW_COUNT))?.manifests)
+        });
+        Ok(render_page(&status, recent_pushes, &deferred, &manifests).into_string())
+    });
+    Ok(create_response("text/html; charset=utf-8", page.await?))
+}
+
+fn render_page(
+    status: &HubStatus,
+    recent_pushes: RecentPushes,
+    deferred: &ApiResult<Vec<DeferredRecord>>,
+    manifests: &ApiResult<Vec<ManifestRecord>>,
+) -> Markup {
+    let node = &status.node;
+    html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                meta http-equiv="refresh" content=(REFRESH_SECONDS);
+                title { (node.name) " - weir" }
+                style { (PreEscaped(include_str!("style.css"))) }
+            }
+            body {
+                h1 { "weir " (node.name) }
+                p {
+                    (render_state(node.state)) " for " (format_duration(node.state_age_seconds))
+                    @if let Some(detail) = &node.detail { ": " (detail) }
+                    span.muted { ". Visible digest " code { (format!("{:.12}", status.summary.visible_digest)) } }
+                }
+                @if node.digest_alarm {
+                    p.bad { "A peer has the same version vector and different manifests. Reconciliation is running." }
+                }
+                (render_figures(status, recent_pushes))
+                h2 { "Peers" }
+                section { (render_peers(status)) }
+                h2 { "Deferred manifests" }
+                (render_list(deferred, |deferred| render_deferred(deferred, status.summary.deferred_count)))
+                h2 { "Recent history" }
+                (render_list(manifests, render_history))
+            }
+        }
+    }
+}
+
+fn render_figures(status: &HubStatus, recent_pushes: RecentPushes) -> Markup {
+    let format_bound = |seconds: Option<f64>| {
+        seconds.map_or("none".to_owned(), |seconds| format!("≤ {} ms", seconds * 1000.0))
+    };
+    let figures = [
+        ("Pushes a minute", format!("{:.0}", recent_pushes.pushes_per_second * 60.0)),
+        ("Push latency p50", format_bound(recent_pushes.acknowledgement_p50_seconds)),
+        ("Push latency p99", format_bound(recent_pushes.acknowledgement_p99_seconds)),
+        ("Clients", status.node.client_count.to_string()),
+        ("Visible manifests", status.summary.visible_count.to_string()),
+        ("Deferred manifests", status.summary.deferred_count.to_string()),
+        ("Heads", status.head_count.to_string()),
+        ("Damaged artifacts", status.damaged_count.to_string()),
+    ];
+    html! { dl { @for (label, value) in figures { div { dt { (label) } dd { (value) } } } } }
+}
+
+fn render_peers(status: &HubStatus) -> Markup {
+    html! {
+        table #peers {
+            (render_table_head(&["Hub", "Address", "State", "Lag in batches", "Last heard"]))
+            tbody {
+                @for peer in &status.node.peers {
+                    tr {
+                        td { (peer.name) }
+                        td { code { (peer.address) } }
+                        td {
+                            @match peer.state.filter(|_| peer.connected) {
+                                Some(state) => (render_state(state)),
+                                None => strong.bad { "unreachable" },
+                            }
+                        }
+                        td { (peer.lag_batch_count) }
+                        td { (format_duration(peer.silence_seconds)) " ago" }
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn render_deferred(deferred: &[DeferredRecord], deferred_count: u64) -> Markup {
+    html! {
+        table #deferred {
+            (render_table_head(&["Manifest", "Pushed by", "Age", "Attempts", "Missing"]))
+            tbody {
+                @for record in deferred {
+                    tr {
+                        td { (render_id(record.id)) }
+                        td { (render_text(record.pushed_by.as_deref().unwrap_or("unknown"))) }
+                        td { (format_duration(record.age_seconds as f64)) }
+                        td { (record.attempt_count) }
+                        td.wide { ul {
+                            @for missing in record.missing.iter().take(MISSING_ROW_COUNT) {
+                                li {
+                                    (missing.kind) " " (render_id(missing.id))
+                                    @if let Some(path) = &missing.path { " " (render_text(path)) }
+                                }
+                            }
+                            @if record.missing.len() > MISSING_ROW_COUNT {
+                                li.muted { "and " (record.missing.len() - MISSING_ROW_COUNT) " more" }
+                            }
+                        } }
+                    }
+                }
+            }
+        }
+        @if deferred_count > deferred.len() as u64 {
+            p.muted { (deferred.len()) " of " (deferred_count) " are shown. " code { "weir deferred" } " lists all." }
+        }
+    }
+}
+
+fn render_history(manifests: &[ManifestRecord]) -> Markup {
+    html! {
+        table #history.history {
+            (render_table_head(&["Graph", "Manifest", "Branch", "Message", "Author", "Time (UTC)"]))
+            tbody {
+                @for (manifest, row) in manifests.iter().zip(graph::lay_out_rows(manifests)) {
+                    tr {
+                        td { (row.render_svg()) }
+                        td { (render_id(manifest.id)) }
+                        td { (render_text(&manifest.branch)) }
+                        td.wide { (render_text(&manifest.message)) }
+                        td { (render_text(&manifest.author)) }
+                        td.muted { (manifest.time.strftime("%Y-%m-%d %H:%M:%S")) }
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn render_list<T>(records: &ApiResult<Vec<T>>, render_table: impl Fn(&[T]) -> Markup) -> Markup {
+    html! {
+        @match records {
+            Err(error) => p.bad { "Not available: " (error) "." },
+            Ok(records) if records.is_empty() => p.muted { "None." },
+            Ok(records) => section { (render_table(records)) },
+        }
+    }
+}
+
+fn render_table_head(labels: &[&str]) -> Markup {
+    html! { thead { tr { @for label in labels { th scope="col" { (label) } } } } }
+}
+
+fn render_state(state: NodeState) -> Markup {
+    let name = serde_json::json!(state).as_str().unwrap_or_default().replace('_', " ");
+    html! { strong class=(if state == NodeState::Serving { "good" } else { "bad" }) { (name) } }
+}
+
+fn render_id(id: weir_format::Id) -> Markup {
+    html! { code title=(id) { (format!("{id:.12}")) } }
+}
+
+/// Shows the start of a user's text. `bdi` keeps its direction overrides from reordering its neighbours.
+fn render_text(text: &str) -> Markup {
+    let first_line = text.lines().next().unwrap_or_default();
+    html! { bdi { (format!("{first_line:.MAX_TEXT_LENGTH$}")) } }
+}
+
+fn format_duration(seconds: f64) -> String {
+    match seconds as u64 {
+        0..10 => format!("{seconds:.1} s"),
+        seconds @ 10..120 => format!("{seconds} s"),
+        seconds @ 120..7200 => format!("{} min", seconds / 60),
+        seconds @ 7200..172_800 => format!("{} h", seconds / 3600),
+        seconds => format!("{} days", seconds / 86_400),
+    }
+}

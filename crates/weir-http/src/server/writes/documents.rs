@@ -1,0 +1,179 @@
+//! The JSON forms of manifests and blobs, and their conversion to records.
+
+use std::borrow::Cow;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use jiff::Timestamp;
+use serde::Deserialize;
+use weir_api::ApiResult;
+use weir_format::{
+    Artifact, Entry, FileState, FormatError, Id, Kind, Manifest, ManifestHeader, Mode, Record, Reference,
+    unescape_path,
+};
+
+use super::encoder::encode_file;
+use crate::server::request::create_input_error;
+
+/// The body of `POST /v1/push`.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PushDocument {
+    #[serde(default)]
+    pub blobs: Vec<BlobDocument>,
+    #[serde(default)]
+    pub manifests: Vec<ManifestDocument>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BlobDocument {
+    id: Option<Id>,
+    text: Option<String>,
+    base64: Option<String>,
+}
+
+/// The body of `POST /v1/manifests`. Unknown fields are refused: a misspelt `baseline` would otherwise store a
+/// check-in that deletes every other file. `time` has no default, so that a retry gives the same id.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ManifestDocument {
+    #[serde(default)]
+    parents: Vec<Id>,
+    baseline: Option<Id>,
+    branch: String,
+    #[serde(default)]
+    closed: bool,
+    author: String,
+    time: Timestamp,
+    message: String,
+    entries: Vec<EntryDocument>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct EntryDocument {
+    path: String,
+    mode: EntryMode,
+    id: Option<Id>,
+    kind: Option<ContentKind>,
+    text: Option<String>,
+    base64: Option<String>,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum EntryMode {
+    File,
+    Executable,
+    Symlink,
+    Deleted,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum ContentKind {
+    Blob,
+    ChunkList,
+}
+
+/// The validated content of a request.
+#[derive(Default)]
+pub struct EncodedPush {
+    /// One for each element of `blobs`.
+    pub blob_references: Vec<Reference>,
+    /// Blobs and chunk lists, including those within entries.
+    pub content_records: Vec<Record>,
+    /// One for each element of `manifests`.
+    pub manifest_records: Vec<Record>,
+}
+
+impl EncodedPush {
+    /// Validates and encodes a whole push. The error names the element.
+    pub fn from_document(document: PushDocument) -> ApiResult<Self> {
+        let mut push = Self::default();
+        for (index, blob) in document.blobs.iter().enumerate() {
+            push.add_blob(blob).map_err(|error| error.with_context(format!("blobs[{index}]")))?;
+        }
+        for (index, manifest) in document.manifests.into_iter().enumerate() {
+            push.add_manifest(manifest).map_err(|error| error.with_context(format!("manifests[{index}]")))?;
+        }
+        Ok(push)
+    }
+
+    /// Validates and encodes a manifest, with the content in its entries.
+    pub fn add_manifest(&mut self, document: ManifestDocument) -> ApiResult<()> {
+        let ManifestDocument { parents, baseline, branch, closed, author, time, message, entries } = document;
+        let time_microseconds = time.as_microsecond();
+        let extensions = Default::default();
+        let header = ManifestHeader {
+            parents,
+            baseline,
+            closed,
+            branch,
+            author,
+            time_microseconds,
+            message,
+            extensions,
+        };
+        let mut files = Vec::with_capacity(entries.len());
+        for (index, entry) in entries.iter().enumerate() {
+            let file =
+                self.add_entry(entry).map_err(|error| error.with_context(format!("entries[{index}]")))?;
+            files.push((unescape_path(&entry.path), file));
+        }
+        let manifest =
+            Manifest::build(&header, files.iter().map(|(path, file)| Entry { path, file: *file }))?;
+        self.manifest_records.push(Record::from_artifact(&Artifact::Manifest(manifest)));
+        Ok(())
+    }
+
+    fn add_blob(&mut self, blob: &BlobDocument) -> ApiResult<()> {
+        let content = decode_content(&blob.text, &blob.base64)?;
+        let content = content.ok_or_else(|| create_input_error("a blob needs `text` or `base64`"))?;
+        let reference = self.add_content(&content, blob.id)?;
+        self.blob_references.push(reference);
+        Ok(())
+    }
+
+    fn add_entry(&mut self, entry: &EntryDocument) -> ApiResult<Option<FileState>> {
+        let content = decode_content(&entry.text, &entry.base64)?;
+        let mode = match entry.mode {
+            EntryMode::File => Mode::File,
+            EntryMode::Executable => Mode::Executable,
+            EntryMode::Symlink => Mode::Symlink,
+            EntryMode::Deleted if content.is_none() && entry.id.is_none() => return Ok(None),
+            EntryMode::Deleted => {
+                return Err(create_input_error("a deletion takes no `id`, `text` or `base64`"));
+            }
+        };
+        let content = match (content, entry.id, entry.kind) {
+            (Some(content), expected_id, _) => self.add_content(&content, expected_id)?,
+            (None, Some(id), None | Some(ContentKind::Blob)) => Reference { id, kind: Kind::Blob },
+            (None, Some(id), Some(ContentKind::ChunkList)) => Reference { id, kind: Kind::ChunkList },
+            (None, None, _) => return Err(create_input_error("a file needs `id`, `text` or `base64`")),
+        };
+        Ok(Some(FileState { mode, content }))
+    }
+
+    fn add_content(&mut self, content: &[u8], expected_id: Option<Id>) -> ApiResult<Reference> {
+        let (reference, records) = encode_file(content)?;
+        if let Some(expected) = expected_id.filter(|&expected| expected != reference.id) {
+            return Err(FormatError::HashMismatch { expected, actual: reference.id }.into());
+        }
+        self.content_records.extend(records);
+        Ok(reference)
+    }
+}
+
+fn decode_content<'a>(text: &'a Option<String>, base64: &Option<String>) -> ApiResult<Option<Cow<'a, [u8]>>> {
+    match (text, base64) {
+        (None, None) => Ok(None),
+        (Some(text), None) => Ok(Some(text.as_bytes().into())),
+        (None, Some(base64)) => match STANDARD.decode(base64) {
+            Ok(content) => Ok(Some(content.into())),
+            Err(error) => Err(create_input_error(format!("invalid `base64`: {error}"))),
+        },
+        (Some(_), Some(_)) => Err(create_input_error("give `text` or `base64`, not both")),
+    }
+}
