@@ -1,1 +1,21 @@
-//! A deterministic simulator of a weir cluster.
+//! A deterministic simulator that runs the production store and replication code over a simulated
+//! network and disk, and checks P1 to P5. docs/simulator.md describes its use and its fault model.
+//!
+//! A run is a function of its [`Scenario`] alone: one thread, virtual time, one seeded generator.
+
+mod checkers;
+mod driver;
+mod faults;
+mod membership;
+mod model;
+mod network;
+mod node;
+mod report;
+mod scenario;
+mod scheduler;
+mod simulation;
+mod workload;
+
+pub use report::{Check, Report, Statistics, Violation};
+pub use scenario::{CrashPoint, Scenario, list_crash_scenarios};
+pub use simulation::run_scenario;

@@ -1,0 +1,152 @@
+//! P5: after the faults and pushes end, all nodes show the same manifests and heads.
+
+use std::collections::BTreeSet;
+
+use weir_format::Id;
+use weir_store::{HeadQuery, Presence, Store, StoreError, verify_log};
+use weir_sync::{NodeState, Scope};
+
+use crate::node::{Node, Role};
+use crate::report::{CheckResult, require};
+use crate::scenario::LeafKind;
+use crate::simulation::Simulation;
+use crate::{Check, Violation};
+
+fn require_read<T>(node: &Node, result: Result<T, StoreError>) -> CheckResult<T> {
+    result.map_err(|error| Violation {
+        check: Check::P5,
+        message: format!("{} cannot answer: {error}", node.name),
+    })
+}
+
+fn list_visible(node: &Node, store: &Store) -> CheckResult<BTreeSet<Id>> {
+    Ok(require_read(node, store.list_timeline_after(0, usize::MAX))?.iter().map(|info| info.id).collect())
+}
+
+fn list_heads(node: &Node, store: &Store) -> CheckResult<BTreeSet<Id>> {
+    Ok(require_read(node, store.list_heads(HeadQuery::default(), usize::MAX))?
+        .iter()
+        .map(|head| head.id)
+        .collect())
+}
+
+fn require_equal(node: &Node, label: &str, actual: &BTreeSet<Id>, expected: &BTreeSet<Id>) -> CheckResult {
+    let (lacking, extra) = (expected - actual, actual - expected);
+    require!(
+        actual == expected,
+        P5,
+        "{} lacks the {label} {lacking:?} and has the extra {extra:?}",
+        node.name
+    );
+    Ok(())
+}
+
+impl Simulation<'_> {
+    /// Checks that no work is pending, and that every node shows the closure of all that the hubs
+    /// hold together. The caller repeats it until it passes or the time is up.
+    pub fn check_convergence(&mut self) -> CheckResult {
+        let mut stores = Vec::new();
+        for node in self.select_nodes(|_| true).into_iter().map(|index| &self.nodes[index]) {
+            require!(node.process.is_some(), P5, "{} does not start", node.name);
+            let process = node.process.as_ref().expect("it was just checked");
+            let status = process.machine.get_status(self.scheduler.now - process.start_time);
+            let is_idle = status.unacknowledged_count == 0 && node.unacknowledged.is_empty();
+            require!(
+                status.state == NodeState::Serving && is_idle,
+                P5,
+                "{} is not idle: {status:?}",
+                node.name
+            );
+            stores.push((node, process.machine.store()));
+        }
+        require!(self.membership_change.is_none(), P5, "{:?} does not finish", self.membership_change);
+        require!(self.workload.pending_push_count == 0, P5, "a client's push is never acknowledged");
+
+        let is_on_any_hub = |reference| {
+            stores
+                .iter()
+                .any(|(node, store)| node.is_hub() && store.get_presence(reference) != Ok(Presence::Absent))
+        };
+        let visible = self.model.compute_visible(is_on_any_hub);
+        let heads = self.model.compute_heads(&visible);
+        let lost: Vec<_> = self.acknowledged.visible.difference(&visible).collect();
+        require!(lost.is_empty(), P1, "the acknowledged manifests {lost:?} are closed on no hub");
+        for &(node, store) in &stores {
+            if let Role::Leaf(LeafKind::Scoped(scope)) = &node.role {
+                self.check_scoped_convergence(node, store, scope, &heads)?;
+            } else {
+                require_equal(node, "manifests", &list_visible(node, store)?, &visible)?;
+                require_equal(node, "heads", &list_heads(node, store)?, &heads)?;
+            }
+        }
+        for &(node, store) in &stores {
+            if node.is_hub() {
+                self.check_acknowledged_survival(node, store)?;
+            }
+            if node.disk_faults.is_unreliable {
+                for &reference in self.model.list_artifacts() {
+                    require_read(node, store.read_artifact(reference))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that a scoped leaf has the heads of its branches, with their history to its depth.
+    fn check_scoped_convergence(
+        &self,
+        node: &Node,
+        store: &Store,
+        scope: &Scope,
+        heads: &BTreeSet<Id>,
+    ) -> CheckResult {
+        let is_in_scope = |id: &Id| {
+            let branch = &self.model.get_manifest(*id).header().branch;
+            scope.branches.is_empty()
+                || scope.branches.iter().any(|glob| branch.starts_with(glob.trim_end_matches('*')))
+        };
+        let mut generation: BTreeSet<Id> = heads.iter().copied().filter(is_in_scope).collect();
+        require_equal(
+            node,
+            "heads",
+            &list_heads(node, store)?.into_iter().filter(is_in_scope).collect(),
+            &generation,
+        )?;
+        let (visible, mut depth) = (list_visible(node, store)?, 0);
+        while !generation.is_empty() && scope.depth != Some(depth) {
+            let lacking = &generation - &visible;
+            require!(lacking.is_empty(), P5, "{} lacks {lacking:?} at depth {depth} of {scope:?}", node.name);
+            generation = generation
+                .iter()
+                .flat_map(|&id| self.model.get_manifest(id).header().parents.clone())
+                .collect();
+            depth += 1;
+        }
+        Ok(())
+    }
+
+    /// Checks P2 to P4 in full on every node, and each sound log against its indexes.
+    pub fn check_final_state(&mut self) -> CheckResult {
+        for node_index in self.select_nodes(|_| true) {
+            self.check_missing_reports(node_index)?;
+            let node = &self.nodes[node_index];
+            let store = node.get_store().expect("every node has converged");
+            let visible = list_visible(node, &store)?;
+            require!(node.shown.is_subset(&visible), P3, "{} hides {:?}", node.name, &node.shown - &visible);
+            // Verifying every log of every run would double the cost of a seed.
+            if node_index as u64 == self.scenario.seed % self.nodes.len() as u64 {
+                self.check_visible_references(node_index, &store, &Vec::from_iter(visible.iter().copied()))?;
+                let report = require_read(node, verify_log(&node.disk))?;
+                let is_sound = report.violations.is_empty() && report.visible_count >= visible.len() as u64;
+                require!(
+                    is_sound,
+                    P2,
+                    "{} shows {} manifests, and verify says {report:?}",
+                    node.name,
+                    visible.len()
+                );
+            }
+        }
+        Ok(())
+    }
+}

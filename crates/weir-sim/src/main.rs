@@ -1,0 +1,119 @@
+//! The command line of the simulator.
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::Parser;
+use rayon::prelude::*;
+use weir_sim::{Report, Scenario, Statistics, list_crash_scenarios, run_scenario};
+
+/// Runs weir's store and replication code over a simulated network and disk, and checks P1 to P5.
+#[derive(Parser)]
+enum Command {
+    /// Runs a range of seeds with random faults, on all cores (or RAYON_NUM_THREADS)
+    Run {
+        #[arg(long, default_value_t = 0)]
+        first_seed: u64,
+        #[arg(long, default_value_t = 1000)]
+        count: u64,
+    },
+    /// Crashes each node at each write and fsync of short storms, with and without power loss
+    Crashes {
+        #[arg(long, default_value_t = 0)]
+        first_seed: u64,
+        #[arg(long, default_value_t = 1)]
+        count: u64,
+    },
+    /// Runs one seed again and prints every event
+    Replay {
+        seed: u64,
+        /// Replays this run of `crashes` instead
+        #[arg(long)]
+        crash_index: Option<usize>,
+    },
+}
+
+#[derive(Default)]
+struct Summary {
+    run_count: u64,
+    statistics: Statistics,
+    convergence_seconds: Vec<f64>,
+    /// The arguments of `replay` for each failed run, with its report.
+    failures: Vec<(String, Report)>,
+}
+
+impl Summary {
+    fn add_report(mut self, (replay_arguments, report): (String, Report)) -> Self {
+        self.run_count += 1;
+        self.statistics.merge(&report.statistics);
+        match report.violation {
+            Some(_) => self.failures.push((replay_arguments, report)),
+            None => self.convergence_seconds.push(report.convergence_time.as_secs_f64()),
+        }
+        self
+    }
+
+    fn merge(mut self, other: Self) -> Self {
+        self.run_count += other.run_count;
+        self.statistics.merge(&other.statistics);
+        self.convergence_seconds.extend(other.convergence_seconds);
+        self.failures.extend(other.failures);
+        self
+    }
+
+    fn print(&mut self) {
+        let mut counts = BTreeMap::new();
+        for (replay_arguments, report) in &self.failures {
+            let violation = report.violation.as_ref().expect("a failure has a violation");
+            *counts.entry(violation.check).or_insert(0) += 1;
+            println!("replay {replay_arguments}: at {:.3?}: {violation}", report.end_time);
+        }
+        self.statistics.0.iter().for_each(|(name, count)| println!("{count:>12} {name}"));
+        self.convergence_seconds.sort_by(f64::total_cmp);
+        if let Some(last_index) = self.convergence_seconds.len().checked_sub(1) {
+            let [p50, p99, max] =
+                [50, 99, 100].map(|percent| self.convergence_seconds[last_index * percent / 100]);
+            println!("convergence in virtual seconds: p50 {p50:.2}, p99 {p99:.2}, max {max:.2}");
+        }
+        println!("{} runs, {} violations {counts:?}", self.run_count, self.failures.len());
+    }
+}
+
+fn summarize_runs(scenarios: impl ParallelIterator<Item = (String, Scenario)>) -> Summary {
+    let reports =
+        scenarios.map(|(replay_arguments, scenario)| (replay_arguments, run_scenario(&scenario, false)));
+    reports.fold(Summary::default, Summary::add_report).reduce(Summary::default, Summary::merge)
+}
+
+fn main() -> ExitCode {
+    let start = Instant::now();
+    let mut summary = match Command::parse() {
+        Command::Run { first_seed, count } => {
+            let seeds = (first_seed..first_seed.saturating_add(count)).into_par_iter();
+            summarize_runs(seeds.map(|seed| (seed.to_string(), Scenario::from_seed(seed))))
+        }
+        Command::Crashes { first_seed, count } => {
+            let seeds = (first_seed..first_seed.saturating_add(count)).into_par_iter();
+            let scenarios = seeds.flat_map(|seed| list_crash_scenarios(seed).into_par_iter().enumerate());
+            summarize_runs(scenarios.map(|(index, run)| (format!("{} --crash-index {index}", run.seed), run)))
+        }
+        Command::Replay { seed, crash_index } => {
+            let scenario = match crash_index {
+                Some(index) => list_crash_scenarios(seed).into_iter().nth(index),
+                None => Some(Scenario::from_seed(seed)),
+            };
+            let Some(scenario) = scenario else {
+                eprintln!("error: --crash-index exceeds the number of crash points of seed {seed}");
+                return ExitCode::from(2);
+            };
+            println!("{scenario:?}");
+            let arguments =
+                crash_index.map_or(seed.to_string(), |index| format!("{seed} --crash-index {index}"));
+            Summary::default().add_report((arguments, run_scenario(&scenario, true)))
+        }
+    };
+    summary.print();
+    eprintln!("{:.1?} of wall time", start.elapsed());
+    ExitCode::from(u8::from(!summary.failures.is_empty()))
+}

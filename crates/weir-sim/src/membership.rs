@@ -1,0 +1,87 @@
+//! An operator who adds and removes hubs, one change at a time.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use rand::Rng;
+use weir_sync::{AdminChange, AdminKey, HubAddress, NodeState};
+
+use crate::node::{Node, NodeIndex, Role};
+use crate::report::CheckResult;
+use crate::scenario::choose;
+use crate::scheduler::Event;
+use crate::simulation::Simulation;
+
+pub static ADMIN_KEY: LazyLock<AdminKey> = LazyLock::new(|| AdminKey::from_seed(&[7; 32]));
+
+/// A change that has been requested and has not finished.
+#[derive(Clone, Copy, Debug)]
+pub enum MembershipChange {
+    /// Finishes when the new hub serves.
+    Add(NodeIndex),
+    /// Finishes when the hub reports that it is safe to shut down. Its disk is then destroyed.
+    Remove(NodeIndex),
+}
+
+pub fn make_hub_address(node_index: NodeIndex) -> HubAddress {
+    HubAddress { name: format!("hub-{node_index}"), address: node_index.to_string() }
+}
+
+impl Simulation<'_> {
+    /// Requests a change, unless one is in progress. At least one of the first hubs stays, because
+    /// a leaf that has never connected knows no other.
+    pub fn begin_membership_change(&mut self) {
+        if self.membership_change.is_some() {
+            return;
+        }
+        let mut hubs = self.select_nodes(Node::is_hub);
+        let (change, record) = if hubs.len() > 2 && self.scheduler.random.random_bool(0.6) {
+            self.statistics.count("hub removals");
+            let node_index = choose(&mut self.scheduler.random, &hubs[1..]);
+            let name = self.nodes[node_index].name.clone();
+            (MembershipChange::Remove(node_index), AdminChange::RemoveHub { name, generation: 1 })
+        } else {
+            self.statistics.count("hub additions");
+            let node_index = self.nodes.len();
+            hubs.push(node_index);
+            let (hub, disk_seed) = (make_hub_address(node_index), self.scheduler.random.random());
+            let configured_hubs = hubs.into_iter().map(make_hub_address).collect();
+            self.nodes.push(Node::new(hub.name.clone(), Role::Hub, configured_hubs, disk_seed));
+            self.scheduler.schedule_within(Duration::from_millis(300), Event::Start(node_index));
+            (MembershipChange::Add(node_index), AdminChange::AddHub { hub, generation: 1 })
+        };
+        self.trace(format_args!("membership change {change:?}"));
+        self.membership_change = Some(change);
+        let artifact = ADMIN_KEY.sign_change(&record).and_then(|record| record.decode(&[]));
+        let reference = self.model.add_artifact(artifact.expect("the admin record is valid"));
+        self.schedule_client_push(vec![reference], Duration::ZERO);
+    }
+
+    /// Finishes the change in progress if it is complete.
+    pub fn advance_membership_change(&mut self) -> CheckResult {
+        match self.membership_change {
+            Some(MembershipChange::Add(index))
+                if self.nodes[index].get_state() == Some(NodeState::Serving) =>
+            {
+                self.membership_change = None;
+            }
+            Some(MembershipChange::Remove(index))
+                if self.nodes[index].get_state() == Some(NodeState::Removed) =>
+            {
+                self.membership_change = None;
+                self.retire_node(index);
+                // An acknowledgement that is on its way to a client may still name this hub.
+                self.nodes[index].repair_time = Some(self.scheduler.now);
+                self.nodes[index].disk = weir_store::disk::MemoryDisk::new(0);
+                self.check_copies_after_removal()?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub fn retire_node(&mut self, node_index: NodeIndex) {
+        self.nodes[node_index].is_retired = true;
+        self.stop_node(node_index, true, Duration::ZERO);
+    }
+}

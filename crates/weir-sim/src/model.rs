@@ -1,0 +1,112 @@
+//! The ground truth: every artifact that the workload made, and naive closure over any subset.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use weir_format::{Artifact, Id, Kind, Manifest, Reference};
+
+/// The content of each path of a check-in.
+pub type Tree = BTreeMap<String, Reference>;
+
+#[derive(Default)]
+pub struct Model {
+    artifacts: BTreeMap<Reference, Artifact>,
+    /// Every artifact, after all that it references.
+    creation_order: Vec<Reference>,
+    trees: BTreeMap<Id, Tree>,
+}
+
+impl Model {
+    pub fn add_artifact(&mut self, artifact: Artifact) -> Reference {
+        let reference = artifact.reference();
+        if self.artifacts.insert(reference, artifact).is_none() {
+            self.creation_order.push(reference);
+        }
+        reference
+    }
+
+    pub fn add_manifest(&mut self, manifest: Manifest, tree: Tree) -> Reference {
+        self.trees.insert(manifest.id(), tree);
+        self.add_artifact(Artifact::Manifest(manifest))
+    }
+
+    pub fn contains(&self, reference: Reference) -> bool {
+        self.artifacts.contains_key(&reference)
+    }
+
+    pub fn get_artifact(&self, reference: Reference) -> &Artifact {
+        &self.artifacts[&reference]
+    }
+
+    pub fn get_manifest(&self, id: Id) -> &Manifest {
+        let Artifact::Manifest(manifest) = self.get_artifact(Reference::manifest(id)) else { unreachable!() };
+        manifest
+    }
+
+    pub fn get_tree(&self, id: Id) -> &Tree {
+        &self.trees[&id]
+    }
+
+    pub fn list_artifacts(&self) -> &[Reference] {
+        &self.creation_order
+    }
+
+    pub fn list_manifests(&self) -> impl Iterator<Item = Id> {
+        self.creation_order
+            .iter()
+            .filter(|reference| reference.kind == Kind::Manifest)
+            .map(|manifest| manifest.id)
+    }
+
+    /// Returns the references of `owner`, less the parents for which `is_exempt(owner, parent)` holds.
+    pub fn list_needed(&self, owner: Reference, is_exempt: impl Fn(Id, Id) -> bool) -> Vec<Reference> {
+        let artifact = self.get_artifact(owner);
+        let is_needed = |reference: &Reference| match (artifact, reference.kind) {
+            (Artifact::Manifest(manifest), Kind::Manifest) => {
+                manifest.header().baseline == Some(reference.id) || !is_exempt(owner.id, reference.id)
+            }
+            _ => true,
+        };
+        artifact.references().filter(is_needed).collect()
+    }
+
+    /// Returns, for each artifact that `is_present`, every absent one that it reaches.
+    pub fn compute_missing(
+        &self,
+        is_present: impl Fn(Reference) -> bool,
+        is_exempt: impl Fn(Id, Id) -> bool,
+    ) -> BTreeMap<Reference, BTreeSet<Reference>> {
+        let mut missing_sets: BTreeMap<Reference, BTreeSet<Reference>> = BTreeMap::new();
+        for &owner in self.creation_order.iter().filter(|&&owner| is_present(owner)) {
+            let mut missing = BTreeSet::new();
+            for needed in self.list_needed(owner, &is_exempt) {
+                match missing_sets.get(&needed) {
+                    Some(inherited) => missing.extend(inherited),
+                    None => missing.extend([needed]),
+                }
+            }
+            missing_sets.insert(owner, missing);
+        }
+        missing_sets
+    }
+
+    /// Returns the manifests that a full replica of the artifacts that are `is_present` shows.
+    pub fn compute_visible(&self, is_present: impl Fn(Reference) -> bool) -> BTreeSet<Id> {
+        let missing_sets = self.compute_missing(is_present, |_, _| false).into_iter();
+        let closed =
+            missing_sets.filter(|(owner, missing)| owner.kind == Kind::Manifest && missing.is_empty());
+        closed.map(|(owner, _)| owner.id).collect()
+    }
+
+    /// Returns the members of `visible` that have no child in it on their own branch.
+    pub fn compute_heads(&self, visible: &BTreeSet<Id>) -> BTreeSet<Id> {
+        let mut heads = visible.clone();
+        for header in visible.iter().map(|&id| self.get_manifest(id).header()) {
+            for parent in &header.parents {
+                if self.get_manifest(*parent).header().branch == header.branch {
+                    heads.remove(parent);
+                }
+            }
+        }
+        heads
+    }
+}

@@ -1,0 +1,150 @@
+//! One simulated machine: its disk, its process, and what the checkers remember about it.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_format::{Id, Reference};
+use weir_store::disk::MemoryDisk;
+use weir_store::{Presence, Store, StoreOptions, StoreWriter};
+use weir_sync::{HubAddress, Input, NodeState, StateMachine, Time};
+
+use crate::report::CheckResult;
+use crate::scenario::LeafKind;
+use crate::scheduler::ProcessEvent;
+use crate::workload::{PendingRequest, Push};
+use crate::{Check, Violation};
+
+/// Hubs come first, then leaves, then hubs that were added later.
+pub type NodeIndex = usize;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Role {
+    Hub,
+    Leaf(LeafKind),
+}
+
+pub struct Process {
+    pub machine: Box<dyn StateMachine>,
+    pub start_time: Time,
+    pub inbox: VecDeque<Input>,
+    pub poll_time: Option<Time>,
+    /// The events that came due while the process was paused, if it is.
+    pub paused_events: Option<Vec<ProcessEvent>>,
+    pub last_unix_time: u64,
+    pub requests: BTreeMap<u64, PendingRequest>,
+    /// The last timeline ordinal that the checkers have seen in this process.
+    pub checked_ordinal: u64,
+    /// Whether the process has left the recovering state.
+    pub has_answered: bool,
+}
+
+/// The disk faults that are active on a node, or whose effects may still be visible.
+#[derive(Default)]
+pub struct DiskFaults {
+    /// The time until which operations fail at random.
+    pub error_end_time: Time,
+    pub slow_end_time: Time,
+    pub is_full: bool,
+    /// Whether the scheduled crash in the middle of an operation also loses power.
+    pub is_crash_power_loss: bool,
+    /// Whether this disk has ever returned an injected error or had a bit flipped.
+    pub is_unreliable: bool,
+    pub flipped_bit_count: usize,
+}
+
+pub struct Node {
+    pub name: String,
+    pub role: Role,
+    pub configured_hubs: Vec<HubAddress>,
+    pub disk: MemoryDisk,
+    pub disk_faults: DiskFaults,
+    /// A copy of the disk from an earlier time, with its durable position.
+    pub old_disk: Option<(MemoryDisk, u64)>,
+    /// The file outside the data directory (I9), with the durable position at which it was written.
+    pub recorded_position: Option<(Bytes, u64)>,
+    pub process: Option<Process>,
+    pub process_number: u64,
+    pub has_power: bool,
+    /// Whether the machine is gone for good.
+    pub is_retired: bool,
+    pub clock_offset: Duration,
+    /// Every manifest that has been visible here and must stay so (P3).
+    pub shown: BTreeSet<Id>,
+    /// Whether any process on this disk has left the recovering state.
+    pub has_ever_answered: bool,
+    /// A leaf's durable writes that no acknowledgement has covered yet.
+    pub unacknowledged: Vec<Push>,
+    /// Whether the node lost data to a fault and may not have fetched it again.
+    pub is_degraded: bool,
+    /// The last time at which it stopped being degraded.
+    pub repair_time: Option<Time>,
+}
+
+impl Node {
+    pub fn new(name: String, role: Role, configured_hubs: Vec<HubAddress>, disk_seed: u64) -> Self {
+        Self {
+            name,
+            role,
+            configured_hubs,
+            disk: MemoryDisk::new(disk_seed),
+            disk_faults: DiskFaults::default(),
+            old_disk: None,
+            recorded_position: None,
+            process: None,
+            process_number: 0,
+            has_power: true,
+            is_retired: false,
+            clock_offset: Duration::ZERO,
+            shown: BTreeSet::new(),
+            has_ever_answered: false,
+            unacknowledged: Vec::new(),
+            is_degraded: false,
+            repair_time: None,
+        }
+    }
+
+    pub fn is_hub(&self) -> bool {
+        self.role == Role::Hub
+    }
+
+    pub fn is_scoped(&self) -> bool {
+        matches!(self.role, Role::Leaf(LeafKind::Scoped(_)))
+    }
+
+    /// Whether the machine takes packets. One without a process does, and refuses them.
+    pub fn is_responsive(&self) -> bool {
+        self.has_power && self.process.as_ref().is_none_or(|process| process.paused_events.is_none())
+    }
+
+    /// Returns the store of the running process.
+    pub fn get_store(&self) -> Option<Store> {
+        self.process.as_ref().map(|process| process.machine.store().clone())
+    }
+
+    pub fn get_state(&self) -> Option<NodeState> {
+        self.process.as_ref().map(|process| process.machine.shared().get_state())
+    }
+
+    /// Returns the store, if the node would answer a query from it.
+    pub fn get_answering_store(&self) -> Option<Store> {
+        self.get_store().filter(|_| self.get_state() != Some(NodeState::Recovering))
+    }
+
+    /// Returns the store that the node would recover if it lost every unsynced write now.
+    pub fn recover_synced_store(&self) -> CheckResult<Store> {
+        match StoreWriter::open(Arc::new(self.disk.snapshot(0)), StoreOptions::for_simulation()) {
+            Ok((writer, _)) => Ok(writer.store().clone()),
+            Err(error) => Err(Violation {
+                check: Check::Fault,
+                message: format!("the synced state of {} does not open: {error}", self.name),
+            }),
+        }
+    }
+}
+
+/// Whether `store` holds a durable copy of `reference` that it does not know to be damaged.
+pub fn has_durable_copy(store: &Store, reference: Reference) -> bool {
+    store.get_presence(reference) == Ok(Presence::Durable)
+}

@@ -1,0 +1,152 @@
+//! The shape of a run: its nodes, load and kinds of faults, all drawn from a seed.
+
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use weir_store::StoreOptions;
+use weir_sync::{Scope, Tuning};
+
+use crate::faults::FaultKind;
+use crate::run_scenario;
+
+/// How a leaf takes its history.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum LeafKind {
+    Full,
+    /// A full replica whose feed comes from the first leaf.
+    Relayed,
+    Scoped(Scope),
+}
+
+/// A crash of one node in the middle of one write or fsync.
+#[derive(Clone, Copy, Debug)]
+pub struct CrashPoint {
+    pub node_index: usize,
+    /// The writes and fsyncs that succeed first.
+    pub mutation_count: u64,
+    /// Whether unsynced writes are lost too.
+    pub is_power_loss: bool,
+}
+
+/// Everything that determines a run.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub seed: u64,
+    pub crash_point: Option<CrashPoint>,
+    pub(crate) hub_count: usize,
+    pub(crate) leaves: Vec<LeafKind>,
+    pub(crate) storm_count: usize,
+    /// Single commits by agents, and as many pushes through the hubs' API.
+    pub(crate) commit_count: usize,
+    /// How long the load and the faults last.
+    pub(crate) duration: Duration,
+    /// Each run enables a random subset, so that rare combinations are not drowned by the rest.
+    pub(crate) fault_kinds: Vec<FaultKind>,
+    pub(crate) fault_count: usize,
+    pub(crate) membership_change_count: usize,
+    /// Whether one hub stays down after the faults end.
+    pub(crate) has_dead_hub: bool,
+    pub(crate) max_network_latency: Duration,
+    pub(crate) max_disk_latency: Duration,
+    pub(crate) store_options: StoreOptions,
+    pub(crate) tuning: Tuning,
+}
+
+impl Scenario {
+    /// Draws a scenario with random faults.
+    pub fn from_seed(seed: u64) -> Self {
+        let random = &mut ChaCha8Rng::seed_from_u64(!seed);
+        let is_large = random.random_ratio(1, 200);
+        let hub_count = if is_large { 12 } else { choose(random, &[2, 3, 3, 3, 3, 4, 5]) };
+        let leaf_count = if is_large { 16 } else { random.random_range(1..=4) };
+        let mut leaves = vec![LeafKind::Full];
+        leaves.extend((1..leaf_count).map(|_| draw_leaf_kind(random)));
+        let mut fault_kinds = FaultKind::ALL.to_vec();
+        let enabled_fraction = choose(random, &[0.2, 0.5, 1.0]);
+        fault_kinds.retain(|_| random.random_bool(enabled_fraction));
+        let membership_change_count = choose(random, &[0, 0, 0, 0, 0, 1, 3]);
+        Self {
+            seed,
+            crash_point: None,
+            hub_count,
+            leaves,
+            storm_count: choose(random, &[1, 1, 2]),
+            commit_count: random.random_range(2..16),
+            duration: Duration::from_millis(choose(random, &[300, 1500, 1500, 4000, 12_000])),
+            fault_kinds,
+            fault_count: choose(random, &[2, 5, 10, 20]),
+            membership_change_count,
+            has_dead_hub: hub_count > 2 && membership_change_count == 0 && random.random_ratio(1, 6),
+            max_network_latency: Duration::from_millis(choose(random, &[1, 5, 40])),
+            max_disk_latency: Duration::from_millis(choose(random, &[1, 10, 60])),
+            store_options: StoreOptions {
+                checkpoint_entry_count: choose(random, &[24, 48, 200, 10_000]),
+                promotion_step_size: choose(random, &[2, 16, 4096]),
+                batch_cache_bytes: choose(random, &[0, 2 << 10, 1 << 20]),
+                ..StoreOptions::for_simulation()
+            },
+            tuning: Tuning {
+                window_bytes: [choose(random, &[512, 4 << 10, 1 << 20]); 2],
+                bulk_threshold_bytes: choose(random, &[400, 1200, 1 << 20]),
+                batch_bytes: choose(random, &[256, 4 << 10, 256 << 10]),
+                max_pending_bytes: choose(random, &[8 << 10, 1 << 20, 1 << 20]),
+                scrub_interval: Duration::from_millis(choose(random, &[300, 2000])),
+                ..Tuning::default()
+            },
+        }
+    }
+
+    /// Returns one storm on three hubs and two leaves, with no random faults.
+    pub fn make_short_storm(seed: u64) -> Self {
+        Self {
+            hub_count: 3,
+            leaves: vec![LeafKind::Full; 2],
+            storm_count: 1,
+            commit_count: 3,
+            duration: Duration::from_millis(300),
+            fault_count: 0,
+            membership_change_count: 0,
+            has_dead_hub: false,
+            store_options: StoreOptions::for_simulation(),
+            ..Self::from_seed(seed)
+        }
+    }
+}
+
+/// Returns the short storm of `seed` twice for each write and fsync of each node in it: once with a
+/// process crash at that operation, and once with a power loss.
+pub fn list_crash_scenarios(seed: u64) -> Vec<Scenario> {
+    let storm = Scenario::make_short_storm(seed);
+    let mut scenarios = vec![storm.clone()];
+    for (node_index, total_count) in run_scenario(&storm, false).mutation_counts.into_iter().enumerate() {
+        for mutation_count in 0..total_count {
+            scenarios.extend([false, true].map(|is_power_loss| Scenario {
+                crash_point: Some(CrashPoint { node_index, mutation_count, is_power_loss }),
+                ..storm.clone()
+            }));
+        }
+    }
+    scenarios
+}
+
+fn draw_leaf_kind(random: &mut ChaCha8Rng) -> LeafKind {
+    match random.random_range(0..4) {
+        0 => LeafKind::Relayed,
+        1 => {
+            let (branches, depth) = choose(
+                random,
+                &[(&[][..], Some(1)), (&[], Some(3)), (&["main"], None), (&["topic-*"], Some(2))],
+            );
+            let branches = branches.iter().map(|&branch: &&str| branch.to_owned()).collect();
+            LeafKind::Scoped(Scope { branches, depth, revisions: Vec::new() })
+        }
+        _ => LeafKind::Full,
+    }
+}
+
+/// Returns a random item of `items`, which must not be empty.
+pub(crate) fn choose<T: Copy>(random: &mut ChaCha8Rng, items: &[T]) -> T {
+    *items.choose(random).expect("items is not empty")
+}
