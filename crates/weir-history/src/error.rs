@@ -23,6 +23,9 @@ pub enum HistoryError {
         /// The absent ancestors, sorted. There is at least one.
         missing: Vec<Id>,
     },
+    /// The manifest to revert is a merge with no one side that stays.
+    #[error("cannot tell which side of the merge {0} to undo: revert its check-ins one by one")]
+    AmbiguousRevert(Id),
     /// A manifest or a file to be written is invalid.
     #[error(transparent)]
     Format(#[from] FormatError),

@@ -37,7 +37,7 @@ pub use graph::Log;
 pub use history::History;
 pub use memory::MemoryRepository;
 pub use merge::{Conflict, ConflictKind, Merge, MergeRequest, TreeMerge};
-pub use patch::{quote_path, write_patch};
+pub use patch::{get_git_mode, quote_path, write_patch};
 pub use repository::{GraphNode, RecordSink, Repository};
 pub use text::has_conflict_markers;
 pub use tree::{Change, Tree};

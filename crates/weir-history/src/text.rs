@@ -1,7 +1,115 @@
-//! Line-based operations on file content.
+//! Line-based operations on file content: diff, three-way merge and conflict markers.
+
+use std::ops::Range;
+
+use imara_diff::{Algorithm, Diff, InternedInput};
+
+/// A NUL byte this close to the start makes a file binary, as in git.
+const BINARY_PROBE_BYTES: usize = 8000;
 
 /// Returns whether `content` has a conflict's opening marker line with a closing marker line after it.
 pub fn has_conflict_markers(content: &[u8]) -> bool {
     let mut lines = content.split(|&byte| byte == b'\n');
     lines.any(|line| line.starts_with(b"<<<<<<< ")) && lines.any(|line| line.starts_with(b">>>>>>> "))
+}
+
+pub(crate) fn is_binary(content: &[u8]) -> bool {
+    content[..content.len().min(BINARY_PROBE_BYTES)].contains(&0)
+}
+
+/// Splits `content` into lines, each with its line feed. Only the last may lack one.
+pub(crate) fn split_lines(content: &[u8]) -> Vec<&[u8]> {
+    imara_diff::sources::byte_lines(content).collect()
+}
+
+/// The lines `old` of one text are replaced by the lines `new` of another.
+pub(crate) struct Hunk {
+    pub old: Range<usize>,
+    pub new: Range<usize>,
+}
+
+/// Compares two texts with the histogram algorithm, which `git merge` also uses.
+pub(crate) fn diff_lines(old: &[&[u8]], new: &[&[u8]]) -> Vec<Hunk> {
+    let mut input = InternedInput::default();
+    input.reserve(old.len() as u32, new.len() as u32);
+    input.update_before(old.iter().copied());
+    input.update_after(new.iter().copied());
+    let mut diff = Diff::compute(Algorithm::Histogram, &input);
+    diff.postprocess_no_heuristic(&input);
+    let widen = |range: Range<u32>| range.start as usize..range.end as usize;
+    diff.hunks().map(|hunk| Hunk { old: widen(hunk.before), new: widen(hunk.after) }).collect()
+}
+
+/// The result of [`merge_text`].
+pub(crate) struct MergedText {
+    pub content: Vec<u8>,
+    pub has_conflicts: bool,
+}
+
+/// Merges the changes from `base` to each of `sides`. Different changes that overlap or touch are a conflict.
+pub(crate) fn merge_text(base: &[u8], sides: [&[u8]; 2]) -> MergedText {
+    let base_lines = split_lines(base);
+    let side_lines = sides.map(split_lines);
+    let mut hunks = side_lines.each_ref().map(|lines| diff_lines(&base_lines, lines).into_iter().peekable());
+    let mut merged = MergedText { content: Vec::with_capacity(base.len()), has_conflicts: false };
+    let mut base_position = 0;
+    while let Some(start) = hunks.iter_mut().filter_map(|hunks| Some(hunks.peek()?.old.start)).min() {
+        // Grow a region of the base until no hunk touches its end. Each side's hunks in it become one.
+        let mut end = start;
+        let mut joined: [Option<Hunk>; 2] = [None, None];
+        while let Some((side, hunk)) =
+            (0..2).find_map(|side| Some((side, hunks[side].next_if(|hunk| hunk.old.start <= end)?)))
+        {
+            end = end.max(hunk.old.end);
+            joined[side] = Some(match joined[side].take() {
+                Some(first) => {
+                    Hunk { old: first.old.start..hunk.old.end, new: first.new.start..hunk.new.end }
+                }
+                None => hunk,
+            });
+        }
+        let [left, right] = [0, 1].map(|side| {
+            let Hunk { old, new } = joined[side].as_ref()?;
+            Some(&side_lines[side][new.start - (old.start - start)..new.end + (end - old.end)])
+        });
+        merged.append_lines(&base_lines[base_position..start]);
+        match (left, right) {
+            (Some(left), Some(right)) if left != right => {
+                merged.append_conflict(&base_lines[start..end], left, right)
+            }
+            _ => merged.append_lines(left.or(right).unwrap_or_default()),
+        }
+        base_position = end;
+    }
+    merged.append_lines(&base_lines[base_position..]);
+    merged
+}
+
+impl MergedText {
+    fn append_lines(&mut self, lines: &[&[u8]]) {
+        lines.iter().for_each(|line| self.content.extend_from_slice(line));
+    }
+
+    /// Appends a conflict in git's `zdiff3` style: with the base, and with the sides' common ends outside it.
+    fn append_conflict(&mut self, base: &[&[u8]], left: &[&[u8]], right: &[&[u8]]) {
+        let prefix_length = left.iter().zip(right).take_while(|(left, right)| left == right).count();
+        let (prefix, left, right) = (&left[..prefix_length], &left[prefix_length..], &right[prefix_length..]);
+        let suffix_length =
+            left.iter().rev().zip(right.iter().rev()).take_while(|(left, right)| left == right).count();
+        let (left, suffix) = left.split_at(left.len() - suffix_length);
+        let right = &right[..right.len() - suffix_length];
+        let uses_crlf = left.iter().chain(right).next().is_some_and(|line| line.ends_with(b"\r\n"));
+        let line_ending: &[u8] = if uses_crlf { b"\r\n" } else { b"\n" };
+        self.append_lines(prefix);
+        let sections =
+            [("<<<<<<< ours", left), ("||||||| base", base), ("=======", right), (">>>>>>> theirs", suffix)];
+        for (marker, lines) in sections {
+            if self.content.last().is_some_and(|&byte| byte != b'\n') {
+                self.content.extend_from_slice(line_ending);
+            }
+            self.append_lines(&[marker.as_bytes(), line_ending]);
+            self.append_lines(lines);
+        }
+        self.has_conflicts = true;
+    }
 }

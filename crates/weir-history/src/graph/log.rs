@@ -39,7 +39,56 @@ impl History {
     }
 }
 
+/// What a manifest does to a set of paths.
+enum PathEffect {
+    Changed,
+    /// It has the paths as this ancestor has them, with no change on the way. `None` for a root that lacks them.
+    Inherited(Option<Id>),
+}
+
+impl History {
+    /// Returns whether the manifest `id` differs from each of its parents in one of `paths`.
+    pub fn changes_paths(&self, id: Id, paths: &[Vec<u8>]) -> Result<bool> {
+        Ok(matches!(self.find_path_effect(&self.read_manifest(id)?, paths)?, PathEffect::Changed))
+    }
+
+    fn find_path_effect(&self, manifest: &Manifest, paths: &[Vec<u8>]) -> Result<PathEffect> {
+        if paths.is_empty() {
+            return Ok(PathEffect::Changed);
+        }
+        if let Some(baseline) = find_skip_target(manifest)
+            && !paths.iter().any(|path| touches_path(manifest, path))
+        {
+            return Ok(PathEffect::Inherited(Some(baseline)));
+        }
+        let tree = self.load_tree(manifest.id())?;
+        for &parent in &manifest.header().parents {
+            if self.repository().get_graph_node(parent)?.is_some()
+                && !has_changes(&self.load_tree(parent)?, &tree, paths)
+            {
+                return Ok(PathEffect::Inherited(Some(parent)));
+            }
+        }
+        let is_empty_root =
+            manifest.header().parents.is_empty() && !has_changes(&Tree::default(), &tree, paths);
+        Ok(if is_empty_root { PathEffect::Inherited(None) } else { PathEffect::Changed })
+    }
+}
+
+fn has_changes(old: &Tree, new: &Tree, paths: &[Vec<u8>]) -> bool {
+    paths.iter().any(|path| match [old, new].map(|tree| tree.iterate_directory(path).next().is_some()) {
+        [false, false] => old.find_file(path) != new.find_file(path),
+        [true, true] => old.diff(new).iter().any(|change| is_selected(&change.path, path)),
+        _ => true,
+    })
+}
+
 impl Log {
+    /// Returns the heads from which a new log continues this one.
+    pub fn list_pending(&self) -> Vec<Id> {
+        self.queue.iter().map(|&(_, _, id)| id).collect()
+    }
+
     fn enqueue(&mut self, id: Id) -> Result<()> {
         if self.seen_ids.insert(id)
             && let Some(node) = self.history.repository().get_graph_node(id)?
@@ -52,50 +101,17 @@ impl Log {
     fn find_next(&mut self) -> Result<Option<Manifest>> {
         while let Some((_, _, id)) = self.queue.pop() {
             let manifest = self.history.read_manifest(id)?;
-            if !self.paths.is_empty() {
-                if let Some(ancestor) = self.find_unchanged_ancestor(&manifest)? {
-                    self.enqueue(ancestor)?;
-                    continue;
+            match self.history.find_path_effect(&manifest, &self.paths)? {
+                PathEffect::Inherited(ancestor) => {
+                    ancestor.map_or(Ok(()), |ancestor| self.enqueue(ancestor))?
                 }
-                if manifest.header().parents.is_empty()
-                    && !self.has_changes(&Tree::default(), &self.history.load_tree(id)?)
-                {
-                    continue;
+                PathEffect::Changed => {
+                    manifest.header().parents.iter().try_for_each(|&parent| self.enqueue(parent))?;
+                    return Ok(Some(manifest));
                 }
-            }
-            manifest.header().parents.iter().try_for_each(|&parent| self.enqueue(parent))?;
-            return Ok(Some(manifest));
-        }
-        Ok(None)
-    }
-
-    /// Returns an ancestor from which `manifest` inherits all the paths without a change on the way.
-    fn find_unchanged_ancestor(&self, manifest: &Manifest) -> Result<Option<Id>> {
-        if let Some(baseline) = find_skip_target(manifest)
-            && !self.paths.iter().any(|path| touches_path(manifest, path))
-        {
-            return Ok(Some(baseline));
-        }
-        let tree = self.history.load_tree(manifest.id())?;
-        for &parent in &manifest.header().parents {
-            if self.history.repository().get_graph_node(parent)?.is_some()
-                && !self.has_changes(&self.history.load_tree(parent)?, &tree)
-            {
-                return Ok(Some(parent));
             }
         }
         Ok(None)
-    }
-
-    fn has_changes(&self, old: &Tree, new: &Tree) -> bool {
-        self.paths.iter().any(|path| {
-            let is_directory = [old, new].map(|tree| tree.iterate_directory(path).next().is_some());
-            match is_directory {
-                [false, false] => old.find_file(path) != new.find_file(path),
-                [true, true] => old.diff(new).iter().any(|change| is_selected(&change.path, path)),
-                _ => true,
-            }
-        })
     }
 }
 

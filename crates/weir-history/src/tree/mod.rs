@@ -44,9 +44,16 @@ impl Tree {
 
     /// Returns the file at exactly `path`.
     pub fn find_file(&self, path: &[u8]) -> Option<FileState> {
-        let mut entries = self.layers.iter().map(|layer| layer.find_entry(path)).enumerate();
-        let (layer_index, entry) = entries.find_map(|(index, entry)| Some((index, entry?)))?;
-        entry.file.filter(|_| !self.layers[..layer_index].iter().any(|layer| replaces_path(layer, path)))
+        for layer in self.layers.iter() {
+            let index = layer.find_lower_bound(path);
+            match layer.get_entry(index) {
+                Some(entry) if entry.path == path => return entry.file,
+                Some(entry) if entry.path.starts_with(path) && sets_descendant(layer, path) => return None,
+                _ if sets_ancestor(layer, path, index) => return None,
+                _ => {}
+            }
+        }
+        None
     }
 
     /// Iterates over all files, in byte order of their paths.
@@ -86,16 +93,16 @@ pub(crate) fn is_selected(path: &[u8], selection: &[u8]) -> bool {
 pub(crate) fn touches_path(layer: &Manifest, path: &[u8]) -> bool {
     layer.find_entry(path).is_some()
         || iterate_below(layer, &[path, b"/"].concat()).next().is_some()
-        || sets_ancestor(layer, path)
+        || sets_ancestor(layer, path, layer.find_lower_bound(path))
 }
 
-/// Returns whether `layer` removes a file at `path` implicitly, by setting a file above or below it.
-fn replaces_path(layer: &Manifest, path: &[u8]) -> bool {
-    sets_ancestor(layer, path) || sets_descendant(layer, path)
-}
-
-fn sets_ancestor(layer: &Manifest, path: &[u8]) -> bool {
-    iterate_ancestors(path).any(|ancestor| sets_path(layer, ancestor))
+/// Returns whether `layer` sets a directory of `path` as a file. `index` is the lower bound of `path` in `layer`.
+fn sets_ancestor(layer: &Manifest, path: &[u8], index: usize) -> bool {
+    // Every entry between an ancestor and `path` starts with the ancestor, so the preceding entry rules most out.
+    index.checked_sub(1).and_then(|index| layer.get_entry(index)).is_some_and(|previous| {
+        let shared_length = previous.path.iter().zip(path).take_while(|(left, right)| left == right).count();
+        iterate_ancestors(&path[..=shared_length]).any(|ancestor| sets_path(layer, ancestor))
+    })
 }
 
 fn sets_path(layer: &Manifest, path: &[u8]) -> bool {

@@ -1,0 +1,222 @@
+//! Merge bases and independent heads.
+//!
+//! Both walks propagate marks from heads to ancestors, highest generation first, and visit a node again when its
+//! marks change. So their results are right in any order, and generations only decide how early they can stop.
+
+use std::collections::{BinaryHeap, HashMap};
+
+use weir_format::Id;
+
+use crate::{GraphNode, History, HistoryError, Result};
+
+const LEFT: u8 = 1;
+const RIGHT: u8 = 2;
+/// Marks the ancestors of a common ancestor.
+const STALE: u8 = 4;
+
+impl History {
+    /// Returns the common ancestors of `left` and `right` that are not ancestors of another one, sorted.
+    pub fn find_merge_bases(&self, left: Id, right: Id) -> Result<Vec<Id>> {
+        let mut ancestry = Ancestry::new(self);
+        match ancestry.find_independent_heads(&[left, right])?[..] {
+            [head] => Ok(vec![if head == left { right } else { left }]),
+            _ => ancestry.find_merge_bases(&[left], &[right]),
+        }
+    }
+}
+
+/// The part of the graph that the walks of one operation have read.
+pub(crate) struct Ancestry<'a> {
+    history: &'a History,
+    indexes: HashMap<Id, usize>,
+    vertices: Vec<Vertex>,
+}
+
+struct Vertex {
+    id: Id,
+    /// `None` beyond a scoped leaf's horizon.
+    node: Option<GraphNode>,
+    parent_indexes: Option<Vec<usize>>,
+}
+
+impl<'a> Ancestry<'a> {
+    pub fn new(history: &'a History) -> Self {
+        Self { history, indexes: HashMap::new(), vertices: Vec::new() }
+    }
+
+    /// Returns those of `heads` that are not ancestors of another, sorted.
+    ///
+    /// On a scoped leaf it may keep a head whose descent passes through absent history.
+    pub fn find_independent_heads(&mut self, heads: &[Id]) -> Result<Vec<Id>> {
+        Ok(self.reduce_heads(heads)?.0)
+    }
+
+    /// Returns the independent heads, and the absent vertices that could show one of them not to be.
+    fn reduce_heads(&mut self, heads: &[Id]) -> Result<(Vec<Id>, Vec<Id>)> {
+        let mut heads = heads.to_vec();
+        heads.sort_unstable();
+        heads.dedup();
+        let indexes = self.load_heads(&heads)?;
+        let min_generation = match self.has_exact_generations(&indexes) {
+            true => indexes.iter().map(|&index| self.get_generation(index)).min().unwrap_or(0),
+            false => 0,
+        };
+        // Each vertex has the set of heads that reach it. One that all heads reach cannot lead to a head.
+        let count_heads = |bits: &[u64]| bits.iter().map(|word| word.count_ones() as usize).sum::<usize>();
+        let word_count = heads.len().div_ceil(64);
+        let mut reaching_heads: HashMap<usize, Vec<u64>> = HashMap::new();
+        let mut queue = WalkQueue::default();
+        for (position, &index) in indexes.iter().enumerate() {
+            reaching_heads.entry(index).or_insert(vec![0; word_count])[position / 64] |= 1 << (position % 64);
+            queue.push(index, self.get_generation(index), [heads.len() > 1]);
+        }
+        while queue.active_counts[0] > 0
+            && let Some(index) = queue.pop()
+            && self.get_generation(index) >= min_generation
+        {
+            let bits = reaching_heads[&index].clone();
+            for parent in self.load_parents(index)? {
+                let parent_bits = reaching_heads.entry(parent).or_insert_with(|| vec![0; word_count]);
+                if parent_bits.iter().zip(&bits).any(|(parent_word, word)| word & !parent_word != 0) {
+                    parent_bits.iter_mut().zip(&bits).for_each(|(parent_word, word)| *parent_word |= word);
+                    queue.push(parent, self.get_generation(parent), [count_heads(parent_bits) < heads.len()]);
+                }
+            }
+        }
+        let independent = indexes.iter().filter(|index| count_heads(&reaching_heads[index]) == 1);
+        let independent: Vec<Id> = independent.map(|&index| self.vertices[index].id).collect();
+        let partly_reached = reaching_heads.iter().filter(|(_, bits)| count_heads(bits) < heads.len());
+        let absent =
+            partly_reached.map(|(&index, _)| &self.vertices[index]).filter(|vertex| vertex.node.is_none());
+        let missing = absent.filter(|_| independent.len() > 1).map(|vertex| vertex.id).collect();
+        Ok((independent, missing))
+    }
+
+    /// Returns the best common ancestors of two sets of heads, sorted. No head may be an ancestor of another.
+    pub fn find_merge_bases(&mut self, left: &[Id], right: &[Id]) -> Result<Vec<Id>> {
+        let sides = [(self.load_heads(left)?, LEFT), (self.load_heads(right)?, RIGHT)];
+        let is_exact = sides.iter().all(|(indexes, _)| self.has_exact_generations(indexes));
+        let get_activity = |marks: u8| [LEFT, RIGHT].map(|side| marks & (side | STALE) == side);
+        let mut marks: HashMap<usize, u8> = HashMap::new();
+        let mut queue = WalkQueue::default();
+        for (indexes, side) in sides {
+            for index in indexes {
+                marks.insert(index, side);
+                queue.push(index, self.get_generation(index), get_activity(side));
+            }
+        }
+        let mut candidates = Vec::new();
+        loop {
+            // In exact order, a new base needs an active vertex of each side. That spares the walk down an old
+            // branch that one side has merged.
+            let active_side_count = queue.active_counts.iter().filter(|&&count| count > 0).count();
+            if active_side_count < 1 + usize::from(is_exact) {
+                break;
+            }
+            let index = queue.pop().expect("an active vertex is queued");
+            let is_common = marks[&index] == LEFT | RIGHT;
+            if is_common || self.vertices[index].node.is_none() {
+                candidates.push(index);
+            }
+            let inherited = marks[&index] | if is_common { STALE } else { 0 };
+            for parent in self.load_parents(index)? {
+                let parent_marks = marks.entry(parent).or_default();
+                if inherited & !*parent_marks != 0 {
+                    *parent_marks |= inherited;
+                    queue.push(parent, self.get_generation(parent), get_activity(*parent_marks));
+                }
+            }
+        }
+        // An absent vertex that is not known to precede a base could be, or lead to, a better one.
+        let (mut bases, mut missing) = (Vec::new(), Vec::new());
+        for index in candidates.into_iter().filter(|index| marks[index] & STALE == 0) {
+            let Vertex { id, node, .. } = &self.vertices[index];
+            if node.is_some() { &mut bases } else { &mut missing }.push(*id);
+        }
+        if missing.is_empty() && !is_exact {
+            (bases, missing) = self.reduce_heads(&bases)?;
+        }
+        if !missing.is_empty() {
+            missing.sort_unstable();
+            missing.dedup();
+            return Err(HistoryError::HistoryMissing { missing });
+        }
+        bases.sort_unstable();
+        Ok(bases)
+    }
+
+    fn load_heads(&mut self, heads: &[Id]) -> Result<Vec<usize>> {
+        let load_head = |&id: &Id| {
+            let index = self.load_vertex(id)?;
+            self.vertices[index].node.as_ref().map(|_| index).ok_or(HistoryError::NotVisible(id))
+        };
+        heads.iter().map(load_head).collect()
+    }
+
+    fn load_vertex(&mut self, id: Id) -> Result<usize> {
+        if let Some(&index) = self.indexes.get(&id) {
+            return Ok(index);
+        }
+        let node = self.history.repository().get_graph_node(id)?;
+        self.indexes.insert(id, self.vertices.len());
+        self.vertices.push(Vertex { id, node, parent_indexes: None });
+        Ok(self.vertices.len() - 1)
+    }
+
+    fn load_parents(&mut self, index: usize) -> Result<Vec<usize>> {
+        let vertex = &self.vertices[index];
+        if let Some(parent_indexes) = &vertex.parent_indexes {
+            return Ok(parent_indexes.clone());
+        }
+        let parents = vertex.node.as_ref().map(|node| node.parents.clone()).unwrap_or_default();
+        let parent_indexes =
+            parents.into_iter().map(|id| self.load_vertex(id)).collect::<Result<Vec<_>>>()?;
+        Ok(self.vertices[index].parent_indexes.insert(parent_indexes).clone())
+    }
+
+    fn get_generation(&self, index: usize) -> u64 {
+        self.vertices[index].node.as_ref().map_or(0, |node| node.generation)
+    }
+
+    fn has_exact_generations(&self, indexes: &[usize]) -> bool {
+        indexes
+            .iter()
+            .all(|&index| self.vertices[index].node.as_ref().is_some_and(|node| node.has_complete_history))
+    }
+}
+
+/// The vertices to visit, each at most once, with a count of those that keep the walk going for each of `N` reasons.
+struct WalkQueue<const N: usize> {
+    heap: BinaryHeap<(u64, usize)>,
+    activities: HashMap<usize, [bool; N]>,
+    active_counts: [usize; N],
+}
+
+impl<const N: usize> Default for WalkQueue<N> {
+    fn default() -> Self {
+        Self { heap: BinaryHeap::new(), activities: HashMap::new(), active_counts: [0; N] }
+    }
+}
+
+impl<const N: usize> WalkQueue<N> {
+    fn push(&mut self, index: usize, generation: u64, activity: [bool; N]) {
+        match self.activities.insert(index, activity) {
+            Some(previous) => self.add_activity(previous, -1),
+            None => self.heap.push((generation, index)),
+        }
+        self.add_activity(activity, 1);
+    }
+
+    fn pop(&mut self) -> Option<usize> {
+        let (_, index) = self.heap.pop()?;
+        let activity = self.activities.remove(&index)?;
+        self.add_activity(activity, -1);
+        Some(index)
+    }
+
+    fn add_activity(&mut self, activity: [bool; N], sign: isize) {
+        for (count, is_active) in self.active_counts.iter_mut().zip(activity) {
+            *count = count.strict_add_signed(sign * isize::from(is_active));
+        }
+    }
+}

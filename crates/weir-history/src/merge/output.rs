@@ -1,0 +1,120 @@
+//! Turning a merged node into changes to `ours`, and storing the merged content.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use weir_format::delta::encode_delta;
+use weir_format::limits::MAX_PATH_COMPONENT_BYTES;
+use weir_format::{FileState, Id, Kind};
+
+use super::virtual_tree::{Merger, NodeIndex};
+use super::{Conflict, ConflictKind, TreeMerge};
+use crate::tree::iterate_ancestors;
+use crate::{Change, RecordSink, Result, Tree};
+
+/// How many heads' versions of a merged file are tried as its delta base.
+const MAX_DELTA_CANDIDATE_COUNT: usize = 4;
+
+impl Merger<'_> {
+    /// Evaluates `root` at every path where it can differ from the real tree `ours`.
+    pub(super) fn evaluate_changes(&mut self, ours: NodeIndex, root: NodeIndex) -> Result<TreeMerge> {
+        let mut draft = Draft { ours: self.get_first_tree(ours).clone(), changes: BTreeMap::new() };
+        let mut conflicts = BTreeMap::new();
+        for path in self.list_differing_paths([ours, root]) {
+            let (old, value) = (self.resolve_path(ours, &path)?.file, self.resolve_path(root, &path)?);
+            if old != value.file {
+                draft.changes.insert(path.to_vec(), (old, value.file));
+            }
+            conflicts.extend(value.conflict.map(|kind| (path.to_vec(), kind)));
+        }
+        for path in draft.find_blocking_files() {
+            draft.move_file_aside(&path);
+            conflicts.insert(path, ConflictKind::FileDirectory);
+        }
+        let changes = draft.changes.into_iter().map(|(path, (old, new))| Change { path, old, new });
+        Ok(TreeMerge {
+            changes: changes.filter(|change| change.old != change.new).collect(),
+            conflicts: conflicts.into_iter().map(|(path, kind)| Conflict { path, kind }).collect(),
+        })
+    }
+
+    /// Sends the content that the merge created to `sink`, each as a delta on the closest version among `heads`.
+    pub(super) fn write_contents(
+        &mut self,
+        tree: &TreeMerge,
+        heads: &[Id],
+        sink: &dyn RecordSink,
+    ) -> Result<()> {
+        for Change { path, new, .. } in &tree.changes {
+            let Some(content) = new.and_then(|file| self.files.get_merged_content(file.content)) else {
+                continue;
+            };
+            let mut candidates = Vec::new();
+            for &head in heads.iter().take(MAX_DELTA_CANDIDATE_COUNT) {
+                let node = self.load_node(&[head])?;
+                if let Some(FileState { content: version, .. }) = self.get_first_tree(node).find_file(path) {
+                    let delta_length = match version.kind {
+                        Kind::Blob => encode_delta(&self.history.read_blob(version.id)?, &content).len(),
+                        _ => content.len(),
+                    };
+                    candidates.push((delta_length, version));
+                }
+            }
+            self.history.write_content(
+                content,
+                candidates.into_iter().min().map(|(_, version)| version),
+                sink,
+            )?;
+        }
+        Ok(())
+    }
+}
+
+/// A merged tree that may still have a file where it also has a directory.
+struct Draft {
+    ours: Tree,
+    /// The old and the new file of each changed path.
+    changes: BTreeMap<Vec<u8>, (Option<FileState>, Option<FileState>)>,
+}
+
+impl Draft {
+    fn find_file(&self, path: &[u8]) -> Option<FileState> {
+        self.changes.get(path).map_or_else(|| self.ours.find_file(path), |&(_, new)| new)
+    }
+
+    fn is_directory(&self, path: &[u8]) -> bool {
+        let prefix = [path, b"/"].concat();
+        let mut changes =
+            self.changes.range(prefix.clone()..).take_while(|(path, _)| path.starts_with(&prefix));
+        changes.any(|(_, (_, new))| new.is_some())
+            || self.ours.iterate_directory(path).any(|(path, _)| !self.changes.contains_key(path))
+    }
+
+    /// Returns the files whose paths are also directories. `ours` has none, so each involves an added path.
+    fn find_blocking_files(&self) -> BTreeSet<Vec<u8>> {
+        let added_paths =
+            self.changes.iter().filter(|(_, (old, _))| old.is_none()).map(|(path, _)| path.as_slice());
+        let directories: BTreeSet<&[u8]> = added_paths.clone().flat_map(iterate_ancestors).collect();
+        let blocked_directories = directories.into_iter().filter(|path| self.find_file(path).is_some());
+        blocked_directories
+            .chain(added_paths.filter(|path| self.is_directory(path)))
+            .map(<[u8]>::to_vec)
+            .collect()
+    }
+
+    /// Moves the file at `path` to the first free one of `PATH~conflict`, `PATH~conflict2` and so on.
+    fn move_file_aside(&mut self, path: &[u8]) {
+        let name_start = iterate_ancestors(path).last().map_or(0, |directory| directory.len() + 1);
+        let make_path = |number: u64| {
+            let suffix = if number == 1 { "~conflict".to_owned() } else { format!("~conflict{number}") };
+            [&path[..path.len().min(name_start + MAX_PATH_COMPONENT_BYTES - suffix.len())], suffix.as_bytes()]
+                .concat()
+        };
+        let mut free_paths =
+            (1..).map(make_path).filter(|path| self.find_file(path).is_none() && !self.is_directory(path));
+        let new_path = free_paths.next().expect("the numbers do not end");
+        for (path, new) in [(new_path, self.find_file(path)), (path.to_vec(), None)] {
+            let old = self.ours.find_file(&path);
+            self.changes.insert(path, (old, new));
+        }
+    }
+}

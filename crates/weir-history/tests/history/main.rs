@@ -1,0 +1,10 @@
+//! Tests of trees, history queries and merges, against naive models and against stock git.
+
+mod ancestry;
+mod content;
+mod git_merge;
+mod merge;
+mod patch;
+mod storm;
+mod support;
+mod tree;
