@@ -61,10 +61,16 @@ impl<'a> Overlay<'a> {
 
     /// Returns whether a layer newer than `layer_index` sets a file above or below `path`.
     fn is_replaced(&self, path: &[u8], layer_index: usize) -> bool {
-        let may_have_descendants = self.cursors.peek().is_some_and(|next| next.0.path.starts_with(path));
+        let may_precede_descendants = |Reverse(cursor): &Reverse<Cursor<'_>>| {
+            cursor.path.strip_prefix(path).is_some_and(|rest| rest[0] <= b'/')
+        };
+        let mut newer_cursors = self.cursors.iter().filter(|cursor| cursor.0.layer_index < layer_index);
         self.set_prefixes.iter().any(|&(length, index)| index < layer_index && path[length] == b'/')
-            || may_have_descendants
-                && self.layers[..layer_index].iter().any(|layer| sets_descendant(layer, path))
+            || self.cursors.peek().is_some_and(may_precede_descendants)
+                && newer_cursors.any(|cursor| {
+                    may_precede_descendants(cursor)
+                        && sets_descendant(&self.layers[cursor.0.layer_index], path)
+                })
     }
 }
 
