@@ -94,6 +94,7 @@ impl From<HistoryError> for ApiError {
             HistoryError::HistoryMissing { missing } => ApiError::new(ErrorCode::HistoryMissing, message)
                 .with_hint("connect to a hub and retry, or run `weir scope widen`")
                 .with_detail("missing_ancestors", missing),
+            HistoryError::AmbiguousRevert(_) => ApiError::new(ErrorCode::InvalidInput, message),
             HistoryError::Format(cause) => cause.into(),
             HistoryError::Io(cause) => cause.into(),
             HistoryError::Storage(cause) => cause
