@@ -22,6 +22,6 @@ done
 status=0
 for index in "${!targets[@]}"; do
     wait "${pids[index]}" || status=1
-    echo "${targets[index]}: $(tail -n 2 "fuzz/target/${targets[index]}.log")"
+    echo "${targets[index]}: $(tail -n 1 "fuzz/target/${targets[index]}.log")"
 done
 exit $status

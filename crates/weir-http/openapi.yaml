@@ -1,0 +1,627 @@
+openapi: 3.1.0
+info:
+  title: weir hub API
+  version: "1"
+  license: { name: MIT, identifier: MIT }
+  description: |
+    Every hub serves this API over HTTPS. client.toml has the hubs' addresses, the `token` and the `ca_certificate`.
+    Writes return once two hubs hold the data durably, and are idempotent. Unknown query parameters and JSON
+    fields are refused. docs/http-api.md has examples.
+servers:
+  - url: https://{address}
+    variables:
+      address: { default: "127.0.0.1:7400", description: A hub's address from client.toml. }
+security:
+  - bearerToken: []
+
+paths:
+  /v1/blobs:
+    post:
+      operationId: postBlob
+      summary: Store a file of any size. One over 4 MiB becomes a chunk list.
+      requestBody: { $ref: "#/components/requestBodies/Bytes" }
+      responses:
+        "200": { $ref: "#/components/responses/StoredBlob" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/blobs/{id}:
+    parameters:
+      - $ref: "#/components/parameters/Id"
+    put:
+      operationId: putBlob
+      summary: Store a blob of at most 4 MiB, if its BLAKE3 hash is the id.
+      requestBody: { $ref: "#/components/requestBodies/Bytes" }
+      responses:
+        "200": { $ref: "#/components/responses/StoredBlob" }
+        default: { $ref: "#/components/responses/Error" }
+    get:
+      operationId: getBlob
+      summary: Read a blob, or the whole file that a chunk list stands for.
+      responses:
+        "200": { $ref: "#/components/responses/Bytes" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manifests:
+    post:
+      operationId: postManifest
+      summary: Store a manifest, even if some of its references are missing.
+      parameters:
+        - $ref: "#/components/parameters/DryRun"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/NewManifest" }
+      responses:
+        "200":
+          description: The manifest is on two hubs. A dry run returns only the id.
+          content:
+            application/json:
+              schema:
+                unevaluatedProperties: false
+                oneOf:
+                  - $ref: "#/components/schemas/DryRunManifest"
+                  - allOf:
+                      - $ref: "#/components/schemas/StoredManifest"
+                      - required: [acknowledged_by]
+                        properties:
+                          acknowledged_by: { $ref: "#/components/schemas/HubNames" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/push:
+    post:
+      operationId: postPush
+      summary: Store many blobs and manifests, in any order. If one is invalid, none is stored.
+      parameters:
+        - $ref: "#/components/parameters/DryRun"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                blobs: { type: array, items: { $ref: "#/components/schemas/NewBlob" } }
+                manifests: { type: array, items: { $ref: "#/components/schemas/NewManifest" } }
+      responses:
+        "200":
+          description: One result for each element of the request, in its order.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [blobs, manifests]
+                properties:
+                  blobs:
+                    type: array
+                    items: { $ref: "#/components/schemas/Content", unevaluatedProperties: false }
+                  manifests:
+                    type: array
+                    items:
+                      unevaluatedProperties: false
+                      oneOf:
+                        - $ref: "#/components/schemas/DryRunManifest"
+                        - $ref: "#/components/schemas/StoredManifest"
+                  acknowledged_by: { $ref: "#/components/schemas/HubNames" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manifests/{id}:
+    get:
+      operationId: getManifest
+      summary: Describe a visible manifest.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/WaitSeconds"
+      responses:
+        "200":
+          description: The manifest is visible on this hub.
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Manifest"
+                unevaluatedProperties: false
+                required: [state]
+                properties:
+                  state: { const: visible }
+        "409": { $ref: "#/components/responses/Deferred" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manifests/{id}/files:
+    get:
+      operationId: listFiles
+      summary: List the files of a visible manifest's tree, in byte order of their paths.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/WaitSeconds"
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Cursor"
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [files, next_cursor]
+                properties:
+                  files: { type: array, items: { $ref: "#/components/schemas/File" } }
+                  next_cursor: { $ref: "#/components/schemas/NextCursor" }
+        "409": { $ref: "#/components/responses/Deferred" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manifests/{id}/files/{path}:
+    get:
+      operationId: getFile
+      summary: Read one file of a visible manifest's tree. A symlink's content is its target.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - name: path
+          in: path
+          required: true
+          description: Percent-encoded. Slashes may be encoded or not.
+          schema: { $ref: "#/components/schemas/Path" }
+        - $ref: "#/components/parameters/WaitSeconds"
+      responses:
+        "200": { $ref: "#/components/responses/Bytes" }
+        "409": { $ref: "#/components/responses/Deferred" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manifests/{id}/archive:
+    get:
+      operationId: getArchive
+      summary: Read a visible manifest's tree as a GNU tar archive.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/WaitSeconds"
+      responses:
+        "200":
+          description: The same bytes on every hub.
+          content:
+            application/x-tar: {}
+        "409": { $ref: "#/components/responses/Deferred" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/revision:
+    get:
+      operationId: resolveRevision
+      summary: Resolve an id, a branch or a unique id prefix to a visible manifest.
+      parameters:
+        - { name: name, in: query, required: true, schema: { type: string } }
+      responses:
+        "200":
+          description: For a branch, its newest open head by time and id.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [id]
+                properties:
+                  id: { $ref: "#/components/schemas/Id" }
+                  head_count: { type: integer, minimum: 2, description: Present if the branch has several open heads. }
+        "409": { $ref: "#/components/responses/Deferred" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/timeline:
+    get:
+      operationId: listTimeline
+      summary: List visible manifests, with children before their parents.
+      parameters:
+        - name: start
+          in: query
+          description: List only this manifest and its ancestors.
+          schema: { $ref: "#/components/schemas/Id" }
+        - name: path
+          in: query
+          description: List only manifests that change this file or directory.
+          schema: { $ref: "#/components/schemas/Path" }
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Cursor"
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [manifests, next_cursor]
+                properties:
+                  manifests:
+                    type: array
+                    items: { $ref: "#/components/schemas/Manifest", unevaluatedProperties: false }
+                  next_cursor: { $ref: "#/components/schemas/NextCursor" }
+        "409": { $ref: "#/components/responses/Deferred" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/leaves:
+    get:
+      operationId: listLeaves
+      summary: List the heads, by branch and then newest first.
+      parameters:
+        - { name: branch, in: query, schema: { type: string } }
+        - { name: open, in: query, description: Leave out closed heads., schema: { type: boolean, default: false } }
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Cursor"
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [leaves, next_cursor]
+                properties:
+                  leaves: { type: array, items: { $ref: "#/components/schemas/Head" } }
+                  next_cursor: { $ref: "#/components/schemas/NextCursor" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/deferred:
+    get:
+      operationId: listDeferred
+      summary: List deferred manifests by id, each with everything that it is missing.
+      parameters:
+        - name: id
+          in: query
+          description: List only this manifest, by id or unique prefix. The list is empty if it is visible.
+          schema: { type: string }
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Cursor"
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [deferred, next_cursor]
+                properties:
+                  deferred: { type: array, items: { $ref: "#/components/schemas/DeferredManifest" } }
+                  next_cursor: { $ref: "#/components/schemas/NextCursor" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/events:
+    get:
+      operationId: streamEvents
+      summary: Follow newly visible manifests, with parents before their children.
+      parameters:
+        - name: cursor
+          in: query
+          description: An event's id to resume after, or `start` for the whole timeline. The default is now.
+          schema: { type: string }
+        - { name: Last-Event-ID, in: header, description: Overrides `cursor`., schema: { type: string } }
+      responses:
+        "200":
+          description: One `ready` event, then `manifest` events whose data is a Manifest. Every event has an id.
+          content:
+            text/event-stream: {}
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Describe this hub. A recovering hub answers too.
+      responses:
+        "200":
+          description: The hub's state, peers and counts.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Status" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/membership:
+    get:
+      operationId: getMembership
+      summary: The hubs and token hashes that this hub knows, for weir's own commands. It needs a write token.
+      responses:
+        "200":
+          description: The fields may change between releases.
+          content:
+            application/json:
+              schema: { type: object }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/openapi.yaml:
+    get:
+      operationId: getOpenApi
+      summary: This document.
+      responses:
+        "200":
+          description: OpenAPI 3.1.
+          content:
+            application/yaml: {}
+        default: { $ref: "#/components/responses/Error" }
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Prometheus metrics. A recovering hub answers too.
+      responses:
+        "200":
+          description: The metrics of docs/monitoring.md.
+          content:
+            application/openmetrics-text: {}
+        default: { $ref: "#/components/responses/Error" }
+
+  /healthz:
+    get:
+      operationId: getHealth
+      summary: Readiness. 200 only while the hub acknowledges pushes, and 503 otherwise.
+      security: []
+      responses:
+        "200":
+          description: The hub is serving.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [state]
+                properties:
+                  state: { const: serving }
+        default: { $ref: "#/components/responses/Error" }
+
+  /:
+    get:
+      operationId: getStatusPage
+      summary: The status page. A recovering hub answers too.
+      security:
+        - bearerToken: []
+        - browserToken: []
+      responses:
+        "200":
+          description: A page without scripts.
+          content:
+            text/html: {}
+        default: { $ref: "#/components/responses/Error" }
+
+components:
+  securitySchemes:
+    bearerToken: { type: http, scheme: bearer, description: POST and PUT need a token with write access. }
+    browserToken: { type: http, scheme: basic, description: "Any user name, with a token as the password." }
+
+  parameters:
+    Id: { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/Id" } }
+    DryRun:
+      name: dry_run
+      in: query
+      description: Validate, return the ids and store nothing.
+      schema: { type: boolean, default: false }
+    WaitSeconds:
+      name: wait_seconds
+      in: query
+      description: How long to wait for an unknown or deferred manifest to become visible.
+      schema: { type: number, minimum: 0, maximum: 600, default: 0 }
+    Limit:
+      name: limit
+      in: query
+      description: The most records, up to 100,000. A page may be shorter, or empty, although more follow.
+      schema: { type: integer, minimum: 1, default: 1000 }
+    Cursor:
+      name: cursor
+      in: query
+      description: The previous page's `next_cursor`. Keep the filters the same.
+      schema: { type: string }
+
+  requestBodies:
+    Bytes:
+      content:
+        application/octet-stream: {}
+
+  responses:
+    Bytes:
+      description: Hash-checked content. A failure after the first chunks aborts the connection.
+      content:
+        application/octet-stream: {}
+    StoredBlob:
+      description: The content is on two hubs.
+      content:
+        application/json:
+          schema:
+            $ref: "#/components/schemas/Content"
+            unevaluatedProperties: false
+            required: [acknowledged_by]
+            properties:
+              acknowledged_by: { $ref: "#/components/schemas/HubNames" }
+    Deferred:
+      description: The manifest is stored on this hub, and some of its references are not.
+      content:
+        application/json:
+          schema:
+            $ref: "#/components/schemas/StoredManifest"
+            unevaluatedProperties: false
+            required: [error]
+            properties:
+              state: { const: deferred }
+              error: { $ref: "#/components/schemas/Error" }
+    Error:
+      description: The request failed.
+      headers:
+        Retry-After: { description: Present if the error is retryable., schema: { type: integer } }
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [error]
+            properties:
+              error: { $ref: "#/components/schemas/Error" }
+
+  schemas:
+    Id: { type: string, pattern: "^[0-9a-fA-F]{64}$" }
+    Path:
+      type: string
+      description: |
+        Relative, with `/` between components. A path that is not UTF-8, or starts with `"`, is put in double quotes,
+        with `\xNN` for a byte and `\\` for a backslash.
+    NextCursor: { type: [string, "null"], description: Null on the last page. }
+    HubNames:
+      type: array
+      items: { type: string }
+      description: Each artifact of the request is durable on at least two of these hubs.
+    NodeState: { enum: [serving, recovering, isolated, disk_full, failed, draining, removed] }
+
+    Error:
+      type: object
+      required: [code, message, hint, retryable]
+      properties:
+        code: { type: string, description: Stable. docs/http-api.md lists the codes. }
+        message: { type: string }
+        hint: { type: [string, "null"] }
+        retryable: { type: boolean, description: "Whether the same request may succeed later, or at another hub." }
+        id: { $ref: "#/components/schemas/Id" }
+
+    Content:
+      type: object
+      required: [id, kind]
+      properties:
+        id: { $ref: "#/components/schemas/Id" }
+        kind: { enum: [blob, chunk_list] }
+
+    NewBlob:
+      type: object
+      additionalProperties: false
+      oneOf: [{ required: [text] }, { required: [base64] }]
+      properties:
+        text: { type: string }
+        base64: { type: string, contentEncoding: base64 }
+        id: { $ref: "#/components/schemas/Id", description: Checked against the content. }
+
+    NewEntry:
+      type: object
+      description: A deletion has no content. Any other entry has `id`, or its content in `text` or `base64`.
+      additionalProperties: false
+      required: [path, mode]
+      properties:
+        path: { $ref: "#/components/schemas/Path" }
+        mode: { enum: [file, executable, symlink, deleted] }
+        id: { $ref: "#/components/schemas/Id" }
+        kind: { enum: [blob, chunk_list], default: blob }
+        text: { type: string }
+        base64: { type: string, contentEncoding: base64 }
+
+    NewManifest:
+      type: object
+      additionalProperties: false
+      required: [branch, author, time, message, entries]
+      properties:
+        parents: { type: array, items: { $ref: "#/components/schemas/Id" }, uniqueItems: true, default: [] }
+        baseline:
+          description: The manifest whose tree the entries change. Without one, the entries are the whole tree.
+          oneOf: [{ $ref: "#/components/schemas/Id" }, { type: "null" }]
+        branch: { type: string }
+        closed: { type: boolean, default: false }
+        author: { type: string }
+        time: { type: string, format: date-time, description: "Stored in UTC, to the microsecond." }
+        message: { type: string }
+        entries: { type: array, items: { $ref: "#/components/schemas/NewEntry" } }
+
+    DryRunManifest:
+      type: object
+      maxProperties: 1
+      required: [id]
+      properties:
+        id: { $ref: "#/components/schemas/Id" }
+
+    StoredManifest:
+      type: object
+      required: [id, state, missing]
+      properties:
+        id: { $ref: "#/components/schemas/Id" }
+        state: { enum: [visible, deferred] }
+        missing: { type: array, items: { $ref: "#/components/schemas/Missing" } }
+
+    Manifest:
+      type: object
+      required: [id, parents, baseline, branch, closed, author, time, message]
+      properties:
+        id: { $ref: "#/components/schemas/Id" }
+        parents: { type: array, items: { $ref: "#/components/schemas/Id" } }
+        baseline:
+          oneOf: [{ $ref: "#/components/schemas/Id" }, { type: "null" }]
+        branch: { type: string }
+        closed: { type: boolean }
+        author: { type: string }
+        time: { type: string, format: date-time }
+        message: { type: string }
+
+    Head:
+      type: object
+      additionalProperties: false
+      required: [id, branch, closed]
+      properties:
+        id: { $ref: "#/components/schemas/Id" }
+        branch: { type: string }
+        closed: { type: boolean }
+
+    File:
+      $ref: "#/components/schemas/Content"
+      unevaluatedProperties: false
+      required: [path, mode]
+      properties:
+        path: { $ref: "#/components/schemas/Path" }
+        mode: { enum: [file, executable, symlink] }
+
+    Missing:
+      type: object
+      description: An absent artifact that is needed directly, or through deferred parents, baselines and chunk lists.
+      additionalProperties: false
+      required: [id, kind, path]
+      properties:
+        id: { $ref: "#/components/schemas/Id" }
+        kind: { enum: [blob, chunk_list, manifest] }
+        path: { type: [string, "null"], description: One path that needs it. Null for a parent or a baseline. }
+
+    DeferredManifest:
+      type: object
+      additionalProperties: false
+      required: [id, missing, pushed_by, age_seconds, attempt_count, asked]
+      properties:
+        id: { $ref: "#/components/schemas/Id" }
+        missing: { type: array, items: { $ref: "#/components/schemas/Missing" } }
+        pushed_by: { type: [string, "null"], description: The token or node that sent it to this hub. }
+        age_seconds: { type: integer }
+        attempt_count: { type: integer, description: Requests for what is missing since this hub started. }
+        asked: { type: array, items: { type: string }, description: The nodes that the latest request went to. }
+
+    Status:
+      type: object
+      required:
+        [name, state, state_age_seconds, detail, waiting_for, peers, client_count, unacknowledged_count,
+         backlog_batch_count, digest_alarm, visible_count, visible_digest, deferred_count, head_count, blob_count,
+         damaged_count, log_bytes]
+      properties:
+        name: { type: string }
+        state: { $ref: "#/components/schemas/NodeState" }
+        state_age_seconds: { type: number }
+        detail: { type: [string, "null"], description: Why the hub is not serving. }
+        waiting_for: { type: array, items: { type: string }, description: The peers that recovery waits for. }
+        peers: { type: array, items: { $ref: "#/components/schemas/Peer" } }
+        client_count: { type: integer }
+        unacknowledged_count: { type: integer }
+        backlog_batch_count: { type: integer, description: Batches that a peer has and this hub lacks. }
+        digest_alarm: { type: boolean }
+        visible_count: { type: integer }
+        visible_digest: { type: string, description: Equal on nodes that show the same manifests. }
+        deferred_count: { type: integer }
+        head_count: { type: integer }
+        blob_count: { type: integer }
+        damaged_count: { type: integer }
+        log_bytes: { type: integer }
+
+    Peer:
+      type: object
+      required: [name, address, connected, state, silence_seconds, lag_batch_count]
+      properties:
+        name: { type: string }
+        address: { type: string }
+        connected: { type: boolean }
+        state:
+          oneOf: [{ $ref: "#/components/schemas/NodeState" }, { type: "null" }]
+        silence_seconds: { type: number }
+        lag_batch_count: { type: integer, description: Batches that this hub has and the peer lacks. }

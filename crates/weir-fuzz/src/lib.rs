@@ -2,6 +2,7 @@
 //! test run the same checks.
 
 mod format;
+mod wire;
 
 /// A parser under test.
 pub struct Target {
@@ -22,5 +23,8 @@ pub const RECORD: Target =
 /// Blob deltas.
 pub const DELTA: Target =
     Target { name: "delta", check: format::check_delta, create_seeds: format::create_delta_seeds };
+/// Frame bodies of the wire protocol.
+pub const WIRE: Target =
+    Target { name: "wire", check: wire::check_message, create_seeds: wire::create_message_seeds };
 /// Every target.
-pub const TARGETS: [Target; 3] = [MANIFEST, RECORD, DELTA];
+pub const TARGETS: [Target; 4] = [MANIFEST, RECORD, DELTA, WIRE];

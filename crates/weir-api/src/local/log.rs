@@ -127,7 +127,7 @@ impl LocalQueries {
         let records = infos.iter().filter_map(|info| {
             remaining_count = info.ordinal - 1;
             let describe_if_selected = || {
-                let is_selected = paths.is_empty() || true /*TEMP2*/;
+                let is_selected = paths.is_empty() || self.history.changes_paths(info.id, paths)?;
                 is_selected.then(|| self.describe_manifest(info.id)).transpose()
             };
             describe_if_selected().transpose()
@@ -154,7 +154,7 @@ impl LocalQueries {
         let records = log.by_ref().map(|manifest| Ok(create_record(&manifest?)));
         let manifests = fill_page(records, limit, count_record_bytes)?;
 
-        let pending_ids = Vec::<Id>::new() /*TEMP1*/;
+        let pending_ids = log.list_pending();
         if pending_ids.is_empty() {
             return Ok(LogPage { manifests, next_cursor: None });
         }
