@@ -86,3 +86,7 @@ pub const MAX_TEXT_MERGE_BYTES: usize = 64 << 20;
 /// The most pairs of a deleted and an added file that one side of a merge compares for renames. Past it, only files
 /// with equal content or equal names are paired.
 pub const MAX_RENAME_PAIR_COUNT: usize = 1 << 20;
+/// The most bytes that the manifests, chunk lists and admin artifacts of one batch decode to.
+pub const MAX_DECODED_BATCH_BYTES: usize = 1 << 30;
+/// The largest batch body or note that a store appends.
+pub const MAX_LOG_ENTRY_BYTES: usize = 512 << 20;

@@ -1,15 +1,49 @@
-//! The artifact log, index and closure gate of a weir node.
+//! The artifact log, index and closure gate of a weir node. docs/storage.md describes the design and the files.
+//!
+//! A [`Store`] reads from any thread. The one [`StoreWriter`] stages [`VerifiedRecords`] in memory, and hands out
+//! the jobs that do its I/O. The crate has no thread, clock or randomness of its own, and reaches files only through
+//! [`disk::Disk`], so the simulator runs it unchanged.
+//!
+//! ```
+//! use std::sync::Arc;
+//! use weir_format::{Kind, Origin, Record};
+//! use weir_store::{Arrival, StoreOptions, StoreWriter, disk::MemoryDisk};
+//!
+//! let (mut writer, _) = StoreWriter::open(Arc::new(MemoryDisk::new(0)), StoreOptions::for_leaf())?;
+//! let record = Record::from_content(Kind::Blob, "hello")?;
+//! let verified = writer.store().verify_records(&[record.clone()])?;
+//! writer.append(Origin::LOCAL, 0, verified, Arrival::default())?;
+//! assert_eq!(writer.flush()?.artifacts, [record.reference()]);
+//! assert_eq!(writer.store().read_blob(record.id)?.unwrap(), "hello");
+//! # Ok::<(), weir_store::StoreError>(())
+//! ```
 
 pub mod disk;
 pub mod gate;
 
-mod api;
+mod backup;
+mod chain;
+mod checkpoint;
 mod error;
+mod format_file;
+mod index;
+mod log;
 mod options;
+mod schema;
+mod store;
 mod types;
+mod verified;
+mod verify_log;
+mod writer;
 
-pub use api::*;
 pub use error::StoreError;
 pub use gate::Arrival;
+pub use log::{FlushJob, FlushResult};
 pub use options::StoreOptions;
-pub use types::*;
+pub use store::Store;
+pub use types::{
+    Head, HeadQuery, LogPosition, ManifestInfo, Presence, Published, RecoveryReport, ScopeRecord, StoreStatus,
+};
+pub use verified::VerifiedRecords;
+pub use verify_log::{VerifyReport, verify_log};
+pub use writer::{BackgroundJob, JobResult, StoreWriter};

@@ -11,6 +11,8 @@ pub struct StoreOptions {
     pub max_segment_bytes: u32,
     /// Recent batches kept in memory, so that forwarding them reads no file.
     pub batch_cache_bytes: usize,
+    /// The content of recent delta results and bases, so that verifying the next delta reads no chain.
+    pub base_cache_bytes: usize,
     /// References that the gate checks in one [`crate::StoreWriter::promote`] call.
     pub promotion_step_size: usize,
     /// Log bytes that one scrub job checks.
@@ -25,6 +27,7 @@ impl StoreOptions {
             max_prewritten_bytes: 32 << 20,
             max_segment_bytes: 256 << 20,
             batch_cache_bytes: 32 << 20,
+            base_cache_bytes: 64 << 20,
             promotion_step_size: 4096,
             scrub_step_bytes: 4 << 20,
         }
@@ -36,6 +39,7 @@ impl StoreOptions {
             checkpoint_entry_count: 16 << 10,
             max_prewritten_bytes: 4 << 20,
             batch_cache_bytes: 256 << 10,
+            base_cache_bytes: 4 << 20,
             scrub_step_bytes: 1 << 20,
             ..Self::for_hub()
         }
@@ -48,6 +52,7 @@ impl StoreOptions {
             max_prewritten_bytes: 8 << 10,
             max_segment_bytes: 16 << 10,
             batch_cache_bytes: 2 << 10,
+            base_cache_bytes: 2 << 10,
             promotion_step_size: 16,
             scrub_step_bytes: 8 << 10,
         }

@@ -23,6 +23,9 @@ pub struct ManifestInfo {
     pub id: Id,
     /// The index in this node's timeline, from 1. It exceeds that of every parent that was not exempt.
     pub ordinal: u64,
+    /// The wrapping sum of [`Id::get_prefix`] over the timeline up to here. Ordinals differ between nodes and may
+    /// change at a restart; a cursor is valid wherever its ordinal has the same checksum.
+    pub timeline_checksum: u64,
     /// One more than the greatest generation of the parents that were visible before it; 1 if there were none.
     pub generation: u64,
     /// Whether every ancestor was visible before it. If not, an ancestor may have a greater `generation`.
@@ -73,6 +76,16 @@ pub struct Published {
     pub artifacts: Vec<Reference>,
     /// The manifests that became visible, in timeline order.
     pub visible: Vec<Id>,
+}
+
+impl Published {
+    /// Adds what a later step published.
+    pub fn extend(&mut self, later: Self) {
+        self.durable_position = later.durable_position;
+        self.batches.extend(later.batches);
+        self.artifacts.extend(later.artifacts);
+        self.visible.extend(later.visible);
+    }
 }
 
 /// A consistent set of a store's counters.

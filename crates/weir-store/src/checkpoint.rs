@@ -1,0 +1,176 @@
+//! The checkpoint file: the runs of the index, and all other derived state, as of one log cursor.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use bytes::Bytes;
+use weir_format::codec::{Reader, write_bytes, write_reference, write_varint};
+use weir_format::{FormatError, Id, Reference, VersionVector};
+
+use crate::disk::Disk;
+use crate::log::LogCursor;
+
+pub(crate) const CHECKPOINT_NAME: &str = "checkpoint";
+pub(crate) const TEMPORARY_CHECKPOINT_NAME: &str = "checkpoint.new";
+/// Change it with the encoding of the index or of this file. An index of another version is rebuilt from the log.
+const PREAMBLE: &[u8] = b"weir index 1\n";
+
+/// The small derived state that is not in the index's tables.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Ledger {
+    /// The end of the last published frame.
+    pub cursor: LogCursor,
+    /// The last durable sequence number of each replicated origin, and of the outbox.
+    pub streams: VersionVector,
+    pub notes: BTreeMap<String, Bytes>,
+    pub visible: VisibleTotals,
+    pub blob_count: u64,
+    pub manifest_count: u64,
+    pub log_bytes: u64,
+    pub summary_bytes: u64,
+    pub scope_record_count: u64,
+    pub scrub_pass_count: u64,
+    pub scrub_cursor: LogCursor,
+}
+
+/// Sums over the visible set.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct VisibleTotals {
+    pub count: u64,
+    pub head_count: u64,
+    pub timeline_checksum: u64,
+    pub digest: [u8; 32],
+}
+
+impl VisibleTotals {
+    pub fn add_manifest(&mut self, id: Id) {
+        self.count += 1;
+        self.timeline_checksum = self.timeline_checksum.wrapping_add(id.get_prefix());
+        let mut carry = false;
+        for (byte, addend) in self.digest.iter_mut().zip(id.0).rev() {
+            (*byte, carry) = byte.carrying_add(addend, carry);
+        }
+    }
+}
+
+impl Default for Ledger {
+    fn default() -> Self {
+        Self {
+            cursor: LogCursor::START,
+            streams: VersionVector::default(),
+            notes: BTreeMap::new(),
+            visible: VisibleTotals::default(),
+            blob_count: 0,
+            manifest_count: 0,
+            log_bytes: 0,
+            summary_bytes: 0,
+            scope_record_count: 0,
+            scrub_pass_count: 0,
+            scrub_cursor: LogCursor::START,
+        }
+    }
+}
+
+impl Ledger {
+    fn get_counters(&mut self) -> [&mut u64; 9] {
+        [
+            &mut self.visible.count,
+            &mut self.visible.head_count,
+            &mut self.visible.timeline_checksum,
+            &mut self.blob_count,
+            &mut self.manifest_count,
+            &mut self.log_bytes,
+            &mut self.summary_bytes,
+            &mut self.scope_record_count,
+            &mut self.scrub_pass_count,
+        ]
+    }
+
+    fn write_to(mut self, output: &mut Vec<u8>) {
+        self.cursor.write_to(output);
+        self.scrub_cursor.write_to(output);
+        self.streams.write_to(output);
+        self.get_counters().into_iter().for_each(|counter| write_varint(output, *counter));
+        output.extend_from_slice(&self.visible.digest);
+        write_varint(output, self.notes.len() as u64);
+        for (key, value) in &self.notes {
+            write_bytes(output, key.as_bytes());
+            write_bytes(output, value);
+        }
+    }
+
+    fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
+        let mut ledger = Self {
+            cursor: LogCursor::read_from(reader)?,
+            scrub_cursor: LogCursor::read_from(reader)?,
+            streams: VersionVector::read_from(reader)?,
+            ..Self::default()
+        };
+        for counter in ledger.get_counters() {
+            *counter = reader.read_varint("counter")?;
+        }
+        ledger.visible.digest = reader.read_array("digest")?;
+        for _ in 0..reader.read_count("note count", usize::MAX)? {
+            let key = reader.read_text("note key", usize::MAX)?.to_owned();
+            ledger.notes.insert(key, Bytes::copy_from_slice(reader.read_bytes("note value", usize::MAX)?));
+        }
+        Ok(ledger)
+    }
+}
+
+/// The content of the checkpoint file.
+#[derive(Debug, Default)]
+pub(crate) struct Checkpoint {
+    pub ledger: Ledger,
+    /// Oldest first.
+    pub run_numbers: Vec<u64>,
+    pub damaged: Vec<Reference>,
+    pub gate_snapshot: Vec<u8>,
+}
+
+impl Checkpoint {
+    /// Returns `None` if the file is absent, unreadable, damaged or of another version.
+    pub fn read(disk: &dyn Disk) -> Option<Self> {
+        let file = disk.open(CHECKPOINT_NAME).ok()?;
+        let mut bytes = vec![0; file.get_size().ok()? as usize];
+        file.read_exact_at(&mut bytes, 0).ok()?;
+        let (content, checksum) = bytes.split_last_chunk()?;
+        if crc32fast::hash(content) != u32::from_le_bytes(*checksum) {
+            return None;
+        }
+        Self::decode(&mut Reader::new(content.strip_prefix(PREAMBLE)?)).ok()
+    }
+
+    /// Atomically replaces the file. Everything that it refers to must be synced, but for directory entries.
+    pub fn write(self, disk: &dyn Disk) -> io::Result<()> {
+        let file = disk.create(TEMPORARY_CHECKPOINT_NAME)?;
+        file.write_all_at(&self.encode(), 0)?;
+        file.sync_data()?;
+        // One directory sync is enough: if the rename outlives a run's entry, the index is rebuilt.
+        disk.rename(TEMPORARY_CHECKPOINT_NAME, CHECKPOINT_NAME)?;
+        disk.sync_directory()
+    }
+
+    fn encode(self) -> Vec<u8> {
+        let mut output = PREAMBLE.to_vec();
+        self.ledger.write_to(&mut output);
+        write_varint(&mut output, self.run_numbers.len() as u64);
+        self.run_numbers.iter().for_each(|&number| write_varint(&mut output, number));
+        write_varint(&mut output, self.damaged.len() as u64);
+        self.damaged.iter().for_each(|&reference| write_reference(&mut output, reference));
+        output.extend_from_slice(&self.gate_snapshot);
+        output.extend_from_slice(&crc32fast::hash(&output).to_le_bytes());
+        output
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
+        let ledger = Ledger::read_from(reader)?;
+        let run_count = reader.read_count("run count", usize::MAX)?;
+        let run_numbers =
+            (0..run_count).map(|_| reader.read_varint("run number")).collect::<Result<_, _>>()?;
+        let damaged_count = reader.read_count("damaged count", usize::MAX)?;
+        let damaged =
+            (0..damaged_count).map(|_| reader.read_reference("damaged")).collect::<Result<_, _>>()?;
+        Ok(Self { ledger, run_numbers, damaged, gate_snapshot: reader.get_remaining().to_vec() })
+    }
+}

@@ -1,0 +1,195 @@
+//! The derived index: ordered tables in a log-structured merge tree of memory-mapped sorted runs.
+//!
+//! Writes go to a [`Memtable`]. A checkpoint freezes it and writes it as a [`Run`], and merges keep the number of
+//! runs logarithmic. The log is the index's write-ahead log.
+
+mod bloom;
+mod merge;
+mod page;
+mod run;
+mod run_writer;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::ops::{Bound, Range};
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+
+use self::merge::{MergedEntries, Source};
+pub(crate) use self::run::Run;
+pub(crate) use self::run_writer::write_run;
+use crate::StoreError;
+
+pub(crate) type Key = SmallVec<[u8; 40]>;
+pub(crate) type Value = SmallVec<[u8; 16]>;
+
+/// The number of runs that one merge combines.
+const MERGE_WIDTH: usize = 4;
+
+/// One key space of the index. `crate::schema` encodes the keys and values.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Table {
+    /// Reference to location, for every durable artifact.
+    Artifacts,
+    /// Reference to ordinal, for closed manifests and chunk lists.
+    Closed,
+    /// Ordinal to manifest metadata.
+    Timeline,
+    /// Branch, time and id of every head. It is the only table with deletions.
+    Heads,
+    /// Origin and sequence number to location.
+    Batches,
+    /// The ids of admin artifacts.
+    Admins,
+    /// The facts about a scoped leaf's horizon.
+    Scope,
+}
+
+impl Table {
+    const ALL: [Self; 7] = [
+        Self::Artifacts,
+        Self::Closed,
+        Self::Timeline,
+        Self::Heads,
+        Self::Batches,
+        Self::Admins,
+        Self::Scope,
+    ];
+
+    /// Whether keys start with 16 bytes of a hash, and lookups of absent keys are frequent.
+    fn has_bloom_filter(self) -> bool {
+        matches!(self, Self::Artifacts | Self::Closed)
+    }
+
+    /// Whether an empty value is a deletion. Insertions and deletions of a key must alternate, and its value must
+    /// not change. Then any two consecutive writes cancel, so deletions do not accumulate.
+    fn has_deletions(self) -> bool {
+        self == Self::Heads
+    }
+}
+
+/// A run failed its checksum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("page {page_index} of index run {run_number} is damaged")]
+pub(crate) struct IndexDamage {
+    pub run_number: u64,
+    pub page_index: usize,
+}
+
+impl IndexDamage {
+    pub fn at_offset(run_number: u64, offset: u64) -> Self {
+        Self { run_number, page_index: offset as usize / page::PAGE_BYTES }
+    }
+}
+
+/// Why a run could not be written.
+#[derive(Debug)]
+pub(crate) enum RunError {
+    Input(IndexDamage),
+    Output(StoreError),
+}
+
+/// The writes since a checkpoint.
+#[derive(Debug, Default)]
+pub(crate) struct Memtable {
+    tables: [BTreeMap<Key, Value>; Table::ALL.len()],
+    write_count: usize,
+}
+
+impl Memtable {
+    pub fn get(&self, table: Table, key: &[u8]) -> Option<&Value> {
+        self.tables[table as usize].get(key)
+    }
+
+    pub fn insert(&mut self, table: Table, key: Key, value: Value) {
+        self.write_count += 1;
+        match self.tables[table as usize].entry(key) {
+            Entry::Vacant(entry) => drop(entry.insert(value)),
+            Entry::Occupied(entry) if table.has_deletions() => drop(entry.remove()),
+            Entry::Occupied(mut entry) => drop(entry.insert(value)),
+        }
+    }
+
+    /// Returns the number of insertions, which is what a restart would replay.
+    pub fn get_write_count(&self) -> usize {
+        self.write_count
+    }
+
+    /// Copies the part of `table` in `range`, so that a scan holds no lock.
+    pub fn copy_range(&self, table: Table, range: Range<&[u8]>) -> Vec<(Key, Value)> {
+        let bounds = (Bound::Included(range.start), Bound::Excluded(range.end.max(range.start)));
+        let entries = self.tables[table as usize].range::<[u8], _>(bounds);
+        entries.map(|(key, value)| (key.clone(), value.clone())).collect()
+    }
+}
+
+/// The immutable part of the index. Both lists are oldest first, and all runs are older than all memtables.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Layers {
+    pub runs: Vec<Arc<Run>>,
+    pub frozen: Vec<Arc<Memtable>>,
+}
+
+impl Layers {
+    /// Returns the newest value of `key`, which may be a deletion.
+    pub fn get(&self, table: Table, key: &[u8]) -> Result<Option<&[u8]>, IndexDamage> {
+        if let Some(value) = self.frozen.iter().rev().find_map(|memtable| memtable.get(table, key)) {
+            return Ok(Some(value));
+        }
+        self.runs.iter().rev().find_map(|run| run.get(table, key).transpose()).transpose()
+    }
+
+    /// Calls `visit` with each live entry in `range`, in key order, until it returns false. `newest_entries`
+    /// override the layers.
+    pub fn scan(
+        &self,
+        table: Table,
+        range: Range<&[u8]>,
+        newest_entries: &[(Key, Value)],
+        mut visit: impl FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<(), IndexDamage> {
+        let mut sources = self.open_sources(table, range.start)?;
+        sources.push(Box::new(newest_entries.iter().map(|(key, value)| Ok((&key[..], &value[..])))));
+        for entry in MergedEntries::new(table, sources)? {
+            let (key, value) = entry?;
+            let is_deletion = table.has_deletions() && value.is_empty();
+            if key >= range.end || !(is_deletion || visit(key, value)) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the adjacent runs to merge next: of similar size, the newest possible, and all `is_available`.
+    pub fn select_merge(&self, is_available: impl Fn(&Run) -> bool) -> Option<Vec<Arc<Run>>> {
+        let mut windows = self.runs.windows(MERGE_WIDTH).rev();
+        let window = windows.find(|runs| {
+            runs[0].get_size() <= 2 * runs[MERGE_WIDTH - 1].get_size()
+                && runs.iter().all(|run| is_available(run))
+        });
+        window.map(<[_]>::to_vec)
+    }
+
+    fn open_sources<'a>(&'a self, table: Table, start: &[u8]) -> Result<Vec<Source<'a>>, IndexDamage> {
+        let mut sources: Vec<Source<'a>> = Vec::new();
+        for run in &self.runs {
+            sources.push(Box::new(run.iterate_from(table, start)?));
+        }
+        for memtable in &self.frozen {
+            let entries =
+                memtable.tables[table as usize].range::<[u8], _>((Bound::Included(start), Bound::Unbounded));
+            sources.push(Box::new(entries.map(|(key, value)| Ok((&key[..], &value[..])))));
+        }
+        Ok(sources)
+    }
+
+    /// Returns an upper bound of the number of keys in `table`.
+    fn count_entries(&self, table: Table) -> usize {
+        let frozen_count: usize =
+            self.frozen.iter().map(|memtable| memtable.tables[table as usize].len()).sum();
+        frozen_count + self.runs.iter().map(|run| run.get_entry_count(table)).sum::<usize>()
+    }
+}

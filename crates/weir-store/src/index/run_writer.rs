@@ -1,0 +1,117 @@
+//! Writes memtables or older runs as one new run.
+
+use std::io;
+use std::sync::Arc;
+
+use weir_format::codec::write_varint;
+
+use super::merge::MergedEntries;
+use super::page::{DataPageBuilder, FENCES_PER_PAGE, PAYLOAD_BYTES, compute_checksum, get_key_prefix};
+use super::run::Section;
+use super::{IndexDamage, Layers, Run, RunError, Table, bloom};
+use crate::StoreError;
+use crate::disk::{Disk, DiskFile};
+
+/// A run is synced in pieces of this size, so that the log's fsync never queues behind a long writeback.
+const SYNC_INTERVAL_BYTES: usize = 1 << 20;
+
+impl From<IndexDamage> for RunError {
+    fn from(damage: IndexDamage) -> Self {
+        Self::Input(damage)
+    }
+}
+
+impl From<io::Error> for RunError {
+    fn from(error: io::Error) -> Self {
+        Self::Output(StoreError::from_io("write an index run", &error))
+    }
+}
+
+/// Merges `layers` into the synced run `number`. The caller syncs the directory.
+pub(crate) fn write_run(disk: &dyn Disk, number: u64, layers: &Layers) -> Result<Run, RunError> {
+    let name = Run::format_name(number);
+    let writer =
+        RunWriter { file: disk.create(&name)?, number, buffer: Vec::new(), offset: 0, page_count: 0 };
+    let result = writer.write_tables(layers).and_then(|()| Ok(Run::open(disk, number)?));
+    if result.is_err() {
+        // If the removal fails too, the next open removes the file.
+        let _ = disk.remove(&name);
+    }
+    result
+}
+
+struct RunWriter {
+    file: Arc<dyn DiskFile>,
+    number: u64,
+    buffer: Vec<u8>,
+    offset: u64,
+    page_count: usize,
+}
+
+impl RunWriter {
+    fn write_tables(mut self, layers: &Layers) -> Result<(), RunError> {
+        let mut sections = Vec::new();
+        for table in Table::ALL {
+            self.write_table(layers, table)?.write_to(&mut sections);
+        }
+        let mut footer = Vec::new();
+        write_varint(&mut footer, self.page_count as u64 + 1);
+        footer.extend(sections);
+        self.write_page(&footer)?;
+        Ok(self.sync_buffer()?)
+    }
+
+    fn write_table(&mut self, layers: &Layers, table: Table) -> Result<Section, RunError> {
+        let bloom_block_count =
+            if table.has_bloom_filter() { bloom::get_block_count(layers.count_entries(table)) } else { 0 };
+        let mut section = Section { first_page: self.page_count, bloom_block_count, ..Section::default() };
+        let mut filter = vec![0; bloom_block_count * bloom::BLOCK_BYTES];
+        let mut fences = Vec::new();
+        let mut page = DataPageBuilder::default();
+        for entry in MergedEntries::new(table, layers.open_sources(table, &[])?)? {
+            let entry @ (key, _) = entry?;
+            if !page.has_space_for(entry) {
+                self.write_page(&page.take_payload())?;
+            }
+            if page.is_empty() {
+                fences.extend_from_slice(&get_key_prefix(key).to_be_bytes());
+            }
+            page.push(entry);
+            section.entry_count += 1;
+            if bloom_block_count > 0 {
+                let block_index = bloom::get_block_index(key, bloom_block_count);
+                bloom::insert_key(&mut filter[block_index * bloom::BLOCK_BYTES..], key);
+            }
+        }
+        if !page.is_empty() {
+            self.write_page(&page.take_payload())?;
+        }
+        section.data_page_count = self.page_count - section.first_page;
+        let filter_pages = filter.chunks(bloom::BLOCKS_PER_PAGE * bloom::BLOCK_BYTES);
+        fences
+            .chunks(FENCES_PER_PAGE * 8)
+            .chain(filter_pages)
+            .try_for_each(|payload| self.write_page(payload))?;
+        Ok(section)
+    }
+
+    fn write_page(&mut self, payload: &[u8]) -> io::Result<()> {
+        if self.buffer.len() >= SYNC_INTERVAL_BYTES {
+            self.sync_buffer()?;
+        }
+        let start = self.buffer.len();
+        self.buffer.extend_from_slice(payload);
+        self.buffer.resize(start + PAYLOAD_BYTES, 0);
+        let checksum = compute_checksum(self.number, self.page_count, &self.buffer[start..]);
+        self.buffer.extend_from_slice(&checksum);
+        self.page_count += 1;
+        Ok(())
+    }
+
+    fn sync_buffer(&mut self) -> io::Result<()> {
+        self.file.write_all_at(&self.buffer, self.offset)?;
+        self.offset += self.buffer.len() as u64;
+        self.buffer.clear();
+        self.file.sync_data()
+    }
+}

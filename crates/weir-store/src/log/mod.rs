@@ -1,0 +1,26 @@
+//! The append-only log, which is the source of truth. docs/storage.md specifies the bytes.
+//!
+//! One flush writes one frame to a segment's `.log` file. After the fsync returns, it appends the frame's summary
+//! (the frame without blob content) to the segment's `.summary` file. A summary therefore proves that its frame was
+//! durable, is a second copy of everything that closure depends on, and is all that a restart needs to read.
+
+mod entry;
+mod frame;
+mod scanner;
+mod segments;
+mod tail;
+
+pub(crate) use self::entry::{BatchSummary, Entry, RecordSummary};
+pub(crate) use self::frame::{Frame, LogCursor, Part};
+pub(crate) use self::scanner::LogScanner;
+pub(crate) use self::segments::{Segments, is_media_error};
+pub use self::tail::{FlushJob, FlushResult};
+pub(crate) use self::tail::{PrewriteJob, Tail};
+
+/// The address of bytes in a segment file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Extent {
+    pub segment: u32,
+    pub offset: u32,
+    pub length: u32,
+}

@@ -1,0 +1,138 @@
+//! The segment files, with a bounded cache of open descriptors.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use weir_format::{Record, Reference};
+
+use super::{Extent, Part};
+use crate::StoreError;
+use crate::disk::{Disk, DiskFile};
+
+/// Far below the usual limit of 1,024 descriptors, which sockets share. A miss costs one `open`.
+const MAX_OPEN_FILE_COUNT: usize = 128;
+
+/// Whether `error` means that the bytes are gone, and not that the process lacks a resource.
+pub(crate) fn is_media_error(error: &io::Error) -> bool {
+    is_absence(error) || error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error())
+}
+
+/// Whether `error` means that the file, or that part of it, does not exist.
+pub(super) fn is_absence(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::NotFound)
+}
+
+/// Opens segment files on demand. `D` is an owned or borrowed disk.
+#[derive(Debug)]
+pub(crate) struct Segments<D = Arc<dyn Disk>> {
+    pub disk: D,
+    cache: RwLock<FileCache>,
+}
+
+#[derive(Debug, Default)]
+struct FileCache {
+    files: BTreeMap<(u32, Part), Arc<dyn DiskFile>>,
+    opening_order: VecDeque<(u32, Part)>,
+}
+
+impl Part {
+    pub fn format_name(self, segment: u32) -> String {
+        format!("{segment:010}.{}", self.get_extension())
+    }
+
+    /// Returns the segment that the file `name` is a part of.
+    pub fn parse_segment(name: &str) -> Option<u32> {
+        let (number, extension) = name.split_once('.')?;
+        Self::ALL.iter().any(|part| part.get_extension() == extension).then(|| number.parse().ok())?
+    }
+
+    fn get_extension(self) -> &'static str {
+        match self {
+            Self::Log => "log",
+            Self::Summary => "summary",
+        }
+    }
+}
+
+impl<'a, D: std::ops::Deref<Target = dyn Disk + 'a>> Segments<D> {
+    pub fn new(disk: D) -> Self {
+        Self { disk, cache: RwLock::default() }
+    }
+
+    /// Returns the segments of which at least one file exists.
+    pub fn list(&self) -> io::Result<BTreeSet<u32>> {
+        Ok(self.disk.list()?.iter().filter_map(|name| Part::parse_segment(name)).collect())
+    }
+
+    pub fn open(&self, segment: u32, part: Part) -> io::Result<Arc<dyn DiskFile>> {
+        let key = (segment, part);
+        if let Some(file) = self.cache.read().files.get(&key) {
+            return Ok(file.clone());
+        }
+        let file = self.disk.open(&part.format_name(segment))?;
+        let mut cache = self.cache.write();
+        if cache.files.insert(key, file.clone()).is_none() {
+            cache.opening_order.push_back(key);
+        }
+        if cache.opening_order.len() > MAX_OPEN_FILE_COUNT
+            && let Some(oldest_key) = cache.opening_order.pop_front()
+        {
+            cache.files.remove(&oldest_key);
+        }
+        Ok(file)
+    }
+
+    /// Opens a file, or creates it if it does not exist. The caller syncs the directory.
+    pub fn open_or_create(&self, segment: u32, part: Part) -> io::Result<Arc<dyn DiskFile>> {
+        match self.open(segment, part) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                self.disk.create(&part.format_name(segment))
+            }
+            result => result,
+        }
+    }
+
+    /// Returns the size of a file, or 0 if it does not exist.
+    pub fn get_size(&self, segment: u32, part: Part) -> io::Result<u64> {
+        match self.open(segment, part) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
+            result => result?.get_size(),
+        }
+    }
+
+    pub fn read(&self, part: Part, extent: Extent) -> io::Result<Bytes> {
+        let mut buffer = vec![0; extent.length as usize];
+        self.open(extent.segment, part)?.read_exact_at(&mut buffer, extent.offset.into())?;
+        Ok(buffer.into())
+    }
+
+    /// Reads the unverified record at `extent`.
+    pub fn read_record(
+        &self,
+        reference: Reference,
+        part: Part,
+        extent: Extent,
+    ) -> Result<Record, StoreError> {
+        let record = match self.read(part, extent) {
+            Ok(mut bytes) => Record::read_from(&mut bytes).ok().filter(|_| bytes.is_empty()),
+            Err(error) if is_media_error(&error) => None,
+            Err(error) => return Err(StoreError::from_io(format!("read {reference}"), &error)),
+        };
+        record.filter(|record| record.reference() == reference).ok_or(StoreError::Damaged(reference))
+    }
+
+    /// Removes the files of a segment that holds no durable frame.
+    pub fn remove(&self, segment: u32) -> io::Result<()> {
+        for part in Part::ALL {
+            self.cache.write().files.remove(&(segment, part));
+            match self.disk.remove(&part.format_name(segment)) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}

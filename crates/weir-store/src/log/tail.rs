@@ -1,0 +1,214 @@
+//! The end of the log: where the next frame goes, the flush that writes it, and pre-written segments.
+//!
+//! An fdatasync that changes no file size and allocates no block skips the file system's journal. So segments are
+//! filled with zeros ahead of time, but only while frames are small: for large ones it would halve the bandwidth.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::{Entry, Frame, LogCursor, Part, Segments};
+use crate::{StoreError, StoreOptions};
+
+/// The mean frame size above which the transfer, not the journal, dominates a flush.
+const MAX_PREWRITTEN_FRAME_BYTES: usize = 64 << 10;
+/// A short-lived process that flushes fewer times than this never pre-writes.
+const MIN_PREWRITTEN_FLUSH_COUNT: u64 = 8;
+/// Zeros are synced in pieces of this size, so that the log's fsync never queues behind a long writeback.
+const PREWRITE_STEP_BYTES: u32 = 512 << 10;
+
+/// The writer's view of the end of the log.
+#[derive(Debug)]
+pub(crate) struct Tail {
+    segments: Arc<Segments>,
+    /// Where the next frame goes.
+    cursor: LogCursor,
+    /// Whether the files of the cursor's segment are known to exist durably.
+    is_created: bool,
+    prewritten_bytes: u32,
+    /// A pre-written segment after the cursor's, with its size.
+    spare: Option<(u32, u32)>,
+    last_segment: u32,
+    next_spare_bytes: u32,
+    mean_frame_bytes: usize,
+    flush_count: u64,
+    max_prewritten_bytes: u32,
+    max_segment_bytes: u32,
+}
+
+impl Tail {
+    /// Durably removes everything after `cursor` that is not a zero, and continues there.
+    pub fn open(
+        segments: Arc<Segments>,
+        cursor: LogCursor,
+        has_torn_tail: bool,
+        options: &StoreOptions,
+    ) -> io::Result<Self> {
+        let later_segments = segments.list()?.split_off(&(cursor.segment + 1));
+        later_segments.iter().try_for_each(|&segment| segments.remove(segment))?;
+        if !later_segments.is_empty() {
+            segments.disk.sync_directory()?;
+        }
+        let mut is_created = true;
+        for part in Part::ALL {
+            let (size, offset) = (segments.get_size(cursor.segment, part)?, cursor.get_offset(part).into());
+            is_created &= size > 0;
+            if size > offset && (has_torn_tail || part == Part::Summary) {
+                let file = segments.open(cursor.segment, part)?;
+                file.set_size(offset)?;
+                file.sync_data()?;
+            }
+        }
+        Ok(Self {
+            cursor,
+            is_created,
+            prewritten_bytes: segments.get_size(cursor.segment, Part::Log)? as u32,
+            segments,
+            spare: None,
+            last_segment: cursor.segment,
+            next_spare_bytes: (options.max_prewritten_bytes / 64).max(2 << 10),
+            mean_frame_bytes: 0,
+            flush_count: 0,
+            max_prewritten_bytes: options.max_prewritten_bytes,
+            max_segment_bytes: options.max_segment_bytes,
+        })
+    }
+
+    /// Chooses the segment for a frame of about `frame_bytes`.
+    pub fn reserve_frame(&mut self, frame_bytes: usize) {
+        self.mean_frame_bytes = (7 * self.mean_frame_bytes + frame_bytes) / 8;
+        self.flush_count += 1;
+        let offset = self.cursor.get_offset(Part::Log);
+        let is_exhausted = offset as usize + frame_bytes > self.prewritten_bytes as usize;
+        let (segment, prewritten_bytes) = match self.spare.take_if(|_| is_exhausted) {
+            Some(spare) => spare,
+            None if offset >= self.max_segment_bytes && is_exhausted => (self.allocate_segment(), 0),
+            None => return,
+        };
+        self.cursor = LogCursor::at_segment_start(segment, self.cursor.position);
+        self.prewritten_bytes = prewritten_bytes;
+        self.is_created = prewritten_bytes > 0;
+    }
+
+    /// Returns the job that writes `entries` at the cursor. A retry must pass the same entries, so that the bytes
+    /// that a failed attempt left are overwritten with themselves.
+    pub fn create_flush_job(&self, entries: Vec<Entry<Bytes>>) -> FlushJob {
+        FlushJob { segments: self.segments.clone(), start: self.cursor, is_created: self.is_created, entries }
+    }
+
+    /// Moves past a durable frame.
+    pub fn advance(&mut self, frame: &Frame) {
+        self.cursor = frame.header.get_end();
+        self.is_created = true;
+    }
+
+    /// Returns the job that pre-writes the next segment, if one is needed. Only one may run at a time.
+    pub fn poll_prewrite_job(&mut self) -> Option<PrewriteJob> {
+        let is_needed = self.spare.is_none()
+            && self.max_prewritten_bytes > 0
+            && self.flush_count >= MIN_PREWRITTEN_FLUSH_COUNT
+            && self.mean_frame_bytes < MAX_PREWRITTEN_FRAME_BYTES
+            && self.cursor.get_offset(Part::Log) >= self.prewritten_bytes / 4;
+        is_needed.then(|| PrewriteJob {
+            segments: self.segments.clone(),
+            segment: self.allocate_segment(),
+            size_bytes: self.next_spare_bytes,
+        })
+    }
+
+    /// Takes the segment that `job` wrote. If the log has passed it meanwhile, returns it for removal.
+    pub fn add_spare(&mut self, job: &PrewriteJob) -> Option<u32> {
+        if job.segment < self.cursor.segment {
+            return Some(job.segment);
+        }
+        self.spare = Some((job.segment, job.size_bytes));
+        self.next_spare_bytes = (2 * job.size_bytes).min(self.max_prewritten_bytes);
+        None
+    }
+
+    fn allocate_segment(&mut self) -> u32 {
+        self.last_segment += 1;
+        self.last_segment
+    }
+}
+
+/// One group commit: a write and an fdatasync of everything that was staged.
+#[derive(Debug)]
+pub struct FlushJob {
+    segments: Arc<Segments>,
+    start: LogCursor,
+    is_created: bool,
+    entries: Vec<Entry<Bytes>>,
+}
+
+/// The input of [`crate::StoreWriter::finish_flush`].
+#[derive(Debug)]
+pub struct FlushResult(pub(crate) Result<(Frame, Vec<Entry<super::BatchSummary>>), StoreError>);
+
+impl FlushJob {
+    /// Writes and fsyncs. It blocks, so an event loop runs it on another thread.
+    pub fn run(self) -> FlushResult {
+        FlushResult(
+            self.write_frame().and_then(|frame| frame.parse_entries().map(|entries| (frame, entries))),
+        )
+    }
+
+    fn write_frame(&self) -> Result<Frame, StoreError> {
+        let make_failure = |operation: &str, error: io::Error| StoreError::Failed {
+            reason: format!("cannot {operation} log segment {}: {error}", self.start.segment),
+        };
+        let make_write_error = |error| match StoreError::from_io("write", &error) {
+            StoreError::DiskFull => StoreError::DiskFull,
+            _ => make_failure("write", error),
+        };
+        let (frame, log_bytes) = Frame::build(self.start, &self.entries);
+        let open_file =
+            |part| self.segments.open_or_create(self.start.segment, part).map_err(make_write_error);
+        let log_file = open_file(Part::Log)?;
+        if !self.is_created {
+            open_file(Part::Summary)?;
+            self.segments
+                .disk
+                .sync_directory()
+                .map_err(|error| make_failure("fsync the directory of", error))?;
+        }
+        log_file
+            .write_all_at(&log_bytes, self.start.get_offset(Part::Log).into())
+            .map_err(make_write_error)?;
+        // The kernel may have dropped the pages of a failed fsync, so even `ENOSPC` is not retried here.
+        log_file.sync_data().map_err(|error| make_failure("fsync", error))?;
+        frame.write_summary(&self.segments).map_err(make_write_error)?;
+        Ok(frame)
+    }
+}
+
+/// Creates a segment whose log file is full of zeros.
+#[derive(Debug)]
+pub(crate) struct PrewriteJob {
+    segments: Arc<Segments>,
+    segment: u32,
+    size_bytes: u32,
+}
+
+impl PrewriteJob {
+    pub fn run(&self) -> Result<(), StoreError> {
+        self.write_files().map_err(|error| {
+            // If the removal fails too, scans skip the segment, which has no frame.
+            let _ = self.segments.remove(self.segment);
+            StoreError::from_io("pre-write a log segment", &error)
+        })
+    }
+
+    fn write_files(&self) -> io::Result<()> {
+        let disk = &self.segments.disk;
+        let file = disk.create(&Part::Log.format_name(self.segment))?;
+        let zeros = vec![0; self.size_bytes.min(PREWRITE_STEP_BYTES) as usize];
+        for offset in (0..self.size_bytes).step_by(zeros.len()) {
+            file.write_all_at(&zeros[..zeros.len().min((self.size_bytes - offset) as usize)], offset.into())?;
+            file.sync_data()?;
+        }
+        disk.create(&Part::Summary.format_name(self.segment))?;
+        disk.sync_directory()
+    }
+}

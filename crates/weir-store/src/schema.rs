@@ -1,0 +1,194 @@
+//! The keys and values of the index's tables. Values are checksummed by their page, so decoding them cannot fail.
+
+use weir_format::codec::{Reader, write_bytes, write_signed, write_varint};
+use weir_format::{FormatError, Id, Origin, Reference};
+
+use crate::index::{Key, Value};
+use crate::log::Extent;
+use crate::{Head, LogPosition, ManifestInfo};
+
+/// A timeline entry with more parents than this leaves them out, so that it fits a page.
+const MAX_INDEXED_PARENT_COUNT: usize = 32;
+/// Greater than every key.
+pub(crate) const END_KEY: &[u8] = &[0xff; 34];
+
+fn decode<T>(bytes: &[u8], read: impl FnOnce(&mut Reader<'_>) -> Result<T, FormatError>) -> T {
+    read(&mut Reader::new(bytes)).expect("a checksummed index entry is well formed")
+}
+
+/// Encodes `numbers` as varints.
+pub(crate) fn encode_numbers(numbers: &[u64]) -> Value {
+    thread_local!(static BUFFER: std::cell::RefCell<Vec<u8>> = const { std::cell::RefCell::new(Vec::new()) });
+    BUFFER.with_borrow_mut(|buffer| {
+        buffer.clear();
+        numbers.iter().for_each(|&number| write_varint(buffer, number));
+        Value::from_slice(buffer)
+    })
+}
+
+/// Reverses [`encode_numbers`].
+pub(crate) fn decode_numbers<const N: usize>(value: &[u8]) -> [u64; N] {
+    decode(value, |reader| {
+        let mut numbers = [0; N];
+        for number in &mut numbers {
+            *number = reader.read_varint("index value")?;
+        }
+        Ok(numbers)
+    })
+}
+
+fn concatenate_key(parts: &[&[u8]]) -> Key {
+    let mut key = Key::new();
+    parts.iter().for_each(|part| key.extend_from_slice(part));
+    key
+}
+
+/// The key in the `Artifacts`, `Closed` and `Admins` tables.
+pub(crate) fn make_reference_key(reference: Reference) -> Key {
+    concatenate_key(&[&reference.id.0, &[reference.kind as u8]])
+}
+
+pub(crate) fn parse_reference_key(key: &[u8]) -> Reference {
+    decode(key, |reader| {
+        Ok(Reference { id: reader.read_id("id")?, kind: reader.read_byte("kind")?.try_into()? })
+    })
+}
+
+/// Where an artifact's record is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ArtifactLocation {
+    pub extent: Extent,
+    /// The offset of the second copy in the segment's summary file.
+    pub copy_offset: Option<u32>,
+}
+
+impl ArtifactLocation {
+    pub fn encode(&self) -> Value {
+        let Extent { segment, offset, length } = self.extent;
+        encode_numbers(&[segment, offset, length, self.copy_offset.unwrap_or(0)].map(u64::from))
+    }
+
+    pub fn decode(value: &[u8]) -> Self {
+        let [segment, offset, length, copy_offset] = decode_numbers(value).map(|number| number as u32);
+        Self {
+            extent: Extent { segment, offset, length },
+            copy_offset: (copy_offset > 0).then_some(copy_offset),
+        }
+    }
+}
+
+pub(crate) fn make_batch_key(origin: Origin, sequence: u64) -> Key {
+    // The sequence number comes first, because a run's fences hold only the first eight bytes of a key.
+    concatenate_key(&[&sequence.to_be_bytes(), &origin.0.to_be_bytes()])
+}
+
+/// Where a batch's body is.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct BatchLocation {
+    pub position: LogPosition,
+    pub extent: Extent,
+    pub checksum: u32,
+}
+
+impl BatchLocation {
+    pub fn encode(&self) -> Value {
+        let Extent { segment, offset, length } = self.extent;
+        encode_numbers(&[self.position, segment.into(), offset.into(), length.into(), self.checksum.into()])
+    }
+
+    pub fn decode(value: &[u8]) -> Self {
+        let [position, numbers @ ..] = decode_numbers::<5>(value);
+        let [segment, offset, length, checksum] = numbers.map(|number| number as u32);
+        Self { position, extent: Extent { segment, offset, length }, checksum }
+    }
+}
+
+pub(crate) fn make_timeline_key(ordinal: u64) -> Key {
+    Key::from_slice(&ordinal.to_be_bytes())
+}
+
+pub(crate) fn encode_manifest_info(info: &ManifestInfo) -> Value {
+    let has_parents = info.parents.len() <= MAX_INDEXED_PARENT_COUNT;
+    let mut value = Vec::with_capacity(96 + info.branch.len());
+    value.extend_from_slice(&info.id.0);
+    value.extend_from_slice(&info.timeline_checksum.to_le_bytes());
+    value.push(u8::from(info.closed) | u8::from(info.has_complete_history) << 1 | u8::from(has_parents) << 2);
+    write_varint(&mut value, info.generation);
+    write_signed(&mut value, info.time_microseconds);
+    write_bytes(&mut value, info.branch.as_bytes());
+    if has_parents {
+        info.parents.iter().for_each(|parent| value.extend_from_slice(&parent.0));
+    }
+    value.into()
+}
+
+/// Also returns whether the entry has the parents. If not, the caller reads them from the manifest.
+pub(crate) fn decode_manifest_info(key: &[u8], value: &[u8]) -> (ManifestInfo, bool) {
+    decode(value, |reader| {
+        let id = reader.read_id("id")?;
+        let timeline_checksum = u64::from_le_bytes(reader.read_array("timeline checksum")?);
+        let flags = reader.read_byte("flags")?;
+        let info = ManifestInfo {
+            id,
+            ordinal: u64::from_be_bytes(Reader::new(key).read_array("ordinal")?),
+            timeline_checksum,
+            closed: flags & 1 != 0,
+            has_complete_history: flags & 2 != 0,
+            generation: reader.read_varint("generation")?,
+            time_microseconds: reader.read_signed("time")?,
+            branch: reader.read_text("branch", usize::MAX)?.to_owned(),
+            parents: reader.get_remaining().as_chunks().0.iter().copied().map(Id).collect(),
+        };
+        Ok((info, flags & 4 != 0))
+    })
+}
+
+/// Sorts by branch, then by descending time and id. A branch name has no NUL.
+pub(crate) fn make_head_key(info: &ManifestInfo) -> Key {
+    let time = (info.time_microseconds ^ i64::MAX).to_be_bytes();
+    concatenate_key(&[info.branch.as_bytes(), &[0], &time, &info.id.0.map(|byte| !byte)])
+}
+
+pub(crate) fn encode_head_value(closed: bool) -> Value {
+    Value::from_slice(&[closed.into()])
+}
+
+pub(crate) fn decode_head(key: &[u8], value: &[u8]) -> Head {
+    let (branch, suffix) = key.split_at(key.len() - 41);
+    decode(&suffix[1..], |reader| {
+        Ok(Head {
+            time_microseconds: i64::from_be_bytes(reader.read_array("time")?) ^ i64::MAX,
+            id: Id(reader.read_id("id")?.0.map(|byte| !byte)),
+            branch: String::from_utf8_lossy(branch).into_owned(),
+            closed: value == [1],
+        })
+    })
+}
+
+/// A key of the `Scope` table.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum ScopeKey<'a> {
+    ParentExemption {
+        manifest: Id,
+        parent: Id,
+    },
+    /// The value is [`ScopeKey::SUPPRESSED`] or, once the head is restored, empty.
+    HeadSuppression(Id),
+    /// A visible manifest on `branch` has the parent `id`, which was not a head at that time.
+    Child {
+        id: Id,
+        branch: &'a str,
+    },
+}
+
+impl ScopeKey<'_> {
+    pub const SUPPRESSED: &'static [u8] = &[1];
+
+    pub fn encode(self) -> Key {
+        match self {
+            Self::ParentExemption { manifest, parent } => concatenate_key(&[&manifest.0, &[0], &parent.0]),
+            Self::HeadSuppression(id) => concatenate_key(&[&id.0, &[1]]),
+            Self::Child { id, branch } => concatenate_key(&[&id.0, &[2], branch.as_bytes()]),
+        }
+    }
+}

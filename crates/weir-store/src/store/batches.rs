@@ -1,0 +1,118 @@
+//! Reads numbered batches for forwarding.
+
+use std::collections::{HashMap, VecDeque};
+
+use bytes::Bytes;
+use weir_format::{Batch, Origin, Record, encode_records};
+
+use super::Store;
+use crate::chain::reconstruct_artifact;
+use crate::index::Table;
+use crate::log::{Entry, LogCursor, LogScanner, Part, RecordSummary, is_media_error};
+use crate::schema::{BatchLocation, make_batch_key};
+use crate::{LogPosition, StoreError};
+
+/// The memory of an entry apart from its body.
+const ENTRY_OVERHEAD_BYTES: usize = 160;
+
+/// Every staged batch, and the latest durable ones.
+pub(crate) struct BatchCache {
+    batches: HashMap<(Origin, u64), (LogPosition, Bytes)>,
+    /// The keys in log order.
+    keys: VecDeque<(Origin, u64)>,
+    size_bytes: usize,
+    capacity_bytes: usize,
+}
+
+impl BatchCache {
+    pub fn new(capacity_bytes: usize) -> Self {
+        Self { batches: HashMap::new(), keys: VecDeque::new(), size_bytes: 0, capacity_bytes }
+    }
+
+    pub fn insert(&mut self, position: LogPosition, batch: Batch) {
+        self.size_bytes += batch.body.len() + ENTRY_OVERHEAD_BYTES;
+        self.keys.push_back((batch.origin, batch.sequence));
+        self.batches.insert((batch.origin, batch.sequence), (position, batch.body));
+    }
+
+    /// Shrinks the cache to its capacity, by removing batches up to `durable_position`.
+    pub fn evict(&mut self, durable_position: LogPosition) {
+        while self.size_bytes > self.capacity_bytes
+            && let Some(key) = self.keys.pop_front_if(|key| self.batches[key].0 <= durable_position)
+            && let Some((_, body)) = self.batches.remove(&key)
+        {
+            self.size_bytes -= body.len() + ENTRY_OVERHEAD_BYTES;
+        }
+    }
+}
+
+impl Store {
+    /// Returns a durable or staged batch. A damaged one is rebuilt from its artifacts, once they are repaired.
+    pub fn read_batch(&self, origin: Origin, sequence: u64) -> Result<Option<Batch>, StoreError> {
+        if let Some((_, body)) = self.shared.batch_cache.read().batches.get(&(origin, sequence)) {
+            return Ok(Some(Batch { origin, sequence, body: body.clone() }));
+        }
+        let Some(location) = self.find_batch(origin, sequence)? else { return Ok(None) };
+        let body = match self.shared.segments.read(Part::Log, location.extent) {
+            Ok(body) if crc32fast::hash(&body) == location.checksum => body,
+            Err(error) if !is_media_error(&error) => return Err(StoreError::from_io("read a batch", &error)),
+            _ => {
+                let records = self.find_record_summaries(location)?;
+                self.rebuild_body(&records.ok_or(StoreError::UnreadableBatch { origin, sequence })?)?
+            }
+        };
+        Ok(Some(Batch { origin, sequence, body }))
+    }
+
+    /// Returns where a durable or staged batch is in the log.
+    pub fn get_batch_position(
+        &self,
+        origin: Origin,
+        sequence: u64,
+    ) -> Result<Option<LogPosition>, StoreError> {
+        if let Some(&(position, _)) = self.shared.batch_cache.read().batches.get(&(origin, sequence)) {
+            return Ok(Some(position));
+        }
+        Ok(self.find_batch(origin, sequence)?.map(|location| location.position))
+    }
+
+    fn find_batch(&self, origin: Origin, sequence: u64) -> Result<Option<BatchLocation>, StoreError> {
+        self.get_value(Table::Batches, &make_batch_key(origin, sequence), BatchLocation::decode)
+    }
+
+    /// Searches the summary of the batch's segment. This is slow, and only damage needs it.
+    fn find_record_summaries(
+        &self,
+        location: BatchLocation,
+    ) -> Result<Option<Vec<RecordSummary>>, StoreError> {
+        let start = LogCursor::at_segment_start(location.extent.segment, 0);
+        let mut scanner = LogScanner::new(&self.shared.segments, start);
+        while let Some(scanned) = scanner.read_next()? {
+            if scanner.cursor.position >= location.position {
+                return Ok(scanned.frame.parse_entries()?.into_iter().find_map(|entry| match entry {
+                    Entry::Batch { body, .. } if body.extent == location.extent => Some(body.records),
+                    _ => None,
+                }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Keeps the intact records, and replaces each other one with a whole record of its artifact.
+    fn rebuild_body(&self, summaries: &[RecordSummary]) -> Result<Bytes, StoreError> {
+        let load_record = |summary: &RecordSummary| -> Result<Record, StoreError> {
+            let original =
+                self.shared.segments.read_record(summary.reference, Part::Log, summary.extent).and_then(
+                    |record| {
+                        reconstruct_artifact(record.clone(), |base| self.load_record(base)).map(|_| record)
+                    },
+                );
+            original.or_else(|_| {
+                self.read_whole_record(summary.reference)?.ok_or(StoreError::Damaged(summary.reference))
+            })
+        };
+        // Every record is tried before an error is returned, so that all the damage is repaired in one round.
+        let results: Vec<_> = summaries.iter().map(load_record).collect();
+        Ok(encode_records(&results.into_iter().collect::<Result<Vec<_>, _>>()?))
+    }
+}

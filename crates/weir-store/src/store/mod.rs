@@ -1,0 +1,179 @@
+//! The read handle, and the state that it shares with the writer.
+
+mod artifacts;
+mod base_cache;
+mod batches;
+mod deferred;
+mod visible;
+
+use std::collections::{BTreeSet, HashMap};
+use std::fmt;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use weir_format::{Origin, Record, Reference, VersionVector};
+
+use self::base_cache::BaseCache;
+use self::batches::BatchCache;
+use crate::checkpoint::{CHECKPOINT_NAME, Ledger};
+use crate::gate::Gate;
+use crate::index::{IndexDamage, Layers, Memtable, Table};
+use crate::log::Segments;
+use crate::{StoreError, StoreOptions, StoreStatus};
+
+/// A cloneable handle that reads a store from any thread.
+///
+/// It implements [`crate::gate::Lookup`], for [`crate::gate::Deferred::find_absent`] and
+/// [`crate::gate::MissingResolver`].
+#[derive(Clone)]
+pub struct Store {
+    pub(crate) shared: Arc<Shared>,
+}
+
+/// Locks are held for in-memory work only, except that the writer holds `gate` during a promotion step. A thread
+/// that holds several takes them in the order of these fields.
+pub(crate) struct Shared {
+    pub options: StoreOptions,
+    pub segments: Arc<Segments>,
+    pub gate: Mutex<Gate>,
+    pub damaged: RwLock<BTreeSet<Reference>>,
+    pub state: RwLock<State>,
+    /// The records that are appended and not yet published. A whole record replaces a delta.
+    pub staged_records: RwLock<HashMap<Reference, Record>>,
+    pub batch_cache: RwLock<BatchCache>,
+    pub base_cache: Mutex<BaseCache>,
+    pub is_disk_full: AtomicBool,
+    failure: OnceLock<String>,
+}
+
+/// Everything that is derived from the durable log. Under its lock it describes one visible set.
+#[derive(Default)]
+pub(crate) struct State {
+    pub memtable: Memtable,
+    pub layers: Arc<Layers>,
+    pub ledger: Ledger,
+}
+
+impl Store {
+    pub(crate) fn new(segments: Arc<Segments>, options: StoreOptions, state: State, gate: Gate) -> Self {
+        let shared = Shared {
+            segments,
+            gate: Mutex::new(gate),
+            damaged: RwLock::default(),
+            state: RwLock::new(state),
+            staged_records: RwLock::default(),
+            batch_cache: RwLock::new(BatchCache::new(options.batch_cache_bytes)),
+            base_cache: Mutex::new(BaseCache::new(options.base_cache_bytes)),
+            is_disk_full: AtomicBool::new(false),
+            failure: OnceLock::new(),
+            options,
+        };
+        Self { shared: Arc::new(shared) }
+    }
+
+    /// Returns the durable prefix of each replicated origin.
+    pub fn get_vector(&self) -> VersionVector {
+        self.shared.state.read().ledger.streams.iter().filter(|(origin, _)| origin.is_replicated()).collect()
+    }
+
+    /// Returns the last durable sequence number of `origin`, which may be [`Origin::OUTBOX`].
+    pub fn get_durable_sequence(&self, origin: Origin) -> u64 {
+        self.shared.state.read().ledger.streams.get(origin)
+    }
+
+    /// Returns the durable value of a note.
+    pub fn get_note(&self, key: &str) -> Option<Bytes> {
+        self.shared.state.read().ledger.notes.get(key).cloned()
+    }
+
+    /// Returns the counters.
+    pub fn get_status(&self) -> StoreStatus {
+        let damaged_count = self.shared.damaged.read().len() as u64;
+        let State { layers, ledger, .. } = &*self.shared.state.read();
+        StoreStatus {
+            blob_count: ledger.blob_count,
+            visible_count: ledger.visible.count,
+            visible_digest: ledger.visible.digest,
+            head_count: ledger.visible.head_count,
+            deferred_count: ledger.manifest_count - ledger.visible.count,
+            damaged_count,
+            durable_position: ledger.cursor.position,
+            log_bytes: ledger.log_bytes,
+            index_bytes: layers.runs.iter().map(|run| run.get_size()).sum(),
+            index_run_count: layers.runs.len() as u64,
+            scrub_pass_count: ledger.scrub_pass_count,
+            is_disk_full: self.shared.is_disk_full.load(Ordering::Relaxed),
+            failure: self.shared.failure.get().cloned(),
+        }
+    }
+
+    /// Looks `key` up and passes its value to `decode`. No lock is held while a run is read, which may fault.
+    pub(crate) fn get_value<T>(
+        &self,
+        table: Table,
+        key: &[u8],
+        decode: impl FnOnce(&[u8]) -> T,
+    ) -> Result<Option<T>, StoreError> {
+        let layers = {
+            let state = self.shared.state.read();
+            if let Some(value) = state.memtable.get(table, key) {
+                return Ok(Some(decode(value)));
+            }
+            state.layers.clone()
+        };
+        Ok(layers.get(table, key).map_err(|damage| self.discard_index(damage))?.map(decode))
+    }
+
+    pub(crate) fn contains_key(&self, table: Table, key: &[u8]) -> Result<bool, StoreError> {
+        Ok(self.get_value(table, key, |_| ())?.is_some())
+    }
+
+    /// Returns the first `limit` entries of `range` that `decode` accepts, from one snapshot of the index.
+    pub(crate) fn scan_table<T>(
+        &self,
+        table: Table,
+        range: Range<&[u8]>,
+        limit: usize,
+        mut decode: impl FnMut(&[u8], &[u8]) -> Option<T>,
+    ) -> Result<Vec<T>, StoreError> {
+        let mut items = Vec::new();
+        if limit == 0 {
+            return Ok(items);
+        }
+        let (newest_entries, layers) = {
+            let state = self.shared.state.read();
+            (state.memtable.copy_range(table, range.clone()), state.layers.clone())
+        };
+        let visit = |key: &[u8], value: &[u8]| {
+            items.extend(decode(key, value));
+            items.len() < limit
+        };
+        layers.scan(table, range, &newest_entries, visit).map_err(|damage| self.discard_index(damage))?;
+        Ok(items)
+    }
+
+    /// Fails the store, so that the next open rebuilds the index from the log.
+    pub(crate) fn discard_index(&self, damage: IndexDamage) -> StoreError {
+        // If the removal fails, the next process finds the same damage and tries again.
+        let _ = self.shared.segments.disk.remove(CHECKPOINT_NAME);
+        self.set_failure(damage.to_string())
+    }
+
+    /// Refuses all later writes. The first reason is kept.
+    pub(crate) fn set_failure(&self, reason: String) -> StoreError {
+        StoreError::Failed { reason: self.shared.failure.get_or_init(|| reason).clone() }
+    }
+
+    pub(crate) fn check_failure(&self) -> Result<(), StoreError> {
+        self.shared.failure.get().map_or(Ok(()), |reason| Err(StoreError::Failed { reason: reason.clone() }))
+    }
+}
+
+impl fmt::Debug for Store {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Store").finish_non_exhaustive()
+    }
+}

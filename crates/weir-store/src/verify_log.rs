@@ -1,0 +1,191 @@
+//! Offline verification. It shares the log's scanner with the store, and neither its index nor its gate.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+use weir_format::{Artifact, Id, Kind, Origin, Reference};
+
+use crate::chain::reconstruct_artifact;
+use crate::checkpoint::VisibleTotals;
+use crate::disk::Disk;
+use crate::format_file::check_format;
+use crate::log::{Entry, Extent, LogCursor, LogScanner, Part, RecordSummary, Segments};
+use crate::{ScopeRecord, StoreError};
+
+/// The result of [`verify_log`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct VerifyReport {
+    pub artifact_count: u64,
+    pub visible_count: u64,
+    pub visible_digest: [u8; 32],
+    pub deferred_count: u64,
+    /// One sentence for each violation. The store is sound if there is none.
+    pub violations: Vec<String>,
+}
+
+/// Rehashes every artifact and recomputes the closure from the log alone. It writes nothing, and may run while the
+/// store is open. It needs about 150 bytes of memory for each artifact.
+pub fn verify_log(disk: &dyn Disk) -> Result<VerifyReport, StoreError> {
+    if !check_format(disk)? {
+        return Err(StoreError::UnsupportedFormat { reason: "the directory holds no store".to_owned() });
+    }
+    let segments = Segments::new(disk);
+    let mut verifier = LogVerifier::default();
+    let mut scanner = LogScanner::new(&segments, LogCursor::START);
+    while let Some(scanned) = scanner.read_next()? {
+        for entry in scanned.frame.parse_entries()? {
+            entry.get_records().iter().try_for_each(|record| verifier.add_record(&segments, record))?;
+            match entry {
+                Entry::Batch { origin, sequence, .. } => verifier.add_batch(origin, sequence),
+                Entry::Scope(ScopeRecord::ExemptParent { manifest, parent }) => {
+                    verifier.closure.exempt(manifest, parent)
+                }
+                Entry::Scope(_) | Entry::Note { .. } => {}
+            }
+        }
+    }
+    verifier.finish(&segments)
+}
+
+#[derive(Default)]
+struct LogVerifier {
+    /// The record that a store uses for each artifact.
+    extents: HashMap<Reference, Extent>,
+    /// The artifacts whose record in `extents` failed. A later repair of a base may still make them readable.
+    suspects: BTreeSet<Reference>,
+    /// For each origin, the end of its contiguous prefix and its greatest sequence number.
+    streams: BTreeMap<Origin, (u64, u64)>,
+    closure: Closure,
+}
+
+impl LogVerifier {
+    fn add_record(
+        &mut self,
+        segments: &Segments<&dyn Disk>,
+        record: &RecordSummary,
+    ) -> Result<(), StoreError> {
+        let reference = record.reference;
+        let is_new = !self.extents.contains_key(&reference);
+        if is_new || !record.is_delta {
+            self.extents.insert(reference, record.extent);
+            if self.is_readable(segments, reference)? {
+                self.suspects.remove(&reference);
+            } else {
+                self.suspects.insert(reference);
+            }
+        }
+        if is_new {
+            let artifact = record.copy.as_ref().map(|(_, copy)| copy.decode(&[])).transpose()?;
+            self.closure.add(reference, artifact);
+        }
+        Ok(())
+    }
+
+    fn add_batch(&mut self, origin: Origin, sequence: u64) {
+        let (contiguous, greatest) = self.streams.entry(origin).or_default();
+        *contiguous += u64::from(sequence == *contiguous + 1);
+        *greatest = sequence.max(*greatest);
+    }
+
+    fn is_readable(&self, segments: &Segments<&dyn Disk>, reference: Reference) -> Result<bool, StoreError> {
+        let load_record = |reference| {
+            let extent = self.extents.get(&reference).ok_or(StoreError::Damaged(reference))?;
+            segments.read_record(reference, Part::Log, *extent)
+        };
+        let result = load_record(reference)
+            .and_then(|record| reconstruct_artifact(record, |base| load_record(base).map(Some)));
+        match result {
+            Err(StoreError::Damaged(_)) => Ok(false),
+            result => result.map(|_| true),
+        }
+    }
+
+    fn finish(self, segments: &Segments<&dyn Disk>) -> Result<VerifyReport, StoreError> {
+        let mut violations = Vec::new();
+        for &reference in &self.suspects {
+            if !self.is_readable(segments, reference)? {
+                violations.push(format!("the stored copy of {reference} is damaged"));
+            }
+        }
+        for (origin, (contiguous, greatest)) in &self.streams {
+            if contiguous < greatest {
+                violations.push(format!("batch {} of origin {origin} is lost", contiguous + 1));
+            }
+        }
+        let Closure { totals, missing_references, .. } = self.closure;
+        Ok(VerifyReport {
+            artifact_count: self.extents.len() as u64,
+            visible_count: totals.count,
+            visible_digest: totals.digest,
+            deferred_count: missing_references
+                .keys()
+                .filter(|reference| reference.kind == Kind::Manifest)
+                .count() as u64,
+            violations,
+        })
+    }
+}
+
+/// The closed set, by a reverse index of every missing reference.
+#[derive(Default)]
+struct Closure {
+    closed: HashSet<Reference>,
+    /// For each artifact that is not closed, its missing references, each with whether it may be exempted.
+    missing_references: HashMap<Reference, HashMap<Reference, bool>>,
+    waiters: HashMap<Reference, Vec<Reference>>,
+    exemptions: HashSet<(Id, Id)>,
+    totals: VisibleTotals,
+}
+
+impl Closure {
+    fn add(&mut self, reference: Reference, artifact: Option<Artifact>) {
+        let baseline = match &artifact {
+            Some(Artifact::Manifest(manifest)) => manifest.header().baseline,
+            _ => None,
+        };
+        let mut missing = HashMap::new();
+        for needed in artifact.iter().flat_map(Artifact::references) {
+            let is_exemptible = needed.kind == Kind::Manifest && Some(needed.id) != baseline;
+            let is_exempt = is_exemptible && self.exemptions.contains(&(reference.id, needed.id));
+            if !is_exempt && !self.closed.contains(&needed) && missing.insert(needed, is_exemptible).is_none()
+            {
+                self.waiters.entry(needed).or_default().push(reference);
+            }
+        }
+        if missing.is_empty() {
+            self.close(reference);
+        } else {
+            self.missing_references.insert(reference, missing);
+        }
+    }
+
+    fn exempt(&mut self, manifest: Id, parent: Id) {
+        self.exemptions.insert((manifest, parent));
+        let (manifest, parent) = (Reference::manifest(manifest), Reference::manifest(parent));
+        let is_exemptible =
+            self.missing_references.get(&manifest).and_then(|missing| missing.get(&parent)) == Some(&true);
+        if is_exemptible && self.satisfy(manifest, parent) {
+            self.close(manifest);
+        }
+    }
+
+    /// Returns whether `needed` was the last missing reference of `waiter`.
+    fn satisfy(&mut self, waiter: Reference, needed: Reference) -> bool {
+        let is_complete = self.missing_references.get_mut(&waiter).is_some_and(|missing| {
+            missing.remove(&needed);
+            missing.is_empty()
+        });
+        is_complete && self.missing_references.remove(&waiter).is_some()
+    }
+
+    fn close(&mut self, reference: Reference) {
+        let mut pending = vec![reference];
+        while let Some(reference) = pending.pop() {
+            self.closed.insert(reference);
+            if reference.kind == Kind::Manifest {
+                self.totals.add_manifest(reference.id);
+            }
+            let waiters = self.waiters.remove(&reference).unwrap_or_default();
+            pending.extend(waiters.into_iter().filter(|&waiter| self.satisfy(waiter, reference)));
+        }
+    }
+}

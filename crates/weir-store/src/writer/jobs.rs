@@ -1,0 +1,141 @@
+//! The I/O of maintenance, which runs off the writer's thread.
+
+use std::io;
+use std::sync::Arc;
+
+use super::scrub::{ScrubPosition, scrub_step};
+use crate::checkpoint::Checkpoint;
+use crate::gate::GateSnapshot;
+use crate::index::{Layers, Memtable, Run, RunError, write_run};
+use crate::log::{Part, PrewriteJob};
+use crate::{Store, StoreError};
+
+/// Maintenance that runs off the writer's thread.
+#[derive(Debug)]
+pub struct BackgroundJob {
+    pub(super) store: Store,
+    pub(super) task: Task,
+}
+
+/// The input of [`crate::StoreWriter::finish_job`].
+#[derive(Debug)]
+pub struct JobResult(pub(super) Outcome);
+
+#[derive(Debug)]
+pub(super) enum Task {
+    Checkpoint(Box<CheckpointTask>),
+    Merge {
+        run_number: u64,
+        runs: Vec<Arc<Run>>,
+    },
+    Prewrite(PrewriteJob),
+    Scrub(ScrubPosition),
+    /// Removes runs and segments that nothing refers to. Unlinking a large file or freeing a memtable takes long.
+    Remove {
+        runs: Vec<Arc<Run>>,
+        memtables: Vec<Arc<Memtable>>,
+        segments: Vec<u32>,
+    },
+}
+
+#[derive(Debug)]
+pub(super) struct CheckpointTask {
+    /// Lists the older runs, and lacks the gate's snapshot.
+    pub checkpoint: Checkpoint,
+    pub gate_snapshot: GateSnapshot,
+    pub run_number: u64,
+    /// The frozen memtables.
+    pub layers: Layers,
+    /// The first segment whose summary may have unsynced frames.
+    pub first_unsynced_segment: u32,
+}
+
+#[derive(Debug)]
+pub(super) enum Outcome {
+    /// `run` holds the first `frozen_count` memtables, even if the checkpoint file could not be written.
+    Checkpoint {
+        run: Option<Run>,
+        frozen_count: usize,
+        result: Result<u32, StoreError>,
+    },
+    Merge {
+        run_numbers: Vec<u64>,
+        result: Result<Run, StoreError>,
+    },
+    Prewrite(PrewriteJob, Result<(), StoreError>),
+    Scrub(Result<ScrubPosition, StoreError>),
+    Remove(Result<(), StoreError>),
+}
+
+impl BackgroundJob {
+    /// Does the I/O. A merge of a large index takes many seconds.
+    pub fn run(self) -> JobResult {
+        let store = &self.store;
+        JobResult(match self.task {
+            Task::Checkpoint(task) => task.run(store),
+            Task::Merge { run_number, runs } => Outcome::Merge {
+                run_numbers: runs.iter().map(|run| run.number()).collect(),
+                result: write_layers(store, run_number, &Layers { runs, frozen: Vec::new() }),
+            },
+            Task::Prewrite(job) => {
+                let result = job.run();
+                Outcome::Prewrite(job, result)
+            }
+            Task::Scrub(position) => Outcome::Scrub(scrub_step(store, position)),
+            Task::Remove { runs, memtables, segments } => {
+                drop(memtables);
+                let result = remove_files(store, runs, &segments);
+                Outcome::Remove(result.map_err(|error| StoreError::from_io("remove a file", &error)))
+            }
+        })
+    }
+}
+
+impl CheckpointTask {
+    fn run(mut self, store: &Store) -> Outcome {
+        let frozen_count = self.layers.frozen.len();
+        let run = (frozen_count > 0).then(|| write_layers(store, self.run_number, &self.layers)).transpose();
+        match run {
+            Ok(run) => {
+                self.checkpoint.run_numbers.extend(run.as_ref().map(Run::number));
+                Outcome::Checkpoint { run, frozen_count, result: self.commit(store) }
+            }
+            Err(error) => Outcome::Checkpoint { run: None, frozen_count, result: Err(error) },
+        }
+    }
+
+    /// Returns the last segment whose summary was synced.
+    fn commit(mut self, store: &Store) -> Result<u32, StoreError> {
+        let last_segment = self.checkpoint.ledger.cursor.segment;
+        for segment in self.first_unsynced_segment..=last_segment {
+            match store.shared.segments.open(segment, Part::Summary) {
+                Ok(file) => sync_summary(store, &*file)?,
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                Err(error) => return Err(StoreError::from_io("open a summary", &error)),
+            }
+        }
+        self.checkpoint.gate_snapshot = self.gate_snapshot.encode();
+        // A failed store may have discarded its index, which this checkpoint would bring back.
+        store.check_failure()?;
+        let result = self.checkpoint.write(&*store.shared.segments.disk);
+        result.map(|()| last_segment).map_err(|error| StoreError::from_io("write a checkpoint", &error))
+    }
+}
+
+/// Syncs a summary file. A failure fails the store, as that of the log's own fsync does.
+pub(super) fn sync_summary(store: &Store, file: &dyn crate::disk::DiskFile) -> Result<(), StoreError> {
+    file.sync_data().map_err(|error| store.set_failure(format!("cannot fsync a segment summary: {error}")))
+}
+
+fn write_layers(store: &Store, run_number: u64, layers: &Layers) -> Result<Run, StoreError> {
+    write_run(&*store.shared.segments.disk, run_number, layers).map_err(|error| match error {
+        RunError::Input(damage) => store.discard_index(damage),
+        RunError::Output(error) => error,
+    })
+}
+
+fn remove_files(store: &Store, runs: Vec<Arc<Run>>, segments: &[u32]) -> io::Result<()> {
+    let files = &store.shared.segments;
+    runs.into_iter().try_for_each(|run| files.disk.remove(&Run::format_name(run.number())))?;
+    segments.iter().try_for_each(|&segment| files.remove(segment))
+}

@@ -1,0 +1,258 @@
+//! Decides which background job is due, and applies its result.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use super::jobs::{BackgroundJob, CheckpointTask, JobResult, Outcome, Task};
+use super::scrub::ScrubPosition;
+use crate::checkpoint::Checkpoint;
+use crate::index::{Layers, Memtable, Run};
+use crate::log::Tail;
+use crate::{Store, StoreError};
+
+/// Two, so that small runs are still merged while the largest ones are.
+const MAX_MERGE_COUNT: usize = 2;
+/// The flushes after a failed job before any is tried again. The store has no clock to count instead.
+const RETRY_FLUSH_COUNT: u32 = 64;
+/// Replaced runs of this size start a checkpoint, after which they can be removed.
+const MAX_REPLACED_BYTES: u64 = 64 << 20;
+/// The summary bytes that count as one index entry toward a checkpoint, so that large manifests bound a replay too.
+const SUMMARY_BYTES_PER_ENTRY: u64 = 256;
+/// The most damaged references in a checkpoint. The scrub finds the others again.
+const MAX_CHECKPOINTED_DAMAGE_COUNT: usize = 1 << 16;
+
+/// The schedule of background jobs.
+#[derive(Debug)]
+pub(super) struct Maintenance {
+    next_run_number: u64,
+    first_unsynced_segment: u32,
+    /// The summary bytes before the last checkpoint.
+    checkpoint_summary_bytes: u64,
+    is_checkpoint_requested: bool,
+    /// While a checkpoint runs: the replaced runs that it does not refer to.
+    running_checkpoint: Option<Vec<Arc<Run>>>,
+    /// The input runs of each running merge.
+    running_merges: Vec<BTreeSet<u64>>,
+    /// Merged runs that the checkpoint file may still refer to.
+    replaced_runs: Vec<Arc<Run>>,
+    removable_runs: Vec<Arc<Run>>,
+    /// Memtables that are in runs now. The next removal job frees them.
+    removable_memtables: Vec<Arc<Memtable>>,
+    removable_segments: Vec<u32>,
+    is_prewriting: bool,
+    is_scrub_requested: bool,
+    /// `None` while a step runs.
+    scrub_position: Option<ScrubPosition>,
+    retry_delay_flush_count: u32,
+}
+
+impl Maintenance {
+    /// Starts from the checkpoint that `store` was loaded from.
+    pub fn new(store: &Store) -> Self {
+        let state = store.shared.state.read();
+        Self {
+            next_run_number: state.layers.runs.iter().map(|run| run.number()).max().unwrap_or(0) + 1,
+            first_unsynced_segment: state.ledger.cursor.segment,
+            checkpoint_summary_bytes: state.ledger.summary_bytes,
+            is_checkpoint_requested: false,
+            running_checkpoint: None,
+            running_merges: Vec::new(),
+            replaced_runs: Vec::new(),
+            removable_runs: Vec::new(),
+            removable_memtables: Vec::new(),
+            removable_segments: Vec::new(),
+            is_prewriting: false,
+            is_scrub_requested: false,
+            scrub_position: Some(ScrubPosition::Log(state.ledger.scrub_cursor)),
+            retry_delay_flush_count: 0,
+        }
+    }
+
+    pub fn count_flush(&mut self) {
+        self.retry_delay_flush_count = self.retry_delay_flush_count.saturating_sub(1);
+    }
+
+    pub fn request_checkpoint(&mut self) {
+        (self.is_checkpoint_requested, self.retry_delay_flush_count) = (true, 0);
+    }
+
+    pub fn request_scrub_step(&mut self) {
+        (self.is_scrub_requested, self.retry_delay_flush_count) = (true, 0);
+    }
+
+    /// `tail` is `None` during recovery, which pre-writes nothing.
+    pub fn poll_job(&mut self, store: &Store, tail: Option<&mut Tail>) -> Option<BackgroundJob> {
+        store.check_failure().ok()?;
+        let task = self.poll_removal().or_else(|| self.poll_scrub()).or_else(|| {
+            if self.retry_delay_flush_count > 0 {
+                return None;
+            }
+            self.poll_checkpoint(store)
+                .or_else(|| self.poll_merge(store))
+                .or_else(|| self.poll_prewrite(tail?))
+        })?;
+        Some(BackgroundJob { store: store.clone(), task })
+    }
+
+    pub fn finish_job(
+        &mut self,
+        store: &Store,
+        tail: Option<&mut Tail>,
+        result: JobResult,
+    ) -> Result<(), StoreError> {
+        let result = match result.0 {
+            Outcome::Checkpoint { run, frozen_count, result } => {
+                self.finish_checkpoint(store, run, frozen_count, result)
+            }
+            Outcome::Merge { run_numbers, result } => {
+                self.running_merges.retain(|inputs| !inputs.contains(&run_numbers[0]));
+                result.map(|run| self.replace_runs(store, &run_numbers, run))
+            }
+            Outcome::Prewrite(job, result) => {
+                self.is_prewriting = false;
+                result.map(|()| self.removable_segments.extend(tail.and_then(|tail| tail.add_spare(&job))))
+            }
+            Outcome::Scrub(result) => self.finish_scrub(store, result),
+            Outcome::Remove(result) => result,
+        };
+        if result.is_err() {
+            self.retry_delay_flush_count = RETRY_FLUSH_COUNT;
+        }
+        store.check_failure().and(result)
+    }
+
+    pub fn run_jobs(&mut self, store: &Store, mut tail: Option<&mut Tail>) -> Result<(), StoreError> {
+        while let Some(job) = self.poll_job(store, tail.as_deref_mut()) {
+            self.finish_job(store, tail.as_deref_mut(), job.run())?;
+        }
+        store.check_failure()
+    }
+
+    /// Returns how many times over a checkpoint is due.
+    pub fn count_due_checkpoints(&self, store: &Store) -> usize {
+        let state = store.shared.state.read();
+        let summary_bytes = state.ledger.summary_bytes - self.checkpoint_summary_bytes;
+        let entry_count =
+            state.memtable.get_write_count().max((summary_bytes / SUMMARY_BYTES_PER_ENTRY) as usize);
+        entry_count / store.shared.options.checkpoint_entry_count.max(1)
+    }
+
+    fn allocate_run_number(&mut self) -> u64 {
+        self.next_run_number += 1;
+        self.next_run_number - 1
+    }
+
+    fn poll_removal(&mut self) -> Option<Task> {
+        let is_due =
+            self.removable_runs.len() + self.removable_memtables.len() + self.removable_segments.len() > 0;
+        is_due.then(|| Task::Remove {
+            runs: std::mem::take(&mut self.removable_runs),
+            memtables: std::mem::take(&mut self.removable_memtables),
+            segments: std::mem::take(&mut self.removable_segments),
+        })
+    }
+
+    fn poll_checkpoint(&mut self, store: &Store) -> Option<Task> {
+        let is_due = self.is_checkpoint_requested
+            || self.count_due_checkpoints(store) > 0
+            || self.replaced_runs.iter().map(|run| run.get_size()).sum::<u64>() > MAX_REPLACED_BYTES;
+        if !is_due || self.running_checkpoint.is_some() {
+            return None;
+        }
+        self.is_checkpoint_requested = false;
+        self.running_checkpoint = Some(std::mem::take(&mut self.replaced_runs));
+        let gate_snapshot = store.shared.gate.lock().snapshot();
+        let damaged = store.list_damaged(None, MAX_CHECKPOINTED_DAMAGE_COUNT);
+        let state = &mut *store.shared.state.write();
+        if state.memtable.get_write_count() > 0 {
+            Arc::make_mut(&mut state.layers).frozen.push(Arc::new(std::mem::take(&mut state.memtable)));
+        }
+        self.checkpoint_summary_bytes = state.ledger.summary_bytes;
+        let run_numbers = state.layers.runs.iter().map(|run| run.number()).collect();
+        Some(Task::Checkpoint(Box::new(CheckpointTask {
+            checkpoint: Checkpoint {
+                ledger: state.ledger.clone(),
+                run_numbers,
+                damaged,
+                gate_snapshot: Vec::new(),
+            },
+            gate_snapshot,
+            run_number: self.allocate_run_number(),
+            layers: Layers { frozen: state.layers.frozen.clone(), runs: Vec::new() },
+            first_unsynced_segment: self.first_unsynced_segment,
+        })))
+    }
+
+    fn finish_checkpoint(
+        &mut self,
+        store: &Store,
+        run: Option<Run>,
+        frozen_count: usize,
+        result: Result<u32, StoreError>,
+    ) -> Result<(), StoreError> {
+        if let Some(run) = run {
+            let mut state = store.shared.state.write();
+            let layers = Arc::make_mut(&mut state.layers);
+            self.removable_memtables.extend(layers.frozen.drain(..frozen_count));
+            layers.runs.push(Arc::new(run));
+        }
+        let unreferenced_runs = self.running_checkpoint.take().unwrap_or_default();
+        match result {
+            Ok(synced_segment) => {
+                self.first_unsynced_segment = synced_segment;
+                self.removable_runs.extend(unreferenced_runs);
+            }
+            Err(_) => {
+                self.is_checkpoint_requested = true;
+                self.replaced_runs.extend(unreferenced_runs);
+            }
+        }
+        result.map(drop)
+    }
+
+    fn poll_merge(&mut self, store: &Store) -> Option<Task> {
+        if self.running_merges.len() >= MAX_MERGE_COUNT {
+            return None;
+        }
+        let is_available =
+            |run: &Run| !self.running_merges.iter().any(|inputs| inputs.contains(&run.number()));
+        let runs = store.shared.state.read().layers.select_merge(is_available)?;
+        self.running_merges.push(runs.iter().map(|run| run.number()).collect());
+        Some(Task::Merge { run_number: self.allocate_run_number(), runs })
+    }
+
+    fn replace_runs(&mut self, store: &Store, run_numbers: &[u64], merged_run: Run) {
+        let mut state = store.shared.state.write();
+        let runs = &mut Arc::make_mut(&mut state.layers).runs;
+        let start =
+            runs.iter().position(|run| run.number() == run_numbers[0]).expect("only a merge removes a run");
+        self.replaced_runs.extend(runs.splice(start..start + run_numbers.len(), [Arc::new(merged_run)]));
+    }
+
+    fn poll_prewrite(&mut self, tail: &mut Tail) -> Option<Task> {
+        let job = (!self.is_prewriting).then(|| tail.poll_prewrite_job())??;
+        self.is_prewriting = true;
+        Some(Task::Prewrite(job))
+    }
+
+    fn poll_scrub(&mut self) -> Option<Task> {
+        let position = self.scrub_position.take_if(|_| self.is_scrub_requested)?;
+        self.is_scrub_requested = false;
+        Some(Task::Scrub(position))
+    }
+
+    fn finish_scrub(
+        &mut self,
+        store: &Store,
+        result: Result<ScrubPosition, StoreError>,
+    ) -> Result<(), StoreError> {
+        let ledger = &mut store.shared.state.write().ledger;
+        let position = *result.as_ref().unwrap_or(&ScrubPosition::Log(ledger.scrub_cursor));
+        if let ScrubPosition::Log(cursor) = position {
+            ledger.scrub_cursor = cursor;
+        }
+        ledger.scrub_pass_count += u64::from(result == Ok(ScrubPosition::START));
+        self.scrub_position = Some(position);
+        result.map(drop)
+    }
+}

@@ -1,0 +1,287 @@
+//! The single writer: staging and group commit.
+
+mod jobs;
+mod maintenance;
+mod publish;
+mod recovery;
+mod scrub;
+mod visibility;
+
+use std::collections::hash_map::Entry as MapEntry;
+use std::collections::{HashSet, VecDeque};
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use weir_format::limits::MAX_LOG_ENTRY_BYTES;
+use weir_format::{
+    Artifact, Batch, FormatError, Kind, Origin, Record, Reference, VersionVector, encode_records,
+};
+
+pub use self::jobs::{BackgroundJob, JobResult};
+use self::maintenance::Maintenance;
+use crate::log::{Entry, Tail};
+use crate::{
+    Arrival, FlushJob, FlushResult, LogPosition, Presence, Published, ScopeRecord, Store, StoreError,
+    VerifiedRecords,
+};
+
+/// A flush takes entries until it has this many bytes or records, which bounds the time that publishing it takes.
+const MAX_FLUSH_BYTES: usize = 16 << 20;
+const MAX_FLUSH_RECORD_COUNT: usize = 16 << 10;
+
+/// The single writer of a store. Only `open`, `flush` and `run_jobs` wait for a write or an fsync.
+#[derive(Debug)]
+pub struct StoreWriter {
+    store: Store,
+    tail: Tail,
+    maintenance: Maintenance,
+    /// The entries that are not published, in log order.
+    staged: VecDeque<StagedEntry>,
+    staged_bytes: usize,
+    /// The last sequence number of each stream, and the last log position, with the staged entries.
+    last_sequences: VersionVector,
+    last_position: LogPosition,
+    /// The number of staged entries in the frame that is being flushed, or that must be retried.
+    frame_entry_count: usize,
+    is_flushing: bool,
+}
+
+#[derive(Debug)]
+struct StagedEntry {
+    entry: Entry<Bytes>,
+    record_count: usize,
+    /// The decoded artifacts of a batch, so that publishing parses nothing.
+    artifacts: Vec<Artifact>,
+}
+
+impl StoreWriter {
+    /// The read handle.
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    /// Returns the last sequence number of `origin`, staged batches included.
+    pub fn get_last_sequence(&self, origin: Origin) -> u64 {
+        self.last_sequences.get(origin)
+    }
+
+    /// Returns the prefix of each replicated origin, staged batches included.
+    pub fn get_staged_vector(&self) -> VersionVector {
+        self.last_sequences.iter().filter(|(origin, _)| origin.is_replicated()).collect()
+    }
+
+    /// Returns the bytes that are staged or being flushed, for back-pressure.
+    pub fn get_staged_bytes(&self) -> usize {
+        self.staged_bytes
+    }
+
+    /// Stages `records` as the next batch of `origin` (`sequence` is 0 for [`Origin::LOCAL`]), and returns its
+    /// position. Any copy of a damaged artifact repairs it.
+    pub fn append(
+        &mut self,
+        origin: Origin,
+        sequence: u64,
+        records: VerifiedRecords,
+        arrival: Arrival,
+    ) -> Result<LogPosition, StoreError> {
+        self.check_writable(records.body.len())?;
+        let expected = if origin == Origin::LOCAL { 0 } else { self.get_last_sequence(origin) + 1 };
+        if sequence != expected {
+            return Err(StoreError::OutOfOrder { origin, sequence, expected });
+        }
+        self.check_bases(&records.records)?;
+        let VerifiedRecords { body, records, artifacts, whole_copies } = records;
+        if !whole_copies.is_empty() {
+            let batch = Batch { origin: Origin::LOCAL, sequence: 0, body: encode_records(&whole_copies) };
+            self.stage_batch(batch, whole_copies, Vec::new(), arrival.clone());
+        }
+        Ok(self.stage_batch(Batch { origin, sequence, body }, records, artifacts, arrival))
+    }
+
+    /// Stages a small value that replaces any earlier one for `key`.
+    pub fn set_note(&mut self, key: &str, value: Bytes) -> Result<LogPosition, StoreError> {
+        self.check_writable(key.len() + value.len())?;
+        Ok(self.stage_entry(Entry::Note { key: key.to_owned(), value }, 0, Vec::new()))
+    }
+
+    /// Stages a scope record.
+    pub fn append_scope_record(&mut self, record: ScopeRecord) -> Result<LogPosition, StoreError> {
+        self.check_writable(0)?;
+        Ok(self.stage_entry(Entry::Scope(record), 0, Vec::new()))
+    }
+
+    /// Returns the job that makes staged entries durable, unless there are none or a flush is running.
+    pub fn begin_flush(&mut self) -> Option<FlushJob> {
+        if self.is_flushing || self.staged.is_empty() || self.store.check_failure().is_err() {
+            return None;
+        }
+        if self.frame_entry_count == 0 {
+            let (mut frame_bytes, mut record_count) = (0, 0);
+            for staged in &self.staged {
+                if frame_bytes >= MAX_FLUSH_BYTES || record_count >= MAX_FLUSH_RECORD_COUNT {
+                    break;
+                }
+                frame_bytes += staged.entry.estimate_size();
+                record_count += staged.record_count;
+                self.frame_entry_count += 1;
+            }
+            self.tail.reserve_frame(frame_bytes);
+        }
+        self.is_flushing = true;
+        let entries = self.staged.range(..self.frame_entry_count).map(|staged| staged.entry.clone());
+        Some(self.tail.create_flush_job(entries.collect()))
+    }
+
+    /// Publishes a flush. After [`StoreError::DiskFull`] the entries stay staged: call `begin_flush` again after
+    /// a delay. After [`StoreError::Failed`], reopen the store.
+    pub fn finish_flush(&mut self, result: FlushResult) -> Result<Published, StoreError> {
+        assert!(std::mem::take(&mut self.is_flushing), "finish_flush was called without begin_flush");
+        self.store.check_failure()?;
+        self.store
+            .shared
+            .is_disk_full
+            .store(matches!(result.0, Err(StoreError::DiskFull)), Ordering::Relaxed);
+        let (frame, entries) = result.0.map_err(|error| match error {
+            StoreError::DiskFull => error,
+            StoreError::Failed { reason } => self.store.set_failure(reason),
+            _ => self.store.set_failure(error.to_string()),
+        })?;
+        self.tail.advance(&frame);
+        self.maintenance.count_flush();
+        let mut artifacts = Vec::new();
+        for staged in self.staged.drain(..std::mem::take(&mut self.frame_entry_count)) {
+            self.staged_bytes -= staged.entry.estimate_size();
+            artifacts.extend(staged.artifacts);
+        }
+        let published = publish::publish_frame(&self.store, &frame, &entries, artifacts)?;
+        self.unstage_records(entries.iter().flat_map(Entry::get_records).map(|record| record.reference));
+        self.store.shared.batch_cache.write().evict(published.durable_position);
+        Ok(published)
+    }
+
+    /// Whether [`StoreWriter::promote`] has work left.
+    pub fn has_promotion_work(&self) -> bool {
+        self.store.check_failure().is_ok() && self.store.shared.gate.lock().has_work()
+    }
+
+    /// Runs one bounded step of a large promotion.
+    pub fn promote(&mut self) -> Result<Published, StoreError> {
+        let visible = visibility::promote(&self.store, self.store.shared.options.promotion_step_size, &[])?;
+        let durable_position = self.store.shared.state.read().ledger.cursor.position;
+        Ok(Published { durable_position, visible, ..Published::default() })
+    }
+
+    /// Flushes and promotes everything, on the calling thread. No other flush may be running.
+    pub fn flush(&mut self) -> Result<Published, StoreError> {
+        let mut total = Published::default();
+        while let Some(job) = self.begin_flush() {
+            total.extend(self.finish_flush(job.run())?);
+        }
+        loop {
+            total.extend(self.promote()?);
+            if !self.has_promotion_work() {
+                return Ok(total);
+            }
+        }
+    }
+
+    /// Returns a checkpoint, merge, pre-write or scrub job that is due. Call it until `None` after every
+    /// `finish_flush`, `finish_job` and `request_*`. Jobs may run concurrently with each other and with a flush.
+    pub fn poll_job(&mut self) -> Option<BackgroundJob> {
+        self.maintenance.poll_job(&self.store, Some(&mut self.tail))
+    }
+
+    /// Applies a job's result. An error other than [`StoreError::Failed`] only needs logging.
+    pub fn finish_job(&mut self, result: JobResult) -> Result<(), StoreError> {
+        self.maintenance.finish_job(&self.store, Some(&mut self.tail), result)
+    }
+
+    /// Makes one step of the scrub due, and retries what has failed. The caller's timer sets the rate.
+    pub fn request_scrub_step(&mut self) {
+        self.maintenance.request_scrub_step();
+        self.store.shared.gate.lock().retry_unreadable();
+    }
+
+    /// Makes a checkpoint due.
+    pub fn request_checkpoint(&mut self) {
+        self.maintenance.request_checkpoint();
+    }
+
+    /// Runs every due job, on the calling thread.
+    pub fn run_jobs(&mut self) -> Result<(), StoreError> {
+        self.maintenance.run_jobs(&self.store, Some(&mut self.tail))
+    }
+
+    fn check_writable(&self, entry_bytes: usize) -> Result<(), StoreError> {
+        self.store.check_failure()?;
+        FormatError::check_limit("log entry size", entry_bytes as u64, MAX_LOG_ENTRY_BYTES)?;
+        if self.store.shared.is_disk_full.load(Ordering::Relaxed) {
+            Err(StoreError::DiskFull)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Checks I2 again, because [`VerifiedRecords::retain`] can remove a base.
+    fn check_bases(&self, records: &[Record]) -> Result<(), StoreError> {
+        let mut unseen_ids: HashSet<_> = records.iter().filter_map(Record::base).collect();
+        for record in records {
+            if let Some(base) = record.base()
+                && unseen_ids.remove(&base)
+                && self.store.get_presence(Reference::blob(base))? == Presence::Absent
+            {
+                return Err(StoreError::MissingBase(base));
+            }
+            if record.kind == Kind::Blob {
+                unseen_ids.remove(&record.id);
+            }
+        }
+        Ok(())
+    }
+
+    fn stage_batch(
+        &mut self,
+        batch: Batch,
+        records: Vec<Record>,
+        artifacts: Vec<Artifact>,
+        arrival: Arrival,
+    ) -> LogPosition {
+        let record_count = records.len();
+        let mut staged_records = self.store.shared.staged_records.write();
+        for record in records {
+            match staged_records.entry(record.reference()) {
+                MapEntry::Occupied(_) if record.base().is_some() => {}
+                entry => drop(entry.insert_entry(record)),
+            }
+        }
+        drop(staged_records);
+        let Batch { origin, sequence, body } = batch.clone();
+        let position =
+            self.stage_entry(Entry::Batch { origin, sequence, arrival, body }, record_count, artifacts);
+        if origin != Origin::LOCAL {
+            self.last_sequences.advance(origin, sequence);
+            self.store.shared.batch_cache.write().insert(position, batch);
+        }
+        position
+    }
+
+    fn stage_entry(
+        &mut self,
+        entry: Entry<Bytes>,
+        record_count: usize,
+        artifacts: Vec<Artifact>,
+    ) -> LogPosition {
+        self.staged_bytes += entry.estimate_size();
+        self.staged.push_back(StagedEntry { entry, record_count, artifacts });
+        self.last_position += 1;
+        self.last_position
+    }
+
+    fn unstage_records(&self, references: impl Iterator<Item = Reference>) {
+        let mut staged_records = self.store.shared.staged_records.write();
+        references.for_each(|reference| drop(staged_records.remove(&reference)));
+        if staged_records.is_empty() {
+            staged_records.shrink_to(MAX_FLUSH_RECORD_COUNT / 4);
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! Applies a durable frame to the index and the gate. A flush and a replay run this same code.
+
+use std::collections::HashMap;
+
+use weir_format::{Artifact, Kind, Manifest, Origin, Reference, VersionVector};
+
+use super::visibility;
+use crate::gate::References;
+use crate::index::{Table, Value};
+use crate::log::{BatchSummary, Entry, Frame, Part, RecordSummary};
+use crate::schema::{ArtifactLocation, BatchLocation, make_batch_key, make_reference_key};
+use crate::{Arrival, LogPosition, Published, Store, StoreError};
+
+/// The most promotion steps that publishing one frame runs, so that ordinary pushes become visible at once.
+const MAX_INLINE_STEP_COUNT: usize = 16;
+
+/// Publishes `entries`, which are those of `frame`. `artifacts` saves decoding them from the summary.
+pub(super) fn publish_frame(
+    store: &Store,
+    frame: &Frame,
+    entries: &[Entry<BatchSummary>],
+    artifacts: Vec<Artifact>,
+) -> Result<Published, StoreError> {
+    let mut publisher = Publisher {
+        store,
+        artifacts: artifacts.into_iter().map(|artifact| (artifact.reference(), artifact)).collect(),
+        manifests: Vec::new(),
+        streams: VersionVector::default(),
+        reference_count: 0,
+        published: Published { durable_position: frame.header.get_end().position, ..Published::default() },
+    };
+    for (position, entry) in (frame.header.start.position + 1..).zip(entries) {
+        publisher.apply_entry(position, entry).map_err(|error| store.set_failure(error.to_string()))?;
+    }
+    let Publisher { manifests, streams, reference_count, mut published, .. } = publisher;
+    let step_size = store.shared.options.promotion_step_size;
+    let work_budget = (step_size + 2 * reference_count).min(MAX_INLINE_STEP_COUNT * step_size);
+    published.visible = visibility::promote(store, work_budget, &manifests)?;
+    // The vector advances last, so that a reader who sees a batch also sees what it made visible.
+    let ledger = &mut store.shared.state.write().ledger;
+    ledger.streams.merge(&streams);
+    ledger.cursor = frame.header.get_end();
+    ledger.log_bytes += u64::from(frame.header.get_extent(Part::Log).length);
+    ledger.summary_bytes += frame.summary.len() as u64;
+    Ok(published)
+}
+
+struct Publisher<'a> {
+    store: &'a Store,
+    artifacts: HashMap<Reference, Artifact>,
+    /// The manifests that are new in this frame.
+    manifests: Vec<Manifest>,
+    /// The streams that this frame advances.
+    streams: VersionVector,
+    reference_count: usize,
+    published: Published,
+}
+
+impl Publisher<'_> {
+    fn apply_entry(&mut self, position: LogPosition, entry: &Entry<BatchSummary>) -> Result<(), StoreError> {
+        match entry {
+            Entry::Batch { origin, sequence, arrival, body } => {
+                body.records.iter().try_for_each(|record| self.apply_record(record, arrival))?;
+                let location = BatchLocation { position, extent: body.extent, checksum: body.checksum };
+                self.extend_stream(*origin, *sequence, location);
+            }
+            Entry::Note { key, value } => {
+                self.store.shared.state.write().ledger.notes.insert(key.clone(), value.clone());
+            }
+            Entry::Scope(record) => visibility::apply_scope_record(self.store, *record)?,
+        }
+        Ok(())
+    }
+
+    /// After a lost frame, a replicated stream stops at the gap until a peer sends the rest again. No one can fill
+    /// a gap in the outbox, so it continues after one.
+    fn extend_stream(&mut self, origin: Origin, sequence: u64, location: BatchLocation) {
+        let mut state = self.store.shared.state.write();
+        let expected = state.ledger.streams.get(origin).max(self.streams.get(origin)) + 1;
+        if sequence == expected || (sequence > expected && !origin.is_replicated()) {
+            state.memtable.insert(Table::Batches, make_batch_key(origin, sequence), location.encode());
+            self.streams.advance(origin, sequence);
+            self.published.batches.push((origin, sequence));
+        }
+    }
+
+    /// The latest whole record of an artifact is the one in use. A delta is used only for an artifact that is new,
+    /// so bases always lead to earlier or whole records and never form a cycle.
+    fn apply_record(&mut self, record: &RecordSummary, arrival: &Arrival) -> Result<(), StoreError> {
+        let (reference, shared) = (record.reference, &self.store.shared);
+        let key = make_reference_key(reference);
+        let is_new = !self.store.contains_key(Table::Artifacts, &key)?;
+        if record.is_delta && !is_new {
+            return Ok(());
+        }
+        let location =
+            ArtifactLocation { extent: record.extent, copy_offset: record.copy.as_ref().map(|copy| copy.0) };
+        let mut state = shared.state.write();
+        match reference.kind {
+            Kind::Blob => state.ledger.blob_count += u64::from(is_new),
+            Kind::Manifest => state.ledger.manifest_count += u64::from(is_new),
+            Kind::Admin => state.memtable.insert(Table::Admins, key.clone(), Value::new()),
+            Kind::ChunkList => {}
+        }
+        state.memtable.insert(Table::Artifacts, key, location.encode());
+        drop(state);
+        if is_new {
+            self.add_to_gate(record, arrival)?;
+        } else if shared.damaged.write().remove(&reference) {
+            shared.gate.lock().rescan(reference);
+        } else {
+            return Ok(());
+        }
+        self.published.artifacts.push(reference);
+        Ok(())
+    }
+
+    fn add_to_gate(&mut self, record: &RecordSummary, arrival: &Arrival) -> Result<(), StoreError> {
+        let gate = &self.store.shared.gate;
+        self.reference_count += 1;
+        let Some((_, copy)) = &record.copy else {
+            gate.lock().add_blob(record.reference.id);
+            return Ok(());
+        };
+        let references =
+            match self.artifacts.remove(&record.reference).map_or_else(|| copy.decode(&[]), Ok)? {
+                Artifact::Manifest(manifest) => {
+                    let references = References::of_manifest(&manifest);
+                    self.manifests.push(manifest);
+                    references
+                }
+                Artifact::ChunkList(chunk_list) => References::of_chunk_list(&chunk_list),
+                Artifact::Blob { .. } | Artifact::Admin { .. } => return Ok(()),
+            };
+        self.reference_count += references.parents.len() + references.required.len();
+        gate.lock().add(record.reference, arrival.clone(), Some(references));
+        Ok(())
+    }
+}

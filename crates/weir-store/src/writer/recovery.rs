@@ -1,0 +1,172 @@
+//! Opens a store: loads the checkpoint, and replays the log after it (I3, I5).
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use super::maintenance::Maintenance;
+use super::{StoreWriter, publish, visibility};
+use crate::checkpoint::{CHECKPOINT_NAME, Checkpoint, TEMPORARY_CHECKPOINT_NAME};
+use crate::disk::Disk;
+use crate::format_file::{check_format, write_format};
+use crate::gate::Gate;
+use crate::index::{Layers, Run};
+use crate::log::{Frame, LogScanner, Part, Segments, Tail};
+use crate::store::State;
+use crate::{RecoveryReport, Store, StoreError, StoreOptions};
+
+/// A replay checkpoints only when it is this many times over due, so an ordinary restart writes no run.
+const MAX_REPLAYED_CHECKPOINT_COUNT: usize = 4;
+
+impl StoreWriter {
+    /// Creates or recovers the store on `disk`. The caller holds the lock that keeps other processes out.
+    ///
+    /// On return, every manifest that was ever visible here is visible, unless the report counts lost entries.
+    pub fn open(disk: Arc<dyn Disk>, options: StoreOptions) -> Result<(Self, RecoveryReport), StoreError> {
+        let is_new = !check_format(&*disk)?;
+        if is_new {
+            write_format(&*disk)?;
+        } else {
+            // The last process may have created a segment or renamed a checkpoint without this sync.
+            disk.sync_directory().map_err(make_recovery_error)?;
+        }
+        let segments = Arc::new(Segments::new(disk));
+        let checkpoint = Checkpoint::read(&*segments.disk);
+        let checkpoint_position =
+            checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.ledger.cursor.position);
+        if let Some(store) =
+            checkpoint.and_then(|checkpoint| load_checkpoint(&segments, checkpoint, &options))
+        {
+            remove_unused_files(&store, true).map_err(make_recovery_error)?;
+            match Self::replay_log(store) {
+                // The index is damaged.
+                Err(StoreError::Failed { .. }) => {}
+                result => return result,
+            }
+        }
+        let store = Store::new(segments, options, State::default(), Gate::new());
+        let had_index = remove_unused_files(&store, false).map_err(make_recovery_error)?;
+        let (writer, report) = Self::replay_log(store)?;
+        let lost_entry_count =
+            report.lost_entry_count + checkpoint_position.saturating_sub(writer.last_position);
+        Ok((writer, RecoveryReport { is_new, is_index_rebuilt: had_index, lost_entry_count, ..report }))
+    }
+
+    fn replay_log(store: Store) -> Result<(Self, RecoveryReport), StoreError> {
+        let segments = &store.shared.segments;
+        let start = store.shared.state.read().ledger.cursor;
+        let mut maintenance = Maintenance::new(&store);
+        let mut scanner = LogScanner::new(segments, start);
+        promote_all(&store)?;
+        while let Some(scanned) = scanner.read_next()? {
+            if let Some(log_bytes) = &scanned.log_bytes {
+                let is_proven_durable = scanner.has_next_header()?;
+                restore_summary(segments, &scanned.frame, (!is_proven_durable).then_some(log_bytes))
+                    .map_err(make_recovery_error)?;
+            }
+            publish::publish_frame(&store, &scanned.frame, &scanned.frame.parse_entries()?, Vec::new())?;
+            promote_all(&store)?;
+            maintenance.count_flush();
+            if maintenance.count_due_checkpoints(&store) >= MAX_REPLAYED_CHECKPOINT_COUNT {
+                // On a full disk the index stays in memory, and the store still serves reads.
+                maintenance.run_jobs(&store, None).or_else(|_| store.check_failure())?;
+            }
+        }
+        let LogScanner { cursor, lost_entry_count, torn_tail_bytes, .. } = scanner;
+        let tail = Tail::open(segments.clone(), cursor, torn_tail_bytes > 0, &store.shared.options)
+            .map_err(make_recovery_error)?;
+        let last_sequences = {
+            let ledger = &mut store.shared.state.write().ledger;
+            ledger.cursor = cursor;
+            ledger.streams.clone()
+        };
+        let replayed_entry_count = cursor.position - start.position - lost_entry_count;
+        let writer = Self {
+            store: store.clone(),
+            tail,
+            maintenance,
+            staged: VecDeque::new(),
+            staged_bytes: 0,
+            last_sequences,
+            last_position: cursor.position,
+            frame_entry_count: 0,
+            is_flushing: false,
+        };
+        Ok((
+            writer,
+            RecoveryReport { replayed_entry_count, torn_tail_bytes, lost_entry_count, ..Default::default() },
+        ))
+    }
+}
+
+/// Returns `None` if a run is missing or damaged, or if the log ends before the checkpoint.
+fn load_checkpoint(
+    segments: &Arc<Segments>,
+    checkpoint: Checkpoint,
+    options: &StoreOptions,
+) -> Option<Store> {
+    let cursor = checkpoint.ledger.cursor;
+    let reaches_cursor = |part| {
+        segments.get_size(cursor.segment, part).is_ok_and(|size| size >= cursor.get_offset(part).into())
+    };
+    if !Part::ALL.into_iter().any(reaches_cursor) {
+        return None;
+    }
+    let runs =
+        checkpoint.run_numbers.iter().map(|&number| Run::open(&*segments.disk, number).ok().map(Arc::new));
+    let layers = Arc::new(Layers { runs: runs.collect::<Option<_>>()?, frozen: Vec::new() });
+    let gate = Gate::restore(&checkpoint.gate_snapshot).ok()?;
+    let state = State { layers, ledger: checkpoint.ledger, ..State::default() };
+    let store = Store::new(segments.clone(), options.clone(), state, gate);
+    store.shared.damaged.write().extend(checkpoint.damaged);
+    Some(store)
+}
+
+/// Removes the index files that `store` does not use, and returns whether there were any.
+fn remove_unused_files(store: &Store, uses_checkpoint: bool) -> io::Result<bool> {
+    let disk = &store.shared.segments.disk;
+    let layers = store.shared.state.read().layers.clone();
+    let mut names = disk.list()?;
+    names.retain(|name| match Run::parse_name(name) {
+        Some(number) => !layers.runs.iter().any(|run| run.number() == number),
+        None => name == TEMPORARY_CHECKPOINT_NAME || (name == CHECKPOINT_NAME && !uses_checkpoint),
+    });
+    names.iter().try_for_each(|name| disk.remove(name))?;
+    if !names.is_empty() {
+        // Run numbers are used again, so an old checkpoint must not come back after a power loss.
+        disk.sync_directory()?;
+    }
+    Ok(!names.is_empty())
+}
+
+/// Writes the summary of a frame that has none. `unsynced_log_bytes` is the frame, if its fsync may not have returned.
+fn restore_summary(
+    segments: &Segments,
+    frame: &Frame,
+    unsynced_log_bytes: Option<&bytes::Bytes>,
+) -> io::Result<()> {
+    if let Some(log_bytes) = unsynced_log_bytes {
+        // After a failed fsync the page cache holds bytes that it considers clean. Writing them again makes them
+        // dirty, so that this fsync means what it says.
+        let extent = frame.header.get_extent(Part::Log);
+        let file = segments.open(extent.segment, Part::Log)?;
+        file.write_all_at(log_bytes, extent.offset.into())?;
+        file.sync_data()?;
+    }
+    match frame.write_summary(segments) {
+        // The scrub writes it when there is space.
+        Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(()),
+        result => result.map(drop),
+    }
+}
+
+fn promote_all(store: &Store) -> Result<(), StoreError> {
+    while store.shared.gate.lock().has_work() {
+        visibility::promote(store, 1 << 16, &[])?;
+    }
+    Ok(())
+}
+
+fn make_recovery_error(error: io::Error) -> StoreError {
+    StoreError::from_io("recover the store", &error)
+}

@@ -1,0 +1,111 @@
+//! The scrub: reads the log, the summaries and the index from the device, a step at a time, to find damage early.
+
+use std::io;
+
+use super::jobs::sync_summary;
+use crate::index::IndexDamage;
+use crate::log::{Frame, LogCursor, LogScanner, Part, is_media_error};
+use crate::{Store, StoreError};
+
+/// Where the next step starts. A pass covers the log, then the runs in order of their numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum ScrubPosition {
+    Log(LogCursor),
+    Index { run_number: u64, offset: u64 },
+}
+
+impl ScrubPosition {
+    pub const START: Self = Self::Log(LogCursor::START);
+}
+
+/// Checks about `scrub_step_bytes` from `position`, and returns the next position.
+pub(super) fn scrub_step(store: &Store, position: ScrubPosition) -> Result<ScrubPosition, StoreError> {
+    match position {
+        ScrubPosition::Log(cursor) => scrub_log(store, cursor),
+        ScrubPosition::Index { run_number, offset } => scrub_index(store, run_number, offset),
+    }
+}
+
+fn scrub_log(store: &Store, start: LogCursor) -> Result<ScrubPosition, StoreError> {
+    let end_position = store.shared.state.read().ledger.cursor.position;
+    let step_bytes = store.shared.options.scrub_step_bytes;
+    let mut scanner = LogScanner::new(&store.shared.segments, start);
+    let mut checked_bytes = 0;
+    let mut evicted_segment = start.segment;
+    evict_cache(store, start, step_bytes)?;
+    while scanner.cursor.position < end_position
+        && let Some(scanned) = scanner.read_next()?
+        && scanner.cursor.position <= end_position
+    {
+        let frame = &scanned.frame;
+        if frame.header.start.segment != evicted_segment {
+            evicted_segment = frame.header.start.segment;
+            evict_cache(store, frame.header.start, step_bytes - checked_bytes)?;
+        }
+        if scanned.log_bytes.is_some() {
+            let segments = &store.shared.segments;
+            let file = frame
+                .write_summary(segments)
+                .map_err(|error| StoreError::from_io("repair a summary", &error))?;
+            sync_summary(store, &*file)?;
+        } else {
+            check_frame(store, frame)?;
+        }
+        checked_bytes += frame.header.get_extent(Part::Log).length;
+        if checked_bytes >= step_bytes {
+            return Ok(ScrubPosition::Log(scanner.cursor));
+        }
+    }
+    Ok(ScrubPosition::Index { run_number: 0, offset: 0 })
+}
+
+/// Makes the next reads of `byte_count` bytes after `cursor` return what the device holds.
+fn evict_cache(store: &Store, cursor: LogCursor, byte_count: u32) -> Result<(), StoreError> {
+    for part in Part::ALL {
+        let Ok(file) = store.shared.segments.open(cursor.segment, part) else { continue };
+        if part == Part::Summary {
+            sync_summary(store, &*file)?;
+        }
+        let offset = cursor.get_offset(part).into();
+        let length = file.get_size().unwrap_or(0).saturating_sub(offset).min(byte_count.into());
+        // The read of each frame meets any error again, and knows which records it affects.
+        let _ = file.read_uncached_at(&mut vec![0; length as usize], offset);
+    }
+    Ok(())
+}
+
+fn check_frame(store: &Store, frame: &Frame) -> Result<(), StoreError> {
+    let log_bytes = store.shared.segments.read(Part::Log, frame.header.get_extent(Part::Log));
+    if log_bytes.is_ok_and(|bytes| frame.header.matches(Part::Log, &bytes)) {
+        return Ok(());
+    }
+    // A read records the damage of the copy in use. If that is a later one, the artifact was repaired already.
+    for entry in frame.parse_entries()? {
+        for record in entry.get_records() {
+            match store.read_artifact(record.reference) {
+                Ok(_) | Err(StoreError::Damaged(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+    Ok(())
+}
+
+fn scrub_index(store: &Store, run_number: u64, offset: u64) -> Result<ScrubPosition, StoreError> {
+    let layers = store.shared.state.read().layers.clone();
+    let later_runs = layers.runs.iter().filter(|run| run.number() >= run_number);
+    let Some(run) = later_runs.min_by_key(|run| run.number()) else { return Ok(ScrubPosition::START) };
+    let (run_number, offset) = (run.number(), if run.number() == run_number { offset } else { 0 });
+    let next_run = ScrubPosition::Index { run_number: run_number + 1, offset: 0 };
+    match run.scrub(&*store.shared.segments.disk, offset, store.shared.options.scrub_step_bytes.into()) {
+        Ok(Ok(offset)) if offset < run.get_size() => Ok(ScrubPosition::Index { run_number, offset }),
+        Ok(Ok(_)) => Ok(next_run),
+        Ok(Err(damage)) => Err(store.discard_index(damage)),
+        // A merge has replaced the run meanwhile.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(next_run),
+        Err(error) if is_media_error(&error) => {
+            Err(store.discard_index(IndexDamage::at_offset(run_number, offset)))
+        }
+        Err(error) => Err(StoreError::from_io("scrub the index", &error)),
+    }
+}

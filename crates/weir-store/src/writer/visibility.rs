@@ -1,0 +1,156 @@
+//! Turns what the gate closes into the visible index: the timeline, generations, heads and the digest.
+
+use std::collections::HashMap;
+
+use weir_format::{Id, Kind, Manifest, ManifestHeader, Reference};
+
+use crate::index::{Key, Table, Value};
+use crate::schema::{
+    ScopeKey, encode_head_value, encode_manifest_info, encode_numbers, make_head_key, make_reference_key,
+    make_timeline_key,
+};
+use crate::{Arrival, ManifestInfo, ScopeRecord, Store, StoreError};
+
+/// Runs the gate for `work_budget`, and returns the manifests that became visible. `known_manifests` saves reads.
+pub(super) fn promote(
+    store: &Store,
+    work_budget: usize,
+    known_manifests: &[Manifest],
+) -> Result<Vec<Id>, StoreError> {
+    // The lock is held until all are published, so that no reader finds a manifest neither deferred nor visible.
+    let mut gate = store.shared.gate.lock();
+    let closed = gate.promote(store, work_budget);
+    store.check_failure()?;
+    let known_manifests: HashMap<_, _> =
+        known_manifests.iter().map(|manifest| (manifest.id(), manifest)).collect();
+    let mut visible = Vec::new();
+    for reference @ Reference { id, kind } in closed {
+        if kind == Kind::ChunkList {
+            store.shared.state.write().memtable.insert(
+                Table::Closed,
+                make_reference_key(reference),
+                Value::new(),
+            );
+            continue;
+        }
+        let manifest = match known_manifests.get(&id) {
+            Some(&manifest) => Some(manifest.clone()),
+            None => store.read_manifest(id).ok().flatten(),
+        };
+        if manifest.map_or(Ok(false), |manifest| publish_manifest(store, id, manifest.header()))? {
+            visible.push(id);
+        } else {
+            // It became unreadable while it was deferred, or descends from one that did. It waits for the repair.
+            gate.add(reference, Arrival::default(), None);
+        }
+    }
+    store.check_failure()?;
+    Ok(visible)
+}
+
+/// Makes one manifest visible, atomically. Returns false if a manifest that it needs is not visible.
+fn publish_manifest(store: &Store, id: Id, header: &ManifestHeader) -> Result<bool, StoreError> {
+    let mut totals = store.shared.state.read().ledger.visible;
+    totals.add_manifest(id);
+    let mut info = ManifestInfo {
+        id,
+        ordinal: totals.count,
+        timeline_checksum: totals.timeline_checksum,
+        generation: 1,
+        has_complete_history: true,
+        parents: header.parents.clone(),
+        branch: header.branch.clone(),
+        time_microseconds: header.time_microseconds,
+        closed: header.closed,
+    };
+    if let Some(baseline) = header.baseline
+        && !store.is_visible(baseline)?
+    {
+        return Ok(false);
+    }
+    let mut writes: Vec<(Table, Key, Value)> = Vec::new();
+    for &parent in &header.parents {
+        let parent_info = store.find_timeline_entry(parent)?.map(|(parent_info, _)| parent_info);
+        if parent_info.is_none() && !store.has_parent_exemption(id, parent)? {
+            return Ok(false);
+        }
+        info.generation = info.generation.max(parent_info.as_ref().map_or(0, |parent| parent.generation) + 1);
+        info.has_complete_history &= parent_info.as_ref().is_some_and(|parent| parent.has_complete_history);
+        match parent_info {
+            Some(parent_info) if parent_info.branch != info.branch => {}
+            Some(parent_info) if is_head(store, &parent_info)? => {
+                writes.push((Table::Heads, make_head_key(&parent_info), Value::new()));
+                totals.head_count -= 1;
+            }
+            Some(_) if !is_head_suppressed(store, parent)? => {}
+            _ => writes.push((
+                Table::Scope,
+                ScopeKey::Child { id: parent, branch: &info.branch }.encode(),
+                Value::new(),
+            )),
+        }
+    }
+    if !is_head_suppressed(store, id)? && !has_earlier_child(store, &info)? {
+        writes.push((Table::Heads, make_head_key(&info), encode_head_value(info.closed)));
+        totals.head_count += 1;
+    }
+    writes.push((Table::Timeline, make_timeline_key(info.ordinal), encode_manifest_info(&info)));
+    writes.push((
+        Table::Closed,
+        make_reference_key(Reference::manifest(id)),
+        encode_numbers(&[info.ordinal]),
+    ));
+    let mut state = store.shared.state.write();
+    writes.into_iter().for_each(|(table, key, value)| state.memtable.insert(table, key, value));
+    state.ledger.visible = totals;
+    Ok(true)
+}
+
+/// Applies a durable scope record. Applying it again changes nothing.
+pub(super) fn apply_scope_record(store: &Store, record: ScopeRecord) -> Result<(), StoreError> {
+    store.shared.state.write().ledger.scope_record_count += 1;
+    let insert = |key: ScopeKey<'_>, value: &[u8]| {
+        store.shared.state.write().memtable.insert(Table::Scope, key.encode(), value.into());
+    };
+    match record {
+        ScopeRecord::ExemptParent { manifest, parent } => {
+            insert(ScopeKey::ParentExemption { manifest, parent }, &[]);
+            store.shared.gate.lock().rescan(Reference::manifest(manifest));
+        }
+        ScopeRecord::SuppressHead(id) => {
+            // A manifest that is visible or restored is within the scope for good.
+            let key = ScopeKey::HeadSuppression(id);
+            if !store.is_visible(id)? && !store.contains_key(Table::Scope, &key.encode())? {
+                insert(key, ScopeKey::SUPPRESSED);
+            }
+        }
+        ScopeRecord::RestoreHead(id) => {
+            if is_head_suppressed(store, id)?
+                && let Some((info, _)) = store.find_timeline_entry(id)?
+                && !has_earlier_child(store, &info)?
+            {
+                let mut state = store.shared.state.write();
+                state.memtable.insert(Table::Heads, make_head_key(&info), encode_head_value(info.closed));
+                state.ledger.visible.head_count += 1;
+            }
+            insert(ScopeKey::HeadSuppression(id), &[]);
+        }
+    }
+    Ok(())
+}
+
+fn is_head(store: &Store, info: &ManifestInfo) -> Result<bool, StoreError> {
+    Ok(store.get_value(Table::Heads, &make_head_key(info), |value| !value.is_empty())? == Some(true))
+}
+
+fn is_head_suppressed(store: &Store, id: Id) -> Result<bool, StoreError> {
+    let key = ScopeKey::HeadSuppression(id);
+    Ok(store.is_scoped()
+        && store.get_value(Table::Scope, &key.encode(), |value| value == ScopeKey::SUPPRESSED)? == Some(true))
+}
+
+/// Whether a child on its branch became visible before the manifest could be a head.
+fn has_earlier_child(store: &Store, info: &ManifestInfo) -> Result<bool, StoreError> {
+    let key = ScopeKey::Child { id: info.id, branch: &info.branch };
+    Ok(store.is_scoped() && store.contains_key(Table::Scope, &key.encode())?)
+}
