@@ -21,7 +21,6 @@
 pub mod disk;
 pub mod gate;
 
-mod backup;
 mod chain;
 mod checkpoint;
 mod error;
