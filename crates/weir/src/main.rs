@@ -7,6 +7,7 @@ mod context;
 mod git;
 mod leaf;
 mod output;
+mod process;
 mod progress;
 
 use std::ffi::OsString;

@@ -1,0 +1,22 @@
+//! Starting this program again as a background process.
+
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+
+/// Builds a command that runs this executable in a new session, with no stdin, and without the caller's
+/// current directory or descriptors: an inherited pipe would keep whoever reads it waiting.
+pub fn build_detached_command() -> io::Result<Command> {
+    let mut command = Command::new(std::env::current_exe()?);
+    command.current_dir("/").stdin(Stdio::null());
+    // SAFETY: between fork and exec, the closure makes two system calls and allocates nothing.
+    unsafe {
+        command.pre_exec(|| {
+            rustix::process::setsid()?;
+            // Kernels before 5.11 lack this call, and the descriptors are then inherited.
+            libc::syscall(libc::SYS_close_range, 3, libc::c_uint::MAX, libc::CLOSE_RANGE_CLOEXEC);
+            Ok(())
+        });
+    }
+    Ok(command)
+}
