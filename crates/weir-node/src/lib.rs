@@ -22,7 +22,9 @@ mod unix_socket;
 
 pub use certificates::CertifiedKey;
 pub use client::{WireClient, WireReceiver, WireSender};
-pub use config::{AdminConfig, ClientConfig, HubConfig, ScopeConfig, parse_address, validate_hubs};
+pub use config::{
+    AdminConfig, ClientConfig, HubConfig, ScopeConfig, parse_address, replace_configured_hubs, validate_hubs,
+};
 pub use driver::{PendingRequest, StopReason, get_unix_time};
 pub use error::{IoContext, NodeError};
 pub use files::write_private_file;

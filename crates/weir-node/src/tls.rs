@@ -2,7 +2,9 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
+use rustix::net::sockopt;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
@@ -22,6 +24,9 @@ use weir_sync::HubAddress;
 pub const WIRE_PROTOCOL: &[u8] = b"weir";
 /// The ALPN name of the HTTP API, which also serves clients that offer no ALPN name.
 pub const HTTP_PROTOCOL: &[u8] = b"http/1.1";
+
+/// The kernel ends a connection whose other side has vanished or stopped reading for this long.
+const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The server's end of a TLS connection.
 pub type ServerStream = tokio_rustls::server::TlsStream<BufReader<TcpStream>>;
@@ -100,9 +105,13 @@ pub async fn connect_to_hub(config: Arc<ClientConfig>, hub: &HubAddress) -> io::
     })
 }
 
-/// Disables Nagle's algorithm, and buffers reads because rustls asks for only 4 KiB at a time.
+/// Disables Nagle's algorithm, bounds the life of a dead connection, and buffers reads because rustls asks for only 4 KiB at a time.
 pub(crate) fn prepare_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
     socket.set_nodelay(true)?;
+    sockopt::set_socket_keepalive(&socket, true)?;
+    sockopt::set_tcp_keepidle(&socket, DEAD_PEER_TIMEOUT / 2)?;
+    sockopt::set_tcp_keepintvl(&socket, DEAD_PEER_TIMEOUT / 6)?;
+    sockopt::set_tcp_user_timeout(&socket, DEAD_PEER_TIMEOUT.as_millis() as u32)?;
     Ok(BufReader::with_capacity(READ_BUFFER_BYTES, socket))
 }
 

@@ -9,7 +9,9 @@ use std::path::Path;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
+use toml_edit::{DocumentMut, Item, Table};
 use weir_format::limits::MAX_CONFIG_FILE_BYTES;
+use weir_sync::HubAddress;
 
 use crate::error::{IoContext, NodeError};
 use crate::files::write_private_file;
@@ -20,14 +22,7 @@ pub(crate) fn load_toml<T: DeserializeOwned>(
     validate: impl FnOnce(&mut T) -> Result<(), NodeError>,
 ) -> Result<T, NodeError> {
     let build_error = |reason: String| NodeError::InvalidConfig { path: path.to_owned(), reason };
-    let mut bytes = Vec::new();
-    File::open(path)
-        .and_then(|file| file.take(MAX_CONFIG_FILE_BYTES as u64 + 1).read_to_end(&mut bytes))
-        .with_operation(|| format!("read {}", path.display()))?;
-    if bytes.len() > MAX_CONFIG_FILE_BYTES {
-        return Err(build_error(format!("it is larger than {MAX_CONFIG_FILE_BYTES} bytes")));
-    }
-    let text = decode_text(&bytes).ok_or_else(|| build_error("it is not UTF-8 or UTF-16 text".into()))?;
+    let text = read_text(path)?;
     let mut value =
         toml::from_str(&text).map_err(|error| match error.span().filter(|span| span.end > 0) {
             Some(span) => {
@@ -47,10 +42,32 @@ pub(crate) fn save_toml<T: Serialize>(path: &Path, comment: &str, value: &T) -> 
     write_private_file(path, format!("# {comment}\n{text}").as_bytes())
 }
 
+/// Replaces the `hubs` of the client or hub configuration at `path`, and keeps the rest as it was written.
+pub fn replace_configured_hubs(path: &Path, hubs: &[HubAddress]) -> Result<(), NodeError> {
+    let mut document: DocumentMut = read_text(path)?.parse().map_err(|error: toml_edit::TomlError| {
+        NodeError::InvalidConfig { path: path.to_owned(), reason: error.message().to_owned() }
+    })?;
+    let build_table = |hub: &HubAddress| Table::from_iter([("name", &hub.name), ("address", &hub.address)]);
+    document["hubs"] = Item::ArrayOfTables(hubs.iter().map(build_table).collect());
+    write_private_file(path, document.to_string().as_bytes())
+}
+
 /// Deserializes text without blank lines and without the whitespace around each line.
 pub(crate) fn deserialize_pem<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
     let text = String::deserialize(deserializer)?;
     Ok(text.lines().map(str::trim).filter(|line| !line.is_empty()).flat_map(|line| [line, "\n"]).collect())
+}
+
+fn read_text(path: &Path) -> Result<String, NodeError> {
+    let build_error = |reason: String| NodeError::InvalidConfig { path: path.to_owned(), reason };
+    let mut bytes = Vec::new();
+    File::open(path)
+        .and_then(|file| file.take(MAX_CONFIG_FILE_BYTES as u64 + 1).read_to_end(&mut bytes))
+        .with_operation(|| format!("read {}", path.display()))?;
+    if bytes.len() > MAX_CONFIG_FILE_BYTES {
+        return Err(build_error(format!("it is larger than {MAX_CONFIG_FILE_BYTES} bytes")));
+    }
+    decode_text(&bytes).ok_or_else(|| build_error("it is not UTF-8 or UTF-16 text".into()))
 }
 
 fn decode_text(bytes: &[u8]) -> Option<String> {

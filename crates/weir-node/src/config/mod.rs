@@ -16,6 +16,7 @@ use weir_format::Id;
 use weir_sync::{HubAddress, Scope, Token};
 
 pub use address::{parse_address, validate_hubs};
+pub use file::replace_configured_hubs;
 
 use crate::certificates::{CertifiedKey, parse_hub_name};
 use crate::error::{IoContext, NodeError};

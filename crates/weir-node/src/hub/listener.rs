@@ -24,8 +24,7 @@ use crate::tls::{ServerStream, WIRE_PROTOCOL, prepare_socket};
 
 /// How long a client that is over the limit gets to read the refusal.
 const REFUSAL_TIMEOUT: Duration = Duration::from_millis(500);
-const HTTP_OVERLOADED: &[u8] =
-    b"HTTP/1.1 503 Service Unavailable\r\nretry-after: 1\r\ncontent-length: 0\r\nconnection: close\r\n\r\n";
+const OVERLOADED_MESSAGE: &str = "the hub is at its limit of client connections";
 
 /// Listens on `address`, waiting briefly for a killed predecessor to release it.
 pub(super) async fn bind_listener(address: SocketAddr) -> Result<TcpListener, NodeError> {
@@ -145,9 +144,15 @@ async fn serve_connection(hub: HubHandle, admitted: AdmittedConnection, http_han
 }
 
 async fn refuse_connection(mut stream: ServerStream) -> io::Result<u64> {
-    let error = SyncError::new(ErrorCode::Overloaded, "the hub is at its limit of client connections");
-    let refusal =
-        if is_wire_protocol(&stream) { Message::Refused(error).encode() } else { HTTP_OVERLOADED.into() };
+    let refusal = if is_wire_protocol(&stream) {
+        Message::Refused(SyncError::new(ErrorCode::Overloaded, OVERLOADED_MESSAGE)).encode()
+    } else {
+        let error = format!(
+            r#"{{"code":"unavailable","message":"{OVERLOADED_MESSAGE}","hint":null,"retryable":true}}"#
+        );
+        let head = "HTTP/1.1 503 Service Unavailable\r\ncontent-type: application/json\r\nconnection: close";
+        format!("{head}\r\n\r\n{{\"error\":{error}}}").into()
+    };
     stream.write_all(&refusal).await?;
     stream.shutdown().await?;
     tokio::io::copy(&mut stream, &mut tokio::io::sink()).await

@@ -50,6 +50,18 @@ impl Membership {
         }
     }
 
+    /// Applies every change that `other` reflects.
+    pub fn merge(&mut self, other: &Self) {
+        for (name, (generation, address)) in other.added_hubs.clone() {
+            self.apply_change(AdminChange::AddHub { hub: HubAddress { name, address }, generation });
+        }
+        for (name, generation) in other.removed_hubs.clone() {
+            self.apply_change(AdminChange::RemoveHub { name, generation });
+        }
+        other.tokens.values().for_each(|token| self.apply_change(AdminChange::AddToken(token.clone())));
+        self.revoked_tokens.extend(&other.revoked_tokens);
+    }
+
     /// Whether `name` is a hub that has not been removed.
     pub fn is_member(&self, name: &str) -> bool {
         self.added_hubs.get(name).is_some_and(|(generation, _)| {

@@ -1,15 +1,45 @@
 //! Administration commands: `cluster`, `hub`, `token` and `backup`.
 
+mod backup;
+mod cluster;
+mod directory;
+mod hub;
+mod membership;
+mod process;
+mod reconfigure;
+mod status;
+mod token;
+
 use clap::Subcommand;
 use weir_api::ApiResult;
+
+pub use cluster::{start_local_cluster, stop_local_cluster};
+pub use hub::initialize_logging;
 
 use crate::context::Context;
 
 /// The administration commands. They run in the calling process.
 #[derive(Debug, Subcommand)]
-pub enum AdminCommand {}
+pub enum AdminCommand {
+    /// Create, start, inspect or change a cluster of hubs
+    #[command(subcommand)]
+    Cluster(cluster::ClusterCommand),
+    /// Run one hub in the foreground, until SIGTERM
+    Hub(hub::HubArguments),
+    /// Create, list or revoke clients' tokens
+    #[command(subcommand)]
+    Token(token::TokenCommand),
+    /// Back up a running cluster, or restore a hub from a backup
+    #[command(subcommand)]
+    Backup(backup::BackupCommand),
+}
 
 /// Runs `command` and prints its result through `context`.
-pub fn run_command(command: AdminCommand, _context: &Context) -> ApiResult<()> {
-    match command {}
+pub fn run_command(command: AdminCommand, context: &Context) -> ApiResult<()> {
+    match command {
+        AdminCommand::Cluster(command) => cluster::run_cluster_command(command, context),
+        AdminCommand::Hub(arguments) => hub::run_hub_command(arguments, context),
+        AdminCommand::Token(command) => token::run_token_command(command, context),
+        AdminCommand::Backup(command) => backup::run_backup_command(command, context),
+    }
 }

@@ -1,0 +1,228 @@
+//! `weir cluster`: creating, starting and stopping a cluster.
+
+use std::path::Path;
+use std::time::Instant;
+
+use clap::{Args, Subcommand};
+use serde_json::json;
+use weir_api::{ApiError, ApiResult, ErrorCode};
+use weir_format::limits::{MAX_HUB_COUNT, MIN_HUB_COUNT};
+use weir_sync::{HubAddress, NodeState};
+
+use super::directory::{ClusterDirectory, DirectoryOption};
+use super::process::{POLL_INTERVAL, SpawnedHub, find_free_addresses, find_hub_process, stop_hub_processes};
+use super::reconfigure::{NewHub, Reconfiguration, parse_new_hub};
+use super::status::{ClusterStatus, HubState, map_hubs, report_hub};
+use crate::context::Context;
+
+const DEFAULT_HUB_COUNT: usize = 3;
+
+/// The subcommands of `cluster`.
+#[derive(Debug, Subcommand)]
+pub enum ClusterCommand {
+    /// Create a loopback cluster, or restart its stopped hubs; return when they serve
+    Up {
+        #[command(flatten)]
+        directory: DirectoryOption,
+        /// The number of hubs of a new cluster [default: 3]
+        #[arg(long = "hubs", value_name = "N", value_parser = parse_hub_count)]
+        hub_count: Option<usize>,
+    },
+    /// Show the state of each hub
+    Status(DirectoryOption),
+    /// Stop the hubs that run on this machine, and keep their data
+    Down(DirectoryOption),
+    /// Write keys and a configuration for each hub, for real machines
+    Init {
+        #[command(flatten)]
+        directory: DirectoryOption,
+        /// A hub, and the address at which clients and other hubs reach it; give at least two
+        #[arg(long = "hub", value_name = "NAME=HOST:PORT", required = true, num_args = 1.., value_parser = parse_hub)]
+        hubs: Vec<HubAddress>,
+    },
+    /// Add a hub to a running cluster, and write its configuration
+    AddHub {
+        /// The new hub; without an address it is started on a free loopback port
+        #[arg(value_name = "NAME[=HOST:PORT]", value_parser = parse_new_hub)]
+        hub: NewHub,
+        #[command(flatten)]
+        directory: DirectoryOption,
+    },
+    /// Remove a hub for good; a live one first hands all that it has to two others
+    RemoveHub {
+        #[command(flatten)]
+        removal: RemovalArguments,
+    },
+    /// Remove a hub and add one with a new name, in one step
+    ReplaceHub {
+        #[command(flatten)]
+        removal: RemovalArguments,
+        /// The new hub; without an address it is started on a free loopback port
+        #[arg(value_name = "NEW_NAME[=HOST:PORT]", value_parser = parse_new_hub)]
+        hub: NewHub,
+    },
+}
+
+/// Arguments of the commands that remove a hub.
+#[derive(Debug, Args)]
+pub struct RemovalArguments {
+    /// The hub to remove
+    name: String,
+    #[command(flatten)]
+    directory: DirectoryOption,
+    /// Remove a dead hub although another is down too, which can lose pushes that only those two hold
+    #[arg(long)]
+    force: bool,
+}
+
+impl RemovalArguments {
+    fn apply(self, added: Option<NewHub>, context: &Context) -> ApiResult<ClusterStatus> {
+        Reconfiguration { added, removed_name: Some(self.name), force: self.force }
+            .apply(&self.directory.resolve(context), context)
+    }
+}
+
+fn parse_hub_count(text: &str) -> Result<usize, String> {
+    let count = text.parse().ok().filter(|count| (MIN_HUB_COUNT..=MAX_HUB_COUNT).contains(count));
+    count.ok_or_else(|| {
+        format!("expected {MIN_HUB_COUNT} to {MAX_HUB_COUNT}; an acknowledgement needs two hubs")
+    })
+}
+
+pub(super) fn parse_hub(text: &str) -> Result<HubAddress, String> {
+    let (name, address) = text.split_once('=').ok_or("expected NAME=HOST:PORT")?;
+    let hub = HubAddress { name: name.to_owned(), address: address.to_owned() };
+    weir_node::validate_hubs(std::slice::from_ref(&hub)).map_err(|error| error.to_string())?;
+    Ok(hub)
+}
+
+pub(super) fn run_cluster_command(command: ClusterCommand, context: &Context) -> ApiResult<()> {
+    let status = match command {
+        ClusterCommand::Up { directory, hub_count } => {
+            let status = start_local_cluster(&directory.resolve(context), hub_count, context)?;
+            let next_step = format!("Next: weir clone {} DIR", status.client_config.display());
+            return context.print_result(&status, || status.format_table() + &next_step);
+        }
+        ClusterCommand::Status(directory) => {
+            ClusterStatus::collect(&ClusterDirectory::open(&directory.resolve(context))?)?
+        }
+        ClusterCommand::Down(directory) => stop_local_cluster(&directory.resolve(context), context)?,
+        ClusterCommand::Init { directory, hubs } => {
+            return run_init(&directory.resolve(context), hubs, context);
+        }
+        ClusterCommand::AddHub { hub, directory } => {
+            Reconfiguration { added: Some(hub), ..Default::default() }
+                .apply(&directory.resolve(context), context)?
+        }
+        ClusterCommand::RemoveHub { removal } => removal.apply(None, context)?,
+        ClusterCommand::ReplaceHub { removal, hub } => removal.apply(Some(hub), context)?,
+    };
+    context.print_result(&status, || status.format_table())
+}
+
+fn run_init(path: &Path, hubs: Vec<HubAddress>, context: &Context) -> ApiResult<()> {
+    let cluster = ClusterDirectory::create(path, hubs, context)?;
+    let describe_hub = |hub: &HubAddress| json!({ "name": hub.name, "address": hub.address, "config": cluster.get_hub_config_path(&hub.name) });
+    let hubs: Vec<_> = cluster.get_hubs().iter().map(describe_hub).collect();
+    context.print_result(&json!({ "hubs": hubs, "client_config": cluster.get_client_config_path() }), || {
+        format!(
+            "Wrote the cluster's files to {}.\n\
+             NAME.toml    copy to that hub's machine, and run `weir hub --config NAME.toml`\n\
+             client.toml  give to agents, for `weir clone`\n\
+             admin.toml   the root keys; keep it secret, and keep a copy",
+            path.display()
+        )
+    })
+}
+
+/// Creates a loopback cluster in `path` or restarts its stopped hubs, and returns when all serve.
+pub fn start_local_cluster(
+    path: &Path,
+    hub_count: Option<usize>,
+    context: &Context,
+) -> ApiResult<ClusterStatus> {
+    let cluster = open_or_create_cluster(path, hub_count.unwrap_or(DEFAULT_HUB_COUNT), context)?;
+    let actual_count = cluster.get_hubs().len();
+    if let Some(hub_count) = hub_count.filter(|&hub_count| hub_count != actual_count) {
+        let message = format!("the cluster in {} has {actual_count} hubs, not {hub_count}", path.display());
+        return Err(ApiError::new(ErrorCode::InvalidState, message)
+            .with_hint("omit `--hubs`; `weir cluster add-hub` and `remove-hub` change the number"));
+    }
+    let spawned_hubs = spawn_stopped_hubs(&cluster, cluster.get_hubs())?;
+    wait_for_state(&cluster, cluster.get_hubs(), NodeState::Serving, spawned_hubs, context)?;
+    ClusterStatus::collect(&cluster)
+}
+
+/// Stops the hubs of the cluster in `path` that run on this machine.
+pub fn stop_local_cluster(path: &Path, context: &Context) -> ApiResult<ClusterStatus> {
+    let cluster = ClusterDirectory::open_locked(path, context)?;
+    stop_hubs(&cluster, cluster.get_hubs())?;
+    ClusterStatus::collect(&cluster)
+}
+
+fn open_or_create_cluster(path: &Path, hub_count: usize, context: &Context) -> ApiResult<ClusterDirectory> {
+    if !ClusterDirectory::exists(path) {
+        let addresses = find_free_addresses(hub_count)?.into_iter().zip(1..);
+        let hubs = addresses.map(|(address, number)| HubAddress { name: format!("hub-{number}"), address });
+        match ClusterDirectory::create(path, hubs.collect(), context) {
+            // A concurrent command created it first.
+            Err(error) if error.code == ErrorCode::AlreadyExists && ClusterDirectory::exists(path) => {}
+            result => return result,
+        }
+    }
+    ClusterDirectory::open_locked(path, context)
+}
+
+/// Starts those of `hubs` that have no process. All must be loopback hubs.
+pub(super) fn spawn_stopped_hubs(
+    cluster: &ClusterDirectory,
+    hubs: &[HubAddress],
+) -> ApiResult<Vec<SpawnedHub>> {
+    let mut stopped_paths = Vec::new();
+    for hub in hubs {
+        let config = cluster.load_hub_config(&hub.name)?.filter(|config| config.listen.ip().is_loopback());
+        let Some(config) = config else {
+            let message = format!("{} at {} has no loopback configuration here", hub.name, hub.address);
+            return Err(ApiError::new(ErrorCode::InvalidState, message)
+                .with_hint(format!("run `weir hub --config {}.toml` on its machine", hub.name)));
+        };
+        if find_hub_process(&config).is_none() {
+            stopped_paths.push(cluster.get_hub_config_path(&hub.name));
+        }
+    }
+    stopped_paths.iter().map(|path| SpawnedHub::spawn(path)).collect()
+}
+
+pub(super) fn stop_hubs(cluster: &ClusterDirectory, hubs: &[HubAddress]) -> ApiResult<()> {
+    let configs = hubs.iter().filter_map(|hub| cluster.load_hub_config(&hub.name).transpose());
+    stop_hub_processes(&configs.collect::<ApiResult<Vec<_>>>()?)
+}
+
+/// Returns once each of `hubs` has reported `expected_state`. Fails early if one of `spawned_hubs` exits.
+pub(super) fn wait_for_state(
+    cluster: &ClusterDirectory,
+    hubs: &[HubAddress],
+    expected_state: NodeState,
+    mut spawned_hubs: Vec<SpawnedHub>,
+    context: &Context,
+) -> ApiResult<()> {
+    let deadline = Instant::now() + context.get_timeout();
+    let mut remaining_hubs = hubs.to_vec();
+    loop {
+        let mut reports = map_hubs(&remaining_hubs, |hub| report_hub(cluster, hub))
+            .into_iter()
+            .collect::<ApiResult<Vec<_>>>()?;
+        reports.retain(|report| report.state != HubState::Reported(expected_state));
+        remaining_hubs.retain(|hub| reports.iter().any(|report| report.name == hub.name));
+        if reports.is_empty() {
+            return Ok(());
+        }
+        spawned_hubs.iter_mut().try_for_each(SpawnedHub::check_running)?;
+        if Instant::now() >= deadline {
+            let states: Vec<_> = reports.iter().map(|report| report.describe_state()).collect();
+            return Err(ApiError::new(ErrorCode::Timeout, format!("timed out while {}", states.join(", ")))
+                .with_hint("the hubs continue by themselves; run the same command again to keep waiting"));
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}

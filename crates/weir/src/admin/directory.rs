@@ -1,0 +1,132 @@
+//! A cluster's directory: `admin.toml`, `client.toml`, and `NAME.toml` for each hub.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use clap::Args;
+use weir_api::{ApiError, ApiResult, ErrorCode};
+use weir_node::provision::{generate_cluster, generate_hub_config};
+use weir_node::{AdminConfig, HubConfig, lock_directory, replace_configured_hubs};
+use weir_sync::HubAddress;
+
+use crate::context::Context;
+
+const ADMIN_FILE: &str = "admin.toml";
+const CLIENT_FILE: &str = "client.toml";
+
+/// The option that every command on a cluster takes.
+#[derive(Debug, Args)]
+pub struct DirectoryOption {
+    /// The directory of the cluster's keys and configurations
+    #[arg(long, value_name = "DIR")]
+    directory: PathBuf,
+}
+
+impl DirectoryOption {
+    pub fn resolve(&self, context: &Context) -> PathBuf {
+        context.resolve_path(&self.directory)
+    }
+}
+
+/// The files of one cluster.
+pub struct ClusterDirectory {
+    pub path: PathBuf,
+    pub admin: AdminConfig,
+    /// Serializes the commands that change the cluster.
+    _lock: Option<File>,
+}
+
+impl ClusterDirectory {
+    /// Opens the cluster in `path` for reading.
+    pub fn open(path: &Path) -> ApiResult<Self> {
+        if !Self::exists(path) {
+            return Err(ApiError::new(
+                ErrorCode::NotFound,
+                format!("{} has no {ADMIN_FILE}", path.display()),
+            )
+            .with_hint("pass the directory that `weir cluster up` or `weir cluster init` created"));
+        }
+        Ok(Self { path: path.to_owned(), admin: AdminConfig::load(&path.join(ADMIN_FILE))?, _lock: None })
+    }
+
+    /// Opens the cluster in `path` for a change, after other changes have finished.
+    pub fn open_locked(path: &Path, context: &Context) -> ApiResult<Self> {
+        Self::open(path)?;
+        let lock = lock_directory(path, context.get_timeout())?;
+        Ok(Self { _lock: Some(lock), ..Self::open(path)? })
+    }
+
+    /// Whether `path` holds a cluster.
+    pub fn exists(path: &Path) -> bool {
+        path.join(ADMIN_FILE).exists()
+    }
+
+    /// Generates a cluster of `hubs` in `path`. Never overwrites keys: fails with [`ErrorCode::AlreadyExists`].
+    pub fn create(path: &Path, hubs: Vec<HubAddress>, context: &Context) -> ApiResult<Self> {
+        hubs.iter().try_for_each(|hub| check_file_name(&hub.name))?;
+        let (admin, client) = generate_cluster(hubs)?;
+        let lock = lock_directory(path, context.get_timeout())?;
+        let cluster = Self { path: path.to_owned(), admin, _lock: Some(lock) };
+        let hub_paths = cluster.get_hubs().iter().map(|hub| cluster.get_hub_config_path(&hub.name));
+        let mut paths =
+            [path.join(ADMIN_FILE), cluster.get_client_config_path()].into_iter().chain(hub_paths);
+        if let Some(existing) = paths.find(|path| path.exists()) {
+            return Err(ApiError::new(ErrorCode::AlreadyExists, format!("{} exists", existing.display()))
+                .with_hint("choose another directory; a cluster's keys are never overwritten"));
+        }
+        cluster.admin.save(&path.join(ADMIN_FILE))?;
+        client.save(&cluster.get_client_config_path())?;
+        cluster
+            .get_hubs()
+            .iter()
+            .try_for_each(|hub| cluster.write_hub_config(&hub.name, cluster.get_hubs()))?;
+        Ok(cluster)
+    }
+
+    /// The hubs as of the last command that ran in this directory.
+    pub fn get_hubs(&self) -> &[HubAddress] {
+        &self.admin.client.hubs
+    }
+
+    pub fn get_client_config_path(&self) -> PathBuf {
+        self.path.join(CLIENT_FILE)
+    }
+
+    pub fn get_hub_config_path(&self, name: &str) -> PathBuf {
+        self.path.join(format!("{name}.toml"))
+    }
+
+    /// Returns the configuration of the hub `name`, unless its file was moved to its machine.
+    pub fn load_hub_config(&self, name: &str) -> ApiResult<Option<HubConfig>> {
+        let path = self.get_hub_config_path(name);
+        Ok(path.exists().then(|| HubConfig::load(&path)).transpose()?)
+    }
+
+    /// Issues a key to the hub `name`, one of `members`, and writes its configuration.
+    pub fn write_hub_config(&self, name: &str, members: &[HubAddress]) -> ApiResult<()> {
+        let mut admin = self.admin.clone();
+        admin.client.hubs = members.to_vec();
+        Ok(generate_hub_config(&admin, name)?.save(&self.get_hub_config_path(name))?)
+    }
+
+    /// Replaces the result of [`ClusterDirectory::get_hubs`].
+    pub fn save_listed_hubs(&mut self, hubs: Vec<HubAddress>) -> ApiResult<()> {
+        self.admin.client.hubs = hubs;
+        Ok(self.admin.save(&self.path.join(ADMIN_FILE))?)
+    }
+
+    /// Lists `members` in `client.toml` and in their own configurations, for nodes that start with an empty disk.
+    pub fn update_configs(&self, members: &[HubAddress]) -> ApiResult<()> {
+        let hub_paths = members.iter().map(|hub| self.get_hub_config_path(&hub.name));
+        let mut paths = hub_paths.chain([self.get_client_config_path()]).filter(|path| path.exists());
+        Ok(paths.try_for_each(|path| replace_configured_hubs(&path, members))?)
+    }
+}
+
+/// Refuses a hub name whose configuration would replace another file of the directory.
+pub fn check_file_name(hub_name: &str) -> ApiResult<()> {
+    if [ADMIN_FILE, CLIENT_FILE].contains(&format!("{hub_name}.toml").as_str()) {
+        return Err(ApiError::new(ErrorCode::InvalidInput, format!("the hub name {hub_name:?} is reserved")));
+    }
+    Ok(())
+}

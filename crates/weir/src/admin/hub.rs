@@ -1,0 +1,85 @@
+//! `weir hub`: one hub in the foreground.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::Args;
+use serde_json::json;
+use tokio::signal::unix::{SignalKind, signal};
+use weir_api::{ApiError, ApiResult};
+use weir_node::{HubConfig, run_hub};
+
+use super::process::lock_pid_file;
+use crate::context::Context;
+
+/// One task runs the state machine, so more threads than this only add wake-ups.
+const MAX_WORKER_THREAD_COUNT: usize = 8;
+/// How long a stop waits for background jobs. The store recovers from an exit at any point.
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Selects a hub's configuration and data directory.
+#[derive(Debug, Args)]
+pub struct HubArguments {
+    /// The hub's configuration, as `cluster init` wrote it
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Use this data directory instead of the configured one
+    #[arg(long, value_name = "DIR")]
+    data_directory: Option<PathBuf>,
+}
+
+impl HubArguments {
+    pub(super) fn load_config(&self, context: &Context) -> ApiResult<HubConfig> {
+        let mut config = HubConfig::load(&context.resolve_path(&self.config))?;
+        if let Some(data_directory) = &self.data_directory {
+            config.data_directory = context.resolve_path(data_directory);
+        }
+        Ok(config)
+    }
+}
+
+/// Sends this process's log events to stderr: one JSON object a line with `json`, and otherwise text.
+pub fn initialize_logging(json: bool) {
+    // A closed or full stderr must not stop a node, and the subscriber would report it with a panicking macro.
+    let builder =
+        tracing_subscriber::fmt().with_writer(std::io::stderr).with_target(false).log_internal_errors(false);
+    // This fails only if logging is initialized already.
+    let _ = if json { builder.json().flatten_event(true).try_init() } else { builder.try_init() };
+}
+
+pub(super) fn run_hub_command(arguments: HubArguments, context: &Context) -> ApiResult<()> {
+    let config = arguments.load_config(context)?;
+    let thread_count = std::thread::available_parallelism().map_or(2, usize::from);
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(thread_count.clamp(2, MAX_WORKER_THREAD_COUNT))
+        .thread_name("weir-hub")
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(run_until_signal(&config, context.json));
+    runtime.shutdown_background();
+    result?;
+    context.print_result(&json!({ "name": config.name, "state": "stopped" }), String::new)
+}
+
+async fn run_until_signal(config: &HubConfig, json: bool) -> ApiResult<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    lock_pid_file(config)?;
+    initialize_logging(json);
+    let (stop_sender, stop_receiver) = tokio::sync::oneshot::channel();
+    let stop_on_signal = async {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        tracing::info!("stopping");
+        let _ = stop_sender.send(());
+        tokio::time::sleep(STOP_TIMEOUT).await;
+        tracing::warn!("exiting before a background job has finished");
+    };
+    tokio::select! {
+        result = run_hub(config, weir_http::create_handler(), async { drop(stop_receiver.await) }) => {
+            result.map_err(ApiError::from)
+        }
+        () = stop_on_signal => Ok(()),
+    }
+}

@@ -1,0 +1,162 @@
+//! Reading a running cluster's hubs and tokens, and publishing signed changes to them.
+
+use std::time::{Duration, Instant};
+
+use tokio::task::JoinSet;
+use weir_api::{ApiError, ApiResult, ErrorCode};
+use weir_format::{Lane, Record};
+use weir_http::HubClient;
+use weir_node::provision::ADMIN_TOKEN_NAME;
+use weir_node::{ClientConfig, NodeError, WireClient};
+use weir_sync::{AdminChange, AdminKey, HubAddress, Membership, NodeState};
+
+use super::directory::ClusterDirectory;
+use super::process::POLL_INTERVAL;
+use super::status::{PROBE_TIMEOUT, map_hubs};
+use crate::context::Context;
+
+const PUSH_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// The cluster's hubs and tokens, as far as the hubs that answer know.
+pub struct ClusterView {
+    pub membership: Membership,
+    /// The hubs that answered.
+    pub reachable_names: Vec<String>,
+    /// Whether one of them has caught up, so that the view lacks nothing that was acknowledged long ago.
+    pub is_current: bool,
+}
+
+impl ClusterView {
+    /// Merges what every hub knows, including hubs that another copy of the directory has added.
+    pub fn fetch(cluster: &ClusterDirectory) -> ApiResult<Self> {
+        let mut view =
+            Self { membership: Membership::default(), reachable_names: Vec::new(), is_current: false };
+        let mut hubs = cluster.get_hubs().to_vec();
+        let (mut asked_names, mut errors) = (Vec::new(), Vec::new());
+        while !hubs.is_empty() {
+            for (hub, result) in hubs.iter().zip(map_hubs(&hubs, |hub| fetch_membership(cluster, hub))) {
+                asked_names.push(hub.name.clone());
+                match result {
+                    Ok((membership, state)) => {
+                        view.membership.merge(&membership);
+                        view.reachable_names.push(hub.name.clone());
+                        view.is_current |= state != NodeState::Recovering;
+                    }
+                    Err(error) => errors.push(error),
+                }
+            }
+            hubs = view.membership.list_hubs();
+            hubs.retain(|hub| !asked_names.contains(&hub.name));
+        }
+        match errors.first() {
+            Some(error) if view.reachable_names.is_empty() => {
+                Err(ApiError::new(ErrorCode::Unavailable, format!("no hub answers: {error}"))
+                    .with_hint("run `weir cluster status`, and start the hubs"))
+            }
+            _ => Ok(view),
+        }
+    }
+
+    /// Like [`ClusterView::fetch`], but fails while every hub is recovering and may lack tokens.
+    pub fn fetch_current(cluster: &ClusterDirectory) -> ApiResult<Self> {
+        let view = Self::fetch(cluster)?;
+        if !view.is_current {
+            return Err(ApiError::new(ErrorCode::Recovering, "every hub that answers is still recovering")
+                .with_hint("run `weir cluster status` to see what they wait for"));
+        }
+        Ok(view)
+    }
+}
+
+/// Connects to the HTTP API of `hub` with the administrator's token.
+pub fn connect_as_admin(cluster: &ClusterDirectory, hub: &HubAddress) -> ApiResult<HubClient> {
+    HubClient::connect_to_address(&cluster.admin.client, hub.clone(), PROBE_TIMEOUT)
+}
+
+fn fetch_membership(cluster: &ClusterDirectory, hub: &HubAddress) -> ApiResult<(Membership, NodeState)> {
+    let client = connect_as_admin(cluster, hub)?;
+    let state = client.get_status()?.node.state;
+    Ok((client.get_membership()?, state))
+}
+
+/// Signs `changes` and returns once two of `hubs` hold them durably and every one that answers has applied
+/// them. Returns the names of the others, which apply them when they catch up.
+///
+/// Every hub gets them directly: one that is recovering may be waiting for exactly these changes.
+pub fn publish_changes(
+    cluster: &ClusterDirectory,
+    hubs: &[HubAddress],
+    changes: &[AdminChange],
+    context: &Context,
+) -> ApiResult<Vec<String>> {
+    let key = AdminKey::from_seed(&cluster.admin.admin_private_key);
+    let records = changes.iter().map(|change| key.sign_change(change)).collect::<Result<Vec<_>, _>>()?;
+    let deadline = Instant::now() + context.get_timeout();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let push = push_to_all(&cluster.admin.client, hubs, &records);
+    let result = runtime.block_on(async { tokio::time::timeout_at(deadline.into(), push).await });
+    runtime.shutdown_background();
+    result.map_err(|_| {
+        ApiError::new(ErrorCode::OutcomeUnknown, "two hubs did not acknowledge the change in time")
+            .with_hint("run `weir cluster status`; once two hubs serve, run the same command again")
+    })??;
+
+    let wait_until_applied = |hub: &HubAddress| -> ApiResult<bool> {
+        let client = connect_as_admin(cluster, hub)?;
+        let deadline = Instant::now() + PROBE_TIMEOUT;
+        while Instant::now() < deadline {
+            let membership = client.get_membership()?;
+            if apply_changes(&membership, changes) == membership {
+                return Ok(true);
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        Ok(false)
+    };
+    let results = hubs.iter().zip(map_hubs(hubs, wait_until_applied));
+    Ok(results.filter(|(_, is_applied)| *is_applied != Ok(true)).map(|(hub, _)| hub.name.clone()).collect())
+}
+
+/// Returns `membership` as it is after `changes`.
+pub fn apply_changes(membership: &Membership, changes: &[AdminChange]) -> Membership {
+    let mut membership = membership.clone();
+    changes.iter().for_each(|change| membership.apply_change(change.clone()));
+    membership
+}
+
+/// Returns at the first acknowledgement, or when every hub has refused for good.
+async fn push_to_all(
+    config: &ClientConfig,
+    hubs: &[HubAddress],
+    records: &[Record],
+) -> Result<(), NodeError> {
+    let start_push =
+        |hub: &HubAddress| push_until_acknowledged(config.clone(), hub.clone(), records.to_vec());
+    let mut pushes: JoinSet<_> = hubs.iter().map(start_push).collect();
+    let mut result = Err(NodeError::Stopped);
+    while let Some(Ok(push_result)) = pushes.join_next().await {
+        result = push_result;
+        if result.is_ok() {
+            break;
+        }
+    }
+    result
+}
+
+async fn push_until_acknowledged(
+    config: ClientConfig,
+    hub: HubAddress,
+    records: Vec<Record>,
+) -> Result<(), NodeError> {
+    loop {
+        let push = async {
+            let (mut client, _) = WireClient::connect(&config, &hub, ADMIN_TOKEN_NAME, Lane::Small).await?;
+            client.push(&records, false).await
+        };
+        match push.await {
+            Ok(_) => return Ok(()),
+            Err(NodeError::Refused(error)) if !error.code.is_retryable() => return Err(error.into()),
+            Err(_) => tokio::time::sleep(PUSH_RETRY_DELAY).await,
+        }
+    }
+}

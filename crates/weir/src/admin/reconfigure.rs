@@ -1,0 +1,179 @@
+//! `weir cluster add-hub`, `remove-hub` and `replace-hub`.
+//!
+//! All three are one operation with an optional addition and an optional removal. Every step is idempotent,
+//! so after a timeout or a crash the same command continues.
+
+use std::path::Path;
+use std::slice;
+
+use weir_api::{ApiError, ApiResult, ErrorCode};
+use weir_format::limits::MIN_HUB_COUNT;
+use weir_node::validate_hubs;
+use weir_sync::{AdminChange, HubAddress, NodeState};
+
+use super::cluster::{parse_hub, spawn_stopped_hubs, stop_hubs, wait_for_state};
+use super::directory::{ClusterDirectory, check_file_name};
+use super::membership::{ClusterView, apply_changes, publish_changes};
+use super::process::find_free_addresses;
+use super::status::ClusterStatus;
+use crate::context::Context;
+
+/// A removal covers every generation. The name is never used again, because the old certificate still has it.
+const REMOVED_GENERATION: u64 = u64::MAX;
+/// Above generation 0, which is that of a configuration file.
+const ADDED_GENERATION: u64 = 1;
+
+/// A hub to add. Without an address it gets a free loopback port, and is started.
+#[derive(Clone, Debug)]
+pub struct NewHub {
+    name: String,
+    address: Option<String>,
+}
+
+/// Parses `NAME` or `NAME=HOST:PORT`.
+pub fn parse_new_hub(text: &str) -> Result<NewHub, String> {
+    if !text.contains('=') {
+        return Ok(NewHub { name: text.to_owned(), address: None });
+    }
+    parse_hub(text).map(|hub| NewHub { name: hub.name, address: Some(hub.address) })
+}
+
+/// One change to the list of hubs.
+#[derive(Default)]
+pub struct Reconfiguration {
+    pub added: Option<NewHub>,
+    pub removed_name: Option<String>,
+    /// Whether to remove a hub that is down although another one is down too.
+    pub force: bool,
+}
+
+impl Reconfiguration {
+    /// Applies the change to the cluster in `path`. Returns once a live removed hub has drained, and an added
+    /// loopback hub serves.
+    pub fn apply(&self, path: &Path, context: &Context) -> ApiResult<ClusterStatus> {
+        let mut cluster = ClusterDirectory::open_locked(path, context)?;
+        let view = ClusterView::fetch(&cluster)?;
+        let added =
+            self.added.as_ref().map(|hub| self.resolve_added_hub(hub, &cluster, &view)).transpose()?;
+        let mut changes = Vec::new();
+        changes.extend(added.clone().map(|hub| AdminChange::AddHub { hub, generation: ADDED_GENERATION }));
+        changes.extend(
+            self.removed_name
+                .clone()
+                .map(|name| AdminChange::RemoveHub { name, generation: REMOVED_GENERATION }),
+        );
+        let members = apply_changes(&view.membership, &changes).list_hubs();
+        let removed =
+            self.removed_name.as_ref().map(|name| self.check_removal(name, &cluster, &view, &members));
+        let removed = removed.transpose()?.flatten();
+        let draining = removed.clone().filter(|hub| view.reachable_names.contains(&hub.name));
+        // A draining hub stays listed, so that `cluster status` shows it and a repeated command finds it.
+        let listed_hubs: Vec<_> = members.iter().chain(&draining).cloned().collect();
+        validate_hubs(&listed_hubs)?;
+
+        if let Some(hub) = added.as_ref().filter(|hub| !has_config(&cluster, hub)) {
+            cluster.write_hub_config(&hub.name, &members)?;
+        }
+        if draining.is_none() {
+            stop_hubs(&cluster, removed.as_slice())?;
+        }
+        cluster.save_listed_hubs(listed_hubs.clone())?;
+        // The new hub starts first, because it may be the second hub that the acknowledgement needs.
+        let local_hub = added.filter(|_| self.added.as_ref().is_some_and(|hub| hub.address.is_none()));
+        let spawned_hubs = spawn_stopped_hubs(&cluster, local_hub.as_slice())?;
+        if let Some(NewHub { name, address: Some(address) }) = &self.added {
+            let config_path = cluster.get_hub_config_path(name);
+            context.print_notice(&format!(
+                "Copy {} to {address}, and run `weir hub --config` on it",
+                config_path.display()
+            ));
+        }
+        publish_changes(&cluster, &listed_hubs, &changes, context)?;
+        cluster.update_configs(&members)?;
+        wait_for_state(&cluster, local_hub.as_slice(), NodeState::Serving, spawned_hubs, context)?;
+        if let Some(hub) = &draining {
+            wait_for_state(&cluster, slice::from_ref(hub), NodeState::Removed, Vec::new(), context)?;
+            stop_hubs(&cluster, slice::from_ref(hub))?;
+        }
+        cluster.save_listed_hubs(members)?;
+        ClusterStatus::collect(&cluster)
+    }
+
+    fn resolve_added_hub(
+        &self,
+        hub: &NewHub,
+        cluster: &ClusterDirectory,
+        view: &ClusterView,
+    ) -> ApiResult<HubAddress> {
+        let name = &hub.name;
+        check_file_name(name)?;
+        if view.membership.get_generation(name) == REMOVED_GENERATION
+            || self.removed_name.as_ref() == Some(name)
+        {
+            let message =
+                format!("the name {name} cannot be used again: the removed hub's certificate has it");
+            return Err(ApiError::new(ErrorCode::InvalidInput, message).with_hint("choose a new name"));
+        }
+        let members = view.membership.list_hubs();
+        let known_hub = members.iter().chain(cluster.get_hubs()).find(|known| known.name == *name);
+        let address = match (&hub.address, known_hub) {
+            (Some(address), Some(known)) if *address != known.address && view.membership.is_member(name) => {
+                return Err(ApiError::new(
+                    ErrorCode::AlreadyExists,
+                    format!("{name} is a member at {}", known.address),
+                )
+                .with_hint("to move it, run `weir cluster replace-hub` with a new name"));
+            }
+            (Some(address), _) | (None, Some(HubAddress { address, .. })) => address.clone(),
+            (None, None) if members.iter().all(is_loopback) => find_free_addresses(1)?.remove(0),
+            (None, None) => {
+                return Err(ApiError::new(ErrorCode::InvalidInput, "the cluster is not on loopback")
+                    .with_hint(format!("give the new hub's address: {name}=HOST:PORT")));
+            }
+        };
+        Ok(HubAddress { name: name.clone(), address })
+    }
+
+    /// Returns the hub to remove, or `None` if an earlier command has removed it completely.
+    fn check_removal(
+        &self,
+        name: &str,
+        cluster: &ClusterDirectory,
+        view: &ClusterView,
+        remaining_hubs: &[HubAddress],
+    ) -> ApiResult<Option<HubAddress>> {
+        let members = view.membership.list_hubs();
+        let hub = members.iter().chain(cluster.get_hubs()).find(|hub| hub.name == name).cloned();
+        if view.membership.get_generation(name) == REMOVED_GENERATION {
+            return Ok(hub);
+        }
+        if hub.is_none() {
+            cluster.admin.client.find_hub(name)?;
+        }
+        if remaining_hubs.len() < MIN_HUB_COUNT {
+            let message = format!("without {name}, fewer than {MIN_HUB_COUNT} hubs could acknowledge a push");
+            return Err(
+                ApiError::new(ErrorCode::InvalidState, message).with_hint("run `weir cluster replace-hub`")
+            );
+        }
+        let names = members.iter().map(|hub| hub.name.as_str());
+        let down_names: Vec<_> =
+            names.filter(|name| !view.reachable_names.iter().any(|other| other == name)).collect();
+        if down_names.contains(&name) && down_names.len() > 1 && !self.force {
+            let message =
+                format!("{} are down, and may hold the only copies of a push", down_names.join(" and "));
+            return Err(ApiError::new(ErrorCode::InvalidState, message)
+                .with_hint(format!("start the others first; if {name} is lost for good, add `--force`")));
+        }
+        Ok(hub)
+    }
+}
+
+/// Whether an earlier run of the command has written the configuration of `hub`.
+fn has_config(cluster: &ClusterDirectory, hub: &HubAddress) -> bool {
+    matches!(cluster.load_hub_config(&hub.name), Ok(Some(config)) if config.hubs.contains(hub))
+}
+
+fn is_loopback(hub: &HubAddress) -> bool {
+    hub.address.parse::<std::net::SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
+}
