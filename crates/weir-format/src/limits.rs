@@ -90,3 +90,7 @@ pub const MAX_RENAME_PAIR_COUNT: usize = 1 << 20;
 pub const MAX_DECODED_BATCH_BYTES: usize = 1 << 30;
 /// The largest batch body or note that a store appends.
 pub const MAX_LOG_ENTRY_BYTES: usize = 512 << 20;
+/// The most threads that one working tree operation uses.
+pub const MAX_WORKING_TREE_THREAD_COUNT: usize = 16;
+/// The largest `.gitignore` or `.weirignore` file.
+pub const MAX_IGNORE_FILE_BYTES: usize = 16 << 20;

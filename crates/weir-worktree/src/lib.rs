@@ -1,1 +1,47 @@
-//! Snapshot and checkout of a weir working tree.
+//! A working tree on disk: status, commit, checkout, merge and restore. docs/working-tree.md states the guarantees.
+//!
+//! ```
+//! use weir_history::MemoryRepository;
+//! use weir_worktree::{CheckoutRequest, CommitRequest, Context, Description, Options, WorkingTree};
+//!
+//! let (repository, history) = MemoryRepository::create_with_history();
+//! let context = Context { history: &history, sink: &*repository, progress: None };
+//! let (first_root, second_root) = (tempfile::tempdir()?, tempfile::tempdir()?);
+//!
+//! let first_tree = WorkingTree::create(first_root.path(), "main", Options::default())?;
+//! std::fs::write(first_root.path().join("README"), "hello\n")?;
+//! let description = Description { author: "agent-1", message: "Add a README", time_microseconds: 0 };
+//! let commit = first_tree.commit(context, CommitRequest { description, branch: None, paths: &[] })?;
+//!
+//! let second_tree = WorkingTree::create(second_root.path(), "main", Options::default())?;
+//! second_tree.checkout(context, CheckoutRequest { id: commit.id, branch: None, force: false })?;
+//! assert_eq!(std::fs::read_to_string(second_root.path().join("README"))?, "hello\n");
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+mod commands;
+mod context;
+mod disk;
+mod error;
+mod flush;
+mod frame;
+mod index;
+mod journal;
+mod maintenance;
+mod open_tree;
+mod parallel;
+mod path;
+mod scan;
+#[cfg(test)]
+mod tests;
+mod update;
+mod working_tree;
+
+pub use commands::{
+    ChangeKind, CheckoutRequest, Commit, CommitRequest, Description, MergeCommit, MergeOutcome, MergeRequest,
+    PathChange, Status,
+};
+pub use context::Context;
+pub use error::{Error, Result};
+pub use journal::{PendingMerge, TreeState};
+pub use working_tree::{Options, WorkingTree};

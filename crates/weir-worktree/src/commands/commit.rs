@@ -1,0 +1,198 @@
+//! Turns the changes on disk into a manifest.
+
+use std::collections::BTreeSet;
+use std::io::{BufRead, BufReader, Read};
+
+use weir_format::{Id, Manifest, ManifestHeader, validate_path};
+use weir_history::{Change, ConflictKind};
+
+use crate::disk::{Fingerprint, open_file, read_path};
+use crate::error::IoContext;
+use crate::open_tree::OpenTree;
+use crate::parallel::map_parallel;
+use crate::path::to_prefix;
+use crate::scan::Candidate;
+use crate::{Context, Error, PathChange, PendingMerge, Result};
+
+const FILES_PER_THREAD: usize = 8;
+/// How much of a line is compared with the conflict markers of the parents.
+const MAX_MARKER_LINE_BYTES: u64 = 1024;
+
+/// Who made a commit, when and why.
+#[derive(Clone, Copy, Debug)]
+pub struct Description<'a> {
+    pub author: &'a str,
+    pub message: &'a str,
+    /// Microseconds since the Unix epoch.
+    pub time_microseconds: i64,
+}
+
+impl Description<'_> {
+    /// Returns a header that [`Manifest::build`] is known to accept.
+    pub(super) fn to_header(self, parents: Vec<Id>, branch: &str) -> Result<ManifestHeader> {
+        let header = ManifestHeader {
+            parents,
+            branch: branch.to_owned(),
+            author: self.author.to_owned(),
+            message: self.message.to_owned(),
+            time_microseconds: self.time_microseconds,
+            ..ManifestHeader::default()
+        };
+        Manifest::build(&header, [])?;
+        Ok(header)
+    }
+}
+
+/// What to commit.
+#[derive(Clone, Copy, Debug)]
+pub struct CommitRequest<'a> {
+    pub description: Description<'a>,
+    /// The branch of this commit and the following ones, if it is not the tree's.
+    pub branch: Option<&'a str>,
+    /// The files and directories to commit. If there are none, every change is committed.
+    pub paths: &'a [Vec<u8>],
+}
+
+/// A finished commit.
+#[derive(Clone, Debug)]
+pub struct Commit {
+    pub id: Id,
+    pub branch: String,
+    /// Sorted by path.
+    pub changes: Vec<PathChange>,
+}
+
+impl OpenTree {
+    pub fn commit(&mut self, context: Context<'_>, request: CommitRequest<'_>) -> Result<Commit> {
+        let state = self.state();
+        let parents =
+            state.merge.as_ref().map_or(state.id.into_iter().collect(), |merge| merge.parents.clone());
+        let header = request.description.to_header(parents, request.branch.unwrap_or(&state.branch))?;
+        let (changes, fingerprints) = self.collect_changes(context, request.paths, |tree, candidates| {
+            tree.store_candidates(context, candidates).map(|stored| (stored.0.len(), stored))
+        })?;
+        let manifest =
+            context.history.build_manifest(header, self.state().id, changes.iter().map(Change::to_entry))?;
+        self.apply_commit(context, &manifest, &changes, &fingerprints)?;
+        let changes = changes.into_iter().map(PathChange::from).collect();
+        Ok(Commit { id: manifest.id(), branch: self.state().branch.clone(), changes })
+    }
+
+    pub fn preview_commit(&mut self, context: Context<'_>, paths: &[Vec<u8>]) -> Result<Vec<PathChange>> {
+        self.collect_changes(context, paths, |tree, candidates| {
+            tree.classify_candidates(candidates).map(|changes| (changes.len(), changes))
+        })
+    }
+
+    /// Makes every check of a commit. `process` returns the number of changes among the candidates, and the result.
+    fn collect_changes<Output>(
+        &mut self,
+        context: Context<'_>,
+        paths: &[Vec<u8>],
+        process: impl Fn(&mut Self, Vec<Candidate>) -> Result<(usize, Output)>,
+    ) -> Result<Output> {
+        let is_whole_tree = paths.is_empty() || paths.iter().any(Vec::is_empty);
+        if let Some(merge) = &self.state().merge {
+            if !is_whole_tree {
+                return Err(Error::MergeInProgress("commit only some paths"));
+            }
+            self.check_conflict_markers(context, merge)?;
+        }
+        let mut may_rescan = is_whole_tree && self.watcher.is_enabled();
+        loop {
+            let candidates = self.find_candidates(paths)?;
+            self.check_paths(paths, &candidates)?;
+            let (change_count, output) = process(self, candidates)?;
+            if change_count > 0 || self.state().merge.is_some() {
+                return Ok(output);
+            }
+            if !std::mem::take(&mut may_rescan) {
+                return Err(Error::NothingToCommit);
+            }
+            // The caller expects a change, so look for one that had no event.
+            self.watcher.mark_dirty(b"");
+        }
+    }
+
+    /// Fails if a named path selects nothing, or if no manifest can hold the path of a candidate.
+    fn check_paths(&self, paths: &[Vec<u8>], candidates: &[Candidate]) -> Result<()> {
+        let find_candidate = |path: &[u8]| {
+            candidates
+                .get(candidates.partition_point(|candidate| *candidate.path < *path))
+                .map(|found| &found.path)
+        };
+        for path in paths.iter().filter(|path| !path.is_empty()) {
+            let prefix = to_prefix(path);
+            let is_tracked = self.index.get(path).is_some() || self.index.has_files_below(&prefix);
+            let is_untracked = find_candidate(path) == Some(path)
+                || find_candidate(&prefix).is_some_and(|found| found.starts_with(&prefix));
+            if !is_tracked && !is_untracked {
+                return Err(Error::PathNotFound(path.clone()));
+            }
+        }
+        Ok(candidates.iter().try_for_each(|candidate| validate_path(&candidate.path))?)
+    }
+
+    /// Reads each candidate once, and sends new content to the sink.
+    fn store_candidates(
+        &mut self,
+        context: Context<'_>,
+        candidates: Vec<Candidate>,
+    ) -> Result<(Vec<Change>, Vec<Option<Fingerprint>>)> {
+        let read_time = self.read_clock()?;
+        let report_progress = context.start_progress(candidates.len());
+        let store_candidate = |cursor: &mut _, candidate: &Candidate| {
+            report_progress();
+            if candidate.stat.is_none() {
+                return Ok(None);
+            }
+            let previous = self.index.get_file(&candidate.path).map(|file| file.content);
+            read_path(cursor, &candidate.path, read_time, |file| {
+                context.history.write_file(file, previous, context.sink)
+            })
+        };
+        let observations =
+            map_parallel(&candidates, FILES_PER_THREAD, || self.create_cursor(), store_candidate)?;
+        Ok(self.record_observations(candidates, observations))
+    }
+
+    /// Fails if a conflicted file has a marker line that it has in no parent. A file may document conflict markers.
+    fn check_conflict_markers(&self, context: Context<'_>, merge: &PendingMerge) -> Result<()> {
+        let mut cursor = self.create_cursor();
+        let mut marked_paths = Vec::new();
+        let has_markers = |kind| matches!(kind, ConflictKind::Content | ConflictKind::AddAdd);
+        for conflict in merge.conflicts.iter().filter(|conflict| has_markers(conflict.kind)) {
+            let path = &conflict.path;
+            let Some(file) = open_file(&mut cursor, path)? else { continue };
+            let mut markers = read_marker_lines(file).in_operation("read", path)?;
+            for &parent in &merge.parents {
+                if !markers.is_empty()
+                    && let Some(file) = context.history.load_tree(parent)?.find_file(path)
+                    && let Some(content) = context.history.read_content(file.content, 0)?
+                {
+                    markers = &markers - &read_marker_lines(&*content).in_operation("read", path)?;
+                }
+            }
+            if !markers.is_empty() {
+                marked_paths.push(path.clone());
+            }
+        }
+        if marked_paths.is_empty() { Ok(()) } else { Err(Error::ConflictMarkers(marked_paths)) }
+    }
+}
+
+fn read_marker_lines(source: impl Read) -> std::io::Result<BTreeSet<Vec<u8>>> {
+    let mut reader = BufReader::new(source);
+    let mut markers = BTreeSet::new();
+    let mut line = Vec::new();
+    while reader.by_ref().take(MAX_MARKER_LINE_BYTES).read_until(b'\n', &mut line)? > 0 {
+        if [b"<<<<<<< ", b"||||||| ", b">>>>>>> "].iter().any(|marker| line.starts_with(*marker)) {
+            markers.insert(line.trim_ascii_end().to_vec());
+        }
+        if !line.ends_with(b"\n") {
+            reader.skip_until(b'\n')?;
+        }
+        line.clear();
+    }
+    Ok(markers)
+}

@@ -1,0 +1,171 @@
+//! Applies merges and reverts to the files, and aborts them.
+
+use weir_format::{Id, Manifest, validate_branch};
+use weir_history::{Change, Conflict, TreeMerge};
+
+use crate::open_tree::OpenTree;
+use crate::update::{Overwrite, Update};
+use crate::{CheckoutRequest, Context, Description, Error, PendingMerge, Result, TreeState};
+
+/// What to merge into the working tree.
+#[derive(Clone, Copy, Debug)]
+pub struct MergeRequest<'a> {
+    pub others: &'a [Id],
+    /// See [`weir_history::MergeRequest::keep_all_parents`].
+    pub keep_all_parents: bool,
+    /// The branch of the merge commit and the following ones, if it is not the tree's.
+    pub branch: Option<&'a str>,
+    pub commit: MergeCommit<'a>,
+}
+
+/// How a merge without conflicts is committed. A fast-forward within a branch makes no commit in any case.
+#[derive(Clone, Copy, Debug)]
+pub enum MergeCommit<'a> {
+    /// As the manifest that every agent gets from merging the same heads.
+    Deterministic,
+    Described(Description<'a>),
+    /// It stays pending until the next commit.
+    Pending,
+}
+
+/// The result of a merge or a revert.
+#[derive(Clone, Debug)]
+pub struct MergeOutcome {
+    /// The checked-out manifest afterwards.
+    pub id: Id,
+    /// Whether the result is in the files and waits for a commit.
+    pub is_pending: bool,
+    /// Sorted by path.
+    pub conflicts: Vec<Conflict>,
+    /// How many files were written or deleted.
+    pub changed_file_count: usize,
+}
+
+impl OpenTree {
+    pub fn merge(&mut self, context: Context<'_>, request: MergeRequest<'_>) -> Result<MergeOutcome> {
+        if self.state().merge.is_some() {
+            return Err(Error::MergeInProgress("merge"));
+        }
+        let branch = request.branch.unwrap_or(&self.state().branch).to_owned();
+        validate_branch(&branch)?;
+        let Some(ours) = self.state().id else { return self.merge_into_empty_tree(context, request) };
+        let MergeRequest { others, keep_all_parents, .. } = request;
+        let history = context.history;
+        let merge =
+            history.merge(weir_history::MergeRequest { ours, others, keep_all_parents }, context.sink)?;
+        let is_fast_forward = match merge.parents[..] {
+            [parent] if parent == ours && request.branch.is_none() => true,
+            [parent] => history.read_manifest(parent)?.header().branch == branch,
+            _ => false,
+        };
+        let manifest = match request.commit {
+            _ if is_fast_forward => Some(history.read_manifest(merge.parents[0])?),
+            _ if !merge.tree.conflicts.is_empty() => None,
+            MergeCommit::Deterministic => Some(history.build_merge_manifest(&merge, &branch)?),
+            MergeCommit::Described(description) => {
+                let header = description.to_header(merge.parents.clone(), &branch)?;
+                Some(history.build_manifest(
+                    header,
+                    Some(ours),
+                    merge.tree.changes.iter().map(Change::to_entry),
+                )?)
+            }
+            MergeCommit::Pending => None,
+        };
+        match manifest {
+            Some(manifest) => self.check_out_result(context, &manifest, branch, merge.tree.changes),
+            None => self.leave_result_pending(context, ours, merge.parents, branch, merge.tree),
+        }
+    }
+
+    pub fn revert(
+        &mut self,
+        context: Context<'_>,
+        target: Id,
+        description: Option<Description<'_>>,
+    ) -> Result<MergeOutcome> {
+        if self.state().merge.is_some() {
+            return Err(Error::MergeInProgress("revert"));
+        }
+        let (ours, branch) = (self.state().id.ok_or(Error::NoCommit)?, self.state().branch.clone());
+        let result = context.history.revert(ours, target, context.sink)?;
+        match description {
+            _ if result == TreeMerge::default() => Err(Error::NothingToCommit),
+            Some(description) if result.conflicts.is_empty() => {
+                let header = description.to_header(vec![ours], &branch)?;
+                let entries = result.changes.iter().map(Change::to_entry);
+                let manifest = context.history.build_manifest(header, Some(ours), entries)?;
+                self.check_out_result(context, &manifest, branch, result.changes)
+            }
+            _ => self.leave_result_pending(context, ours, vec![ours], branch, result),
+        }
+    }
+
+    pub fn abort_merge(&mut self, context: Context<'_>) -> Result<usize> {
+        let merge = self.state().merge.as_ref().ok_or(Error::NoMergeInProgress)?;
+        let mut update = Update::new(TreeState {
+            id: self.state().id,
+            branch: merge.previous_branch.clone(),
+            merge: None,
+        });
+        let overrides =
+            merge.paths.iter().map(|path| (path.clone(), (self.index.get_file(path), Overwrite::File)));
+        update.overrides = overrides.collect();
+        self.apply_update(context, update)
+    }
+
+    /// A tree without a manifest starts from the first head.
+    fn merge_into_empty_tree(
+        &mut self,
+        context: Context<'_>,
+        request: MergeRequest<'_>,
+    ) -> Result<MergeOutcome> {
+        let &id = request.others.first().ok_or(Error::NoCommit)?;
+        let branch = self.state().branch.clone();
+        let checked_out_count =
+            self.checkout(context, CheckoutRequest { id, branch: Some(&branch), force: false })?;
+        let outcome = self.merge(context, request)?;
+        Ok(MergeOutcome { changed_file_count: outcome.changed_file_count + checked_out_count, ..outcome })
+    }
+
+    /// Stores `manifest` if it is new, but only once its `changes` are known to overwrite no uncommitted work.
+    fn check_out_result(
+        &mut self,
+        context: Context<'_>,
+        manifest: &Manifest,
+        branch: String,
+        changes: Vec<Change>,
+    ) -> Result<MergeOutcome> {
+        let id = manifest.id();
+        let is_visible = context.history.repository().get_graph_node(id)?.is_some();
+        let update = Update {
+            changes,
+            new_manifest: (!is_visible).then_some(manifest),
+            ..Update::new(TreeState { id: Some(id), branch, merge: None })
+        };
+        let changed_file_count = self.apply_update(context, update)?;
+        Ok(MergeOutcome { id, is_pending: false, conflicts: Vec::new(), changed_file_count })
+    }
+
+    fn leave_result_pending(
+        &mut self,
+        context: Context<'_>,
+        ours: Id,
+        parents: Vec<Id>,
+        branch: String,
+        result: TreeMerge,
+    ) -> Result<MergeOutcome> {
+        context.sink.flush()?;
+        let merge = PendingMerge {
+            parents,
+            conflicts: result.conflicts.clone(),
+            paths: result.changes.iter().map(|change| change.path.clone()).collect(),
+            previous_branch: self.state().branch.clone(),
+        };
+        let mut update = Update::new(TreeState { id: Some(ours), branch, merge: Some(merge) });
+        let changes = result.changes.into_iter();
+        update.overrides = changes.map(|change| (change.path, (change.new, Overwrite::Nothing))).collect();
+        let changed_file_count = self.apply_update(context, update)?;
+        Ok(MergeOutcome { id: ours, is_pending: true, conflicts: result.conflicts, changed_file_count })
+    }
+}

@@ -1,0 +1,164 @@
+//! Compares the files with the checked-out manifest.
+
+use weir_format::{FileState, validate_path};
+use weir_history::Change;
+
+use crate::disk::{Fingerprint, hash_path};
+use crate::open_tree::OpenTree;
+use crate::parallel::map_parallel;
+use crate::path::iterate_ancestors;
+use crate::scan::{Candidate, Scope};
+use crate::{Result, TreeState};
+
+const FILES_PER_THREAD: usize = 16;
+
+/// A working tree's state and its uncommitted changes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Status {
+    pub state: TreeState,
+    /// Sorted by path.
+    pub changes: Vec<PathChange>,
+}
+
+/// A path that differs from the checked-out manifest.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PathChange {
+    pub path: Vec<u8>,
+    pub kind: ChangeKind,
+}
+
+/// How a path differs. A change of mode is a modification.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ChangeKind {
+    Added,
+    Modified,
+    Deleted,
+}
+
+impl ChangeKind {
+    /// The name in JSON and in messages.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Added => "added",
+            Self::Modified => "modified",
+            Self::Deleted => "deleted",
+        }
+    }
+}
+
+impl From<Change> for PathChange {
+    fn from(change: Change) -> Self {
+        let kind = match (change.old, change.new) {
+            (None, _) => ChangeKind::Added,
+            (_, None) => ChangeKind::Deleted,
+            _ => ChangeKind::Modified,
+        };
+        Self { path: change.path, kind }
+    }
+}
+
+/// What a path holds, with the fingerprint that proves it, or `None` if it holds no file.
+pub(super) type Observation = Option<(FileState, Option<Fingerprint>)>;
+
+impl OpenTree {
+    pub fn get_status(&mut self) -> Result<Status> {
+        let candidates = self.find_candidates(&[])?;
+        Ok(Status { state: self.state().clone(), changes: self.classify_candidates(candidates)? })
+    }
+
+    pub fn list_changes(&mut self, paths: &[Vec<u8>]) -> Result<Vec<Change>> {
+        let candidates = self.find_candidates(paths)?;
+        self.hash_candidates(candidates)
+    }
+
+    /// Returns the candidates in `paths`, or in the whole tree if there are none, in path order.
+    pub(super) fn find_candidates(&mut self, paths: &[Vec<u8>]) -> Result<Vec<Candidate>> {
+        paths.iter().filter(|path| !path.is_empty()).try_for_each(|path| validate_path(path))?;
+        let scope = Scope::from_arguments(paths);
+        let (scanner, watcher) = self.create_scanner();
+        let mut candidates =
+            if scope.is_all() { watcher.scan(scanner) } else { scanner.scan(&scope) }?.candidates;
+
+        let mut cursor = self.create_cursor();
+        let scanned_count = candidates.len();
+        // A file that a merge added belongs to the merge even if it is ignored.
+        let merged_paths = self.state().merge.iter().flat_map(|merge| &merge.paths);
+        for path in merged_paths.filter(|path| scope.contains(path) && self.index.get(path).is_none()) {
+            if let Some(stat) = cursor.stat(path)?.filter(|stat| stat.get_mode().is_some()) {
+                candidates.push(Candidate { path: path.clone(), stat: Some(stat) });
+            }
+        }
+        // A named path may lie in a directory that replaced a tracked file.
+        for path in
+            scope.iterate_roots().flat_map(iterate_ancestors).filter(|path| self.index.get(path).is_some())
+        {
+            if cursor.stat(path)?.is_some_and(|stat| stat.is_directory()) {
+                candidates.push(Candidate { path: path.to_vec(), stat: None });
+            }
+        }
+        if candidates.len() > scanned_count {
+            candidates.sort_by(|left, right| left.path.cmp(&right.path));
+            candidates.dedup_by(|left, right| left.path == right.path);
+        }
+        Ok(candidates)
+    }
+
+    /// Returns the candidates that are changes. Untracked files are not read.
+    pub(super) fn classify_candidates(&mut self, candidates: Vec<Candidate>) -> Result<Vec<PathChange>> {
+        let (tracked, untracked): (Vec<_>, Vec<_>) =
+            candidates.into_iter().partition(|candidate| self.index.get(&candidate.path).is_some());
+        let mut changes: Vec<PathChange> =
+            self.hash_candidates(tracked)?.into_iter().map(PathChange::from).collect();
+        changes.extend(
+            untracked.into_iter().map(|added| PathChange { path: added.path, kind: ChangeKind::Added }),
+        );
+        changes.sort_by(|left, right| left.path.cmp(&right.path));
+        Ok(changes)
+    }
+
+    fn hash_candidates(&mut self, candidates: Vec<Candidate>) -> Result<Vec<Change>> {
+        if candidates.is_empty() {
+            return Ok(Vec::new());
+        }
+        let read_time = self.read_clock()?;
+        let observe = |cursor: &mut _, candidate: &Candidate| {
+            let Some(stat) = candidate.stat else { return Ok(None) };
+            match self.modified_files.get(&candidate.path) {
+                Some(&(file, fingerprint)) if fingerprint == stat.get_fingerprint() => {
+                    Ok(Some((file, Some(fingerprint))))
+                }
+                _ => hash_path(cursor, &candidate.path, read_time),
+            }
+        };
+        let observations = map_parallel(&candidates, FILES_PER_THREAD, || self.create_cursor(), observe)?;
+        let (changes, fingerprints) = self.record_observations(candidates, observations);
+        let modified_files = changes.iter().zip(fingerprints);
+        self.modified_files = modified_files
+            .filter_map(|(change, fingerprint)| Some((change.path.clone(), (change.new?, fingerprint?))))
+            .collect();
+        Ok(changes)
+    }
+
+    /// Refreshes the index entries of the unchanged candidates, and returns the others with their fingerprints.
+    pub(super) fn record_observations(
+        &mut self,
+        candidates: Vec<Candidate>,
+        observations: Vec<Observation>,
+    ) -> (Vec<Change>, Vec<Option<Fingerprint>>) {
+        let pairs = candidates.into_iter().zip(observations);
+        let changes = pairs.filter_map(|(Candidate { path, .. }, observation)| {
+            let (old, new) = (self.index.get_file(&path), observation.map(|(file, _)| file));
+            if old != new {
+                return Some((
+                    Change { path, old, new },
+                    observation.and_then(|(_, fingerprint)| fingerprint),
+                ));
+            }
+            if let Some((file, fingerprint)) = observation {
+                self.index.confirm(&path, file, fingerprint);
+            }
+            None
+        });
+        changes.unzip()
+    }
+}

@@ -1,0 +1,133 @@
+//! Opens directories one component at a time, so that no symlink is followed and no path exceeds `PATH_MAX`.
+
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+
+use rustix::fs::{FileType, Mode, OFlags, RawDir};
+use rustix::io::Errno;
+
+use super::{FileStat, stat_at};
+use crate::Result;
+use crate::error::IoContext;
+use crate::path::{split_path, to_path};
+
+/// How many directories a cursor keeps open. Deeper ones replace the last.
+const MAX_OPEN_DIRECTORY_COUNT: usize = 12;
+
+/// The result of resolving a directory prefix.
+pub enum Lookup<'a> {
+    /// An `O_PATH` descriptor of the directory.
+    Found(BorrowedFd<'a>),
+    /// A component does not exist.
+    Absent,
+    /// The first `path_length` bytes of the prefix name something that is not a directory.
+    Blocked { path_length: usize },
+}
+
+/// Keeps the directories of the last prefix open, which makes visits in path order cheap.
+pub struct DirectoryCursor<'a> {
+    root: BorrowedFd<'a>,
+    prefix: Vec<u8>,
+    /// Each open directory, with the length of its part of `prefix`.
+    stack: Vec<(usize, OwnedFd)>,
+}
+
+impl<'a> DirectoryCursor<'a> {
+    pub fn new(root: BorrowedFd<'a>) -> Self {
+        Self { root, prefix: Vec::new(), stack: Vec::new() }
+    }
+
+    /// Resolves `prefix`.
+    pub fn look_up(&mut self, prefix: &[u8]) -> Result<Lookup<'_>> {
+        self.descend(prefix, false)
+    }
+
+    /// Returns the directory with `prefix`, or `None` if there is none.
+    pub fn find(&mut self, prefix: &[u8]) -> Result<Option<BorrowedFd<'_>>> {
+        Ok(match self.descend(prefix, false)? {
+            Lookup::Found(directory) => Some(directory),
+            _ => None,
+        })
+    }
+
+    /// Returns the directory with `prefix`, creating it and its ancestors as needed.
+    pub fn create(&mut self, prefix: &[u8]) -> Result<BorrowedFd<'_>> {
+        match self.descend(prefix, true)? {
+            Lookup::Found(directory) => Ok(directory),
+            Lookup::Absent => Err(Errno::NOENT).in_operation("create directory", to_path(prefix)),
+            Lookup::Blocked { path_length } => {
+                Err(Errno::NOTDIR).in_operation("create directory", &prefix[..path_length])
+            }
+        }
+    }
+
+    /// Returns the metadata of `path`, or `None` if it does not exist.
+    pub fn stat(&mut self, path: &[u8]) -> Result<Option<FileStat>> {
+        let (prefix, name) = split_path(path);
+        let Some(directory) = self.find(prefix)? else { return Ok(None) };
+        stat_at(directory, name).in_operation("stat", path)
+    }
+
+    fn descend(&mut self, prefix: &[u8], should_create: bool) -> Result<Lookup<'_>> {
+        while self.stack.pop_if(|(length, _)| !prefix.starts_with(&self.prefix[..*length])).is_some() {}
+        let mut length = self.stack.last().map_or(0, |&(length, _)| length);
+        self.prefix.clear();
+        self.prefix.extend_from_slice(prefix);
+        for component in prefix[length..].split_inclusive(|&byte| byte == b'/') {
+            length += component.len();
+            let (parent, name) = (self.get_top(), to_path(component));
+            let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+            let open = || rustix::fs::openat(parent, name, flags, Mode::empty());
+            let result = match open() {
+                Err(Errno::NOENT) if should_create => match rustix::fs::mkdirat(parent, name, 0o777.into()) {
+                    Ok(()) | Err(Errno::EXIST) => open(),
+                    Err(error) => return Err(error).in_operation("create directory", &prefix[..length - 1]),
+                },
+                result => result,
+            };
+            let directory = match result {
+                Err(Errno::NOENT) => return Ok(Lookup::Absent),
+                Err(Errno::NOTDIR | Errno::LOOP) => return Ok(Lookup::Blocked { path_length: length - 1 }),
+                result => result.in_operation("open directory", &prefix[..length - 1])?,
+            };
+            self.stack.truncate(MAX_OPEN_DIRECTORY_COUNT - 1);
+            self.stack.push((length, directory));
+        }
+        Ok(Lookup::Found(self.get_top()))
+    }
+
+    fn get_top(&self) -> BorrowedFd<'_> {
+        self.stack.last().map_or(self.root, |(_, directory)| directory.as_fd())
+    }
+}
+
+/// Opens the directory `name` in `parent` for listing or syncing. Returns `None` if it is not a directory.
+pub fn open_directory(parent: BorrowedFd<'_>, name: &[u8]) -> rustix::io::Result<Option<OwnedFd>> {
+    let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    match rustix::fs::openat(parent, if name.is_empty() { b"." } else { name }, flags, Mode::empty()) {
+        Err(Errno::NOENT | Errno::NOTDIR | Errno::LOOP) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Calls `visit` with the name and type of each entry of the newly opened `directory`, whose prefix is `prefix`.
+/// The type may be [`FileType::Unknown`].
+pub fn list_directory(
+    directory: BorrowedFd<'_>,
+    prefix: &[u8],
+    mut visit: impl FnMut(&[u8], FileType) -> Result<()>,
+) -> Result<()> {
+    let mut buffer = [MaybeUninit::uninit(); 16 << 10];
+    let mut entries = RawDir::new(directory, &mut buffer);
+    while let Some(entry) = entries.next() {
+        let entry = match entry {
+            Err(Errno::NOENT) => break, // The directory was removed after it was opened.
+            entry => entry.in_operation("list directory", to_path(prefix))?,
+        };
+        let name = entry.file_name().to_bytes();
+        if name != b"." && name != b".." {
+            visit(name, entry.file_type())?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,77 @@
+//! Reads regular files and symlinks alike.
+
+use std::fs::File;
+use std::io::{self, Cursor, Read};
+
+use rustix::fs::OFlags;
+use rustix::io::Errno;
+use weir_format::{FileState, Mode, Reference};
+use weir_history::{HistoryError, hash_file};
+
+use super::{DirectoryCursor, FileStat, Fingerprint, Timestamp, stat_at};
+use crate::error::IoContext;
+use crate::path::split_path;
+use crate::{Error, Result};
+
+/// The content of a regular file or the target of a symlink, with metadata from before it is read.
+pub struct OpenFile {
+    pub stat: FileStat,
+    pub mode: Mode,
+    source: Source,
+}
+
+enum Source {
+    File(File),
+    Symlink(Cursor<Vec<u8>>),
+}
+
+impl Read for OpenFile {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match &mut self.source {
+            Source::File(file) => file.read(buffer),
+            Source::Symlink(target) => target.read(buffer),
+        }
+    }
+}
+
+/// Opens `path`. Returns `None` if it is absent, a directory or a special file.
+pub fn open_file(cursor: &mut DirectoryCursor<'_>, path: &[u8]) -> Result<Option<OpenFile>> {
+    let (prefix, name) = split_path(path);
+    let Some(directory) = cursor.find(prefix)? else { return Ok(None) };
+    // Without O_NONBLOCK, a FIFO that took the file's place would block the command.
+    let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
+    let (stat, source) = match rustix::fs::openat(directory, name, flags, rustix::fs::Mode::empty()) {
+        Ok(file) => (rustix::fs::fstat(&file).in_operation("stat", path)?.into(), Source::File(file.into())),
+        Err(Errno::NOENT | Errno::NXIO) => return Ok(None),
+        Err(Errno::LOOP) => {
+            let Some(stat) = stat_at(directory, name).in_operation("stat", path)? else { return Ok(None) };
+            let target =
+                rustix::fs::readlinkat(directory, name, Vec::new()).in_operation("read symlink", path)?;
+            (stat, Source::Symlink(Cursor::new(target.into_bytes())))
+        }
+        Err(error) => return Err(error).in_operation("open", path),
+    };
+    Ok(FileStat::get_mode(&stat).map(|mode| OpenFile { stat, mode, source }))
+}
+
+/// Returns the state that a commit would give `path`, and its fingerprint if that proves the content.
+/// `read_time` is a reading of the file system's clock from before this call.
+pub fn hash_path(
+    cursor: &mut DirectoryCursor<'_>,
+    path: &[u8],
+    read_time: Timestamp,
+) -> Result<Option<(FileState, Option<Fingerprint>)>> {
+    read_path(cursor, path, read_time, |file| hash_file(file))
+}
+
+/// As [`hash_path`], with `compute_content` reading the file.
+pub fn read_path(
+    cursor: &mut DirectoryCursor<'_>,
+    path: &[u8],
+    read_time: Timestamp,
+    compute_content: impl FnOnce(&mut OpenFile) -> Result<Reference, HistoryError>,
+) -> Result<Option<(FileState, Option<Fingerprint>)>> {
+    let Some(mut file) = open_file(cursor, path)? else { return Ok(None) };
+    let content = compute_content(&mut file).map_err(|error| Error::from_file_read(path, error))?;
+    Ok(Some((FileState { mode: file.mode, content }, file.stat.get_fingerprint_after_read(read_time))))
+}

@@ -1,0 +1,114 @@
+//! File metadata, and the rules for when unchanged metadata proves unchanged content.
+
+use std::num::NonZeroU64;
+use std::os::fd::BorrowedFd;
+
+use rustix::fs::{AtFlags, FileType, Stat};
+use rustix::io::Errno;
+use weir_format::Mode;
+
+/// Nanoseconds since the Unix epoch, by the file system's clock.
+pub type Timestamp = i128;
+
+const NANOSECONDS_PER_SECOND: Timestamp = 1_000_000_000;
+/// A `write` sets the timestamps before it copies its data. It is assumed to end within this time, plus
+/// [`WRITE_NANOSECONDS_PER_BYTE`] for each byte of the file.
+const WRITE_MARGIN_NANOSECONDS: Timestamp = 20_000_000;
+const WRITE_NANOSECONDS_PER_BYTE: Timestamp = 10;
+/// The coarsest timestamp granularity of a Linux file system (FAT).
+const COARSEST_TICK_NANOSECONDS: Timestamp = 2 * NANOSECONDS_PER_SECOND;
+
+/// A hash of a file's inode number, size, permissions, mtime and ctime.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fingerprint(pub NonZeroU64);
+
+/// The fields of `stat` that the working tree uses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FileStat {
+    pub size: u64,
+    inode: u64,
+    raw_mode: u32,
+    is_hard_linked: bool,
+    modified: Timestamp,
+    pub changed: Timestamp,
+}
+
+impl From<Stat> for FileStat {
+    fn from(stat: Stat) -> Self {
+        let stat = Self {
+            size: stat.st_size as u64,
+            inode: stat.st_ino,
+            raw_mode: stat.st_mode,
+            is_hard_linked: stat.st_nlink > 1,
+            modified: stat.st_mtime as Timestamp * NANOSECONDS_PER_SECOND + stat.st_mtime_nsec as Timestamp,
+            changed: stat.st_ctime as Timestamp * NANOSECONDS_PER_SECOND + stat.st_ctime_nsec as Timestamp,
+        };
+        #[cfg(test)]
+        let stat = Self {
+            modified: crate::tests::faults::round_timestamp(stat.modified),
+            changed: crate::tests::faults::round_timestamp(stat.changed),
+            ..stat
+        };
+        stat
+    }
+}
+
+impl FileStat {
+    /// Returns the manifest mode, or `None` for a directory or a special file.
+    pub fn get_mode(&self) -> Option<Mode> {
+        match FileType::from_raw_mode(self.raw_mode) {
+            FileType::RegularFile if self.raw_mode & 0o100 != 0 => Some(Mode::Executable),
+            FileType::RegularFile => Some(Mode::File),
+            FileType::Symlink => Some(Mode::Symlink),
+            _ => None,
+        }
+    }
+
+    pub fn is_directory(&self) -> bool {
+        FileType::from_raw_mode(self.raw_mode) == FileType::Directory
+    }
+
+    /// Whether this is a file with more than one name.
+    pub fn is_hard_linked(&self) -> bool {
+        self.is_hard_linked && !self.is_directory()
+    }
+
+    pub fn get_fingerprint(&self) -> Fingerprint {
+        let fields = [self.inode, self.size, self.raw_mode.into(), self.modified as u64, self.changed as u64];
+        let hash = xxhash_rust::xxh3::xxh3_64(fields.map(u64::to_le_bytes).as_flattened());
+        Fingerprint(NonZeroU64::new(hash).unwrap_or(NonZeroU64::MIN))
+    }
+
+    /// Returns the fingerprint of a file whose content was read after the file system's clock showed `read_time`,
+    /// unless a later edit could fall in the tick of the last one and leave the fingerprint as it is.
+    pub fn get_fingerprint_after_read(&self, read_time: Timestamp) -> Option<Fingerprint> {
+        let tick = if self.changed % NANOSECONDS_PER_SECOND == 0 { COARSEST_TICK_NANOSECONDS } else { 0 };
+        let margin =
+            tick + WRITE_MARGIN_NANOSECONDS + Timestamp::from(self.size) * WRITE_NANOSECONDS_PER_BYTE;
+        (self.changed + margin < read_time).then(|| self.get_fingerprint())
+    }
+
+    /// Returns the fingerprint of a file that was just written and then given an explicit mtime. Any later write
+    /// makes mtime and ctime equal, so if they differ now, even a write in this tick changes the fingerprint.
+    pub fn get_fingerprint_after_write(&self) -> Option<Fingerprint> {
+        (self.modified != self.changed).then(|| self.get_fingerprint())
+    }
+
+    /// Whether `later` shows the same, unmodified file. Unlinking another name of a file changes only its ctime.
+    pub fn is_unmodified(&self, later: &Self) -> bool {
+        *self
+            == if self.is_hard_linked {
+                Self { changed: self.changed, is_hard_linked: true, ..*later }
+            } else {
+                *later
+            }
+    }
+}
+
+/// Returns the metadata of `name` in `directory` without following a symlink, or `None` if it does not exist.
+pub fn stat_at(directory: BorrowedFd<'_>, name: &[u8]) -> rustix::io::Result<Option<FileStat>> {
+    match rustix::fs::statat(directory, name, AtFlags::SYMLINK_NOFOLLOW) {
+        Err(Errno::NOENT) => Ok(None),
+        result => result.map(|stat| Some(stat.into())),
+    }
+}

@@ -1,0 +1,105 @@
+//! The error of every working tree operation.
+
+use std::io;
+use std::path::PathBuf;
+
+use weir_format::{FormatError, escape_path};
+use weir_history::HistoryError;
+
+/// How many paths an error message names.
+const LISTED_PATH_COUNT: usize = 5;
+
+/// The result of a working tree operation.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a working tree operation failed. Unless a variant says otherwise, the tree is as it was before.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The directory has no working tree state.
+    #[error("{} is not a working tree", .0.display())]
+    NotAWorkingTree(PathBuf),
+    /// The directory already has working tree state.
+    #[error("{} is already a working tree", .0.display())]
+    AlreadyExists(PathBuf),
+    /// Neither copy of the state passes its checksum, or they have another format version.
+    #[error("the working tree state in {} is damaged or has an unsupported version", .0.display())]
+    DamagedState(PathBuf),
+    /// The update would overwrite or delete these modified or untracked paths, sorted.
+    #[error("the update would overwrite uncommitted work: {}", list_paths(.0))]
+    UncommittedChanges(Vec<Vec<u8>>),
+    /// Another process changed the path during the update.
+    #[error("{} was modified during the update", escape_path(.0))]
+    ConcurrentModification(Vec<u8>),
+    /// These conflicted files still have conflict markers.
+    #[error("conflict markers remain in {}", list_paths(.0))]
+    ConflictMarkers(Vec<Vec<u8>>),
+    /// The tree, or the named part of it, equals the checked-out manifest.
+    #[error("nothing to commit")]
+    NothingToCommit,
+    /// A named path is neither tracked nor an untracked file that the ignore rules allow.
+    #[error("{} matches no file, or only ignored files", escape_path(.0))]
+    PathNotFound(Vec<u8>),
+    /// The named operation must wait until the pending merge is committed or aborted.
+    #[error("cannot {0} while a merge is in progress")]
+    MergeInProgress(&'static str),
+    /// There is no merge to abort.
+    #[error("no merge is in progress")]
+    NoMergeInProgress,
+    /// The operation needs a checked-out manifest.
+    #[error("the working tree has no commit yet")]
+    NoCommit,
+    /// The repository cannot supply the content of `path`.
+    #[error("cannot write {}: {source}", escape_path(path))]
+    Content { path: Vec<u8>, source: HistoryError },
+    /// An update could not be repaired after a power loss, so the tree is back where it was before it.
+    #[error("an interrupted update could not be finished and was undone: {0}")]
+    UpdateUndone(Box<Error>),
+    /// The update failed and could not be undone. Each later command tries again before it does anything else.
+    #[error("the working tree is partly updated: {0}")]
+    UpdateIncomplete(Box<Error>),
+    /// A background scan gave way to a command. No public method returns this.
+    #[error("the scan was interrupted")]
+    Interrupted,
+    /// A system call on `path`, which is relative to the root unless it is absolute, failed.
+    #[error("cannot {operation} {}: {source}", if path.is_empty() { ".".into() } else { escape_path(path) })]
+    Io { operation: &'static str, path: Vec<u8>, source: io::Error },
+    #[error(transparent)]
+    Format(#[from] FormatError),
+    #[error(transparent)]
+    History(#[from] HistoryError),
+}
+
+fn list_paths(paths: &[Vec<u8>]) -> String {
+    let listed: Vec<_> = paths.iter().take(LISTED_PATH_COUNT).map(|path| escape_path(path)).collect();
+    match paths.len() - listed.len() {
+        0 => listed.join(", "),
+        unlisted_count => format!("{} and {unlisted_count} more", listed.join(", ")),
+    }
+}
+
+/// Names the operation and the path of an I/O error.
+pub(crate) trait IoContext<T> {
+    fn in_operation(self, operation: &'static str, path: &[u8]) -> Result<T>;
+}
+
+impl<T, E: Into<io::Error>> IoContext<T> for Result<T, E> {
+    #[inline]
+    fn in_operation(self, operation: &'static str, path: &[u8]) -> Result<T> {
+        self.map_err(|source| Error::Io { operation, path: path.to_vec(), source: source.into() })
+    }
+}
+
+impl Error {
+    /// Wraps a failure to read the stored content of `path`.
+    pub(crate) fn from_content(path: &[u8], source: HistoryError) -> Self {
+        Self::Content { path: path.to_vec(), source }
+    }
+
+    /// Wraps a failure of a history function that was reading the file at `path`.
+    pub(crate) fn from_file_read(path: &[u8], error: HistoryError) -> Self {
+        match error {
+            HistoryError::Io(source) => Self::Io { operation: "read", path: path.to_vec(), source },
+            error => Self::History(error),
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! The stat cache: every file of the checked-out manifest, with the fingerprint at which it was last seen unmodified.
+//!
+//! The index is derived data. It is never fsynced, and a lost or stale index costs only time.
+
+mod file;
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use weir_format::{FileState, Id};
+
+pub use self::file::{IndexFile, IndexWrite};
+use crate::disk::{FileStat, Fingerprint};
+use crate::path::{iterate_ancestors, split_path, to_prefix};
+
+/// A tracked file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct IndexEntry {
+    pub file: FileState,
+    /// If the file on disk has this fingerprint, it equals `file`.
+    pub fingerprint: Option<Fingerprint>,
+}
+
+impl IndexEntry {
+    /// Whether `stat` proves that the file on disk equals [`Self::file`].
+    pub fn matches(&self, stat: &FileStat) -> bool {
+        self.fingerprint == Some(stat.get_fingerprint())
+    }
+}
+
+/// The tracked files directly in one directory, by name.
+pub type Directory = BTreeMap<Box<[u8]>, IndexEntry>;
+
+#[derive(Default)]
+pub struct Index {
+    /// The manifest whose tree the index lists.
+    manifest: Option<Id>,
+    /// By directory prefix. A directory with no file directly in it is absent.
+    directories: BTreeMap<Box<[u8]>, Directory>,
+    /// The encoded changes that [`IndexFile::prepare_write`] has not taken yet.
+    unsaved: file::ChangeLog,
+}
+
+impl Index {
+    pub fn manifest(&self) -> Option<Id> {
+        self.manifest
+    }
+
+    /// Records that the entries now list the tree of `manifest`.
+    pub fn set_manifest(&mut self, manifest: Option<Id>) {
+        self.manifest = manifest;
+    }
+
+    pub fn get(&self, path: &[u8]) -> Option<&IndexEntry> {
+        let (prefix, name) = split_path(path);
+        self.directories.get(prefix)?.get(name)
+    }
+
+    /// Returns the tracked state of `path`.
+    pub fn get_file(&self, path: &[u8]) -> Option<FileState> {
+        self.get(path).map(|entry| entry.file)
+    }
+
+    pub fn get_directory(&self, prefix: &[u8]) -> Option<&Directory> {
+        self.directories.get(prefix)
+    }
+
+    /// Iterates over the directories at and below `prefix` that directly hold a tracked file.
+    pub fn iterate_directories<'a>(
+        &'a self,
+        prefix: &[u8],
+    ) -> impl Iterator<Item = (&'a [u8], &'a Directory)> {
+        self.directories
+            .range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded))
+            .map(|(key, directory)| (&**key, directory))
+            .take_while(move |(key, _)| key.starts_with(prefix))
+    }
+
+    /// Whether any tracked file lies below `prefix`.
+    pub fn has_files_below(&self, prefix: &[u8]) -> bool {
+        self.iterate_directories(prefix).next().is_some()
+    }
+
+    /// Returns the topmost directory above `path` that has no tracked file below it.
+    pub fn find_untracked_ancestor<'a>(&self, path: &'a [u8]) -> Option<&'a [u8]> {
+        if self.directories.contains_key(split_path(path).0) {
+            return None;
+        }
+        iterate_ancestors(path).find(|ancestor| !self.has_files_below(&to_prefix(ancestor)))
+    }
+
+    /// Sets or removes the entry of `path`.
+    pub fn set(&mut self, path: &[u8], entry: Option<IndexEntry>) {
+        let (prefix, name) = split_path(path);
+        self.unsaved.append(prefix, name, entry);
+        self.apply(prefix, name, entry);
+    }
+
+    /// Records that `path` held `file` when it had `fingerprint`, if `file` is its tracked state.
+    pub fn confirm(&mut self, path: &[u8], file: FileState, fingerprint: Option<Fingerprint>) {
+        if self.get(path).is_some_and(|entry| entry.file == file && entry.fingerprint != fingerprint) {
+            self.set(path, Some(IndexEntry { file, fingerprint }));
+        }
+    }
+
+    fn apply(&mut self, prefix: &[u8], name: &[u8], entry: Option<IndexEntry>) {
+        match (self.directories.get_mut(prefix), entry) {
+            (Some(directory), Some(entry)) => match directory.get_mut(name) {
+                Some(existing) => *existing = entry,
+                None => drop(directory.insert(name.into(), entry)),
+            },
+            (None, Some(entry)) => {
+                drop(self.directories.insert(prefix.into(), [(name.into(), entry)].into()))
+            }
+            (Some(directory), None) => {
+                directory.remove(name);
+                if directory.is_empty() {
+                    self.directories.remove(prefix);
+                }
+            }
+            (None, None) => {}
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! The journal on disk: two files, each holding one whole journal with a generation number and a checksum.
+//!
+//! A write never goes to the file that holds the last fsynced journal, so a torn write loses only itself. The files
+//! are overwritten in place, so an fsync writes one block and needs no file system journal commit.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use weir_format::codec::{Reader, write_varint};
+
+use super::Journal;
+use crate::frame::{encode_frame, read_frame};
+
+const FILE_NAMES: [&str; 2] = ["journal-0", "journal-1"];
+/// It doubles as the format version: another version fails the checksum.
+const CHECKSUM_SEED: u64 = u64::from_le_bytes(*b"WEIRJNL1");
+const BLOCK_BYTES: usize = 4096;
+
+pub struct JournalFile {
+    files: [File; 2],
+    generation: u64,
+    /// The file that writes leave alone.
+    retained_index: usize,
+    /// False after opening: the previous process may have written the retained file without an fsync.
+    is_retained_synced: bool,
+}
+
+impl JournalFile {
+    /// Creates both files in `directory`, durably apart from their directory entries.
+    pub fn create(directory: &Path, journal: &Journal) -> io::Result<()> {
+        FILE_NAMES.iter().try_for_each(|name| {
+            let file = File::create(directory.join(name))?;
+            file.write_all_at(&encode_journal(journal, 0), 0)?;
+            file.sync_all()
+        })
+    }
+
+    /// Returns the newest valid journal in `directory`, or `None` if there is none.
+    pub fn open(directory: &Path) -> io::Result<Option<(Self, Journal)>> {
+        let [first, second] =
+            FILE_NAMES.map(|name| File::options().read(true).write(true).open(directory.join(name)));
+        let files = [first?, second?];
+        let mut journals = Vec::new();
+        for (file_index, mut file) in files.iter().enumerate() {
+            let mut bytes = Vec::new();
+            file.read_to_end(&mut bytes)?;
+            journals.extend(
+                decode_journal(&bytes).map(|(generation, journal)| (generation, file_index, journal)),
+            );
+        }
+        let newest = journals.into_iter().max_by_key(|&(generation, ..)| generation);
+        Ok(newest.map(|(generation, retained_index, journal)| {
+            (Self { files, generation, retained_index, is_retained_synced: false }, journal)
+        }))
+    }
+
+    /// Writes `journal` so that it survives the end of this process, but not necessarily a power loss.
+    pub fn write(&mut self, journal: &Journal) -> io::Result<()> {
+        if !self.is_retained_synced {
+            self.sync_file(self.retained_index)?;
+            self.is_retained_synced = true;
+        }
+        self.generation += 1;
+        #[cfg(test)]
+        crate::tests::faults::reach_fault_point()?;
+        self.files[1 - self.retained_index].write_all_at(&encode_journal(journal, self.generation), 0)
+    }
+
+    /// Returns after `journal` is fsynced.
+    pub fn write_durably(&mut self, journal: &Journal) -> io::Result<()> {
+        self.write(journal)?;
+        self.sync_file(1 - self.retained_index)?;
+        self.retained_index = 1 - self.retained_index;
+        Ok(())
+    }
+
+    fn sync_file(&self, file_index: usize) -> io::Result<()> {
+        #[cfg(test)]
+        return crate::tests::faults::sync_journal(&self.files[file_index], FILE_NAMES[file_index]);
+        #[cfg(not(test))]
+        self.files[file_index].sync_data()
+    }
+}
+
+fn encode_journal(journal: &Journal, generation: u64) -> Vec<u8> {
+    let mut body = Vec::new();
+    write_varint(&mut body, generation);
+    journal.write_to(&mut body);
+    let (mut frame, _) = encode_frame(&body, CHECKSUM_SEED);
+    // A whole block is written without reading it first.
+    frame.resize(frame.len().next_multiple_of(BLOCK_BYTES), 0);
+    frame
+}
+
+fn decode_journal(bytes: &[u8]) -> Option<(u64, Journal)> {
+    let mut reader = Reader::new(read_frame(&mut Reader::new(bytes), CHECKSUM_SEED)?.0);
+    Some((reader.read_varint("generation").ok()?, Journal::read_from(&mut reader).ok()?))
+}

@@ -1,0 +1,77 @@
+//! The working tree's only irreplaceable state: what is checked out, and which updates may not be on disk yet.
+
+mod encoding;
+mod file;
+
+use weir_format::{FileState, Id};
+use weir_history::{Change, Conflict};
+
+pub use self::encoding::{read_optional_id, write_optional_id};
+pub use self::file::JournalFile;
+
+/// What a working tree has checked out.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct TreeState {
+    /// The checked-out manifest, or `None` before the first commit or checkout.
+    pub id: Option<Id>,
+    /// The branch of the next commit.
+    pub branch: String,
+    pub merge: Option<PendingMerge>,
+}
+
+/// A merge or revert whose result is in the working tree and is not committed yet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PendingMerge {
+    /// The parents of the next commit. A revert has only the checked-out manifest.
+    pub parents: Vec<Id>,
+    /// The conflicts as the merge reported them. Editing a file does not remove it from the list.
+    pub conflicts: Vec<Conflict>,
+    /// The paths that the merge changed, sorted.
+    pub(crate) paths: Vec<Vec<u8>>,
+    /// The branch to return to on an abort.
+    pub(crate) previous_branch: String,
+}
+
+/// An update or commit whose files were not fsynced yet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Transition {
+    pub from: Option<Id>,
+    pub to: Option<Id>,
+    /// The paths at which the change on disk is not the one in the diff of `from` and `to`.
+    pub overrides: Vec<Change>,
+    /// The uncommitted files that the update was told to overwrite.
+    pub discarded: Vec<(Vec<u8>, FileState)>,
+}
+
+impl Transition {
+    /// Turns this into the transition that undoes it.
+    pub fn reverse(&mut self) {
+        std::mem::swap(&mut self.from, &mut self.to);
+        self.discarded.clear();
+        self.overrides.iter_mut().for_each(|change| std::mem::swap(&mut change.old, &mut change.new));
+    }
+}
+
+/// What remains to be done for the last transition.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Phase {
+    #[default]
+    Finished,
+    /// Its manifest is being stored. It writes no files.
+    Committing { previous: TreeState },
+    /// Its files are being written.
+    Updating { previous: TreeState },
+    /// It is the reverse of an update that failed, and its files are being written.
+    Undoing,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Journal {
+    /// The state after the last transition.
+    pub state: TreeState,
+    /// Oldest first.
+    pub transitions: Vec<Transition>,
+    pub phase: Phase,
+    /// Identifies the page cache that holds the files of `transitions`. If it changed, they may be lost.
+    pub cache_epoch: u64,
+}

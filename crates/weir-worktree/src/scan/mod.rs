@@ -1,0 +1,254 @@
+//! Finds the paths whose metadata does not prove that they equal the checked-out manifest.
+//!
+//! A full scan, a scan of named paths and a scan of what the watcher reported are the same code with another
+//! [`Scope`]. The scan runs in waves: the first takes every tracked directory from the index, and each later one the
+//! untracked directories that the previous one found.
+
+mod ignore;
+mod scope;
+mod watcher;
+
+use std::collections::BTreeMap;
+use std::os::fd::{AsFd, BorrowedFd};
+
+use rustix::fs::FileType;
+
+use self::ignore::IgnoreMatcher;
+pub use self::scope::Scope;
+use self::watcher::WatchRegistry;
+pub use self::watcher::Watcher;
+use crate::disk::{DirectoryCursor, FileStat, list_directory, open_directory, stat_at};
+use crate::error::IoContext;
+use crate::index::{Directory, Index, IndexEntry};
+use crate::parallel::map_parallel;
+use crate::path::{is_reserved, split_path, to_path, to_prefix};
+use crate::{Error, Result};
+
+const DIRECTORIES_PER_THREAD: usize = 16;
+
+/// A path that may have changed: an untracked file, or a tracked one that is absent or has other metadata.
+pub struct Candidate {
+    pub path: Vec<u8>,
+    /// `None` if there is no regular file or symlink at `path`.
+    pub stat: Option<FileStat>,
+}
+
+#[derive(Default)]
+pub struct ScanResult {
+    /// In path order.
+    pub candidates: Vec<Candidate>,
+    /// Files that can change without an event in their directory, since they have another name.
+    hard_linked_paths: Vec<Vec<u8>>,
+    subdirectory_prefixes: Vec<Vec<u8>>,
+}
+
+/// The inputs of a scan.
+#[derive(Clone, Copy)]
+pub struct Scanner<'a> {
+    pub root: BorrowedFd<'a>,
+    pub index: &'a Index,
+    /// Makes this a background scan: it uses one thread, and fails with [`Error::Interrupted`] once this is true.
+    pub should_stop: Option<&'a (dyn Fn() -> bool + Sync)>,
+}
+
+/// Some names of a directory, or all of them.
+struct Task<'a> {
+    prefix: &'a [u8],
+    names: Option<Vec<&'a [u8]>>,
+}
+
+impl Scanner<'_> {
+    /// Examines everything in `scope`.
+    pub fn scan(&self, scope: &Scope) -> Result<ScanResult> {
+        self.scan_and_watch(scope, None)
+    }
+
+    /// Also adds a watch to each directory before listing it.
+    fn scan_and_watch(&self, scope: &Scope, watches: Option<&WatchRegistry>) -> Result<ScanResult> {
+        let mut result = ScanResult::default();
+        let mut prefixes = self.run_wave(&self.plan_first_wave(scope), watches, &mut result)?;
+        while !prefixes.is_empty() {
+            let tasks: Vec<Task<'_>> = prefixes.iter().map(|prefix| Task { prefix, names: None }).collect();
+            prefixes = self.run_wave(&tasks, watches, &mut result)?;
+        }
+        result.candidates.sort_unstable_by(|left, right| left.path.cmp(&right.path));
+        Ok(result)
+    }
+
+    fn plan_first_wave<'a>(&'a self, scope: &'a Scope) -> Vec<Task<'a>> {
+        let mut tasks = Vec::new();
+        let mut names_by_prefix: BTreeMap<&[u8], Vec<&[u8]>> = BTreeMap::new();
+        for path in scope.iterate_roots() {
+            let (prefix, name) = split_path(path);
+            if !path.is_empty() {
+                names_by_prefix.entry(prefix).or_default().push(name);
+            } else if self.index.get_directory(b"").is_none() {
+                tasks.push(Task { prefix, names: None });
+            }
+            let subtree_prefix = to_prefix(path);
+            let directories = self.index.iterate_directories(&subtree_prefix);
+            tasks.extend(directories.map(|(prefix, _)| Task { prefix, names: None }));
+        }
+        tasks.extend(names_by_prefix.into_iter().map(|(prefix, names)| Task { prefix, names: Some(names) }));
+        tasks
+    }
+
+    /// Adds the findings of `tasks` to `result`, and returns the directories of the next wave.
+    fn run_wave(
+        &self,
+        tasks: &[Task<'_>],
+        watches: Option<&WatchRegistry>,
+        result: &mut ScanResult,
+    ) -> Result<Vec<Vec<u8>>> {
+        let make_state = || (DirectoryCursor::new(self.root), IgnoreMatcher::new(self.root));
+        let tasks_per_thread = if self.should_stop.is_some() { usize::MAX } else { DIRECTORIES_PER_THREAD };
+        let task_results = map_parallel(tasks, tasks_per_thread, make_state, |(cursor, ignore), task| {
+            if self.should_stop.is_some_and(|should_stop| should_stop()) {
+                return Err(Error::Interrupted);
+            }
+            let mut scan = DirectoryScan {
+                index: self.index,
+                prefix: task.prefix,
+                tracked: self.index.get_directory(task.prefix),
+                ignore,
+                result: ScanResult::default(),
+            };
+            match &task.names {
+                Some(names) => scan.examine_names(cursor, names)?,
+                None => scan.examine_all(cursor, watches)?,
+            }
+            Ok(scan.result)
+        })?;
+        let mut prefixes = Vec::new();
+        for task_result in task_results {
+            result.candidates.extend(task_result.candidates);
+            result.hard_linked_paths.extend(task_result.hard_linked_paths);
+            prefixes.extend(task_result.subdirectory_prefixes);
+        }
+        Ok(prefixes)
+    }
+}
+
+/// The scan of one directory.
+struct DirectoryScan<'a, 'root> {
+    index: &'a Index,
+    prefix: &'a [u8],
+    tracked: Option<&'a Directory>,
+    ignore: &'a mut IgnoreMatcher<'root>,
+    result: ScanResult,
+}
+
+impl DirectoryScan<'_, '_> {
+    fn examine_names(&mut self, cursor: &mut DirectoryCursor<'_>, names: &[&[u8]]) -> Result<()> {
+        let directory = cursor.find(self.prefix)?;
+        for name in names {
+            match (self.tracked.and_then(|tracked| tracked.get(*name)), directory) {
+                (Some(entry), _) => self.examine_tracked(directory, name, entry)?,
+                (None, Some(directory)) => self.examine_untracked(directory, name, FileType::Unknown)?,
+                (None, None) => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn examine_all(
+        &mut self,
+        cursor: &mut DirectoryCursor<'_>,
+        watches: Option<&WatchRegistry>,
+    ) -> Result<()> {
+        let path = to_path(self.prefix);
+        let (parent_prefix, name) = split_path(path);
+        let directory = match cursor.find(parent_prefix)? {
+            Some(parent) => open_directory(parent, name).in_operation("open directory", path)?,
+            None => None,
+        };
+        let directory = directory.as_ref().map(AsFd::as_fd);
+        if let Some(directory) = directory {
+            if let Some(watches) = watches {
+                watches.add_watch(directory, self.prefix);
+            }
+            list_directory(directory, self.prefix, |name, file_type| {
+                if self.tracked.is_some_and(|tracked| tracked.contains_key(name)) {
+                    return Ok(());
+                }
+                self.examine_untracked(directory, name, file_type)
+            })?;
+        }
+        let mut entries = self.tracked.into_iter().flatten();
+        entries.try_for_each(|(name, entry)| self.examine_tracked(directory, name, entry))
+    }
+
+    fn examine_tracked(
+        &mut self,
+        directory: Option<BorrowedFd<'_>>,
+        name: &[u8],
+        entry: &IndexEntry,
+    ) -> Result<()> {
+        let stat = match directory {
+            Some(directory) => self.stat_name(directory, name)?,
+            None => None,
+        };
+        if stat.is_some_and(|stat| stat.is_hard_linked()) {
+            self.result.hard_linked_paths.push([self.prefix, name].concat());
+        }
+        if !stat.is_some_and(|stat| entry.matches(&stat)) {
+            let path = [self.prefix, name].concat();
+            if stat.is_some_and(|stat| stat.is_directory()) {
+                self.examine_subdirectory(&path)?;
+            }
+            self.result
+                .candidates
+                .push(Candidate { path, stat: stat.filter(|stat| stat.get_mode().is_some()) });
+        }
+        Ok(())
+    }
+
+    fn examine_untracked(
+        &mut self,
+        directory: BorrowedFd<'_>,
+        name: &[u8],
+        file_type: FileType,
+    ) -> Result<()> {
+        if is_reserved(name) {
+            return Ok(());
+        }
+        let path = [self.prefix, name].concat();
+        if file_type == FileType::Directory {
+            return self.examine_subdirectory(&path);
+        }
+        if file_type != FileType::Unknown && self.ignore.is_ignored(&path, false)? {
+            return Ok(());
+        }
+        let Some(stat) = self.stat_name(directory, name)? else { return Ok(()) };
+        if stat.is_directory() {
+            return self.examine_subdirectory(&path);
+        }
+        if stat.get_mode().is_some()
+            && (file_type != FileType::Unknown || !self.ignore.is_ignored(&path, false)?)
+        {
+            if stat.is_hard_linked() {
+                self.result.hard_linked_paths.push(path.clone());
+            }
+            self.result.candidates.push(Candidate { path, stat: Some(stat) });
+        }
+        Ok(())
+    }
+
+    fn examine_subdirectory(&mut self, path: &[u8]) -> Result<()> {
+        let prefix = to_prefix(path);
+        let is_needed = match self.index.iterate_directories(&prefix).next() {
+            // A directory that directly holds tracked files was in the first wave.
+            Some((first_tracked_prefix, _)) => first_tracked_prefix != prefix,
+            None => !self.ignore.is_ignored(path, true)?,
+        };
+        if is_needed {
+            self.result.subdirectory_prefixes.push(prefix);
+        }
+        Ok(())
+    }
+
+    fn stat_name(&self, directory: BorrowedFd<'_>, name: &[u8]) -> Result<Option<FileStat>> {
+        stat_at(directory, name)
+            .or_else(|error| Err(error).in_operation("stat", &[self.prefix, name].concat()))
+    }
+}

@@ -1,0 +1,54 @@
+//! The part of the tree that a scan examines.
+
+use std::collections::BTreeSet;
+
+use crate::path::iterate_ancestors;
+
+/// A set of paths, each of which stands for everything at and below it. The empty path is the whole tree.
+#[derive(Clone, Debug, Default)]
+pub struct Scope(BTreeSet<Vec<u8>>);
+
+impl Scope {
+    /// The whole tree.
+    pub fn all() -> Self {
+        Self([Vec::new()].into())
+    }
+
+    /// The given paths, or the whole tree if there are none.
+    pub fn from_arguments(paths: &[Vec<u8>]) -> Self {
+        if paths.is_empty() { Self::all() } else { paths.iter().cloned().collect() }
+    }
+
+    pub fn is_all(&self) -> bool {
+        self.0.first().is_some_and(Vec::is_empty)
+    }
+
+    pub fn insert(&mut self, path: &[u8]) {
+        if path.is_empty() {
+            *self = Self::all();
+        } else if !self.is_all() && !self.0.contains(path) {
+            self.0.insert(path.to_vec());
+        }
+    }
+
+    /// Whether `path` is at or below one of the paths.
+    pub fn contains(&self, path: &[u8]) -> bool {
+        self.0.contains(path) || self.contains_ancestor(path)
+    }
+
+    /// Iterates in order over the paths that are not below another.
+    pub fn iterate_roots(&self) -> impl Iterator<Item = &[u8]> {
+        self.0.iter().map(Vec::as_slice).filter(|path| !self.contains_ancestor(path))
+    }
+
+    fn contains_ancestor(&self, path: &[u8]) -> bool {
+        !path.is_empty()
+            && (self.is_all() || iterate_ancestors(path).any(|ancestor| self.0.contains(ancestor)))
+    }
+}
+
+impl FromIterator<Vec<u8>> for Scope {
+    fn from_iter<Paths: IntoIterator<Item = Vec<u8>>>(paths: Paths) -> Self {
+        Self(paths.into_iter().collect())
+    }
+}

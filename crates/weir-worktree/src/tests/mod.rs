@@ -1,0 +1,3 @@
+//! Tests that need the fault injection points inside this crate.
+
+pub mod faults;

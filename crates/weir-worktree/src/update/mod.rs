@@ -1,0 +1,185 @@
+//! Changes the files on disk as one transaction.
+//!
+//! 1. [`plan`] looks at every path, and refuses if uncommitted work is in the way.
+//! 2. The journal records the transition, with the only fsync.
+//! 3. [`write`] writes and deletes files, without syncing them.
+//! 4. The journal records the end, without an fsync.
+//!
+//! If step 3 fails, [`recovery`] undoes it. After a crash it finishes the update, and after a power loss it also
+//! checks the files of every transition that [`crate::flush`] has not made durable.
+
+mod plan;
+mod recovery;
+mod torn;
+mod write;
+
+use std::collections::BTreeMap;
+use std::os::fd::AsFd;
+
+use weir_format::{FileState, Manifest};
+use weir_history::Change;
+
+pub use self::plan::Overwrite;
+use self::plan::{Found, Plan, Step};
+use self::write::{Prefetched, execute_plan, prefetch_content};
+use crate::disk::Fingerprint;
+use crate::journal::{Phase, Transition, TreeState};
+use crate::open_tree::OpenTree;
+use crate::{Context, Error, Result};
+
+/// A change of the working tree.
+pub struct Update<'a> {
+    pub state: TreeState,
+    /// The diff from the checked-out manifest to that of `state`.
+    pub changes: Vec<Change>,
+    /// What may be overwritten at the paths of `changes`.
+    pub overwrite: Overwrite,
+    /// Further paths to write or delete, with what may be overwritten there. They take precedence over `changes`.
+    pub overrides: BTreeMap<Vec<u8>, (Option<FileState>, Overwrite)>,
+    /// The manifest of `state`, if it must be stored first.
+    pub new_manifest: Option<&'a Manifest>,
+}
+
+impl Update<'_> {
+    /// Returns an update to `state` that changes no file.
+    pub fn new(state: TreeState) -> Self {
+        let overrides = BTreeMap::new();
+        Self { state, changes: Vec::new(), overwrite: Overwrite::Nothing, overrides, new_manifest: None }
+    }
+
+    fn list_steps(&self) -> Vec<Step<'_>> {
+        let changes = self.changes.iter().filter(|change| !self.overrides.contains_key(&change.path));
+        let mut steps: Vec<Step<'_>> = changes
+            .map(|change| Step { path: &change.path, new: change.new, overwrite: self.overwrite })
+            .chain(self.overrides.iter().map(|(path, &(new, overwrite))| Step { path, new, overwrite }))
+            .collect();
+        steps.sort_by_key(|step| step.path);
+        steps
+    }
+}
+
+impl OpenTree {
+    /// Applies `update` whole, or leaves the tree as it was. Returns how many files were written or deleted.
+    pub fn apply_update(&mut self, context: Context<'_>, update: Update<'_>) -> Result<usize> {
+        if update.state == *self.state() && update.overrides.is_empty() {
+            return Ok(0);
+        }
+        let plan = self.plan_update(context, &update.list_steps())?;
+        let mut prefetched = Prefetched::new();
+        if update.new_manifest.is_none() {
+            plan.check_content_is_stored(context)?;
+            prefetched = prefetch_content(context, &plan)?;
+        }
+        let transition = self.describe_transition(&update, &plan);
+        self.unsynced_paths.extend(plan.actions.iter().map(|action| &*action.path));
+        self.begin_transition(update.state.clone(), transition, |previous| Phase::Updating { previous })?;
+        update.new_manifest.into_iter().try_for_each(|manifest| store_manifest(context, manifest))?;
+
+        let fingerprints = match execute_plan(context, self.root.as_fd(), &plan, &prefetched) {
+            Ok(fingerprints) => fingerprints,
+            Err(error) => return Err(self.undo_failed_update(context, error)),
+        };
+        self.update_index(&update, &plan, &fingerprints);
+        self.finish_transition()?;
+        Ok(plan.count_changed_files())
+    }
+
+    /// Stores `manifest`, whose `changes` are already on disk with `fingerprints`, and checks it out.
+    pub fn apply_commit(
+        &mut self,
+        context: Context<'_>,
+        manifest: &Manifest,
+        changes: &[Change],
+        fingerprints: &[Option<Fingerprint>],
+    ) -> Result<()> {
+        let id = Some(manifest.id());
+        let state = TreeState { id, branch: manifest.header().branch.clone(), merge: None };
+        let transition =
+            Transition { from: self.state().id, to: id, overrides: Vec::new(), discarded: Vec::new() };
+        self.unsynced_paths.extend(changes.iter().map(|change| change.path.as_slice()));
+        self.begin_transition(state, transition, |previous| Phase::Committing { previous })?;
+        store_manifest(context, manifest)?;
+        self.move_index(id, changes.iter().zip(fingerprints.iter().copied()));
+        self.finish_transition()
+    }
+
+    /// Lists what recovery cannot derive from the diff of the two manifests.
+    fn describe_transition(&self, update: &Update<'_>, plan: &Plan<'_>) -> Transition {
+        let mut transition = Transition {
+            from: self.state().id,
+            to: update.state.id,
+            overrides: Vec::new(),
+            discarded: Vec::new(),
+        };
+        let mut changes = update.changes.iter().peekable();
+        for action in &plan.actions {
+            let is_override = match changes.next_if(|change| *change.path == *action.path) {
+                Some(change) => (change.old, change.new) != (action.old, action.new),
+                None => action.is_needed(),
+            };
+            if is_override {
+                transition.overrides.push(Change {
+                    path: action.path.to_vec(),
+                    old: action.old,
+                    new: action.new,
+                });
+            }
+            if let Found::File { file: Some(file), .. } = action.found
+                && action.old != Some(file)
+            {
+                transition.discarded.push((action.path.to_vec(), file));
+            }
+        }
+        transition
+    }
+
+    /// From here until [`Self::finish_transition`], an early return leaves the rest to the next command's recovery.
+    fn begin_transition(
+        &mut self,
+        state: TreeState,
+        transition: Transition,
+        make_phase: fn(TreeState) -> Phase,
+    ) -> Result<()> {
+        self.is_recovered = false;
+        self.journal.transitions.push(transition);
+        self.journal.phase = make_phase(std::mem::replace(&mut self.journal.state, state));
+        self.save_journal_durably()
+    }
+
+    fn finish_transition(&mut self) -> Result<()> {
+        self.journal.phase = Phase::Finished;
+        self.save_journal()?;
+        self.is_recovered = true;
+        Ok(())
+    }
+
+    fn undo_failed_update(&mut self, context: Context<'_>, error: Error) -> Error {
+        match self.begin_undo().and_then(|()| self.recover(context)) {
+            Ok(()) => error,
+            Err(_) => Error::UpdateIncomplete(Box::new(error)),
+        }
+    }
+
+    /// `fingerprints` has one element for each action of `plan`.
+    fn update_index(&mut self, update: &Update<'_>, plan: &Plan<'_>, fingerprints: &[Option<Fingerprint>]) {
+        let mut results = plan.actions.iter().zip(fingerprints);
+        let changes = update.changes.iter().map(|change| {
+            let result = results.find(|(action, _)| *action.path == *change.path);
+            (
+                change,
+                result.and_then(|(action, fingerprint)| fingerprint.filter(|_| action.new == change.new)),
+            )
+        });
+        self.move_index(update.state.id, changes);
+        for (action, &fingerprint) in plan.actions.iter().zip(fingerprints) {
+            if let Some(file) = action.new.filter(|_| update.overrides.contains_key(&*action.path)) {
+                self.index.confirm(&action.path, file, fingerprint);
+            }
+        }
+    }
+}
+
+fn store_manifest(context: Context<'_>, manifest: &Manifest) -> Result<()> {
+    context.sink.write_manifest(manifest)?;
+    Ok(context.sink.flush()?)
+}

@@ -1,0 +1,239 @@
+//! Decides, without changing anything, what an update does at each path and whether it may.
+
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+use std::os::fd::AsFd;
+
+use rustix::fs::FileType;
+use weir_format::{FileState, Kind, Reference};
+use weir_history::{History, HistoryError};
+
+use crate::disk::{
+    DirectoryCursor, FileStat, Fingerprint, Lookup, Timestamp, hash_path, list_directory, open_directory,
+    stat_at,
+};
+use crate::error::IoContext;
+use crate::open_tree::OpenTree;
+use crate::parallel::map_parallel;
+use crate::path::{is_reserved, split_path, to_prefix};
+use crate::{Context, Error, Result};
+
+const STEPS_PER_THREAD: usize = 128;
+
+/// The uncommitted work that a step may destroy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Overwrite {
+    Nothing,
+    /// The file at the step's own path.
+    File,
+    /// Also files in place of its directories, and a directory in its place unless that holds a repository.
+    Anything,
+}
+
+/// A path and what it must hold.
+pub struct Step<'a> {
+    pub path: &'a [u8],
+    pub new: Option<FileState>,
+    pub overwrite: Overwrite,
+}
+
+/// What is on disk at a path.
+#[derive(Clone, Copy)]
+pub enum Found {
+    Absent,
+    /// The first `path_length` bytes of the path name something that is not a directory.
+    Blocked {
+        path_length: usize,
+    },
+    Directory,
+    /// Anything else. `file` is `None` for a special file.
+    File {
+        stat: FileStat,
+        file: Option<FileState>,
+        fingerprint: Option<Fingerprint>,
+    },
+}
+
+pub struct Action<'a> {
+    pub path: Cow<'a, [u8]>,
+    pub found: Found,
+    /// What undoing the action writes: the file that was found if the repository has it, or else the tracked one.
+    pub old: Option<FileState>,
+    pub new: Option<FileState>,
+}
+
+impl Action<'_> {
+    /// Whether the disk differs from [`Self::new`].
+    pub fn is_needed(&self) -> bool {
+        match self.found {
+            Found::File { file, .. } => file.is_none() || file != self.new,
+            _ => self.new.is_some(),
+        }
+    }
+}
+
+pub struct Plan<'a> {
+    /// In path order.
+    pub actions: Vec<Action<'a>>,
+}
+
+impl Plan<'_> {
+    pub fn count_changed_files(&self) -> usize {
+        self.actions.iter().filter(|action| action.is_needed()).count()
+    }
+
+    /// Fails if the repository lacks any content that the plan writes.
+    pub fn check_content_is_stored(&self, context: Context<'_>) -> Result<()> {
+        let check_action = |(): &mut (), action: &Action<'_>| match action.new.filter(|_| action.is_needed())
+        {
+            Some(file) => check_is_stored(context.history, file.content)
+                .map_err(|error| Error::from_content(&action.path, error)),
+            None => Ok(()),
+        };
+        map_parallel(&self.actions, 4 * STEPS_PER_THREAD, || (), check_action).map(drop)
+    }
+}
+
+fn check_is_stored(history: &History, content: Reference) -> Result<(), HistoryError> {
+    let repository = history.repository();
+    if content.kind == Kind::Blob {
+        return repository.contains_artifact(content)?.then_some(()).ok_or(HistoryError::Missing(content));
+    }
+    repository.read_artifact(content)?.references().try_for_each(|chunk| check_is_stored(history, chunk))
+}
+
+impl OpenTree {
+    /// Plans `steps`, which are in path order, or fails with every path at which uncommitted work is in the way.
+    pub(super) fn plan_update<'a>(&self, context: Context<'_>, steps: &[Step<'a>]) -> Result<Plan<'a>> {
+        let read_time = self.read_clock()?;
+        let plan_step = |cursor: &mut _, step| self.plan_step(context, cursor, step, read_time);
+        let planned = map_parallel(steps, STEPS_PER_THREAD, || self.create_cursor(), plan_step)?;
+        let mut refused_paths: BTreeSet<Vec<u8>> = planned
+            .iter()
+            .filter(|(_, is_allowed)| !is_allowed)
+            .map(|(action, _)| action.path.to_vec())
+            .collect();
+        let mut plan = Plan { actions: planned.into_iter().map(|(action, _)| action).collect() };
+
+        let mut forced_paths = BTreeSet::new();
+        for (action, step) in plan.actions.iter().zip(steps) {
+            for path in self.list_obstacles(&plan, action)? {
+                let may_delete = step.overwrite == Overwrite::Anything && !is_reserved(split_path(&path).1);
+                if may_delete { &mut forced_paths } else { &mut refused_paths }.insert(path);
+            }
+        }
+        if !refused_paths.is_empty() {
+            return Err(Error::UncommittedChanges(refused_paths.into_iter().collect()));
+        }
+        if !forced_paths.is_empty() {
+            let mut cursor = self.create_cursor();
+            for path in forced_paths {
+                let found = inspect_path(&mut cursor, &path, read_time, |_| None)?;
+                plan.actions.push(Action { path: path.into(), found, old: None, new: None });
+            }
+            plan.actions.sort_by(|left, right| left.path.cmp(&right.path));
+        }
+        Ok(plan)
+    }
+
+    /// Returns the action, and whether it destroys only what the step may overwrite.
+    fn plan_step<'a>(
+        &self,
+        context: Context<'_>,
+        cursor: &mut DirectoryCursor<'_>,
+        step: &Step<'a>,
+        read_time: Timestamp,
+    ) -> Result<(Action<'a>, bool)> {
+        let entry = self.index.get(step.path);
+        let tracked = entry.map(|entry| entry.file);
+        let identify = |stat: &FileStat| entry.filter(|entry| entry.matches(stat)).map(|entry| entry.file);
+        let found = inspect_path(cursor, step.path, read_time, identify)?;
+        let (old, is_clean) = match found {
+            Found::File { file: None, .. } => (tracked, false),
+            Found::File { file: Some(file), .. } => {
+                let is_clean = [tracked, step.new].contains(&Some(file));
+                let is_stored = is_clean || check_is_stored(context.history, file.content).is_ok();
+                (if is_stored { Some(file) } else { tracked }, is_clean)
+            }
+            // Writing a tracked file that was deleted would undo the deletion.
+            _ => (None, tracked.is_none() || step.new.is_none()),
+        };
+        let action = Action { path: step.path.into(), found, old, new: step.new };
+        Ok((action, is_clean || step.overwrite != Overwrite::Nothing))
+    }
+
+    /// Returns the files above or below the path of `action` that prevent it and that `plan` does not delete.
+    pub(super) fn list_obstacles(&self, plan: &Plan<'_>, action: &Action<'_>) -> Result<Vec<Vec<u8>>> {
+        let mut paths = match (action.new, action.found) {
+            (Some(_), Found::Blocked { path_length }) => vec![action.path[..path_length].to_vec()],
+            (Some(_), Found::Directory) => list_subtree(&mut self.create_cursor(), &action.path)?.file_paths,
+            _ => Vec::new(),
+        };
+        paths.retain(|path| {
+            let index = plan.actions.binary_search_by(|other| (*other.path).cmp(path));
+            !index.is_ok_and(|index| plan.actions[index].new.is_none())
+        });
+        Ok(paths)
+    }
+}
+
+/// Finds what `path` holds. The content is hashed unless `identify` knows it from the metadata.
+pub fn inspect_path(
+    cursor: &mut DirectoryCursor<'_>,
+    path: &[u8],
+    read_time: Timestamp,
+    identify: impl FnOnce(&FileStat) -> Option<FileState>,
+) -> Result<Found> {
+    let (prefix, name) = split_path(path);
+    let stat = match cursor.look_up(prefix)? {
+        Lookup::Found(directory) => stat_at(directory, name).in_operation("stat", path)?,
+        Lookup::Absent => None,
+        Lookup::Blocked { path_length } => return Ok(Found::Blocked { path_length }),
+    };
+    let Some(stat) = stat else { return Ok(Found::Absent) };
+    if stat.is_directory() {
+        return Ok(Found::Directory);
+    }
+    if let Some(file) = identify(&stat) {
+        return Ok(Found::File { stat, file: Some(file), fingerprint: Some(stat.get_fingerprint()) });
+    }
+    let hashed = if stat.get_mode().is_some() { hash_path(cursor, path, read_time)? } else { None };
+    let fingerprint = hashed.and_then(|(_, fingerprint)| fingerprint);
+    Ok(Found::File { stat, file: hashed.map(|(file, _)| file), fingerprint })
+}
+
+/// Everything at and below a directory. A `.git` or `.weir` directory counts as a file.
+#[derive(Default)]
+pub struct Subtree {
+    pub file_paths: Vec<Vec<u8>>,
+    pub directory_paths: Vec<Vec<u8>>,
+}
+
+pub fn list_subtree(cursor: &mut DirectoryCursor<'_>, path: &[u8]) -> Result<Subtree> {
+    let mut subtree = Subtree::default();
+    let mut pending_paths = vec![path.to_vec()];
+    while let Some(path) = pending_paths.pop() {
+        let (parent_prefix, name) = split_path(&path);
+        let Some(parent) = cursor.find(parent_prefix)? else { continue };
+        let Some(directory) = open_directory(parent, name).in_operation("open directory", &path)? else {
+            continue;
+        };
+        let prefix = to_prefix(&path);
+        list_directory(directory.as_fd(), &prefix, |name, file_type| {
+            let child_path = [&prefix, name].concat();
+            let is_directory = match file_type {
+                FileType::Unknown => {
+                    let stat = stat_at(directory.as_fd(), name).in_operation("stat", &child_path)?;
+                    stat.is_some_and(|stat| stat.is_directory())
+                }
+                file_type => file_type == FileType::Directory,
+            };
+            let paths =
+                if is_directory && !is_reserved(name) { &mut pending_paths } else { &mut subtree.file_paths };
+            paths.push(child_path);
+            Ok(())
+        })?;
+        subtree.directory_paths.push(path);
+    }
+    Ok(subtree)
+}

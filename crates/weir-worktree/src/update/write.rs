@@ -1,0 +1,229 @@
+//! Carries out a plan: deletes files, removes emptied directories, and writes files.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::Write;
+use std::os::fd::BorrowedFd;
+
+use bytes::Bytes;
+use rustix::fs::{AtFlags, OFlags, Timespec, Timestamps, UTIME_OMIT};
+use rustix::io::Errno;
+use rustix::time::{ClockId, clock_gettime};
+use weir_format::{FileState, Kind, Mode};
+
+use super::plan::{Action, Found, Plan, list_subtree};
+use crate::disk::{DirectoryCursor, FileStat, Fingerprint, stat_at};
+use crate::error::IoContext;
+use crate::parallel::map_parallel;
+use crate::path::{iterate_ancestors, split_path, to_prefix};
+use crate::{Context, Error, Result};
+
+const FILES_PER_THREAD: usize = 12;
+/// An update of at most this many files reads their blobs first, so that a damaged one leaves even the timestamps
+/// alone. A larger one reads each blob as it writes it, which keeps it in the CPU cache, and relies on the undo.
+const MAX_PREFETCH_COUNT: usize = 2 * FILES_PER_THREAD;
+
+/// The blob that each action of a plan writes, if it was read ahead.
+pub type Prefetched = Vec<Option<Bytes>>;
+
+pub fn prefetch_content(context: Context<'_>, plan: &Plan<'_>) -> Result<Prefetched> {
+    let actions = if plan.actions.len() <= MAX_PREFETCH_COUNT { &plan.actions[..] } else { &[] };
+    let read_action_blob = |action: &Action<'_>| {
+        let file = action.new.filter(|file| file.content.kind == Kind::Blob && action.is_needed());
+        file.map(|file| read_blob(context, &action.path, file)).transpose()
+    };
+    actions.iter().map(read_action_blob).collect()
+}
+
+/// Returns the fingerprint of each action's file afterwards, where that proves its content.
+pub fn execute_plan(
+    context: Context<'_>,
+    root: BorrowedFd<'_>,
+    plan: &Plan<'_>,
+    prefetched: &[Option<Bytes>],
+) -> Result<Vec<Option<Fingerprint>>> {
+    let create_cursor = || DirectoryCursor::new(root);
+    let deletions: Vec<&Action<'_>> = plan.actions.iter().filter(|action| action.new.is_none()).collect();
+    map_parallel(&deletions, FILES_PER_THREAD, create_cursor, |cursor, action| {
+        match (action.found, cursor.find(split_path(&action.path).0)?) {
+            (Found::File { stat, .. }, Some(directory)) => unlink_file(directory, &action.path, &stat),
+            _ => Ok(()),
+        }
+    })?;
+    remove_directories(&mut create_cursor(), plan)?;
+
+    let report_progress = context.start_progress(plan.actions.len());
+    let indexed_actions: Vec<(usize, &Action<'_>)> = plan.actions.iter().enumerate().collect();
+    map_parallel(&indexed_actions, FILES_PER_THREAD, create_cursor, |cursor, &(index, action)| {
+        report_progress();
+        match (action.new, action.found) {
+            (None, _) => Ok(None),
+            (Some(_), Found::File { fingerprint, .. }) if !action.is_needed() => Ok(fingerprint),
+            (Some(file), _) => {
+                write_file(context, cursor, action, file, prefetched.get(index).cloned().flatten())
+            }
+        }
+    })
+}
+
+/// Removes the directories that deletions left empty, and those that files replace.
+fn remove_directories(cursor: &mut DirectoryCursor<'_>, plan: &Plan<'_>) -> Result<()> {
+    let is_refilled = |path: &[u8]| {
+        let prefix = to_prefix(path);
+        let start = plan.actions.partition_point(|action| *action.path < *prefix);
+        let mut below = plan.actions[start..].iter().take_while(|action| action.path.starts_with(&prefix));
+        below.any(|action| action.new.is_some())
+    };
+    let mut replaced_paths = Vec::new();
+    let mut paths = BTreeSet::new();
+    for action in &plan.actions {
+        match (action.new, action.found) {
+            (None, _) => paths.extend(iterate_ancestors(&action.path)),
+            (Some(_), Found::Directory) => {
+                replaced_paths.extend(list_subtree(cursor, &action.path)?.directory_paths)
+            }
+            _ => {}
+        }
+    }
+    paths.retain(|path| !is_refilled(path));
+    paths.extend(replaced_paths.iter().map(Vec::as_slice));
+    for path in paths.into_iter().rev() {
+        let (prefix, name) = split_path(path);
+        if let Some(parent) = cursor.find(prefix)? {
+            reach_fault_point(path)?;
+            // A directory that is not empty stays. If it is in the way, creating the file reports that.
+            let _ = rustix::fs::unlinkat(parent, name, AtFlags::REMOVEDIR);
+        }
+    }
+    Ok(())
+}
+
+fn write_file(
+    context: Context<'_>,
+    cursor: &mut DirectoryCursor<'_>,
+    action: &Action<'_>,
+    file: FileState,
+    prefetched_blob: Option<Bytes>,
+) -> Result<Option<Fingerprint>> {
+    let path: &[u8] = &action.path;
+    let blob = match prefetched_blob {
+        None if file.content.kind == Kind::Blob => Some(read_blob(context, path, file)?),
+        blob => blob,
+    };
+    let directory = cursor.create(split_path(path).0)?;
+    if let Found::File { stat, file: found_file, .. } = action.found {
+        // Overwriting frees no blocks and no inode, which makes it 3 to 25 times faster than replacing
+        // (journal/checkout-writes.md). A running script or another hard link would see it, so those are replaced.
+        // So is content that the repository lacks, since recovery could not recognize its remains.
+        let is_plain =
+            file.mode == Mode::File && stat.get_mode() == Some(Mode::File) && !stat.is_hard_linked();
+        if let Some(blob) =
+            blob.as_ref().filter(|_| is_plain && found_file.is_some() && found_file == action.old)
+            && let Ok(output) = open_for_writing(directory, path, OFlags::NONBLOCK, 0)
+        {
+            return overwrite_file(output, path, &stat, blob);
+        }
+        unlink_file(directory, path, &stat)?;
+    }
+    reach_fault_point(path)?;
+    if let (Mode::Symlink, Some(target)) = (file.mode, &blob) {
+        return create_symlink(directory, path, target);
+    }
+    let permissions = if file.mode == Mode::Executable { 0o777 } else { 0o666 };
+    let mut output = match open_for_writing(directory, path, OFlags::CREATE | OFlags::EXCL, permissions) {
+        Err(Errno::EXIST) => return Err(Error::ConcurrentModification(path.to_vec())),
+        result => result.in_operation("create", path)?,
+    };
+    match blob {
+        Some(blob) => write_bytes(&mut output, path, &blob)?,
+        None => {
+            let to_error = |error| Error::from_content(path, error);
+            for chunk in context.history.read_chunks(file.content).map_err(to_error)? {
+                write_bytes(&mut output, path, &chunk.map_err(to_error)?)?;
+            }
+        }
+    }
+    finish_file(&output, path)
+}
+
+fn read_blob(context: Context<'_>, path: &[u8], file: FileState) -> Result<Bytes> {
+    context.history.read_blob(file.content.id).map_err(|error| Error::from_content(path, error))
+}
+
+fn open_for_writing(
+    directory: BorrowedFd<'_>,
+    path: &[u8],
+    flags: OFlags,
+    permissions: u32,
+) -> rustix::io::Result<File> {
+    let flags = flags | OFlags::WRONLY | OFlags::NOFOLLOW | OFlags::NOCTTY | OFlags::CLOEXEC;
+    rustix::fs::openat(directory, split_path(path).1, flags, permissions.into()).map(File::from)
+}
+
+/// `O_TRUNC` is not used: on ext4 it frees the blocks and makes `close` start a writeback.
+fn overwrite_file(
+    mut output: File,
+    path: &[u8],
+    planned: &FileStat,
+    content: &[u8],
+) -> Result<Option<Fingerprint>> {
+    check_unmodified(path, planned, &rustix::fs::fstat(&output).in_operation("stat", path)?.into())?;
+    write_bytes(&mut output, path, content)?;
+    if planned.size > content.len() as u64 {
+        reach_fault_point(path)?;
+        output.set_len(content.len() as u64).in_operation("truncate", path)?;
+    }
+    finish_file(&output, path)
+}
+
+fn write_bytes(output: &mut File, path: &[u8], content: &[u8]) -> Result<()> {
+    #[cfg(test)]
+    let content = crate::tests::faults::write_first_page(output, content).in_operation("write", path)?;
+    output.write_all(content).in_operation("write", path)
+}
+
+/// Sets an explicit mtime, so that [`FileStat::get_fingerprint_after_write`] can trust the fingerprint at once.
+fn finish_file(output: &File, path: &[u8]) -> Result<Option<Fingerprint>> {
+    reach_fault_point(path)?;
+    // Only the owner may set the time. Without it, the next status hashes the file.
+    if rustix::fs::futimens(output, &get_precise_timestamps()).is_err() {
+        return Ok(None);
+    }
+    Ok(FileStat::from(rustix::fs::fstat(output).in_operation("stat", path)?).get_fingerprint_after_write())
+}
+
+fn create_symlink(directory: BorrowedFd<'_>, path: &[u8], target: &[u8]) -> Result<Option<Fingerprint>> {
+    let name = split_path(path).1;
+    rustix::fs::symlinkat(target, directory, name).in_operation("create symlink", path)?;
+    if rustix::fs::utimensat(directory, name, &get_precise_timestamps(), AtFlags::SYMLINK_NOFOLLOW).is_err() {
+        return Ok(None);
+    }
+    Ok(stat_at(directory, name)
+        .in_operation("stat", path)?
+        .and_then(|stat| stat.get_fingerprint_after_write()))
+}
+
+fn get_precise_timestamps() -> Timestamps {
+    let last_access = Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT };
+    Timestamps { last_access, last_modification: clock_gettime(ClockId::Realtime) }
+}
+
+fn unlink_file(directory: BorrowedFd<'_>, path: &[u8], planned: &FileStat) -> Result<()> {
+    reach_fault_point(path)?;
+    let name = split_path(path).1;
+    let Some(current) = stat_at(directory, name).in_operation("stat", path)? else { return Ok(()) };
+    check_unmodified(path, planned, &current)?;
+    rustix::fs::unlinkat(directory, name, AtFlags::empty()).in_operation("delete", path)
+}
+
+fn check_unmodified(path: &[u8], planned: &FileStat, current: &FileStat) -> Result<()> {
+    if planned.is_unmodified(current) { Ok(()) } else { Err(Error::ConcurrentModification(path.to_vec())) }
+}
+
+/// Marks a point at which tests inject a crash or an I/O error.
+#[cfg_attr(not(test), expect(unused_variables))]
+fn reach_fault_point(path: &[u8]) -> Result<()> {
+    #[cfg(test)]
+    crate::tests::faults::reach_fault_point().in_operation("write", path)?;
+    Ok(())
+}

@@ -1,0 +1,209 @@
+//! The public handle of a working tree.
+
+use std::io::Read;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread::{self, JoinHandle};
+
+use parking_lot::{Condvar, Mutex};
+use weir_format::{Id, validate_path};
+use weir_history::Change;
+
+use crate::disk::open_file;
+use crate::error::IoContext;
+use crate::maintenance::{Schedule, run_maintenance};
+use crate::open_tree::{OpenTree, STATE_DIRECTORY};
+use crate::{
+    CheckoutRequest, Commit, CommitRequest, Context, Description, Error, MergeOutcome, MergeRequest,
+    PathChange, Result, Status, TreeState,
+};
+
+/// How a working tree is opened.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    /// Whether the handle serves many commands, as in a daemon. It then watches the tree with inotify, and has a
+    /// thread that syncs files a few seconds after a command. Otherwise each command scans, and files are synced
+    /// when the handle is dropped.
+    pub background: bool,
+}
+
+/// A directory with a checked-out manifest. Its state is in `.weir/worktree`.
+///
+/// Commands run one at a time, and each first finishes whatever a crash interrupted. The caller must ensure that a
+/// tree has one handle at a time. Paths are relative to the root; a directory's path stands for everything below it.
+pub struct WorkingTree {
+    shared: Arc<Shared>,
+    maintenance_thread: Option<JoinHandle<()>>,
+}
+
+pub(crate) struct Shared {
+    pub tree: Mutex<OpenTree>,
+    /// How many commands wait for `tree`. A background scan stops when it is not zero.
+    pub waiting_count: AtomicUsize,
+    pub schedule: Mutex<Schedule>,
+    pub schedule_changed: Condvar,
+    flush_lock: Mutex<()>,
+}
+
+impl Shared {
+    pub fn flush(&self) -> Result<()> {
+        let _flush_guard = self.flush_lock.lock();
+        let Some(job) = self.tree.lock().begin_flush() else { return Ok(()) };
+        let result = job.run();
+        self.tree.lock().finish_flush(job, result)
+    }
+}
+
+impl WorkingTree {
+    /// Makes `root` a working tree with nothing checked out, whose first commit goes to `branch`.
+    pub fn create(root: &Path, branch: &str, options: Options) -> Result<Self> {
+        OpenTree::create(root, branch)?;
+        Self::open(root, options)
+    }
+
+    /// Whether `root` is the root of a working tree.
+    pub fn exists(root: &Path) -> bool {
+        root.join(STATE_DIRECTORY).is_dir()
+    }
+
+    /// Loads the state and the stat cache of the working tree at `root`.
+    pub fn open(root: &Path, options: Options) -> Result<Self> {
+        let shared = Arc::new(Shared {
+            tree: Mutex::new(OpenTree::open(root, options.background)?),
+            waiting_count: AtomicUsize::new(0),
+            schedule: Mutex::default(),
+            schedule_changed: Condvar::new(),
+            flush_lock: Mutex::new(()),
+        });
+        let maintenance_thread = options.background.then(|| {
+            let shared = Arc::clone(&shared);
+            thread::Builder::new().name("worktree".to_owned()).spawn(move || run_maintenance(&shared))
+        });
+        let maintenance_thread =
+            maintenance_thread.transpose().in_operation("start a thread for", root.as_os_str().as_bytes())?;
+        Ok(Self { shared, maintenance_thread })
+    }
+
+    /// Returns what is checked out, without looking at the files.
+    pub fn get_state(&self, context: Context<'_>) -> Result<TreeState> {
+        self.run_command(context, |tree| Ok(tree.state().clone()))
+    }
+
+    /// Returns what is checked out and how the files differ from it.
+    pub fn get_status(&self, context: Context<'_>) -> Result<Status> {
+        self.run_command(context, |tree| tree.get_status())
+    }
+
+    /// Returns the changes in `paths`, or in the whole tree if there are none, with the ids that a commit would
+    /// give them. The new content is not stored: [`Self::open_file`] reads it.
+    pub fn list_changes(&self, context: Context<'_>, paths: &[Vec<u8>]) -> Result<Vec<Change>> {
+        self.run_command(context, |tree| tree.list_changes(paths))
+    }
+
+    /// Opens the content of the file, or the target of the symlink, at `path`. No symlink is followed.
+    pub fn open_file(&self, path: &[u8]) -> Result<impl Read + use<>> {
+        validate_path(path)?;
+        let tree = self.shared.tree.lock();
+        open_file(&mut tree.create_cursor(), path)?.ok_or_else(|| Error::PathNotFound(path.to_vec()))
+    }
+
+    /// Commits, and returns after the manifest and this tree's new state are durable.
+    pub fn commit(&self, context: Context<'_>, request: CommitRequest<'_>) -> Result<Commit> {
+        self.run_command(context, |tree| tree.commit(context, request))
+    }
+
+    /// Returns the changes that a commit of `paths` would hold, or the error that it would fail with.
+    pub fn preview_commit(&self, context: Context<'_>, paths: &[Vec<u8>]) -> Result<Vec<PathChange>> {
+        self.run_command(context, |tree| tree.preview_commit(context, paths))
+    }
+
+    /// Moves to another manifest, and returns how many files were written or deleted. Uncommitted changes to other
+    /// files stay.
+    pub fn checkout(&self, context: Context<'_>, request: CheckoutRequest<'_>) -> Result<usize> {
+        self.run_command(context, |tree| tree.checkout(context, request))
+    }
+
+    /// Durably sets the branch of the next commit.
+    pub fn set_branch(&self, context: Context<'_>, branch: &str) -> Result<()> {
+        self.run_command(context, |tree| tree.set_branch(branch))
+    }
+
+    /// Merges other heads into the tree. Uncommitted changes to other files stay, and are not committed.
+    pub fn merge(&self, context: Context<'_>, request: MergeRequest<'_>) -> Result<MergeOutcome> {
+        self.run_command(context, |tree| tree.merge(context, request))
+    }
+
+    /// Undoes the changes of `target`, and commits that with `description` if there is one and nothing conflicts.
+    /// Otherwise the result is pending, as a merge's is.
+    pub fn revert(
+        &self,
+        context: Context<'_>,
+        target: Id,
+        description: Option<Description<'_>>,
+    ) -> Result<MergeOutcome> {
+        self.run_command(context, |tree| tree.revert(context, target, description))
+    }
+
+    /// Resets the files that the pending merge changed, and returns how many were written or deleted.
+    pub fn abort_merge(&self, context: Context<'_>) -> Result<usize> {
+        self.run_command(context, |tree| tree.abort_merge(context))
+    }
+
+    /// Resets `paths` to their state in `source`, or in the checked-out manifest, and returns how many files were
+    /// written or deleted. An untracked file is overwritten only if it is named itself.
+    pub fn restore(&self, context: Context<'_>, paths: &[Vec<u8>], source: Option<Id>) -> Result<usize> {
+        self.run_command(context, |tree| tree.restore(context, paths, source))
+    }
+
+    /// Syncs the files of all earlier commands, and saves the stat cache. Dropping the handle does the same.
+    pub fn flush(&self) -> Result<()> {
+        self.shared.flush()
+    }
+
+    fn run_command<T>(
+        &self,
+        context: Context<'_>,
+        command: impl FnOnce(&mut OpenTree) -> Result<T>,
+    ) -> Result<T> {
+        self.shared.waiting_count.fetch_add(1, Ordering::Relaxed);
+        let mut guard = CommandGuard(self.shared.tree.lock());
+        self.shared.waiting_count.fetch_sub(1, Ordering::Relaxed);
+        let tree = &mut *guard.0;
+        let is_background = self.maintenance_thread.is_some();
+        let result = tree
+            .reopen_if_needed(is_background)
+            .and_then(|()| tree.recover(context))
+            .and_then(|()| command(tree));
+        if is_background {
+            self.shared.schedule.lock().handle_command_finished();
+            self.shared.schedule_changed.notify_one();
+        }
+        result
+    }
+}
+
+impl Drop for WorkingTree {
+    fn drop(&mut self) {
+        if let Some(thread) = self.maintenance_thread.take() {
+            self.shared.waiting_count.fetch_add(1, Ordering::Relaxed);
+            self.shared.schedule.lock().is_stopping = true;
+            self.shared.schedule_changed.notify_one();
+            // The panic hook has already reported a panic of the thread.
+            let _ = thread.join();
+        }
+        if let Err(error) = self.flush() {
+            tracing::warn!(%error, "cannot sync the working tree");
+        }
+    }
+}
+
+/// Marks the in-memory state as stale if a command panics, so that the next one recovers from the journal.
+struct CommandGuard<'a>(parking_lot::MutexGuard<'a, OpenTree>);
+
+impl Drop for CommandGuard<'_> {
+    fn drop(&mut self) {
+        self.0.is_stale |= thread::panicking();
+    }
+}
