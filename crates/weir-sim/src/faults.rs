@@ -295,6 +295,8 @@ impl Simulation<'_> {
             return false;
         }
         let (node, random) = (&mut self.nodes[node_index], &mut self.scheduler.random);
+        // Bits decay on the device, so the cache has been written back by then.
+        node.disk.write_back();
         // Most of a pre-written segment is zeros, where a flip has no effect.
         let mut used_sizes = list_file_sizes(&node.disk);
         for (name, size) in &mut used_sizes {

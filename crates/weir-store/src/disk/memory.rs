@@ -8,6 +8,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rustix::io::Errno;
 
 use super::memory_file::Content;
 use super::{Disk, DiskFile};
@@ -55,7 +56,8 @@ impl State {
             return Ok(());
         };
         self.pending_failures.swap_remove(index);
-        Err(io::Error::other(format!("injected I/O error in {operation:?}")))
+        // Callers distinguish a failure of the medium from a transient lack of resources.
+        Err(if self.random.random() { Errno::IO } else { Errno::NOMEM }.into())
     }
 
     fn get_available_bytes(&self) -> u64 {
@@ -125,6 +127,11 @@ impl MemoryDisk {
         }
     }
 
+    /// Makes every write durable, as the kernel's periodic writeback does.
+    pub fn write_back(&self) {
+        self.state.lock().directory.values().for_each(|content| content.lock().sync());
+    }
+
     /// Returns an independent disk with exactly the synced state of this one: an old disk to
     /// restore later, or the worst outcome of a power loss.
     pub fn snapshot(&self, seed: u64) -> Self {
@@ -155,7 +162,7 @@ impl MemoryDisk {
         self.state.lock().has_crashed
     }
 
-    /// Fails the next `operation` once. A failed write stores a prefix of its bytes. A failed
+    /// Fails the next `operation` once, with `EIO` or `ENOMEM`. A failed write stores a prefix of its bytes. A failed
     /// sync behaves as on Linux: the lost sectors stay in the cache and are never written.
     pub fn fail_next(&self, operation: DiskOperation) {
         self.state.lock().pending_failures.push(operation);
