@@ -73,13 +73,13 @@ impl<'a> FileMerger<'a> {
         if is_symlink != (right.mode == Mode::Symlink) {
             return keep_left(ConflictKind::Mode);
         }
-        // A base of another type, or one that stands for two unmerged files, says nothing about either side.
-        let base_file = base.file.filter(|file| (file.mode == Mode::Symlink) == is_symlink).filter(|_| {
-            !matches!(base.conflict, Some(ConflictKind::Mode | ConflictKind::Symlink | ConflictKind::Binary))
-        });
+        // A base of another type, or one that stands for two unmerged values, says nothing about either side.
+        let base_file = base.file.filter(|file| (file.mode == Mode::Symlink) == is_symlink);
+        let base_file = base_file.filter(|_| base.conflict != Some(ConflictKind::Mode));
         let mode = merge_scalars(base_file.map(|file| file.mode), [left.mode, right.mode]);
         let mut conflict = mode.is_none().then_some(ConflictKind::Mode);
-        let base_content = base_file.map(|file| file.content);
+        let is_base_merged = !matches!(base.conflict, Some(ConflictKind::Symlink | ConflictKind::Binary));
+        let base_content = base_file.filter(|_| is_base_merged).map(|file| file.content);
         let content = match merge_scalars(base_content, [left.content, right.content]) {
             Some(content) => content,
             None if is_symlink => return keep_left(ConflictKind::Symlink),

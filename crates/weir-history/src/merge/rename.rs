@@ -52,7 +52,12 @@ impl Merger<'_> {
                     Some(_) => RenameEffect::Conflict(ConflictKind::RenameRename),
                     // The other side has its own file at the target. Both paths then merge without the rename.
                     None if self.contains_path(other, target)? => continue,
-                    None if self.contains_path(other, source)? => {
+                    None if let Some(file) = self.resolve_path(other, source)?.file => {
+                        let is_symlink = |file: FileState| file.mode == Mode::Symlink;
+                        // A file of another type is a replacement, not an edit that could follow the rename.
+                        if self.resolve_path(base, source)?.file.map(is_symlink) != Some(is_symlink(file)) {
+                            continue;
+                        }
                         effects.insert(source.clone(), RenameEffect::Source);
                         RenameEffect::Target { source: source.clone() }
                     }
