@@ -1,0 +1,182 @@
+//! Damage to synced data is never served, never hides a manifest, and is repaired by id.
+
+use weir_format::{Origin, Record};
+use weir_store::disk::{Disk, MemoryDisk};
+use weir_store::{Presence, StoreError, StoreWriter, verify_log};
+
+use crate::support::{
+    ORIGIN, Workload, append, commit, make_blob, open, remove_index, sync_all_files, try_open,
+};
+
+fn create_synced_disk(workload: &Workload) -> MemoryDisk {
+    let disk = MemoryDisk::new(0);
+    workload.deliver(&mut open(&disk));
+    sync_all_files(&disk);
+    disk
+}
+
+fn list_files(disk: &MemoryDisk, suffix: &str) -> Vec<String> {
+    disk.list().unwrap().into_iter().filter(|name| name.ends_with(suffix)).collect()
+}
+
+fn scrub_store(writer: &mut StoreWriter) -> Result<(), StoreError> {
+    let pass_count = writer.store().get_status().scrub_pass_count;
+    while writer.store().get_status().scrub_pass_count == pass_count {
+        writer.request_scrub_step();
+        writer.run_jobs()?;
+    }
+    Ok(())
+}
+
+/// Supplies whole records, as a peer would.
+fn repair_store(workload: &Workload, writer: &mut StoreWriter) {
+    let damaged = writer.store().list_damaged(None, usize::MAX);
+    let records: Vec<_> =
+        damaged.iter().map(|reference| Record::from_artifact(&workload.artifacts[reference])).collect();
+    append(writer, Origin::LOCAL, &records).unwrap();
+    assert_eq!(writer.flush().unwrap().artifacts, damaged);
+    assert_eq!(writer.store().get_status().damaged_count, 0);
+}
+
+/// Opens a damaged store, and checks that nothing is hidden or wrong before and after the repair.
+fn check_damaged_store(workload: &Workload, disk: &MemoryDisk) {
+    let (mut writer, report) = try_open(disk).unwrap();
+    assert_eq!(report.lost_entry_count, 0);
+    if let Err(error) = scrub_store(&mut writer) {
+        assert!(matches!(error, StoreError::Failed { .. }), "{error}");
+        let report;
+        (writer, report) = try_open(disk).unwrap();
+        assert!(report.is_index_rebuilt);
+    }
+    assert_eq!(writer.store().get_durable_sequence(ORIGIN), workload.batches.len() as u64);
+    workload.check_visible_index(writer.store());
+    let is_damaged = writer.store().get_status().damaged_count > 0;
+    assert_eq!(!verify_log(disk).unwrap().violations.is_empty(), is_damaged);
+    for (&reference, artifact) in &workload.artifacts {
+        match writer.store().read_artifact(reference) {
+            Ok(actual) => assert_eq!(actual.as_ref(), Some(artifact)),
+            Err(error) => {
+                assert!(is_damaged, "the scrub missed the damage");
+                assert_eq!(error, StoreError::Damaged(reference));
+                assert_eq!(writer.store().get_presence(reference), Ok(Presence::Damaged));
+            }
+        }
+    }
+    repair_store(workload, &mut writer);
+    workload.check_store(writer.store(), disk);
+    remove_index(disk);
+    workload.check_store(open(disk).store(), disk);
+}
+
+#[test]
+fn s6_a_flipped_bit_anywhere_is_repaired_with_or_without_the_index() {
+    let workload = Workload::generate(5, 20);
+    let original = create_synced_disk(&workload);
+    for name in original.list().unwrap() {
+        let step = if name.ends_with(".run") { 2003 } else { 41 };
+        for offset in (0..original.read_file(&name).unwrap().len() as u64).step_by(step) {
+            println!("{name} at {offset}");
+            let disk = original.snapshot(offset);
+            disk.flip_bit(&name, offset, offset as u32 % 8).unwrap();
+            if offset % 2 == 1 && !name.ends_with(".run") {
+                remove_index(&disk);
+            }
+            check_damaged_store(&workload, &disk);
+        }
+    }
+}
+
+#[test]
+fn s6_a_zeroed_truncated_or_missing_file_is_repaired() {
+    let workload = Workload::generate(6, 30);
+    let original = create_synced_disk(&workload);
+    for name in original.list().unwrap().iter().filter(|name| !name.starts_with("weir-store-format")) {
+        for (fault_index, keeps_index) in (0..3).flat_map(|index| [(index, false), (index, true)]) {
+            println!("{name}, fault {fault_index}");
+            let disk = original.snapshot(0);
+            let file = disk.open(name).unwrap();
+            let size = file.get_size().unwrap();
+            match fault_index {
+                0 => file.write_all_at(&vec![0; size as usize / 2], size / 4).unwrap(),
+                1 => file.set_size(size / 2).unwrap(),
+                _ => disk.remove(name).unwrap(),
+            }
+            sync_all_files(&disk);
+            if !keeps_index {
+                remove_index(&disk);
+            }
+            check_damaged_store(&workload, &disk);
+        }
+    }
+}
+
+#[test]
+fn the_scrub_restores_lost_summaries() {
+    let disk = create_synced_disk(&Workload::generate(7, 30));
+    let mut writer = open(&disk);
+    let name = &list_files(&disk, ".summary")[0];
+    let expected = disk.read_file(name).unwrap();
+    disk.open(name).unwrap().set_size(100).unwrap();
+    scrub_store(&mut writer).unwrap();
+    assert_eq!(disk.snapshot(0).read_file(name).unwrap(), expected);
+}
+
+#[test]
+fn a_frame_that_both_files_lose_is_reported_and_received_again() {
+    let workload = Workload::generate(8, 30);
+    let disk = create_synced_disk(&workload);
+    for suffix in [".log", ".summary"] {
+        disk.open(&list_files(&disk, suffix)[0]).unwrap().write_all_at(&[0; 600], 0).unwrap();
+    }
+    remove_index(&disk);
+    let (mut writer, report) = try_open(&disk).unwrap();
+    assert!(report.lost_entry_count > 0);
+    assert_eq!(writer.store().get_durable_sequence(ORIGIN), 0, "the vector ends at the gap");
+    assert!(!verify_log(&disk).unwrap().violations.is_empty());
+    workload.deliver(&mut writer);
+    workload.check_store(writer.store(), &disk);
+    remove_index(&disk);
+    workload.check_store(open(&disk).store(), &disk);
+}
+
+#[test]
+fn a_log_that_ends_before_its_checkpoint_is_reported_as_loss() {
+    let workload = Workload::generate(9, 30);
+    let disk = create_synced_disk(&workload);
+    [".log", ".summary"]
+        .iter()
+        .flat_map(|suffix| list_files(&disk, suffix))
+        .for_each(|name| disk.remove(&name).unwrap());
+    let (writer, report) = try_open(&disk).unwrap();
+    assert!(report.lost_entry_count > 0 && report.is_index_rebuilt);
+    assert!(writer.store().get_vector().is_empty());
+}
+
+#[test]
+fn recorded_damage_survives_a_restart_and_blocks_its_batch_until_the_repair() {
+    let disk = MemoryDisk::new(0);
+    let mut writer = open(&disk);
+    let records =
+        [Record::from_artifact(&make_blob("first blob")), Record::from_artifact(&make_blob("second blob"))];
+    commit(&mut writer, &records);
+    let name = &list_files(&disk, ".log")[0];
+    disk.flip_bit(name, disk.read_file(name).unwrap().len() as u64 - 1, 0).unwrap();
+    let mut writer = open(&disk);
+    assert_eq!(writer.store().read_batch(ORIGIN, 1), Err(StoreError::Damaged(records[1].reference())));
+    writer.request_checkpoint();
+    writer.run_jobs().unwrap();
+    let mut writer = open(&disk);
+    assert_eq!(writer.store().list_damaged(None, 10), [records[1].reference()]);
+    commit(&mut writer, &records[1..]);
+    assert_eq!(writer.store().read_batch(ORIGIN, 1).unwrap().unwrap().parse_records().unwrap(), records);
+}
+
+#[test]
+fn another_format_version_is_refused() {
+    let disk = create_synced_disk(&Workload::generate(0, 1));
+    disk.rename("weir-store-format-1", "weir-store-format-2").unwrap();
+    let expected =
+        "unsupported store format: the store has version 2, and this release of weir reads version 1";
+    assert_eq!(try_open(&disk).unwrap_err().to_string(), expected);
+    assert_eq!(verify_log(&disk).unwrap_err().to_string(), expected);
+}

@@ -1,0 +1,9 @@
+//! Tests of the store through its public interface.
+
+mod crash;
+mod damage;
+mod deltas;
+mod model;
+mod queries;
+mod scope;
+mod support;
