@@ -5,6 +5,7 @@ mod error;
 mod local;
 mod queries;
 mod records;
+mod worktree_errors;
 
 pub use error::{ApiError, ApiResult, ErrorCode, ErrorDocument};
 pub use local::{LocalQueries, TimelinePosition};

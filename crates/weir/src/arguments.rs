@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{Args, Parser, Subcommand};
+use weir_format::Id;
 
 use crate::admin::AdminCommand;
 use crate::git::GitCommand;
@@ -55,6 +56,12 @@ pub enum Command {
     Clone(CloneArguments),
     #[command(flatten)]
     Leaf(LeafCommand),
+    /// Rehash every artifact and recompute the closure from the log, without the indexes
+    Verify {
+        /// Verify this data directory of a hub or leaf instead of the current leaf
+        #[arg(long, value_name = "DIR")]
+        data_directory: Option<PathBuf>,
+    },
     /// Control the daemon that keeps this leaf in sync
     #[command(subcommand)]
     Daemon(DaemonCommand),
@@ -116,12 +123,6 @@ pub enum LeafCommand {
     /// Change the part of the repository that a scoped leaf holds
     #[command(subcommand)]
     Scope(ScopeCommand),
-    /// Rehash every artifact and recompute the closure from the log, without the indexes
-    Verify {
-        /// Verify this data directory of a hub or leaf instead of the current leaf
-        #[arg(long, value_name = "DIR")]
-        data_directory: Option<PathBuf>,
-    },
     /// Import from or export to git
     #[command(subcommand)]
     Git(GitCommand),
@@ -169,9 +170,9 @@ pub struct ScopeOptions {
     /// Hold N generations of history below each head
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub depth: Option<u32>,
-    /// Hold the history from this manifest on
+    /// Hold this manifest, whatever its branch
     #[arg(long = "rev", value_name = "ID")]
-    pub revision: Option<String>,
+    pub revision: Option<Id>,
 }
 
 /// Subcommands of `scope`.
@@ -269,9 +270,6 @@ pub struct RevertArguments {
     /// The commit message
     #[arg(short, long, allow_hyphen_values = true)]
     pub message: Option<String>,
-    /// Wait until two hubs have acknowledged the commit
-    #[arg(long)]
-    pub push: bool,
 }
 
 /// Arguments of `restore`.

@@ -3,15 +3,19 @@
 use std::io::{self, IsTerminal, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use weir_api::{ApiError, ApiResult, ErrorCode};
+use weir_format::Id;
 
 use crate::arguments::GlobalOptions;
+use crate::output::{ErrorFormat, report_error};
 
 /// The bound on a wait if `--timeout` is absent.
-const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+const SIGPIPE_EXIT_STATUS: i32 = 141;
 
 /// The caller's standard streams: this process's own, or those of a client of the daemon.
 pub trait Console: Send + Sync {
@@ -21,6 +25,12 @@ pub trait Console: Send + Sync {
     fn write_stderr(&self, bytes: &[u8]) -> io::Result<()>;
     /// Reads from the caller's stdin, as [`Read::read`] does.
     fn read_stdin(&self, buffer: &mut [u8]) -> io::Result<usize>;
+    /// Tells the caller that the manifest `id` is durable, so that it can name it if the daemon dies.
+    fn announce_commit(&self, _id: Id) {}
+    /// Returns whether the caller has exited, so that nobody waits for the command's effects.
+    fn is_disconnected(&self) -> bool {
+        false
+    }
 }
 
 /// The standard streams of this process.
@@ -29,8 +39,13 @@ pub struct ProcessConsole;
 impl Console for ProcessConsole {
     fn write_stdout(&self, bytes: &[u8]) -> io::Result<()> {
         let mut stdout = io::stdout().lock();
-        stdout.write_all(bytes)?;
-        stdout.flush()
+        match stdout.write_all(bytes).and_then(|()| stdout.flush()) {
+            // The reader has all that it needs, as in `weir log | head`. End quietly, as SIGPIPE would.
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {
+                std::process::exit(SIGPIPE_EXIT_STATUS)
+            }
+            result => result,
+        }
     }
 
     fn write_stderr(&self, bytes: &[u8]) -> io::Result<()> {
@@ -43,7 +58,7 @@ impl Console for ProcessConsole {
 }
 
 /// The parts of the caller's process state that affect a command.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Environment {
     /// The absolute directory that relative paths start from, after `-C`.
     pub working_directory: PathBuf,
@@ -79,7 +94,6 @@ impl Environment {
 ///
 /// A command may run inside the daemon, so it never uses the process's streams, environment variables or
 /// current directory. It prints exactly one result, or returns an error and prints nothing on stdout.
-#[derive(Clone)]
 pub struct Context {
     /// Whether stdout is one JSON document.
     pub json: bool,
@@ -88,6 +102,7 @@ pub struct Context {
     /// The value of `--timeout`, if it was given.
     pub explicit_timeout: Option<Duration>,
     start_time: Instant,
+    is_json_array_open: AtomicBool,
     console: Arc<dyn Console>,
 }
 
@@ -99,8 +114,15 @@ impl Context {
             environment,
             explicit_timeout: global.timeout,
             start_time: Instant::now(),
+            is_json_array_open: AtomicBool::new(false),
             console,
         }
+    }
+
+    /// Returns a context for cleaning up, which must not fail because `--timeout` has been used up.
+    pub fn with_default_timeout(&self) -> Self {
+        let global = GlobalOptions { json: self.json, ..GlobalOptions::default() };
+        Context::new(&global, self.environment.clone(), self.console.clone())
     }
 
     /// Returns the bound for a wait that starts now. An explicit `--timeout` bounds the sum of the command's
@@ -133,6 +155,22 @@ impl Context {
             text.push('\n');
         }
         Ok(self.console.write_stdout(text.as_bytes())?)
+    }
+
+    /// Records that stdout holds the start of a document, up to an element of an array. An error then ends
+    /// that document instead of starting a second one.
+    pub fn mark_json_array_open(&self) {
+        self.is_json_array_open.store(true, Ordering::Relaxed);
+    }
+
+    /// Prints `error` and returns its exit status.
+    pub fn report_error(&self, error: &ApiError) -> u8 {
+        let format = match (self.json, self.is_json_array_open.load(Ordering::Relaxed)) {
+            (false, _) => ErrorFormat::Text,
+            (true, false) => ErrorFormat::Json,
+            (true, true) => ErrorFormat::JsonAfterArray,
+        };
+        report_error(error, format, &*self.console)
     }
 
     /// Prints `message` as a line on stderr. A closed stderr does not fail the command.

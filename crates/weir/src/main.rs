@@ -1,11 +1,17 @@
 //! The weir command line.
-#![allow(dead_code)]
+//!
+//! A command that operates on a leaf is sent to that leaf's daemon, which holds the store and the caches. If no
+//! daemon is running, this process opens the leaf and runs the same code.
 
 mod admin;
 mod arguments;
+mod commands;
 mod context;
+mod daemon;
+mod demo;
 mod git;
 mod leaf;
+mod location;
 mod output;
 mod process;
 mod progress;
@@ -20,30 +26,44 @@ use weir_api::{ApiError, ApiResult, ErrorCode};
 
 use crate::arguments::{Arguments, Command};
 use crate::context::{Context, Environment, ProcessConsole};
-use crate::output::report_outcome;
+use crate::location::Location;
+use crate::output::{ErrorFormat, report_error};
 
 fn main() -> ExitCode {
     let command_line: Vec<OsString> = std::env::args_os().collect();
-    let exit_status = match Arguments::try_parse_from(&command_line) {
-        Ok(arguments) => {
-            let json = arguments.global.json;
-            run_command(arguments).unwrap_or_else(|error| report_outcome(Err(error), json, &ProcessConsole))
-        }
-        Err(error) => report_usage(&error, &command_line),
+    let Arguments { global, command } = match Arguments::try_parse_from(&command_line) {
+        Ok(arguments) => arguments,
+        Err(error) => return report_usage(&error, &command_line).into(),
     };
-    ExitCode::from(exit_status)
+    let exit_status = match Environment::capture(&global) {
+        Ok(environment) => {
+            let context = Context::new(&global, environment, Arc::new(ProcessConsole));
+            run_command(command, &context, &command_line).unwrap_or_else(|error| context.report_error(&error))
+        }
+        Err(error) => report_error(&error, ErrorFormat::from_command_line(&command_line), &ProcessConsole),
+    };
+    exit_status.into()
 }
 
-/// Returns the exit status of a command that has printed its outcome.
-fn run_command(arguments: Arguments) -> ApiResult<u8> {
-    let environment = Environment::capture(&arguments.global)?;
-    let context = Context::new(&arguments.global, environment, Arc::new(ProcessConsole));
-    match arguments.command {
-        Command::Admin(command) => admin::run_command(command, &context)?,
-        Command::Completions { shell } => print_completions(shell, &context)?,
-        Command::Demo | Command::Clone(_) | Command::Leaf(_) | Command::Daemon(_) => todo!(),
+/// Returns the exit status of a command that has printed its outcome, or an error that is yet to be printed.
+fn run_command(command: Command, context: &Context, command_line: &[OsString]) -> ApiResult<u8> {
+    match command {
+        Command::Leaf(command) => {
+            let location = Location::find(&context.environment.working_directory)?;
+            let connectivity = commands::select_connectivity(&command);
+            commands::run_on_leaf(&location, connectivity, context, command_line, |session| {
+                commands::run_leaf_command(command, session, context)
+            })
+        }
+        Command::Clone(arguments) => commands::clone::run_clone(&arguments, context, command_line),
+        Command::Daemon(command) => daemon::run_command(command, context, command_line),
+        Command::Verify { data_directory } => {
+            commands::verify::run_verify(data_directory.as_deref(), context).map(|()| 0)
+        }
+        Command::Demo => demo::run_demo(context).map(|()| 0),
+        Command::Admin(command) => admin::run_command(command, context).map(|()| 0),
+        Command::Completions { shell } => print_completions(shell, context).map(|()| 0),
     }
-    Ok(0)
 }
 
 fn print_completions(shell: clap_complete::Shell, context: &Context) -> ApiResult<()> {
@@ -55,15 +75,15 @@ fn print_completions(shell: clap_complete::Shell, context: &Context) -> ApiResul
 
 /// Prints help, the version or a usage error. A usage error is a JSON document if `--json` was given.
 fn report_usage(error: &clap::Error, command_line: &[OsString]) -> u8 {
-    let json =
-        command_line.iter().take_while(|argument| *argument != "--").any(|argument| argument == "--json");
-    if !(json && error.use_stderr()) {
+    if !(error.use_stderr() && ErrorFormat::from_command_line(command_line) == ErrorFormat::Json) {
         let _ = error.print();
         return if error.use_stderr() { ErrorCode::Usage.get_exit_status() } else { 0 };
     }
     let text = error.render().to_string();
-    let summary = text.split("\n\n").next().unwrap_or_default().trim_start_matches("error: ");
-    let message = summary.split_whitespace().collect::<Vec<_>>().join(" ");
+    let message = match text.strip_prefix("error: ").and_then(|text| text.split("\n\n").next()) {
+        Some(summary) => summary.split_whitespace().collect::<Vec<_>>().join(" "),
+        None => "a subcommand is required".to_owned(),
+    };
     let error = ApiError::new(ErrorCode::Usage, message).with_hint("run `weir help COMMAND` for its options");
-    report_outcome(Err(error), true, &ProcessConsole)
+    report_error(&error, ErrorFormat::Json, &ProcessConsole)
 }

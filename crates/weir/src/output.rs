@@ -1,20 +1,43 @@
 //! Conventions for errors and for text shown on a terminal.
 
 use std::borrow::Cow;
+use std::ffi::OsString;
+use std::io;
+use std::path::Path;
+use std::time::Duration;
 
 use serde_json::json;
 use weir_api::{ApiError, ApiResult, ErrorCode};
 
 use crate::context::Console;
 
-/// Prints `result`'s error, if it has one, and returns the exit status.
-pub fn report_outcome(result: ApiResult<()>, json: bool, console: &dyn Console) -> u8 {
-    let Err(error) = result else { return 0 };
+/// How an error is printed.
+#[derive(Clone, Copy, PartialEq)]
+pub enum ErrorFormat {
+    /// `error:` and `hint:` lines on stderr.
+    Text,
+    /// A document on stdout.
+    Json,
+    /// The end of a document whose array has been printed in part.
+    JsonAfterArray,
+}
+
+impl ErrorFormat {
+    /// Selects the format for a command line that cannot be parsed.
+    pub fn from_command_line(command_line: &[OsString]) -> Self {
+        let mut options = command_line.iter().take_while(|argument| *argument != "--");
+        if options.any(|argument| argument == "--json") { Self::Json } else { Self::Text }
+    }
+}
+
+/// Prints `error` and returns its exit status.
+pub fn report_error(error: &ApiError, format: ErrorFormat, console: &dyn Console) -> u8 {
+    let document = format!("{}\n", build_error_document(error));
     // If the stream is closed, the exit status is all that can be reported.
-    let _ = if json {
-        console.write_stdout(format!("{}\n", build_error_document(&error)).as_bytes())
-    } else {
-        console.write_stderr(format_error(&error).as_bytes())
+    let _ = match format {
+        ErrorFormat::Text => console.write_stderr(format_error(error).as_bytes()),
+        ErrorFormat::Json => console.write_stdout(document.as_bytes()),
+        ErrorFormat::JsonAfterArray => console.write_stdout(format!("],{}", &document[1..]).as_bytes()),
     };
     error.code.get_exit_status()
 }
@@ -39,6 +62,18 @@ fn format_error(error: &ApiError) -> String {
     text
 }
 
+/// Names the file in an I/O error.
+pub trait PathContext<T> {
+    /// Converts the error, and prefixes its message with `path`.
+    fn with_path(self, path: &Path) -> ApiResult<T>;
+}
+
+impl<T> PathContext<T> for io::Result<T> {
+    fn with_path(self, path: &Path) -> ApiResult<T> {
+        self.map_err(|error| ApiError::from(error).with_context(path.display()))
+    }
+}
+
 /// Escapes control characters, so that another user's text cannot drive the terminal or forge a line.
 pub fn escape_text(text: &str) -> Cow<'_, str> {
     if !text.chars().any(char::is_control) {
@@ -53,6 +88,11 @@ pub fn escape_text(text: &str) -> Cow<'_, str> {
         }
     }
     Cow::Owned(escaped)
+}
+
+/// Returns `duration` in the unit of every `timings` field.
+pub fn to_microseconds(duration: Duration) -> u64 {
+    duration.as_micros() as u64
 }
 
 /// Formats `count` with `noun` in the singular or the regular plural.

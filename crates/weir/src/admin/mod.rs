@@ -13,7 +13,6 @@ mod token;
 use clap::Subcommand;
 use weir_api::ApiResult;
 
-pub use cluster::{start_local_cluster, stop_local_cluster};
 pub use hub::initialize_logging;
 
 use crate::context::Context;

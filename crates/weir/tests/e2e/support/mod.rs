@@ -4,6 +4,7 @@
 mod agent;
 mod cluster;
 mod process;
+mod terminal;
 
 use std::time::{Duration, Instant};
 
@@ -11,6 +12,7 @@ pub use agent::Agent;
 pub use cluster::{Cluster, Hub};
 pub use process::{CommandExt, Outcome, build_command, is_process_running, send_signal};
 pub use rustix::process::Signal;
+pub use terminal::run_on_terminal;
 
 /// Bounds every wait of a test. It is long because tests share a loaded machine.
 pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);

@@ -1,0 +1,76 @@
+//! `checkout` and `restore`.
+
+use std::time::Instant;
+
+use serde_json::json;
+use weir_api::ApiResult;
+use weir_format::{Id, validate_branch};
+use weir_worktree::CheckoutRequest;
+
+use super::revision::{CURRENT_REVISION, wait_for_revision};
+use crate::arguments::{CheckoutArguments, RestoreArguments};
+use crate::context::Context;
+use crate::leaf::Session;
+use crate::output::{escape_text, format_count, to_microseconds};
+
+/// Runs `checkout`.
+pub fn run_checkout(arguments: &CheckoutArguments, session: &Session, context: &Context) -> ApiResult<()> {
+    let new_branch = arguments.new_branch.as_deref();
+    new_branch.map(validate_branch).transpose()?;
+    let Some(revision_text) = &arguments.revision else {
+        return set_branch(new_branch.expect("the parser requires REV or --new-branch"), session, context);
+    };
+    let start_time = Instant::now();
+    let revision = wait_for_revision(revision_text, session, context)?;
+    let wait_duration = start_time.elapsed();
+    let branch = match new_branch {
+        Some(branch) => branch.to_owned(),
+        None if revision_text == CURRENT_REVISION => session.get_tree_state(context)?.branch,
+        None => session.leaf.queries.history().read_manifest(revision.id)?.header().branch.clone(),
+    };
+    let file_count = update_tree(revision.id, Some(&branch), arguments.force, session, context)?;
+    let mut document = json!(revision);
+    document["branch"] = json!(branch);
+    document["changed_file_count"] = json!(file_count);
+    document["timings"] = json!({
+        "wait": to_microseconds(wait_duration),
+        "write": to_microseconds(start_time.elapsed() - wait_duration),
+    });
+    context.print_result(&document, || {
+        let files = format_count(file_count, "file");
+        format!("Checked out {:.12} on {}: {files} updated.", revision.id, escape_text(&branch))
+    })
+}
+
+fn set_branch(branch: &str, session: &Session, context: &Context) -> ApiResult<()> {
+    session.use_tree(context, "Writing files", |tree, tree_context| tree.set_branch(tree_context, branch))?;
+    let document =
+        json!({ "id": session.get_current_id(context)?, "branch": branch, "changed_file_count": 0 });
+    context.print_result(&document, || format!("The next commit goes to {}.", escape_text(branch)))
+}
+
+/// Checks out the visible manifest `id`, and returns how many files were written or deleted.
+pub fn update_tree(
+    id: Id,
+    branch: Option<&str>,
+    force: bool,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<usize> {
+    let request = CheckoutRequest { id, branch, force };
+    session.use_tree(context, "Writing files", |tree, tree_context| tree.checkout(tree_context, request))
+}
+
+/// Runs `restore`.
+pub fn run_restore(arguments: &RestoreArguments, session: &Session, context: &Context) -> ApiResult<()> {
+    let paths = session.to_tree_paths(&arguments.paths, context)?;
+    let source_id = match &arguments.revision {
+        Some(text) => Some(wait_for_revision(text, session, context)?.id),
+        None => session.get_current_id(context)?,
+    };
+    let file_count = session.use_tree(context, "Writing files", |tree, tree_context| {
+        tree.restore(tree_context, &paths, source_id)
+    })?;
+    let document = json!({ "id": source_id, "changed_file_count": file_count });
+    context.print_result(&document, || format!("Restored {}.", format_count(file_count, "file")))
+}

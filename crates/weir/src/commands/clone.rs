@@ -1,0 +1,164 @@
+//! `clone`. The calling process creates the leaf; its daemon then fills the store and the working tree.
+
+use std::ffi::OsString;
+use std::path::Path;
+use std::time::Instant;
+
+use serde_json::json;
+use weir_api::{ApiError, ApiResult, ErrorCode};
+use weir_node::{ClientConfig, Connectivity, LEAF_CONFIG_FILE, LeafHandle, ScopeConfig};
+use weir_worktree::WorkingTree;
+
+use super::checkout::update_tree;
+use super::new_directory::NewDirectory;
+use super::{DEFAULT_BRANCH, run_on_leaf};
+use crate::arguments::CloneArguments;
+use crate::context::Context;
+use crate::daemon;
+use crate::leaf::{Leaf, Session};
+use crate::location::Location;
+use crate::output::{PathContext, format_count};
+
+/// A full replica needs this many times the bytes of a hub's log: the rest is for the index and the working tree.
+const DISK_SPACE_FACTOR: f64 = 1.1;
+/// A download that is done by now is not worth a connection to ask for the repository's size.
+const DISK_CHECK_DELAY_SECONDS: f64 = 0.3;
+
+/// Runs `clone` and returns the exit status. A clone that fails leaves nothing behind.
+pub fn run_clone(arguments: &CloneArguments, context: &Context, command_line: &[OsString]) -> ApiResult<u8> {
+    let config = build_config(arguments, context)?;
+    let directory =
+        NewDirectory::claim(&context.resolve_path(&arguments.directory), config.repository.as_bytes())?;
+    let location = Location::from_clone_root(directory.root.clone());
+    let result = create_leaf(&location, &config).and_then(|()| {
+        if !arguments.no_daemon {
+            daemon::start_daemon(&location, context)?;
+        }
+        run_on_leaf(&location, Connectivity::Client, context, command_line, |session| {
+            populate_leaf(arguments, session, context)
+        })
+    });
+    if matches!(result, Ok(0)) {
+        directory.finish()?;
+    } else {
+        let _ = daemon::stop_daemon(&location, &context.with_default_timeout());
+        directory.discard();
+    }
+    result
+}
+
+/// Returns `client.toml` with the options applied. Any scope option replaces the file's whole default scope.
+fn build_config(arguments: &CloneArguments, context: &Context) -> ApiResult<ClientConfig> {
+    let config_path = context.resolve_path(&arguments.client_config);
+    let mut config = ClientConfig::load(&config_path)?;
+    if config.token.is_empty() && context.environment.token.is_none() {
+        return Err(ApiError::new(
+            ErrorCode::InvalidConfig,
+            format!("{} has no `token`", config_path.display()),
+        )
+        .with_hint("add one to the file, or set WEIR_TOKEN"));
+    }
+    if let Some(hub_name) = &arguments.hub_name {
+        config.preferred_hub = Some(config.find_hub(hub_name)?.name.clone());
+    }
+    let options = &arguments.scope;
+    let scope =
+        ScopeConfig { branches: options.branches.clone(), depth: options.depth, rev: options.revision };
+    if !scope.is_full() {
+        config.scope = scope;
+    }
+    if let Some(relay) = &arguments.relay {
+        let relay = Location::find(&context.resolve_path(relay).canonicalize().with_path(relay)?)?;
+        if ClientConfig::load(&relay.leaf_directory.join(LEAF_CONFIG_FILE))?.repository != config.repository {
+            let message = format!("the relay {} is a leaf of another repository", relay.tree_root.display());
+            return Err(ApiError::new(ErrorCode::Incompatible, message).with_hint("clone without `--relay`"));
+        }
+        config.relay = Some(relay.get_clone_root().to_owned());
+    }
+    Ok(config)
+}
+
+fn create_leaf(location: &Location, config: &ClientConfig) -> ApiResult<()> {
+    if !WorkingTree::exists(&location.tree_root) {
+        WorkingTree::create(&location.tree_root, select_branch(&config.scope), Default::default())?;
+    }
+    Ok(LeafHandle::create(&location.leaf_directory, config)?)
+}
+
+/// Returns `main`, unless the scope names other branches: then the first that is not a pattern.
+fn select_branch(scope: &ScopeConfig) -> &str {
+    let names = scope.branches.iter().map(String::as_str).filter(|name| !name.contains(['*', '?']));
+    names.min_by_key(|name| *name != DEFAULT_BRANCH).unwrap_or(DEFAULT_BRANCH)
+}
+
+/// Fetches the repository into a new leaf, checks it out, and prints the result.
+pub fn populate_leaf(arguments: &CloneArguments, session: &Session, context: &Context) -> ApiResult<()> {
+    let leaf = session.leaf;
+    let scope = leaf.node.get_config().scope;
+    let start_time = Instant::now();
+    let mut is_size_checked = !scope.is_full();
+    leaf.pull(context, || {
+        if !is_size_checked && start_time.elapsed().as_secs_f64() >= DISK_CHECK_DELAY_SECONDS {
+            is_size_checked = check_repository_size(leaf, context)?;
+        }
+        Ok(())
+    })?;
+    let id = match scope.rev {
+        Some(id) => leaf.wait_until_visible(id, context).map(|()| Some(id))?,
+        None => leaf.queries.find_branch_head(select_branch(&scope))?.map(|head| head.id),
+    };
+    let id = id.filter(|_| !arguments.no_checkout);
+    let file_count = id.map(|id| update_tree(id, None, false, session, context)).transpose()?.unwrap_or(0);
+    let visible_count = leaf.node.store().get_visible_count();
+    let document = json!({
+        "directory": session.tree_root.to_string_lossy(),
+        "id": id,
+        "changed_file_count": file_count,
+        "visible_count": visible_count,
+    });
+    context.print_result(&document, || {
+        let checkout = id.map(|id| format!("\nChecked out {id:.12}: {}.", format_count(file_count, "file")));
+        let manifests = format_count(visible_count, "manifest");
+        format!("Cloned {manifests} into {}.{}", session.tree_root.display(), checkout.unwrap_or_default())
+    })
+}
+
+/// Fails if the hub's log cannot fit on the leaf's disk. Returns whether the leaf has a hub to ask yet.
+fn check_repository_size(leaf: &Leaf, context: &Context) -> ApiResult<bool> {
+    let Some(hub_name) = leaf.node.get_status()?.hub else { return Ok(false) };
+    // Without an answer the clone goes on, and fails if the disk does fill up.
+    if let Ok(hub_status) = leaf.connect_to_hub(&hub_name, context).and_then(|hub| hub.get_status()) {
+        let file_system = rustix::fs::statvfs(&leaf.directory).map_err(std::io::Error::from)?;
+        let available_bytes =
+            file_system.f_bavail * file_system.f_frsize + leaf.node.store().get_status().log_bytes;
+        check_capacity(hub_status.log_bytes, available_bytes, &leaf.directory)?;
+    }
+    Ok(true)
+}
+
+fn check_capacity(log_bytes: u64, available_bytes: u64, directory: &Path) -> ApiResult<()> {
+    let required_bytes = (log_bytes as f64 * DISK_SPACE_FACTOR) as u64;
+    if required_bytes <= available_bytes {
+        return Ok(());
+    }
+    let message = format!(
+        "a full replica needs {} MB, and the disk of {} has {} MB",
+        required_bytes / 1_000_000,
+        directory.display(),
+        available_bytes / 1_000_000
+    );
+    Err(ApiError::new(ErrorCode::DiskFull, message)
+        .with_hint("clone with `--depth 1 --branch main`, or share a leaf with `weir worktree add`"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repository_larger_than_the_disk_is_refused_with_both_sizes() {
+        let error = check_capacity(2_000_000_000_000, 50_000_000_000, Path::new("/leaf")).unwrap_err();
+        assert_eq!(error.message, "a full replica needs 2200000 MB, and the disk of /leaf has 50000 MB");
+        assert!(check_capacity(100, 200, Path::new("/leaf")).is_ok());
+    }
+}

@@ -1,0 +1,61 @@
+//! Printing a paged list in bounded memory.
+
+use std::io::Write;
+
+use serde::Serialize;
+use serde_json::{Map, Value};
+use weir_api::{ApiResult, Page, PageRequest};
+use weir_format::limits::MAX_PAGE_SIZE;
+
+use crate::arguments::PageOptions;
+use crate::context::Context;
+
+/// One list, as text lines or as the array `field` of a JSON document.
+pub struct Listing<'a, R> {
+    pub field: &'static str,
+    /// Further fields of the JSON document.
+    pub extra_fields: Map<String, Value>,
+    /// Returns a record's lines, each ending with a newline.
+    pub format_record: &'a dyn Fn(&R) -> String,
+}
+
+impl<R: Serialize> Listing<'_, R> {
+    /// Fetches and prints one page at a time, until the list ends or `options.limit` is reached.
+    pub fn print<P: Page<Record = R>>(
+        self,
+        options: &PageOptions,
+        context: &Context,
+        mut fetch_page: impl FnMut(&PageRequest) -> ApiResult<P>,
+    ) -> ApiResult<()> {
+        let limit = options.limit.map_or(usize::MAX, |limit| limit as usize);
+        let mut cursor = options.cursor.clone();
+        let mut printed_count = 0;
+        let mut output =
+            if context.json { format!("{{\"{}\":[", self.field).into_bytes() } else { Vec::new() };
+        loop {
+            let request = PageRequest { limit: Some((limit - printed_count).min(MAX_PAGE_SIZE)), cursor };
+            let records;
+            (records, cursor) = fetch_page(&request)?.into_parts();
+            for record in &records {
+                if context.json {
+                    output.extend((printed_count > 0).then_some(b','));
+                    serde_json::to_writer(&mut output, record).expect("records serialize to JSON");
+                } else {
+                    output.extend((self.format_record)(record).bytes());
+                }
+                printed_count += 1;
+            }
+            if cursor.is_none() || printed_count >= limit {
+                break;
+            }
+            context.mark_json_array_open();
+            context.get_stdout().write_all(&std::mem::take(&mut output))?;
+        }
+        if context.json {
+            let mut fields = self.extra_fields;
+            fields.insert("next_cursor".to_owned(), cursor.into());
+            writeln!(output, "],{}", &Value::Object(fields).to_string()[1..])?;
+        }
+        Ok(context.get_stdout().write_all(&output)?)
+    }
+}

@@ -1,0 +1,207 @@
+//! `merge`, `land` and `revert`.
+
+use std::time::Instant;
+
+use serde_json::{Value, json};
+use weir_api::{ApiError, ApiResult, ErrorCode};
+use weir_format::{Id, escape_path, validate_branch};
+use weir_history::{Conflict, HistoryError};
+use weir_store::HeadQuery;
+use weir_sync::Scope;
+use weir_worktree::{MergeCommit, MergeOutcome, MergeRequest, WorkingTree};
+
+use super::commit::build_description;
+use super::outcome::CommitOutcome;
+use super::revision::{require_current_id, wait_for_revision};
+use super::status::require_clean_tree;
+use crate::arguments::{LandArguments, MergeArguments, RevertArguments};
+use crate::context::Context;
+use crate::leaf::Session;
+use crate::output::{escape_text, format_count};
+
+/// How many generations a scoped leaf first fetches for a merge. Each further attempt fetches four times as many.
+const INITIAL_FETCH_DEPTH: u32 = 16;
+/// The most conflicts in the error's message. Its `conflicts` field has all of them.
+const LISTED_CONFLICT_COUNT: usize = 50;
+
+/// Runs `merge`.
+pub fn run_merge(arguments: &MergeArguments, session: &Session, context: &Context) -> ApiResult<()> {
+    if arguments.abort {
+        return abort_merge(session, context);
+    }
+    let resolve = |text: &String| Ok(wait_for_revision(text, session, context)?.id);
+    let mut others = arguments.revisions.iter().map(resolve).collect::<ApiResult<Vec<Id>>>()?;
+    if arguments.all_heads {
+        others.extend(wait_for_stable_heads(&session.get_tree_state(context)?.branch, session, context)?);
+    }
+    let start_time = Instant::now();
+    let commit = match arguments.no_commit {
+        true => MergeCommit::Pending,
+        false => select_merge_commit(arguments.message.as_deref(), context),
+    };
+    let request =
+        MergeRequest { others: &others, keep_all_parents: arguments.all_heads, branch: None, commit };
+    let outcome = run_with_history(session, context, |tree, tree_context| tree.merge(tree_context, request))?;
+    finish_merge(outcome, "Merged as", start_time, arguments.push, session, context)
+}
+
+/// Runs `land`. The working tree is on the target branch afterwards.
+pub fn run_land(arguments: &LandArguments, session: &Session, context: &Context) -> ApiResult<()> {
+    let branch = &arguments.target_branch;
+    validate_branch(branch)?;
+    require_current_id(session, context)?;
+    require_clean_tree(
+        session,
+        "run `weir commit -m MESSAGE` first, or discard them with `weir restore`",
+        context,
+    )?;
+    session.leaf.pull(context, || Ok(()))?;
+    if let Some(scope) = session
+        .leaf
+        .node
+        .get_status()?
+        .scope
+        .filter(|_| list_open_heads(branch, session).is_ok_and(|heads| heads.is_empty()))
+    {
+        // The target may be outside the scope. Landing without its heads would fork it.
+        session.leaf.widen_scope(
+            Scope { branches: vec![branch.clone()], depth: scope.depth, revisions: Vec::new() },
+            context,
+        )?;
+    }
+    let heads = wait_for_stable_heads(branch, session, context)?;
+    let start_time = Instant::now();
+    let commit = select_merge_commit(arguments.message.as_deref(), context);
+    let request = MergeRequest { others: &heads, keep_all_parents: true, branch: Some(branch), commit };
+    let outcome = run_with_history(session, context, |tree, tree_context| tree.merge(tree_context, request))?;
+    finish_merge(outcome, "Landed as", start_time, true, session, context)
+}
+
+/// Runs `revert`.
+pub fn run_revert(arguments: &RevertArguments, session: &Session, context: &Context) -> ApiResult<()> {
+    let target_id = wait_for_revision(&arguments.revision, session, context)?.id;
+    let start_time = Instant::now();
+    let target = session.leaf.queries.history().read_manifest(target_id)?;
+    let subject = target.header().message.lines().next().unwrap_or_default();
+    let default_message = format!("Revert \"{subject:.200}\"\n\nThis reverts {target_id}.");
+    let description = build_description(arguments.message.as_ref().unwrap_or(&default_message), context);
+    let outcome = run_with_history(session, context, |tree, tree_context| {
+        tree.revert(tree_context, target_id, Some(description))
+    })?;
+    finish_merge(outcome, "Reverted with", start_time, false, session, context)
+}
+
+fn abort_merge(session: &Session, context: &Context) -> ApiResult<()> {
+    let file_count =
+        session.use_tree(context, "Writing files", |tree, tree_context| tree.abort_merge(tree_context))?;
+    let document =
+        json!({ "id": session.get_current_id(context)?, "conflicts": [], "changed_file_count": file_count });
+    context.print_result(&document, || {
+        format!("Aborted the merge: {} restored.", format_count(file_count, "file"))
+    })
+}
+
+fn select_merge_commit<'a>(message: Option<&'a str>, context: &'a Context) -> MergeCommit<'a> {
+    message.map_or(MergeCommit::Deterministic, |message| {
+        MergeCommit::Described(build_description(message, context))
+    })
+}
+
+fn list_open_heads(branch: &str, session: &Session) -> ApiResult<Vec<Id>> {
+    let query = HeadQuery { branch: Some(branch), open_only: true, after: None };
+    Ok(session.leaf.node.store().list_heads(query, usize::MAX)?.into_iter().map(|head| head.id).collect())
+}
+
+/// Returns the open heads of `branch`. In a storm of merges of merges it first lets them settle, for at most half
+/// the timeout, so that all agents merge the same heads.
+fn wait_for_stable_heads(branch: &str, session: &Session, context: &Context) -> ApiResult<Vec<Id>> {
+    let deadline = Instant::now() + context.get_timeout() / 2;
+    let mut heads = list_open_heads(branch, session)?;
+    loop {
+        let delay = session.leaf.queries.history().compute_merge_delay(&heads)?;
+        if delay.is_zero() || Instant::now() + delay > deadline {
+            return Ok(heads);
+        }
+        std::thread::sleep(delay);
+        session.leaf.check_caller(context)?;
+        if std::mem::replace(&mut heads, list_open_heads(branch, session)?) == heads {
+            return Ok(heads);
+        }
+    }
+}
+
+/// Runs `operation`, and on a scoped leaf fetches the older history that it turns out to need.
+fn run_with_history(
+    session: &Session,
+    context: &Context,
+    operation: impl Fn(&WorkingTree, weir_worktree::Context<'_>) -> weir_worktree::Result<MergeOutcome>,
+) -> ApiResult<MergeOutcome> {
+    let mut depth = INITIAL_FETCH_DEPTH;
+    let mut fetched_ids = Vec::new();
+    loop {
+        let result = session.use_tree(context, "Writing files", |tree, tree_context| {
+            match operation(tree, tree_context) {
+                Err(weir_worktree::Error::History(HistoryError::HistoryMissing { missing })) => {
+                    Ok(Err(missing))
+                }
+                result => result.map(Ok),
+            }
+        })?;
+        let missing = match result {
+            Ok(outcome) => return Ok(outcome),
+            Err(missing) => missing,
+        };
+        let scope = Scope { branches: Vec::new(), depth: Some(depth), revisions: missing.clone() };
+        let is_repeated = std::mem::replace(&mut fetched_ids, missing.clone()) == missing;
+        if is_repeated || session.leaf.widen_scope(scope, context).is_err() {
+            return Err(HistoryError::HistoryMissing { missing }.into());
+        }
+        depth = depth.saturating_mul(4);
+    }
+}
+
+fn finish_merge(
+    outcome: MergeOutcome,
+    verb: &'static str,
+    start_time: Instant,
+    push: bool,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<()> {
+    let MergeOutcome { id, is_pending, conflicts, changed_file_count } = outcome;
+    if !conflicts.is_empty() {
+        let listed = format_conflicts(&conflicts[..conflicts.len().min(LISTED_CONFLICT_COUNT)]);
+        let message =
+            format!("conflicts in {}\n{}", format_count(conflicts.len(), "file"), listed.trim_end());
+        let option = if push { " --push" } else { "" };
+        return Err(ApiError::new(ErrorCode::MergeConflict, message)
+            .with_hint(format!("edit the files, then run `weir commit{option}`; or run `weir merge --abort`"))
+            .with_detail("conflicts", build_conflict_records(&conflicts)));
+    }
+    if is_pending {
+        let document = json!({ "id": null, "conflicts": [], "changed_file_count": changed_file_count });
+        return context.print_result(&document, || {
+            format!(
+                "Merged {}. Run `weir commit` to record the merge.",
+                format_count(changed_file_count, "file")
+            )
+        });
+    }
+    CommitOutcome { verb, id, changed_file_count, start_time }.finish(push, session, context)
+}
+
+/// Returns the JSON form of `conflicts`.
+pub fn build_conflict_records(conflicts: &[Conflict]) -> Value {
+    conflicts
+        .iter()
+        .map(|conflict| json!({ "path": escape_path(&conflict.path), "kind": conflict.kind }))
+        .collect()
+}
+
+/// Returns an indented line for each conflict.
+pub fn format_conflicts(conflicts: &[Conflict]) -> String {
+    let format_line = |conflict: &Conflict| {
+        format!("  {} ({})\n", escape_text(&escape_path(&conflict.path)), conflict.kind.as_str())
+    };
+    conflicts.iter().map(format_line).collect()
+}

@@ -1,0 +1,89 @@
+//! The commands that operate on a leaf, one module for each group.
+
+mod checkout;
+pub mod clone;
+mod commit;
+mod diff;
+mod listing;
+mod merge;
+mod new_directory;
+mod outcome;
+mod query;
+mod revision;
+mod status;
+mod sync;
+pub mod verify;
+mod worktree;
+
+use std::ffi::OsString;
+
+use weir_api::ApiResult;
+use weir_node::Connectivity;
+
+pub use self::commit::get_time_microseconds;
+use crate::arguments::{BlobCommand, LeafCommand, ScopeCommand};
+use crate::context::Context;
+use crate::daemon::client::{Dispatch, forward_or_lock};
+use crate::leaf::{Leaf, Session};
+use crate::location::Location;
+
+/// The branch that `clone` and `worktree add` check out.
+const DEFAULT_BRANCH: &str = "main";
+
+/// Sends `command_line` to the leaf's daemon. If there is none, opens the leaf with `connectivity` and calls
+/// `run_locally`, which does what the daemon would. Returns the exit status.
+pub fn run_on_leaf(
+    location: &Location,
+    connectivity: Connectivity,
+    context: &Context,
+    command_line: &[OsString],
+    run_locally: impl FnOnce(&Session) -> ApiResult<()>,
+) -> ApiResult<u8> {
+    match forward_or_lock(location, context, command_line)? {
+        Dispatch::Finished { exit_status } => Ok(exit_status),
+        Dispatch::Locked(lock) => {
+            let leaf = Leaf::open(&lock, connectivity, context)?;
+            let result = run_locally(&Session::new(&leaf, &location.tree_root));
+            leaf.close();
+            result.map(|()| 0)
+        }
+    }
+}
+
+/// Returns whether `command` may need a hub when there is no daemon. The others connect to nothing.
+pub fn select_connectivity(command: &LeafCommand) -> Connectivity {
+    use LeafCommand::*;
+    match command {
+        Commit(arguments) if !arguments.push => Connectivity::Offline,
+        Close(arguments) if !arguments.push => Connectivity::Offline,
+        Status(_) | Log(_) | Leaves(_) | Files(_) | Cat(_) | Diff(_) | Deferred(_) => Connectivity::Offline,
+        _ => Connectivity::Client,
+    }
+}
+
+/// Runs `command` and prints its result.
+pub fn run_leaf_command(command: LeafCommand, session: &Session, context: &Context) -> ApiResult<()> {
+    match command {
+        LeafCommand::Status(hub) => status::run_status(&hub, session, context),
+        LeafCommand::Commit(arguments) => commit::run_commit(&arguments, session, context),
+        LeafCommand::Push => sync::run_push(session, context),
+        LeafCommand::Pull => sync::run_pull(session, context),
+        LeafCommand::Wait { id } => sync::run_wait(&id, session, context),
+        LeafCommand::Checkout(arguments) => checkout::run_checkout(&arguments, session, context),
+        LeafCommand::Merge(arguments) => merge::run_merge(&arguments, session, context),
+        LeafCommand::Land(arguments) => merge::run_land(&arguments, session, context),
+        LeafCommand::Revert(arguments) => merge::run_revert(&arguments, session, context),
+        LeafCommand::Restore(arguments) => checkout::run_restore(&arguments, session, context),
+        LeafCommand::Close(arguments) => commit::run_close(&arguments, session, context),
+        LeafCommand::Log(arguments) => query::run_log(&arguments, session, context),
+        LeafCommand::Leaves(arguments) => query::run_leaves(&arguments, session, context),
+        LeafCommand::Files(arguments) => query::run_files(&arguments, session, context),
+        LeafCommand::Cat(arguments) => query::run_cat(&arguments, session, context),
+        LeafCommand::Diff(arguments) => diff::run_diff(&arguments, session, context),
+        LeafCommand::Deferred(arguments) => query::run_deferred(&arguments, session, context),
+        LeafCommand::Blob(BlobCommand::Put { files }) => sync::run_blob_put(&files, session, context),
+        LeafCommand::Worktree(command) => worktree::run_worktree(&command, session, context),
+        LeafCommand::Scope(ScopeCommand::Widen(options)) => sync::run_scope_widen(&options, session, context),
+        LeafCommand::Git(command) => crate::git::run_command(command, session, context),
+    }
+}

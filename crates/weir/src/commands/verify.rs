@@ -1,0 +1,61 @@
+//! `verify`.
+
+use std::path::Path;
+
+use serde_json::json;
+use weir_api::{ApiError, ApiResult, ErrorCode};
+use weir_format::Id;
+use weir_node::{LEAF_DIRECTORY, LEAF_STORE_DIRECTORY};
+use weir_store::disk::FileDisk;
+
+use crate::context::Context;
+use crate::location::Location;
+use crate::output::{PathContext, format_count};
+
+/// The most violations in the error's message. Its `violations` field has all of them.
+const LISTED_VIOLATION_COUNT: usize = 20;
+
+/// Runs `verify`. It only reads the log, so it needs no lock and works on a store that does not open.
+pub fn run_verify(data_directory: Option<&Path>, context: &Context) -> ApiResult<()> {
+    let directory = match data_directory {
+        Some(directory) => context.resolve_path(directory),
+        None => Location::find(&context.environment.working_directory)?.leaf_directory,
+    };
+    let candidates = [
+        directory.join(LEAF_DIRECTORY).join(LEAF_STORE_DIRECTORY),
+        directory.join(LEAF_STORE_DIRECTORY),
+        directory,
+    ];
+    let Some(store_directory) = candidates.iter().find(|candidate| candidate.is_dir()) else {
+        return Err(ApiError::new(
+            ErrorCode::NotFound,
+            format!("{} is not a directory", candidates[2].display()),
+        )
+        .with_hint("`weir cluster status` lists each hub's data directory"));
+    };
+    let report = weir_store::verify_log(&FileDisk::open(store_directory).with_path(store_directory)?)?;
+    if !report.violations.is_empty() {
+        let mut lines = vec![format!("found {}", format_count(report.violations.len(), "violation"))];
+        lines.extend(report.violations.iter().take(LISTED_VIOLATION_COUNT).map(|line| format!("  {line}")));
+        return Err(ApiError::new(ErrorCode::VerificationFailed, lines.join("\n"))
+            .with_hint(
+                "a running, connected node fetches damaged artifacts again; verify once more after that",
+            )
+            .with_detail("violations", report.violations));
+    }
+    let document = json!({
+        "artifact_count": report.artifact_count,
+        "visible_count": report.visible_count,
+        "visible_digest": Id(report.visible_digest),
+        "deferred_count": report.deferred_count,
+        "violations": report.violations,
+    });
+    context.print_result(&document, || {
+        format!(
+            "Verified {}: {} visible, {} deferred, no violation.",
+            format_count(report.artifact_count, "artifact"),
+            format_count(report.visible_count, "manifest"),
+            report.deferred_count
+        )
+    })
+}

@@ -1,0 +1,97 @@
+//! The daemon's life cycle, and what its clients see when it fails.
+
+use std::fs;
+use std::process::Stdio;
+
+use crate::support::{Cluster, Signal, get_string, is_process_running, send_signal, wait_until};
+
+const UNKNOWN_ID: &str = "1111111111111111111111111111111111111111111111111111111111111111";
+
+#[test]
+fn start_and_stop_are_idempotent_at_a_path_longer_than_a_socket_address() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent(&"long".repeat(50), &[]);
+    let pid = agent.get_daemon_pid().expect("clone starts the daemon");
+    assert_eq!(agent.run_json(&["daemon", "start"])["pid"], pid);
+    agent.try_json(&["daemon", "run"]).expect_error(1, "already_exists");
+    for _ in 0..2 {
+        assert_eq!(agent.run_json(&["daemon", "stop"])["running"], false);
+    }
+    wait_until("the daemon has exited", || !is_process_running(pid));
+
+    let pids: Vec<_> = std::thread::scope(|scope| {
+        let starts: Vec<_> = (0..4).map(|_| scope.spawn(|| agent.run_json(&["daemon", "start"]))).collect();
+        starts.into_iter().map(|start| start.join().unwrap()["pid"].as_u64()).collect()
+    });
+    assert_eq!(pids, [agent.get_daemon_pid().map(u64::from); 4]);
+    agent.write_file("file", "content");
+    agent.commit_and_push("Add a file");
+}
+
+#[test]
+fn daemon_exits_when_its_leaf_is_deleted_or_moved_and_on_sigterm() {
+    let cluster = Cluster::start(2);
+    let agents = ["deleted", "moved", "terminated"].map(|name| cluster.clone_agent(name, &[]));
+    let pids = agents.each_ref().map(|agent| agent.get_daemon_pid().unwrap());
+    wait_until("the leaf is deleted", || fs::remove_dir_all(&agents[0].directory).is_ok());
+    let moved = crate::support::Agent::new(cluster.get_root().join("destination"), "moved");
+    fs::rename(&agents[1].directory, &moved.directory).unwrap();
+    moved.write_file("file", "content");
+    moved.commit_and_push("Commit after the move");
+    send_signal(pids[2], Signal::TERM);
+    wait_until("the daemons have exited", || !pids.into_iter().any(is_process_running));
+}
+
+#[test]
+fn daemon_pushes_commits_by_itself_also_after_a_crash() {
+    let cluster = Cluster::start(2);
+    let [alice, bob] = ["alice", "bob"].map(|name| cluster.clone_agent(name, &[]));
+    cluster.stop();
+    alice.write_file("file", "content");
+    let id = get_string(&alice.run_json(&["commit", "-m", "Offline"]), "id");
+    alice.kill_daemon();
+    cluster.restart();
+    alice.run_json(&["daemon", "start"]);
+    assert_eq!(bob.run_json(&["wait", &id])["id"], id.as_str());
+}
+
+#[test]
+fn paused_daemon_bounds_the_wait_and_runs_no_stale_command() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.write_file("file", "content");
+    let pid = agent.get_daemon_pid().unwrap();
+    send_signal(pid, Signal::STOP);
+    agent.try_json(&["commit", "-m", "Stale", "--timeout", "0.1"]).expect_error(4, "timeout");
+    send_signal(pid, Signal::CONT);
+    agent.run_json(&["daemon", "stop"]);
+    assert_eq!(agent.run_json(&["status"])["visible_count"], 0);
+}
+
+#[test]
+fn waiting_command_blocks_no_other_and_is_retryable_when_the_daemon_ends() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    let mut command = agent.build_command(&["--json", "checkout", UNKNOWN_ID, "--timeout", "5"]);
+    let waiting_checkout = command.stdout(Stdio::piped()).spawn().unwrap();
+    agent.write_file("file", "content");
+    agent.commit_and_push("Add a file");
+    agent.run_json(&["daemon", "stop"]);
+    assert_eq!(waiting_checkout.wait_with_output().unwrap().status.code(), Some(4));
+}
+
+#[test]
+fn commit_that_loses_its_daemon_reports_its_id() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    cluster.stop();
+    agent.write_file("file", "content");
+    let error = std::thread::scope(|scope| {
+        let commit = scope.spawn(|| agent.try_json(&["commit", "-m", "Add", "--push"]));
+        wait_until("the commit is durable", || agent.run_json(&["status"])["id"].is_string());
+        agent.run_json(&["daemon", "stop"]);
+        commit.join().unwrap().expect_error(4, "outcome_unknown")
+    });
+    cluster.restart();
+    assert_eq!(agent.commit_and_push("Add"), get_string(&error, "id"));
+}

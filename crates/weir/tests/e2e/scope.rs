@@ -1,0 +1,75 @@
+//! Leaves that hold part of the repository.
+
+use crate::support::{Agent, Cluster, collect_field, get_string};
+
+fn count_manifests(agent: &Agent) -> usize {
+    agent.run_json(&["log", "--all"])["manifests"].as_array().unwrap().len()
+}
+
+/// Forks `left` and `right`, and returns their tips. Each side edits its own line of `shared`, so only the
+/// true ancestor gives a clean merge with both edits.
+fn build_fork(author: &Agent, commit_count: usize) -> [String; 2] {
+    let format_shared = |first: &str, last: &str| format!("{first}\n2\n3\n4\n5\n6\n7\n{last}\n");
+    author.write_file("shared", format_shared("first", "last"));
+    let root_id = author.commit_and_push("Root");
+    [("left", "left", "last"), ("right", "first", "right")].map(|(branch, first, last)| {
+        author.run_json(&["checkout", &root_id, "--new-branch", branch]);
+        author.write_file("shared", format_shared(first, last));
+        for index in 1..commit_count {
+            author.write_file(branch, index.to_string());
+            author.run_json(&["commit", "-m", "Step"]);
+        }
+        author.write_file(branch, "tip");
+        author.commit_and_push("Tip")
+    })
+}
+
+#[test]
+fn s14_shallow_leaf_fetches_the_merge_base_or_says_that_history_is_missing() {
+    let cluster = Cluster::start(2);
+    let author = cluster.clone_agent("author", &[]);
+    let [left_id, right_id] = build_fork(&author, 500);
+    let [online, offline] = ["online", "offline"].map(|name| {
+        let agent = cluster.clone_agent(name, &["--depth", "1"]);
+        agent.run_json(&["checkout", &left_id]);
+        agent.run_json(&["wait", &right_id]);
+        assert!(count_manifests(&agent) < 200, "the leaf holds the heads and their baselines");
+        agent
+    });
+
+    let merge_id = get_string(&online.run_json(&["merge", &right_id]), "id");
+    assert_eq!(online.read_file("shared"), "left\n2\n3\n4\n5\n6\n7\nright\n");
+    assert_eq!(author.run_json(&["merge", &left_id])["id"], merge_id.as_str(), "a full leaf merges alike");
+
+    offline.run_json(&["daemon", "stop"]);
+    cluster.stop();
+    let outcome = offline.try_json(&["merge", &right_id, "--timeout", "1"]);
+    if outcome.exit_status == Some(0) {
+        assert_eq!(outcome.parse_json()["id"], merge_id.as_str());
+    } else {
+        outcome.expect_error(1, "history_missing");
+        assert_eq!(offline.read_file("shared"), "left\n2\n3\n4\n5\n6\n7\nlast\n");
+    }
+}
+
+#[test]
+fn scope_is_widened_by_branch_by_depth_and_by_waiting() {
+    let cluster = Cluster::start(2);
+    let author = cluster.clone_agent("author", &[]);
+    let [left_id, right_id] = build_fork(&author, 3);
+    let list_branches = |agent: &Agent| collect_field(&agent.run_json(&["leaves"])["leaves"], "branch");
+
+    let agent = cluster.clone_agent("agent", &["--branch", "left", "--depth", "1"]);
+    assert_eq!(agent.run_json(&["status"])["id"], left_id.as_str(), "the only branch is checked out");
+    assert!(!list_branches(&agent).contains(&"right".to_owned()));
+    agent.run_json(&["scope", "widen", "--branch", "r*"]);
+    assert!(list_branches(&agent).contains(&"right".to_owned()));
+    agent.run_json(&["scope", "widen", "--depth", "100"]);
+    assert_eq!(count_manifests(&agent), 7);
+
+    let pinned = cluster.clone_agent("pinned", &["--rev", &left_id]);
+    assert_eq!(pinned.read_file("left"), "tip");
+    pinned.run_json(&["checkout", &right_id]);
+    assert_eq!(pinned.read_file("right"), "tip");
+    pinned.run_json(&["verify"]);
+}
