@@ -100,3 +100,9 @@ pub const MAX_COMMAND_FRAME_BYTES: usize = 8 << 20;
 pub const MAX_JSON_CONTENT_BYTES: usize = 64 << 20;
 /// The largest file whose content `diff` prints. For a larger one it says only that the sides differ.
 pub const MAX_PATCH_FILE_BYTES: usize = 64 << 20;
+/// The most references in one fetch by id.
+pub const MAX_FETCH_REFERENCE_COUNT: usize = 1024;
+/// The most unanswered fetches by id on one connection.
+pub const MAX_PENDING_FETCH_COUNT: usize = 16;
+/// The most deferred artifacts that one token may have pushed to one hub. Past it, its manifests are refused.
+pub const MAX_DEFERRED_COUNT_PER_TOKEN: usize = 4_000_000;

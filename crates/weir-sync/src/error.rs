@@ -79,3 +79,14 @@ impl From<weir_format::FormatError> for SyncError {
         Self::new(ErrorCode::InvalidInput, error)
     }
 }
+
+impl From<weir_store::StoreError> for SyncError {
+    fn from(error: weir_store::StoreError) -> Self {
+        let code = match error {
+            weir_store::StoreError::Invalid(_) => ErrorCode::InvalidInput,
+            weir_store::StoreError::MissingBase(_) => ErrorCode::MissingBase,
+            _ => ErrorCode::StorageFailure,
+        };
+        Self::new(code, error)
+    }
+}

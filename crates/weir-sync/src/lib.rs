@@ -2,14 +2,17 @@
 //!
 //! [`Hub`] and [`Leaf`] implement [`StateMachine`]: they take [`Input`]s and return [`Action`]s, so the same code
 //! runs on real sockets and in the simulator.
-#![allow(dead_code, unused_variables)]
 
 mod admin;
 mod driver;
 mod error;
 mod options;
 mod status;
-mod stub;
+mod hub;
+mod inbound;
+mod job;
+mod leaf;
+mod replica;
 mod wire;
 
 pub use admin::{Access, AdminChange, AdminKey, HubAddress, Membership, Token, hash_token};
@@ -17,7 +20,10 @@ pub use driver::{Action, ConnectionId, Endpoint, Input, LogLevel, Request, Respo
 pub use error::{ErrorCode, SyncError};
 pub use options::{HubOptions, LeafOptions, Scope, Tuning};
 pub use status::{Counters, FetchAttempts, PeerStatus, SharedState, Status};
-pub use stub::{Hub, Inbound, Job, JobOutput, Leaf};
+pub use hub::Hub;
+pub use inbound::Inbound;
+pub use job::{Job, JobOutput};
+pub use leaf::Leaf;
 pub use wire::{
     Condition, Digest, FRAME_HEADER_BYTES, Hello, Message, NodeState, PROTOCOL_VERSION, PeerState, Progress,
     parse_frame_header,

@@ -78,7 +78,7 @@ pub struct Tuning {
     pub recovery_timeout: Duration,
     /// The longest delay between two requests for a missing artifact.
     pub max_fetch_interval: Duration,
-    /// The most references a second that a hub requests by id. A leaf requests a hundredth of it.
+    /// The most references a second that a hub requests by id. A leaf requests a 200th of it.
     pub fetch_rate: usize,
     /// How long a leaf may delay the fsync of its feed while nothing waits for it, to share one among batches.
     pub feed_flush_delay: Duration,
@@ -90,6 +90,8 @@ pub struct Tuning {
     pub batch_bytes: usize,
     /// The unacknowledged bytes, for each lane, past which a hub refuses pushes as overloaded.
     pub max_pending_bytes: usize,
+    /// The deferred artifacts that one token may have pushed to a hub, past which its manifests are refused.
+    pub max_deferred_count_per_token: usize,
     /// The interval between steps of the scrub.
     pub scrub_interval: Duration,
     /// The interval between comparisons of the visible set with another node's.
@@ -111,6 +113,7 @@ impl Default for Tuning {
             bulk_threshold_bytes: 1 << 20,
             batch_bytes: 256 << 10,
             max_pending_bytes: 192 << 20,
+max_deferred_count_per_token: weir_format::limits::MAX_DEFERRED_COUNT_PER_TOKEN,
             scrub_interval: Duration::from_secs(2),
             digest_interval: Duration::from_secs(5),
         }

@@ -77,6 +77,16 @@ pub struct Counters {
     pub failover_count: u64,
 }
 
+impl Counters {
+    pub(crate) fn record_acknowledgement(&mut self, latency: std::time::Duration) {
+        let microseconds = latency.as_micros() as u64;
+        let bucket = (microseconds / 250).checked_ilog2().map_or(0, |exponent| exponent as usize + 1);
+        self.acknowledged_push_count += 1;
+        self.acknowledgement_microseconds += microseconds;
+        self.acknowledgement_histogram[bucket.min(self.acknowledgement_histogram.len() - 1)] += 1;
+    }
+}
+
 /// The requests that a node has made for what one deferred artifact lacks (I8).
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FetchAttempts {

@@ -78,6 +78,19 @@ impl Membership {
             .collect()
     }
 
+    /// Returns the changes that turn the configured list of hubs into the current one. Configured addresses are left
+    /// out, because a client may reach a hub by another address than its peers do.
+    pub(crate) fn list_hub_changes(&self) -> Vec<AdminChange> {
+        let added = self.added_hubs.iter().filter(|(_, (generation, _))| *generation > 0);
+        let additions = added.map(|(name, (generation, address))| AdminChange::AddHub {
+            hub: HubAddress { name: name.clone(), address: address.clone() },
+            generation: *generation,
+        });
+        let removed = self.removed_hubs.iter();
+        let removals = removed.map(|(name, &generation)| AdminChange::RemoveHub { name: name.clone(), generation });
+        additions.chain(removals).collect()
+    }
+
     /// Returns the highest generation of `name` in any change. Remove the hub with it, and add it with the next.
     pub fn get_generation(&self, name: &str) -> u64 {
         let added_generation = self.added_hubs.get(name).map(|(generation, _)| generation);

@@ -21,6 +21,11 @@ pub fn parse_frame_header(
     Ok(FormatError::check_limit("frame size", u32::from_le_bytes(header).into(), max_body_bytes)?)
 }
 
+/// Appends the part of a batch's frame that precedes its body, so that the body need not be copied.
+pub(crate) fn write_batch_header(output: &mut Vec<u8>, batch: &Batch) {
+    Message::Batch(batch.clone()).write_header(output);
+}
+
 impl Message {
     /// Returns the whole frame: header and body.
     pub fn encode(&self) -> Bytes {
@@ -31,10 +36,16 @@ impl Message {
 
     /// Appends the whole frame to `output`.
     pub fn write_frame(&self, output: &mut Vec<u8>) {
+        self.write_header(output);
+        output.extend_from_slice(self.get_records().map_or(&[], |records| records));
+    }
+
+    /// Appends the frame without its records, which come last and need no length of their own.
+    fn write_header(&self, output: &mut Vec<u8>) {
         let start = output.len();
         output.extend_from_slice(&[0; FRAME_HEADER_BYTES]);
-        self.write_body(output);
-        let body_length = (output.len() - start - FRAME_HEADER_BYTES) as u32;
+        self.write_fields(output);
+        let body_length = (output.len() - start - FRAME_HEADER_BYTES + self.get_records().map_or(0, Bytes::len)) as u32;
         output[start..start + FRAME_HEADER_BYTES].copy_from_slice(&body_length.to_le_bytes());
     }
 
@@ -48,7 +59,7 @@ impl Message {
         }
     }
 
-    fn write_body(&self, output: &mut Vec<u8>) {
+    fn write_fields(&self, output: &mut Vec<u8>) {
         match self {
             Self::Hello(hello) => {
                 output.push(0);
@@ -158,8 +169,11 @@ impl Message {
                 write_list(output, changes, |output, change| change.write_to(output));
             }
         }
-        // Records come last and need no length of their own.
-        output.extend_from_slice(self.get_records().map_or(&[], |records| records));
+    }
+
+    /// Reverses [`Message::encode`].
+    pub(crate) fn decode_frame(frame: Bytes) -> Result<Self, SyncError> {
+        Self::decode(&frame.slice(FRAME_HEADER_BYTES.min(frame.len())..))
     }
 
     /// Decodes a frame body, without copying records. It does not parse or verify them.

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_format::{Batch, Id, Lane, Origin, Reference, VersionVector};
 
+pub(crate) use codec::write_batch_header;
 pub use codec::{FRAME_HEADER_BYTES, parse_frame_header};
 
 use crate::{AdminChange, SyncError};

@@ -1,0 +1,235 @@
+//! The hub: it accepts pushes, replicates every stream with its peers, and serves the feed.
+
+mod clients;
+mod conditions;
+mod membership;
+mod peers;
+mod pushes;
+mod recovery;
+mod sources;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use weir_format::{Lane, Origin};
+use weir_store::{Published, RecoveryReport, Store, StoreError, StoreWriter};
+
+use self::peers::Peer;
+pub(crate) use self::pushes::Ticket;
+use crate::job::Output;
+use crate::replica::{Event, Replica, Role};
+use crate::{
+    Action, ConnectionId, ErrorCode, HubOptions, Input, Message, NodeState, Request, SharedState, StateMachine,
+    Status, SyncError, Time,
+};
+
+/// The state machine of a hub.
+pub struct Hub {
+    replica: Replica,
+    /// The streams that this process writes, indexed by lane.
+    origins: [Origin; 2],
+    peers: BTreeMap<Arc<str>, Peer>,
+    administration: membership::Administration,
+    sources: sources::Sources,
+    pushes: pushes::Pushes,
+    /// The conditions of this hub's pushes and of its peers' that do not hold here yet.
+    conditions: conditions::Conditions,
+    quotas: clients::Quotas,
+    recovery: recovery::Recovery,
+}
+
+impl Hub {
+    /// Starts a hub on the two results of [`StoreWriter::open`].
+    pub fn new(
+        now: Time,
+        options: HubOptions,
+        writer: StoreWriter,
+        report: &RecoveryReport,
+    ) -> Result<Self, StoreError> {
+        let administration = membership::Administration::new(&options);
+        let mut replica = Replica::new(now, &options.name, options.repository, options.seed, options.tuning, writer);
+        let origins = [Lane::Small, Lane::Bulk].map(|lane| Origin::from_random(replica.random.random(), lane));
+        (replica.origins, replica.unix_time) = (Some(origins), options.unix_time);
+        replica.set_state(NodeState::Recovering);
+        let mut hub = Self {
+            recovery: recovery::Recovery::new(&replica),
+            replica,
+            origins,
+            peers: BTreeMap::new(),
+            administration,
+            sources: sources::Sources::default(),
+            pushes: pushes::Pushes::default(),
+            conditions: conditions::Conditions::default(),
+            quotas: clients::Quotas::default(),
+        };
+        hub.apply_admin_records(&hub.replica.store.list_admin_ids()?);
+        hub.detect_local_loss(options.recorded_position.as_deref(), report);
+        Ok(hub)
+    }
+
+    fn handle_events(&mut self) {
+        while let Some(event) = self.replica.events.pop_front() {
+            match event {
+                Event::Connected(id) => self.replica.send_hello(id, None),
+                Event::Message(id, message) => self.handle_message(id, message),
+                Event::Push(id, push, prepared) => self.handle_wire_push(id, push, prepared),
+                Event::Closed(id, reason) => {
+                    self.forget_pushes(id);
+                    self.handle_peer_closed(id, &reason);
+                }
+                Event::Published(published) => self.handle_published(&published),
+                Event::JobFinished(Output::PushVerified { ticket, push, result }) => {
+                    self.finish_push_verification(ticket, push, result);
+                }
+                Event::JobFinished(Output::QuotasCounted(tokens)) => self.quotas.finish_count(tokens),
+                Event::JobFinished(output) => unreachable!("a hub starts no job that returns {output:?}"),
+                Event::Request(request_id, request) => self.handle_request(request_id, request),
+                Event::RequestCancelled(request_id) => self.cancel_local_push(request_id),
+            }
+        }
+    }
+
+    fn handle_message(&mut self, id: ConnectionId, message: Message) {
+        let Some(connection) = self.replica.connections.get(&id) else { return };
+        let (is_peer, name) = (connection.role == Role::Peer, connection.name.clone());
+        match message {
+            Message::Hello(hello) => {
+                if let Err(error) = self.handle_hello(id, hello) {
+                    self.replica.refuse(id, error);
+                }
+            }
+            Message::Welcome { .. } => {
+                if self.replica.accept_welcome(id, Role::Peer) {
+                    self.attach_peer(id);
+                }
+            }
+            Message::Pull { request_id } => {
+                let vector = self.replica.storage.staged.clone();
+                self.replica.send(id, &Message::Position { request_id, vector });
+            }
+            _ if !is_peer => self.replica.refuse_message(id),
+            Message::Synchronize(state) => self.handle_synchronize(&name, state),
+            Message::Progress(progress) => self.handle_peer_progress(id, &name, &progress),
+            Message::SubscribeOrigin { origin, after } => self.replica.mesh.add_origin(id, origin, after),
+            Message::UnsubscribeOrigin { origin } => self.replica.mesh.remove_origin(id, origin),
+            Message::Confirm(conditions) => self.handle_confirm(id, conditions),
+            Message::Confirmed(numbers) => self.handle_confirmed(&name, &numbers),
+            _ => self.replica.refuse_message(id),
+        }
+    }
+
+    fn handle_request(&mut self, request_id: u64, request: Request) {
+        match request {
+            Request::Push { records, require_visible, sender } => {
+                self.handle_local_push(request_id, records, require_visible, &sender);
+            }
+            Request::WaitUntilVisible { id } => drop(self.replica.wait_until_visible(request_id, id)),
+            _ => {
+                let error = SyncError::new(ErrorCode::InvalidInput, "only a leaf takes this request");
+                self.replica.reply(request_id, Err(error));
+            }
+        }
+    }
+
+    fn handle_published(&mut self, published: &Published) {
+        self.apply_published_admin_records(published);
+        self.wake_conditions(published);
+        self.announce_durable_batches(&published.batches);
+    }
+
+    fn update_state(&mut self) {
+        let state = if !self.finish_recovery() {
+            NodeState::Recovering
+        } else if let Some(state) = self.get_removal_state() {
+            state
+        } else if self.peers.values().any(|peer| peer.can_confirm() && peer.is_responsive(&self.replica)) {
+            NodeState::Serving
+        } else {
+            NodeState::Isolated
+        };
+        let previous_state = self.replica.get_state();
+        self.replica.set_state(state);
+        if self.replica.get_state() != previous_state {
+            let detail = self.describe_state().unwrap_or_else(|| "the hub is serving".to_owned());
+            self.replica.log_info(detail);
+            self.disconnect_invalid_clients();
+        }
+    }
+
+    /// Says why the hub is not serving.
+    fn describe_state(&self) -> Option<String> {
+        let name = &self.replica.name;
+        Some(match self.replica.get_state() {
+            NodeState::Serving => return None,
+            NodeState::Recovering => format!("{name} is recovering: {}", self.describe_recovery()),
+            NodeState::Isolated => {
+                let age = self.replica.get_state_age().as_secs();
+                format!("{name} lost its peers {age} seconds ago, and cannot acknowledge a push alone")
+            }
+            NodeState::DiskFull | NodeState::Failed => {
+                format!("{name} cannot write: {}", self.replica.storage.describe_fault().unwrap_or_default())
+            }
+            NodeState::Draining => format!("{name} was removed, and is copying its data to two other hubs"),
+            NodeState::Removed => format!("{name} was removed from the cluster"),
+        })
+    }
+
+    /// Returns the error for a client that the hub's state keeps it from serving.
+    fn make_state_error(&self) -> SyncError {
+        let code = self.replica.storage.get_fault().map_or(ErrorCode::Unavailable, |_| ErrorCode::StorageFailure);
+        SyncError::new(code, self.describe_state().unwrap_or_else(|| "the hub cannot write".to_owned()))
+    }
+}
+
+impl StateMachine for Hub {
+    fn handle_input(&mut self, now: Time, input: Input) {
+        self.replica.handle_input(now, input);
+        self.handle_events();
+    }
+
+    fn poll_actions(&mut self, now: Time, actions: &mut Vec<Action>) {
+        let is_tick = self.replica.begin_poll(now);
+        self.handle_events();
+        self.update_state();
+        if is_tick {
+            self.tick_administration();
+            self.dial_peers();
+            self.tick_pushes();
+            self.tick_clients();
+            self.conditions.remove_expired(self.replica.now);
+            self.record_position();
+        }
+        self.update_sources(is_tick);
+        self.append_pushes();
+        self.replica.begin_output(true);
+        self.send_confirmations();
+        self.send_announcements();
+        self.replica.take_actions(actions);
+    }
+
+    fn get_next_timeout(&self) -> Time {
+        self.replica.get_next_timeout(Duration::ZERO)
+    }
+
+    fn get_status(&self, now: Time) -> Status {
+        let is_recovering = self.replica.get_state() == NodeState::Recovering;
+        Status {
+            detail: self.describe_state(),
+            waiting_for: if is_recovering { self.list_awaited_peers() } else { Vec::new() },
+            peers: self.peers.values().map(|peer| peer.get_status(&self.replica, now)).collect(),
+            unacknowledged_count: self.pushes.count_pending() as u64,
+            backlog_batch_count: self.count_backlog(),
+            ..self.replica.get_status(now)
+        }
+    }
+
+    fn store(&self) -> &Store {
+        &self.replica.store
+    }
+
+    fn shared(&self) -> &SharedState {
+        &self.replica.shared
+    }
+}

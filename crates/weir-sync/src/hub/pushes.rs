@@ -1,0 +1,398 @@
+//! Pushes, from their admission to their acknowledgement by two hubs (I7).
+//!
+//! The pushes of one poll share a batch. Each gets a [`Condition`], which this hub checks and sends to its peers
+//! behind the batch. The first two hubs on which it holds acknowledge the push.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use weir_format::limits::MAX_PENDING_PUSH_COUNT;
+use weir_format::{Kind, Lane};
+use weir_store::{Published, StoreError, VerifiedRecords};
+
+use super::Hub;
+use super::conditions::ConditionKey;
+use crate::inbound::{PreparedPush, WirePush};
+use crate::job::Output;
+use crate::replica::{FetchPurpose, Role, find_absent_bases, has_base};
+use crate::{Access, Condition, ConnectionId, ErrorCode, Message, NodeState, Response, SyncError, Time};
+
+/// The most references in one [`Message::Confirm`], unless one condition has more.
+const MAX_CONFIRM_REFERENCE_COUNT: usize = 16_384;
+
+#[derive(Default)]
+pub(super) struct Pushes {
+    /// For each lane, the admitted pushes that are not in a batch yet.
+    queues: [VecDeque<(Ticket, PreparedPush)>; 2],
+    /// For each lane, the appended pushes by number.
+    pending: [BTreeMap<u64, PendingPush>; 2],
+    /// The pushes that are waiting for a delta base.
+    parked: Vec<ParkedPush>,
+    last_number: u64,
+    /// For each lane, the bytes of all pushes that have not been answered.
+    unanswered_bytes: [usize; 2],
+    unanswered_counts: BTreeMap<ConnectionId, usize>,
+    /// For each peer and lane, the number of the last condition that it was sent.
+    confirm_cursors: BTreeMap<Arc<str>, [u64; 2]>,
+    last_repeat_time: Time,
+    /// The peers' conditions that hold here, to be reported at the end of the poll.
+    confirmed: BTreeMap<ConnectionId, Vec<u64>>,
+}
+
+/// An admitted push's caller and its share of the limits. Exactly one answer consumes it.
+#[derive(Debug)]
+pub(crate) struct Ticket {
+    /// `None` for a request from this process.
+    connection: Option<ConnectionId>,
+    request_id: u64,
+    sender: Arc<str>,
+    lane: Lane,
+    byte_count: usize,
+    start_time: Time,
+}
+
+struct PendingPush {
+    ticket: Ticket,
+    condition: Condition,
+    /// The hubs on which the condition holds.
+    confirmed_by: Vec<Arc<str>>,
+}
+
+struct ParkedPush {
+    ticket: Ticket,
+    push: WirePush,
+    base: weir_format::Id,
+    is_requested: bool,
+}
+
+impl Pushes {
+    pub fn count_pending(&self) -> usize {
+        self.queues.iter().map(VecDeque::len).chain(self.pending.iter().map(BTreeMap::len)).sum::<usize>() + self.parked.len()
+    }
+
+    /// Sends `peer` the conditions of all pending pushes again.
+    pub fn restart_confirmations(&mut self, peer: &str) {
+        self.confirm_cursors.remove(peer);
+    }
+
+    /// Removes the pushes whose tickets match `predicate`.
+    fn extract_tickets(&mut self, predicate: impl Fn(&Ticket) -> bool) -> Vec<Ticket> {
+        let mut tickets: Vec<Ticket> =
+            self.parked.extract_if(.., |parked| predicate(&parked.ticket)).map(|parked| parked.ticket).collect();
+        for queue in &mut self.queues {
+            let (extracted, kept): (VecDeque<_>, _) = queue.drain(..).partition(|(ticket, _)| predicate(ticket));
+            *queue = kept;
+            tickets.extend(extracted.into_iter().map(|(ticket, _)| ticket));
+        }
+        for pending in &mut self.pending {
+            tickets.extend(pending.extract_if(.., |_, push| predicate(&push.ticket)).map(|(_, push)| push.ticket));
+        }
+        tickets
+    }
+
+    fn release(&mut self, ticket: &Ticket) {
+        self.unanswered_bytes[ticket.lane as usize] -= ticket.byte_count;
+        if let Some(count) = ticket.connection.and_then(|id| self.unanswered_counts.get_mut(&id)) {
+            *count -= 1;
+        }
+    }
+}
+
+impl Hub {
+    pub(super) fn handle_wire_push(&mut self, id: ConnectionId, push: WirePush, result: Result<PreparedPush, StoreError>) {
+        let Some(connection) = self.replica.connections.get(&id) else { return };
+        let Role::Client { access, .. } = connection.role else { return self.replica.refuse_message(id) };
+        let ticket = self.issue_ticket(Some(id), push.request_id, connection.name.clone(), connection.lane, push.body.len());
+        match access {
+            Access::Write => self.finish_push_verification(ticket, push, result),
+            Access::Read => self.reject_push(ticket, SyncError::new(ErrorCode::PermissionDenied, "the token is read-only")),
+        }
+    }
+
+    pub(super) fn handle_local_push(&mut self, request_id: u64, records: VerifiedRecords, require_visible: bool, sender: &str) {
+        let ticket = self.issue_ticket(None, request_id, sender.into(), Lane::Small, records.body().len());
+        match PreparedPush::new(&self.replica.store, records, require_visible) {
+            Ok(prepared) => self.queue_push(ticket, prepared),
+            Err(error) => self.reject_push(ticket, error.into()),
+        }
+    }
+
+    fn issue_ticket(&mut self, connection: Option<ConnectionId>, request_id: u64, sender: Arc<str>, lane: Lane, byte_count: usize) -> Ticket {
+        let lane = if byte_count > self.replica.tuning.bulk_threshold_bytes { Lane::Bulk } else { lane };
+        self.pushes.unanswered_bytes[lane as usize] += byte_count;
+        connection.into_iter().for_each(|id| *self.pushes.unanswered_counts.entry(id).or_default() += 1);
+        Ticket { connection, request_id, sender, lane, byte_count, start_time: self.replica.now }
+    }
+
+    pub(super) fn finish_push_verification(&mut self, ticket: Ticket, push: WirePush, result: Result<PreparedPush, StoreError>) {
+        match result {
+            Ok(prepared) => self.queue_push(ticket, prepared),
+            Err(StoreError::MissingBase(base)) => match self.check_admission(&ticket) {
+                Ok(()) => self.pushes.parked.push(ParkedPush { ticket, push, base, is_requested: false }),
+                Err(error) => self.reject_push(ticket, error),
+            },
+            Err(error) => self.reject_push(ticket, error.into()),
+        }
+    }
+
+    fn queue_push(&mut self, ticket: Ticket, prepared: PreparedPush) {
+        match self.check_admission(&ticket).and_then(|()| self.check_records(&ticket.sender, &prepared.new_records)) {
+            Ok(()) => self.pushes.queues[ticket.lane as usize].push_back((ticket, prepared)),
+            Err(error) => self.reject_push(ticket, error),
+        }
+    }
+
+    /// Whether the hub takes pushes. A short isolation only delays them, since it is usually a burst of load.
+    fn is_accepting_pushes(&self) -> bool {
+        match self.replica.get_state() {
+            NodeState::Serving => true,
+            NodeState::Isolated => self.replica.get_state_age() < self.replica.tuning.connection_timeout / 2,
+            _ => false,
+        }
+    }
+
+    fn check_admission(&self, ticket: &Ticket) -> Result<(), SyncError> {
+        let limit_bytes = self.replica.tuning.max_pending_bytes;
+        let other_bytes = self.pushes.unanswered_bytes[ticket.lane as usize] - ticket.byte_count;
+        let push_count = ticket.connection.and_then(|id| self.pushes.unanswered_counts.get(&id));
+        let reason = if !self.is_accepting_pushes() {
+            return Err(self.make_state_error());
+        } else if other_bytes > limit_bytes || self.replica.storage.get_staged_bytes() > 2 * limit_bytes {
+            format!("more than {limit_bytes} bytes of pushes are unacknowledged")
+        } else if push_count.is_some_and(|&count| count > MAX_PENDING_PUSH_COUNT) {
+            format!("more than {MAX_PENDING_PUSH_COUNT} pushes of this connection are unacknowledged")
+        } else {
+            return Ok(());
+        };
+        Err(SyncError::new(ErrorCode::Overloaded, format!("{} is overloaded: {reason}", self.replica.name)))
+    }
+
+    fn check_records(&self, sender: &str, records: &VerifiedRecords) -> Result<(), SyncError> {
+        records.artifacts().iter().try_for_each(|artifact| match artifact.reference().kind {
+            Kind::Admin => self.administration.verify_record(artifact.content()).map(drop),
+            _ => self.check_quota(sender),
+        })
+    }
+
+    /// Appends the queued pushes, many to a batch.
+    pub(super) fn append_pushes(&mut self) {
+        self.verify_parked_pushes();
+        for lane in [Lane::Small, Lane::Bulk] {
+            while !self.pushes.queues[lane as usize].is_empty() && self.replica.can_append(lane) {
+                self.append_batch(lane);
+            }
+        }
+    }
+
+    fn append_batch(&mut self, lane: Lane) {
+        let (mut pushes, mut parts, mut total_bytes) = (Vec::new(), Vec::new(), 0);
+        // A batch has one sender, so a manifest that may stay deferred is not mixed with other senders' pushes.
+        let mut sender: Option<Arc<str>> = None;
+        let batch_bytes = self.replica.tuning.batch_bytes;
+        while let Some((ticket, push)) = self.pushes.queues[lane as usize].pop_front_if(|(ticket, push)| {
+            let fits = total_bytes == 0 || total_bytes + push.new_records.body().len() <= batch_bytes;
+            fits && (push.is_complete || sender.as_ref().is_none_or(|sender| *sender == ticket.sender))
+        }) {
+            total_bytes += push.new_records.body().len();
+            if !push.is_complete {
+                sender = Some(ticket.sender.clone());
+            }
+            let has_records = !push.new_records.records().is_empty();
+            parts.extend(has_records.then_some(push.new_records));
+            pushes.push((ticket, push.condition, has_records));
+        }
+        let origin = self.origins[lane as usize];
+        let sender = sender.unwrap_or_else(|| pushes[0].0.sender.clone());
+        let sequence = match parts.is_empty() {
+            true => Ok(0),
+            false => self.replica.append(origin, VerifiedRecords::concatenate(parts), sender),
+        };
+        for (ticket, mut condition, has_records) in pushes {
+            match &sequence {
+                Ok(sequence) => {
+                    condition.position = has_records.then_some((origin, *sequence));
+                    self.pushes.last_number += 1;
+                    let number = self.pushes.last_number;
+                    let push = PendingPush { ticket, condition: condition.clone(), confirmed_by: Vec::new() };
+                    self.pushes.pending[lane as usize].insert(number, push);
+                    self.check_condition((None, number), condition);
+                }
+                Err(error) => self.reject_push(ticket, error.clone()),
+            }
+        }
+    }
+
+    fn verify_parked_pushes(&mut self) {
+        let store = self.replica.store.clone();
+        for ParkedPush { ticket, push, .. } in self.pushes.parked.extract_if(.., |parked| has_base(&store, parked.base)) {
+            self.replica.spawn_job(move |store| Output::PushVerified { result: push.prepare(store), ticket, push });
+        }
+    }
+
+    fn check_condition(&mut self, key: ConditionKey, condition: Condition) {
+        let (replica, expiry_time) = (&self.replica, self.replica.now + self.replica.tuning.connection_timeout);
+        if self.conditions.check(&replica.store, &replica.storage.durable, key, condition, expiry_time) {
+            self.report_condition(key);
+        }
+    }
+
+    pub(super) fn wake_conditions(&mut self, published: &Published) {
+        for key in self.conditions.wake(&self.replica.store, &self.replica.storage.durable, published) {
+            self.report_condition(key);
+        }
+    }
+
+    fn report_condition(&mut self, (connection, number): ConditionKey) {
+        // A hub that is recovering or removed confirms nothing (I9). The condition is repeated later.
+        if !matches!(self.replica.get_state(), NodeState::Serving | NodeState::Isolated) {
+            return;
+        }
+        match connection {
+            Some(id) => self.pushes.confirmed.entry(id).or_default().push(number),
+            None => self.count_confirmation(&self.replica.name.clone(), number),
+        }
+    }
+
+    pub(super) fn handle_confirm(&mut self, id: ConnectionId, conditions: Vec<(u64, Condition)>) {
+        conditions.into_iter().for_each(|(number, condition)| self.check_condition((Some(id), number), condition));
+    }
+
+    pub(super) fn handle_confirmed(&mut self, peer: &Arc<str>, numbers: &[u64]) {
+        if self.peers.get(peer).is_some_and(|peer| peer.is_member) {
+            numbers.iter().for_each(|&number| self.count_confirmation(peer, number));
+        }
+    }
+
+    fn count_confirmation(&mut self, hub: &Arc<str>, number: u64) {
+        let Some(pending) = self.pushes.pending.iter_mut().find(|pending| pending.contains_key(&number)) else { return };
+        let Some(push) = pending.get_mut(&number).filter(|push| !push.confirmed_by.contains(hub)) else { return };
+        push.confirmed_by.push(hub.clone());
+        // A caller in this process reads its own write next, so it needs this hub to be one of the two.
+        let first_hub = match push.ticket.connection {
+            Some(_) => push.confirmed_by.first(),
+            None => push.confirmed_by.iter().find(|&name| *name == self.replica.name),
+        };
+        let second_hub = push.confirmed_by.iter().find(|&name| Some(name) != first_hub);
+        let Some(hubs) = first_hub.zip(second_hub).map(|(first, second)| [first.to_string(), second.to_string()]) else {
+            return;
+        };
+        let Some(PendingPush { ticket, .. }) = pending.remove(&number) else { return };
+        self.pushes.release(&ticket);
+        self.replica.counters.record_acknowledgement(self.replica.now - ticket.start_time);
+        match ticket.connection {
+            Some(id) => self.replica.send(id, &Message::Acknowledged { request_id: ticket.request_id, hubs }),
+            None => self.replica.reply(ticket.request_id, Ok(Response::Acknowledged { hubs: hubs.into() })),
+        }
+    }
+
+    fn reject_push(&mut self, ticket: Ticket, error: SyncError) {
+        self.pushes.release(&ticket);
+        self.replica.counters.rejected_push_count += 1;
+        match ticket.connection {
+            Some(id) => self.replica.send(id, &Message::Rejected { request_id: ticket.request_id, error }),
+            None => self.replica.reply(ticket.request_id, Err(error)),
+        }
+    }
+
+    /// Sends each peer the conditions whose batches it has been sent, and the answers to its own. A slow peer is
+    /// never asked about a push that faster ones have confirmed by then.
+    pub(super) fn send_confirmations(&mut self) {
+        for (id, numbers) in std::mem::take(&mut self.pushes.confirmed) {
+            numbers.chunks(MAX_CONFIRM_REFERENCE_COUNT).for_each(|part| self.replica.send(id, &Message::Confirmed(part.into())));
+        }
+        for lane in [Lane::Small, Lane::Bulk] {
+            let pending = &self.pushes.pending[lane as usize];
+            for (name, peer) in self.peers.iter().filter(|(_, peer)| !pending.is_empty() && peer.can_confirm()) {
+                let Some(id) = peer.get_connection(&self.replica, lane) else { continue };
+                let cursor = &mut self.pushes.confirm_cursors.entry(name.clone()).or_default()[lane as usize];
+                let (mut conditions, mut reference_count) = (Vec::new(), 0);
+                for (&number, PendingPush { condition, .. }) in pending.range(*cursor + 1..) {
+                    let has_batch = |(origin, sequence)| {
+                        self.replica.mesh.has_sent(id, origin, sequence) || peer.durable.get(origin) >= sequence
+                    };
+                    if !condition.position.is_none_or(has_batch) {
+                        break;
+                    }
+                    *cursor = number;
+                    conditions.push((number, condition.clone()));
+                    reference_count += 1 + condition.durable.len() + condition.visible.len();
+                    if reference_count >= MAX_CONFIRM_REFERENCE_COUNT {
+                        self.replica.send(id, &Message::Confirm(std::mem::take(&mut conditions)));
+                        reference_count = 0;
+                    }
+                }
+                if !conditions.is_empty() {
+                    self.replica.send(id, &Message::Confirm(conditions));
+                }
+            }
+        }
+    }
+
+    pub(super) fn forget_pushes(&mut self, id: ConnectionId) {
+        if self.pushes.unanswered_counts.remove(&id).is_some_and(|count| count > 0) {
+            self.drop_pushes(|ticket| ticket.connection == Some(id));
+        }
+    }
+
+    pub(super) fn cancel_local_push(&mut self, request_id: u64) {
+        self.drop_pushes(|ticket| ticket.connection.is_none() && ticket.request_id == request_id);
+    }
+
+    fn drop_pushes(&mut self, predicate: impl Fn(&Ticket) -> bool) {
+        self.pushes.extract_tickets(predicate).iter().for_each(|ticket| self.pushes.release(ticket));
+    }
+
+    pub(super) fn tick_pushes(&mut self) {
+        if !self.is_accepting_pushes() {
+            for ticket in self.pushes.extract_tickets(|_| true) {
+                self.reject_push(ticket, self.make_state_error());
+            }
+        }
+        self.tick_parked_pushes();
+        if self.replica.get_age(self.pushes.last_repeat_time) >= self.replica.tuning.connection_timeout / 2 {
+            self.repeat_conditions();
+        }
+    }
+
+    /// Asks senders for the delta bases that no stream has brought, and rejects the pushes that still lack one.
+    fn tick_parked_pushes(&mut self) {
+        let tuning = &self.replica.tuning;
+        let (request_delay, timeout) = (tuning.heartbeat_interval, tuning.connection_timeout);
+        let is_receiving = self.replica.has_recent_bulk_data(tuning.failover_timeout);
+        for mut parked in std::mem::take(&mut self.pushes.parked) {
+            let age = self.replica.get_age(parked.ticket.start_time);
+            if age >= timeout {
+                self.reject_push(parked.ticket, StoreError::MissingBase(parked.base).into());
+                continue;
+            }
+            let delay = if is_receiving { timeout / 4 } else { request_delay };
+            if let Some(id) = parked.ticket.connection.filter(|_| !parked.is_requested && age >= delay) {
+                let bases = find_absent_bases(&self.replica.store, &parked.push.body);
+                parked.is_requested = self.replica.fetch(id, bases, FetchPurpose::Repair);
+            }
+            self.pushes.parked.push(parked);
+        }
+    }
+
+    /// Renews the conditions of old pushes before they expire, and rejects those that healing did not complete.
+    fn repeat_conditions(&mut self) {
+        let previous_time = std::mem::replace(&mut self.pushes.last_repeat_time, self.replica.now);
+        let pending = self.pushes.pending.iter().flatten();
+        let old_pushes = pending.filter(|(_, push)| push.ticket.start_time < previous_time);
+        let old_conditions: Vec<_> = old_pushes.map(|(&number, push)| (number, push.condition.clone())).collect();
+        let is_receiving = self.replica.has_recent_bulk_data(self.replica.tuning.connection_timeout);
+        for (number, condition) in old_conditions {
+            self.pushes.confirm_cursors.clear();
+            let store = &self.replica.store;
+            let deferred = condition.visible.iter().find(|&&id| store.get_deferred(weir_format::Reference::manifest(id)).is_some());
+            match deferred.filter(|_| !is_receiving && self.replica.storage.is_gate_idle()) {
+                Some(id) => {
+                    let message = format!("the manifest {id} is stored, but deferred: run `weir deferred {id}` to list what it lacks");
+                    let push = self.pushes.pending.iter_mut().find_map(|pending| pending.remove(&number));
+                    push.into_iter().for_each(|push| self.reject_push(push.ticket, SyncError::new(ErrorCode::Incomplete, &message)));
+                }
+                None => self.check_condition((None, number), condition),
+            }
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! Catching up after a start, before the hub confirms or answers anything (I9).
+//!
+//! A hub whose disk shows no loss waits briefly for its peers, and catches up with those that respond. One whose
+//! disk shows loss must catch up with every peer, since any one of them may hold the only other copy of a push that
+//! this hub confirmed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use weir_format::VersionVector;
+use weir_format::codec::Reader;
+use weir_store::RecoveryReport;
+
+use super::Hub;
+use super::peers::Peer;
+use crate::replica::Replica;
+use crate::{Action, PeerState, Time};
+
+/// The note that says whether the store holds all that the hub ever confirmed.
+const NOTE_KEY: &str = "recovery";
+const COMPLETE: &[u8] = b"complete";
+const INCOMPLETE: &[u8] = b"incomplete";
+
+pub(super) struct Recovery {
+    is_complete: bool,
+    /// The evidence of loss, if there is any.
+    loss: Option<&'static str>,
+    start_time: Time,
+    start_vector: VersionVector,
+    /// What each peer held when it connected to this process.
+    targets: BTreeMap<Arc<str>, VersionVector>,
+    /// The vector in the last [`Action::RecordPosition`], and its time.
+    recorded: Option<(VersionVector, Time)>,
+}
+
+impl Recovery {
+    pub fn new(replica: &Replica) -> Self {
+        Self {
+            is_complete: false,
+            loss: None,
+            start_time: replica.now,
+            start_vector: replica.storage.durable.clone(),
+            targets: BTreeMap::new(),
+            recorded: None,
+        }
+    }
+}
+
+impl Hub {
+    pub(super) fn detect_local_loss(&mut self, recorded_position: Option<&[u8]>, report: &RecoveryReport) {
+        let is_behind = |position: &[u8]| {
+            !VersionVector::read_from(&mut Reader::new(position))
+                .is_ok_and(|recorded| self.recovery.start_vector.includes(&recorded))
+        };
+        let loss = match self.replica.store.get_note(NOTE_KEY).as_deref() {
+            None => "its disk is new or empty",
+            Some(INCOMPLETE) => "it restarted before it had recovered from an empty or old disk",
+            _ if report.lost_entry_count > 0 => "part of its log is unreadable",
+            _ if recorded_position.is_some_and(is_behind) => "its log is behind the position that it last recorded",
+            _ => return,
+        };
+        self.record_loss(loss);
+    }
+
+    /// Notes the loss in the log first, because the catch-up that follows erases the other evidence.
+    fn record_loss(&mut self, loss: &'static str) {
+        if self.recovery.loss.is_none() {
+            self.replica.set_note(NOTE_KEY, INCOMPLETE);
+            (self.recovery.loss, self.recovery.is_complete) = (Some(loss), false);
+            self.update_state();
+        }
+    }
+
+    /// Takes a peer's vector. `is_first` means that it cannot have heard from this process before.
+    pub(super) fn set_recovery_target(&mut self, name: &Arc<str>, peer: &PeerState, is_first: bool) {
+        let durable = &self.replica.storage.durable;
+        let is_behind = !if is_first { &self.recovery.start_vector } else { durable }.includes(&peer.remembered);
+        if !self.recovery.targets.get(name).is_some_and(|target| durable.includes(target)) {
+            self.recovery.targets.insert(name.clone(), peer.durable.clone());
+        }
+        if is_behind {
+            self.record_loss("its log is behind the position that it announced to a peer");
+        }
+    }
+
+    fn is_waiting_for(&self, name: &str, peer: &Peer) -> bool {
+        let is_early = self.replica.get_age(self.recovery.start_time) < self.replica.tuning.recovery_timeout;
+        let target = self.recovery.targets.get(name);
+        let is_caught_up = target.is_some_and(|target| self.replica.storage.durable.includes(target));
+        // A peer that is connected but briefly silent is still alive: only the connection timeout gives it up.
+        let is_alive = peer.get_connection(&self.replica, weir_format::Lane::Small).is_some();
+        peer.is_member && !is_caught_up && (self.recovery.loss.is_some() || is_early || is_alive)
+    }
+
+    pub(super) fn list_awaited_peers(&self) -> Vec<String> {
+        let awaited = self.peers.iter().filter(|(name, peer)| self.is_waiting_for(name, peer));
+        awaited.map(|(name, _)| name.to_string()).collect()
+    }
+
+    /// Ends the recovery if nothing more is awaited. Returns whether the hub has recovered.
+    pub(super) fn finish_recovery(&mut self) -> bool {
+        if !self.administration.unreadable_ids.is_empty() {
+            return false;
+        }
+        if !self.recovery.is_complete
+            && self.replica.storage.is_gate_idle()
+            && !self.peers.iter().any(|(name, peer)| self.is_waiting_for(name, peer))
+        {
+            self.recovery.is_complete = true;
+            if self.recovery.loss.take().is_some() {
+                self.replica.set_note(NOTE_KEY, COMPLETE);
+                self.recovery.recorded = None;
+            }
+            self.record_position();
+        }
+        self.recovery.is_complete
+    }
+
+    pub(super) fn describe_recovery(&self) -> String {
+        let (peers, backlog) = (self.list_awaited_peers().join(", "), self.count_backlog());
+        match (self.administration.unreadable_ids.first(), self.recovery.loss) {
+            (Some(id), _) => format!("the admin record {id} is damaged, and is being fetched from a peer"),
+            (None, Some(loss)) => format!(
+                "{loss}, so it must catch up with every peer; it is waiting for {peers} ({backlog} batches behind). \
+                 If one of them is gone for good, run `weir cluster remove-hub`"
+            ),
+            (None, None) => format!("it is waiting for {peers} ({backlog} batches behind)"),
+        }
+    }
+
+    /// Records the durable vector outside the data directory, where it reveals a rollback of the disk.
+    pub(super) fn record_position(&mut self) {
+        let durable = &self.replica.storage.durable;
+        let is_due = self.recovery.recorded.as_ref().is_none_or(|(vector, time)| {
+            self.replica.get_age(*time) >= self.replica.tuning.recovery_timeout && vector != durable
+        });
+        if self.recovery.is_complete && is_due {
+            let mut position = Vec::new();
+            durable.write_to(&mut position);
+            self.recovery.recorded = Some((durable.clone(), self.replica.now));
+            self.replica.push_action(Action::RecordPosition(position.into()));
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! Work that a state machine hands to its driver because it blocks on the disk or takes long.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use bytes::Bytes;
+use weir_format::{Batch, Lane, Origin};
+use weir_store::{FlushResult, JobResult, StoreError, VerifiedRecords};
+
+use crate::hub::Ticket;
+use crate::inbound::{PreparedPush, WirePush};
+use crate::replica::{AbsentReferences, FetchRequest, HealingTarget};
+use crate::{ConnectionId, Message};
+
+/// Work that blocks on the disk.
+pub struct Job {
+    is_flush: bool,
+    work: Box<dyn FnOnce() -> Output + Send>,
+}
+
+/// The result of a [`Job`].
+#[derive(Debug)]
+pub struct JobOutput(pub(crate) Output);
+
+#[derive(Debug)]
+pub(crate) enum Output {
+    Flushed(FlushResult),
+    Maintained(JobResult),
+    /// A parked batch was verified again, after its delta base arrived.
+    BatchVerified { origin: Origin, sequence: u64, result: Result<VerifiedRecords, StoreError> },
+    /// Batches for a subscriber that is behind the cache, and the first error that ended an origin's range.
+    BatchesRead { connection: ConnectionId, batches: Vec<Batch>, error: Option<StoreError> },
+    /// The reply to a fetch or a listing.
+    ReplyRead { connection: ConnectionId, message: Message },
+    FetchVerified {
+        connection: ConnectionId,
+        request: FetchRequest,
+        searched_count: usize,
+        result: Result<VerifiedRecords, StoreError>,
+    },
+    AbsentFound { target: HealingTarget, entries: Vec<AbsentReferences> },
+    /// A hub's parked push was verified again.
+    PushVerified { ticket: Ticket, push: WirePush, result: Result<PreparedPush, StoreError> },
+    /// The tokens that are past their quota on a hub.
+    QuotasCounted(BTreeSet<String>),
+    /// A write in a leaf's outbox was read back.
+    OutboxRead { lane: Lane, sequence: u64, result: Result<Option<Bytes>, StoreError> },
+}
+
+impl Job {
+    pub(crate) fn new(is_flush: bool, work: impl FnOnce() -> Output + Send + 'static) -> Self {
+        Self { is_flush, work: Box::new(work) }
+    }
+
+    /// Whether this is the group commit, whose latency matters most.
+    pub fn is_flush(&self) -> bool {
+        self.is_flush
+    }
+
+    /// Does the work.
+    pub fn run(self) -> JobOutput {
+        JobOutput((self.work)())
+    }
+}
+
+impl fmt::Debug for Job {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Job").field("is_flush", &self.is_flush).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,244 @@
+//! The leaf: it follows one hub's feed, pushes its outbox, and can relay the feed to other leaves.
+
+mod failover;
+mod outbox;
+mod relay;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use weir_format::VersionVector;
+use weir_store::{Store, StoreError, StoreWriter};
+
+use crate::job::Output;
+use crate::replica::{Event, Replica, Role};
+use crate::{
+    Action, ConnectionId, ErrorCode, Input, LeafOptions, Message, NodeState, Request, Response, SharedState,
+    StateMachine, Status, SyncError, Time,
+};
+
+/// The state machine of a leaf.
+pub struct Leaf {
+    replica: Replica,
+    token: String,
+    hubs: failover::HubLinks,
+    relay: relay::RelayLink,
+    outbox: outbox::Outbox,
+    pulls: BTreeMap<u64, Pull>,
+    /// The connection of each lane on which the leaf is subscribed to the feed.
+    feed_connections: [Option<ConnectionId>; 2],
+}
+
+/// How far a [`Request::Pull`] has come.
+enum Pull {
+    Unsent,
+    Sent(Time),
+    /// The hub's vector, which the leaf's must come to include.
+    Waiting(VersionVector),
+}
+
+impl Leaf {
+    /// Starts a leaf.
+    pub fn new(now: Time, options: LeafOptions, writer: StoreWriter) -> Result<Self, StoreError> {
+        let mut replica =
+            Replica::new(now, &options.name, options.repository.clone(), options.seed, options.tuning.clone(), writer);
+        replica.unix_time = options.unix_time;
+        replica.set_state(NodeState::Isolated);
+        Ok(Self {
+            hubs: failover::HubLinks::new(&mut replica, &options),
+            relay: relay::RelayLink::new(options.use_relay && !options.hubs.is_empty()),
+            outbox: outbox::Outbox::load(&mut replica),
+            replica,
+            token: options.token,
+            pulls: BTreeMap::new(),
+            feed_connections: [None; 2],
+        })
+    }
+
+    fn handle_events(&mut self) {
+        while let Some(event) = self.replica.events.pop_front() {
+            match event {
+                Event::Connected(id) => {
+                    let token = (!self.relay.has_connection(id)).then(|| self.token.clone());
+                    self.replica.send_hello(id, token);
+                }
+                Event::Message(id, message) => self.handle_message(id, message),
+                Event::Push(id, ..) => self.replica.refuse_message(id),
+                Event::Closed(id, reason) => {
+                    self.handle_hub_closed(id, &reason);
+                    self.handle_relay_closed(id);
+                }
+                Event::Published(_) => {}
+                Event::JobFinished(Output::OutboxRead { lane, sequence, result }) => self.finish_outbox_read(lane, sequence, result),
+                Event::JobFinished(output) => unreachable!("a leaf starts no job that returns {output:?}"),
+                Event::Request(request_id, request) => self.handle_request(request_id, request),
+                Event::RequestCancelled(request_id) => {
+                    self.pulls.remove(&request_id);
+                    self.outbox.cancel_wait(request_id);
+                }
+            }
+        }
+    }
+
+    fn handle_message(&mut self, id: ConnectionId, message: Message) {
+        let Some(connection) = self.replica.connections.get(&id) else { return };
+        let is_upstream = connection.role == Role::Upstream;
+        match message {
+            Message::Hello(hello) => {
+                if let Err(error) = self.accept_relay_client(id, hello) {
+                    self.replica.refuse(id, error);
+                }
+            }
+            Message::Welcome { state, .. } => {
+                if self.replica.accept_welcome(id, Role::Upstream) {
+                    self.set_upstream_state(id, state);
+                }
+            }
+            _ if !is_upstream => self.replica.refuse_message(id),
+            Message::Progress(progress) => self.set_upstream_state(id, progress.state),
+            _ if self.relay.has_connection(id) => self.replica.refuse_message(id),
+            Message::Acknowledged { request_id, hubs } => self.handle_acknowledged(request_id, hubs),
+            Message::Rejected { request_id, error } => self.handle_rejected(request_id, error),
+            Message::Position { request_id, vector } => {
+                if let Some(pull @ Pull::Sent(_)) = self.pulls.get_mut(&request_id) {
+                    *pull = Pull::Waiting(vector);
+                }
+            }
+            Message::HubChanges(changes) => self.apply_hub_changes(changes),
+            _ => self.replica.refuse_message(id),
+        }
+    }
+
+    fn set_upstream_state(&mut self, id: ConnectionId, state: NodeState) {
+        self.hubs.set_state(id, state);
+        self.relay.set_state(id, state, self.replica.now);
+    }
+
+    fn handle_request(&mut self, request_id: u64, request: Request) {
+        match request {
+            Request::Write { records } => self.write_to_outbox(request_id, records),
+            Request::WaitUntilAcknowledged => self.wait_until_acknowledged(request_id),
+            Request::Pull => drop(self.pulls.insert(request_id, Pull::Unsent)),
+            Request::WaitUntilVisible { id } => drop(self.replica.wait_until_visible(request_id, id)),
+            _ => {
+                let error = SyncError::new(ErrorCode::InvalidInput, "this leaf does not take the request");
+                self.replica.reply(request_id, Err(error));
+            }
+        }
+    }
+
+    /// Starts again, at the next hub, everything that the previous one had not finished.
+    fn reset_hub_requests(&mut self) {
+        self.outbox.requeue_sent();
+        self.pulls.values_mut().for_each(|pull| *pull = Pull::Unsent);
+    }
+
+    /// Fails every request that needs a hub.
+    fn fail_hub_requests(&mut self, error: &SyncError) {
+        self.fail_acknowledgement_waiters(0, error);
+        for request_id in std::mem::take(&mut self.pulls).into_keys() {
+            self.replica.reply(request_id, Err(error.clone()));
+        }
+        for id in self.replica.list_awaited_manifests().collect::<Vec<_>>() {
+            self.replica.answer_visibility_waiters(id, &Err(error.clone()));
+        }
+    }
+
+    fn advance_pulls(&mut self) {
+        let (replica, hub) = (&mut self.replica, self.hubs.get_readable_connection());
+        self.pulls.retain(|&request_id, pull| match (&pull, hub) {
+            (Pull::Unsent, Some(id)) => {
+                replica.send(id, &Message::Pull { request_id });
+                *pull = Pull::Sent(replica.now);
+                true
+            }
+            (Pull::Waiting(vector), _) if replica.storage.durable.includes(vector) && replica.storage.is_gate_idle() => {
+                replica.reply(request_id, Ok(Response::Done));
+                false
+            }
+            _ => true,
+        });
+    }
+
+    /// Returns when the oldest unanswered pull was sent.
+    fn get_oldest_pull_time(&self) -> Option<Time> {
+        self.pulls.values().filter_map(|pull| if let Pull::Sent(time) = pull { Some(*time) } else { None }).min()
+    }
+
+    /// Subscribes to the feed at the relay if it is usable, and otherwise at the hub.
+    fn update_feed(&mut self) {
+        let connections = self.relay.get_feed_connections().unwrap_or_else(|| self.hubs.get_connections());
+        for (current, next) in self.feed_connections.iter_mut().zip(connections) {
+            let next = next.filter(|&id| self.replica.is_established(id));
+            if *current != next {
+                current.iter().for_each(|&id| self.replica.send(id, &Message::Unsubscribe));
+                if let Some(id) = next {
+                    self.replica.send(id, &Message::Subscribe { vector: self.replica.storage.staged.clone() });
+                    // The heartbeats that show a live feed start only now.
+                    self.replica.record_activity(id);
+                }
+                *current = next;
+            }
+        }
+    }
+
+    fn has_live_feed(&self) -> bool {
+        self.feed_connections[0].is_some_and(|id| {
+            self.replica.is_responsive(id) && (self.relay.has_connection(id) || self.hubs.is_serving())
+        })
+    }
+}
+
+impl StateMachine for Leaf {
+    fn handle_input(&mut self, now: Time, input: Input) {
+        self.replica.handle_input(now, input);
+        self.handle_events();
+    }
+
+    fn poll_actions(&mut self, now: Time, actions: &mut Vec<Action>) {
+        self.replica.begin_poll(now);
+        self.handle_events();
+        self.update_hub_links();
+        self.update_relay_link();
+        self.update_feed();
+        self.replica.set_state(if self.has_live_feed() { NodeState::Serving } else { NodeState::Isolated });
+        self.send_outbox();
+        self.advance_pulls();
+        self.replica.suspend_digests(self.outbox.count_unacknowledged() > 0);
+        self.replica.begin_output(!self.pulls.is_empty());
+        self.replica.take_actions(actions);
+    }
+
+    fn get_next_timeout(&self) -> Time {
+        // Heartbeats from the hub wake an idle leaf often enough, unless it must send its own as a relay.
+        let is_idle = self.replica.get_state() == NodeState::Serving
+            && self.outbox.count_unacknowledged() == 0
+            && self.pulls.is_empty()
+            && !self.replica.feed.has_subscriptions();
+        self.replica.get_next_timeout(if is_idle { self.replica.tuning.heartbeat_interval } else { Duration::ZERO })
+    }
+
+    fn get_status(&self, now: Time) -> Status {
+        let status = self.replica.get_status(now);
+        let awaited = self.pulls.values().filter_map(|pull| match pull {
+            Pull::Waiting(vector) => Some(vector.count_batches_ahead_of(&self.replica.storage.durable)),
+            _ => None,
+        });
+        Status {
+            detail: status.detail.clone().or_else(|| self.hubs.describe_problem()).or_else(|| self.outbox.describe_problem()),
+            hub: self.hubs.get_current_name().map(str::to_owned),
+            uses_relay: self.feed_connections[0].is_some_and(|id| self.relay.has_connection(id)),
+            unacknowledged_count: self.outbox.count_unacknowledged() as u64,
+            backlog_batch_count: awaited.fold(self.replica.count_queued_batches() as u64, u64::max),
+            ..status
+        }
+    }
+
+    fn store(&self) -> &Store {
+        &self.replica.store
+    }
+
+    fn shared(&self) -> &SharedState {
+        &self.replica.shared
+    }
+}

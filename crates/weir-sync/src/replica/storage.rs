@@ -1,0 +1,271 @@
+//! The use of the store's writer: appends, group commits, promotion and maintenance.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use weir_format::{Batch, Lane, Origin, VersionVector};
+use weir_store::gate::Arrival;
+use weir_store::{FlushResult, JobResult, LogPosition, Published, StoreError, StoreWriter, VerifiedRecords};
+
+use super::{Event, Replica};
+use crate::job::Output;
+use crate::{Action, ConnectionId, ErrorCode, Job, NodeState, Response, SyncError, Time};
+
+pub(crate) struct Storage {
+    writer: StoreWriter,
+    /// The prefix of each replicated origin that has been appended.
+    pub staged: VersionVector,
+    pub durable: VersionVector,
+    staged_position: LogPosition,
+    durable_position: LogPosition,
+    /// The bulk bytes that wait for the next flush.
+    staged_bulk_bytes: usize,
+    last_flush_time: Option<Time>,
+    /// When to flush again, while the disk is full.
+    disk_full_retry_time: Option<Time>,
+    failure: Option<String>,
+    may_have_jobs: bool,
+    next_scrub_time: Time,
+    /// The credit to return to each sender when its batch is durable.
+    held_credit: VecDeque<(LogPosition, ConnectionId, usize)>,
+    /// Requests to answer when a position is durable and the gate has processed it.
+    flush_waiters: VecDeque<(LogPosition, u64)>,
+}
+
+impl Storage {
+    pub(super) fn new(writer: StoreWriter, next_scrub_time: Time) -> Self {
+        Self {
+            staged: writer.get_staged_vector(),
+            durable: writer.store().get_vector(),
+            writer,
+            staged_position: 0,
+            durable_position: 0,
+            staged_bulk_bytes: 0,
+            last_flush_time: None,
+            disk_full_retry_time: None,
+            failure: None,
+            may_have_jobs: true,
+            next_scrub_time,
+            held_credit: VecDeque::new(),
+            flush_waiters: VecDeque::new(),
+        }
+    }
+
+    pub fn get_last_sequence(&self, origin: Origin) -> u64 {
+        self.writer.get_last_sequence(origin)
+    }
+
+    pub fn get_staged_bytes(&self) -> usize {
+self.writer.get_staged_bytes()
+}
+
+    /// Whether the gate has processed every durable artifact.
+    pub fn is_gate_idle(&self) -> bool {
+        !self.writer.has_promotion_work()
+    }
+
+    /// Returns the state that a storage fault puts the node in, if there is a fault.
+    pub fn get_fault(&self) -> Option<NodeState> {
+        match self.failure {
+            Some(_) => Some(NodeState::Failed),
+            None => self.disk_full_retry_time.map(|_| NodeState::DiskFull),
+        }
+    }
+
+    pub fn describe_fault(&self) -> Option<String> {
+        self.failure.clone().or_else(|| self.disk_full_retry_time.map(|_| StoreError::DiskFull.to_string()))
+    }
+}
+
+impl Replica {
+    /// Whether data of `lane` may be appended now. One flush takes a bounded amount of bulk data, because small
+    /// pushes share its fsync.
+    pub fn can_append(&self, lane: Lane) -> bool {
+        self.storage.get_fault().is_none()
+            && (lane == Lane::Small || self.storage.staged_bulk_bytes < self.tuning.bulk_threshold_bytes)
+    }
+
+    /// Stages `records` as the next batch of `origin`, and returns its sequence number.
+    pub fn append(&mut self, origin: Origin, records: VerifiedRecords, sender: Arc<str>) -> Result<u64, SyncError> {
+        let sequence = if origin == Origin::LOCAL { 0 } else { self.storage.get_last_sequence(origin) + 1 };
+        let body = records.body().clone();
+        let arrival = Arrival { time_seconds: self.unix_time, sender };
+        let position = self.write_entry(|writer| writer.append(origin, sequence, records, arrival))?;
+        self.receiver.has_new_artifacts = true;
+        if origin.lane() == Lane::Bulk {
+            self.storage.staged_bulk_bytes += body.len();
+        }
+        if origin.is_replicated() {
+            self.storage.staged.advance(origin, sequence);
+            self.offer_batch(position, Batch { origin, sequence, body });
+        }
+        Ok(sequence)
+    }
+
+    /// Stages a note. A failure is ignored: every note only saves work or waiting after a restart.
+    pub fn set_note(&mut self, key: &str, value: impl Into<Bytes>) -> bool {
+        self.write_entry(|writer| writer.set_note(key, value.into())).is_ok()
+    }
+
+    /// Stages one log entry with `write`.
+    pub fn write_entry(
+        &mut self,
+        write: impl FnOnce(&mut StoreWriter) -> Result<LogPosition, StoreError>,
+    ) -> Result<LogPosition, SyncError> {
+        let result = write(&mut self.storage.writer);
+        match &result {
+            Ok(position) => self.storage.staged_position = *position,
+            Err(error) => self.stop_if_failed(error),
+        }
+        Ok(result?)
+    }
+
+    /// Returns `byte_count` bytes of credit to a sender once everything staged is durable.
+    pub(super) fn hold_credit(&mut self, id: ConnectionId, byte_count: usize) {
+        self.storage.held_credit.push_back((self.storage.staged_position, id, byte_count));
+    }
+
+    /// Replies to `request_id` once everything staged is durable.
+    pub fn request_flush(&mut self, request_id: u64) {
+        self.storage.flush_waiters.push_back((self.storage.staged_position, request_id));
+        self.answer_flush_waiters();
+    }
+
+    fn answer_flush_waiters(&mut self) {
+        let fault = self.storage.describe_fault().map(|reason| SyncError::new(ErrorCode::StorageFailure, reason));
+        while let Some(&(position, request_id)) = self.storage.flush_waiters.front() {
+            let result = match &fault {
+                _ if position <= self.storage.durable_position && self.storage.is_gate_idle() => Ok(Response::Done),
+                Some(error) => Err(error.clone()),
+                None => return,
+            };
+            self.storage.flush_waiters.pop_front();
+            self.reply(request_id, result);
+        }
+    }
+
+    /// Starts a group commit and the store's maintenance. A flush that is not urgent waits for more to share it.
+    pub(super) fn start_storage_jobs(&mut self, is_urgent: bool) {
+        let storage = &mut self.storage;
+        if storage.failure.is_some() {
+            return;
+        }
+        let is_urgent = is_urgent
+            || !storage.flush_waiters.is_empty()
+            || !self.visibility_waiters.is_empty()
+            || storage.staged_bulk_bytes > 0
+            || storage.writer.get_staged_bytes() >= self.tuning.window_bytes[Lane::Small as usize] / 8;
+        let due_time = match (storage.disk_full_retry_time, storage.last_flush_time) {
+            (Some(retry_time), _) => retry_time,
+            (None, Some(last_time)) if !is_urgent => last_time + self.tuning.feed_flush_delay,
+            (None, _) => self.now,
+        };
+        if due_time > self.now {
+            if storage.staged_position > storage.durable_position {
+                self.wake_at(due_time);
+            }
+        } else if let Some(job) = storage.writer.begin_flush() {
+            storage.last_flush_time = Some(self.now);
+            if std::mem::take(&mut storage.staged_bulk_bytes) > 0 {
+                self.receiver.has_new_artifacts = true;
+                self.wake_at(self.now);
+            }
+            self.counters.flush_count += 1;
+            self.push_action(Action::RunJob(Job::new(true, move || Output::Flushed(job.run()))));
+        }
+        if std::mem::take(&mut self.storage.may_have_jobs) {
+            while let Some(job) = self.storage.writer.poll_job() {
+                self.push_action(Action::RunJob(Job::new(false, move || Output::Maintained(job.run()))));
+            }
+        }
+        if !self.storage.is_gate_idle() {
+            self.wake_at(self.now);
+        }
+    }
+
+    pub(super) fn finish_flush(&mut self, result: FlushResult) {
+        self.storage.may_have_jobs = true;
+        match self.storage.writer.finish_flush(result) {
+            Ok(published) => {
+                if self.storage.disk_full_retry_time.take().is_some() {
+                    self.log_info("the disk has space again".to_owned());
+                }
+                self.publish(published);
+            }
+            Err(StoreError::DiskFull) => {
+                let retry_time = self.now + self.tuning.failover_timeout;
+                if self.storage.disk_full_retry_time.replace(retry_time).is_none() {
+                    self.log_warning("the disk is full: writes are refused until it has space".to_owned());
+                }
+                self.answer_flush_waiters();
+            }
+            Err(error @ StoreError::Failed { .. }) => self.stop_if_failed(&error),
+            Err(error) => self.log_warning(format!("a flush failed and will be retried: {error}")),
+        }
+    }
+
+    pub(super) fn finish_maintenance(&mut self, result: JobResult) {
+        match self.storage.writer.finish_job(result) {
+            Ok(()) => self.storage.may_have_jobs = true,
+            Err(error) => {
+                self.log_warning(format!("store maintenance failed: {error}"));
+                self.stop_if_failed(&error);
+            }
+        }
+    }
+
+    /// Runs one bounded step of a large promotion.
+    pub(super) fn run_promotion(&mut self) {
+        if self.storage.failure.is_none() && !self.storage.is_gate_idle() {
+            self.storage.may_have_jobs = true;
+            match self.storage.writer.promote() {
+                Ok(published) => self.publish(published),
+                Err(error) => self.stop_if_failed(&error),
+            }
+        }
+    }
+
+    fn publish(&mut self, published: Published) {
+        self.storage.durable_position = self.storage.durable_position.max(published.durable_position);
+        for &(origin, sequence) in published.batches.iter().filter(|(origin, _)| origin.is_replicated()) {
+            self.storage.durable.advance(origin, sequence);
+        }
+        let durable_position = self.storage.durable_position;
+        while let Some((_, id, byte_count)) =
+            self.storage.held_credit.pop_front_if(|(position, ..)| *position <= durable_position)
+        {
+            self.consume_bytes(id, byte_count);
+        }
+        if !published.visible.is_empty() {
+            self.forget_deferred(&published.visible);
+            published.visible.iter().for_each(|&id| self.answer_visibility_waiters(id, &Ok(Response::Done)));
+            self.push_action(Action::Visible(published.visible.clone()));
+        }
+        self.answer_flush_waiters();
+        self.receiver.has_new_artifacts = true;
+        self.events.push_back(Event::Published(published));
+    }
+
+    pub(super) fn tick_storage(&mut self) {
+        if self.now >= self.storage.next_scrub_time {
+            self.storage.next_scrub_time = self.now + self.tuning.scrub_interval;
+            self.storage.writer.request_scrub_step();
+            self.storage.may_have_jobs = true;
+            // A read on another thread may have found the index damaged.
+            if let Some(reason) = self.store.get_status().failure {
+                self.stop_if_failed(&StoreError::Failed { reason });
+            }
+        }
+    }
+
+    /// Stops the node if `error` means that the store must be reopened.
+    pub fn stop_if_failed(&mut self, error: &StoreError) {
+        if matches!(error, StoreError::Failed { .. }) && self.storage.failure.is_none() {
+            self.storage.failure = Some(error.to_string());
+            self.set_state(NodeState::Failed);
+            self.answer_flush_waiters();
+            self.push_action(Action::Stop { reason: error.to_string() });
+        }
+    }
+}
