@@ -58,6 +58,16 @@ impl Inbound {
         Self { frame_bytes: FRAME_HEADER_BYTES + body.len(), content }
     }
 
+    /// Whether a batch lacked a delta base. It is often in an earlier frame that the state machine has not handled
+    /// yet, so decoding again after that saves the state machine a job.
+    pub fn has_missing_base(&self) -> bool {
+        matches!(
+            self.content,
+            Ok(Content::Batch(_, Err(StoreError::MissingBase(_)))
+                | Content::Push(_, Err(StoreError::MissingBase(_))))
+        )
+    }
+
     /// Reports a frame that could not be read, such as an oversized one. The sender is told, and disconnected.
     pub fn from_error(error: SyncError) -> Self {
         Self { frame_bytes: 0, content: Err(error) }
@@ -73,7 +83,11 @@ impl WirePush {
 impl PreparedPush {
     /// Drops the records that `store` has. They go into the condition, because an earlier push that was never
     /// acknowledged may have left the only copy (I7).
-    pub fn new(store: &Store, mut records: VerifiedRecords, require_visible: bool) -> Result<Self, StoreError> {
+    pub fn new(
+        store: &Store,
+        mut records: VerifiedRecords,
+        require_visible: bool,
+    ) -> Result<Self, StoreError> {
         check_push_size(&records)?;
         let mut condition = Condition::default();
         let mut is_new = Vec::with_capacity(records.records().len());
@@ -94,6 +108,14 @@ impl PreparedPush {
         let is_complete = records.artifacts().is_empty() || is_complete(store, &records);
         Ok(Self { new_records: records, condition, is_complete })
     }
+
+    /// Whether the push holds admin records and nothing else.
+    pub fn is_administrative(&self) -> bool {
+        let new_kinds = self.new_records.records().iter().map(|record| record.kind);
+        let mut kinds =
+            new_kinds.chain(self.condition.durable.iter().map(|reference| reference.kind)).peekable();
+        kinds.peek().is_some() && kinds.all(|kind| kind == Kind::Admin)
+    }
 }
 
 /// Whether every reference of the manifests and chunk lists in `records` is among them or closed in `store`.
@@ -101,9 +123,10 @@ fn is_complete(store: &Store, records: &VerifiedRecords) -> bool {
     /// A larger push fills a batch by itself, so the answer would not matter.
     const MAX_CHECKED_COUNT: usize = 64;
     let is_closed = |reference: Reference| {
-        records.records().iter().any(|record| record.reference() == reference) || store.is_closed(reference)
+        records.records().iter().any(|record| record.reference() == reference)
+            || (store.is_durable(reference) && store.get_deferred(reference).is_none())
     };
-    let mut references = records.artifacts().iter().flat_map(Artifact::iterate_references);
+    let mut references = records.artifacts().iter().flat_map(Artifact::references);
     records.records().len() <= MAX_CHECKED_COUNT
         && references.by_ref().take(MAX_CHECKED_COUNT).all(is_closed)
         && references.next().is_none()
@@ -115,6 +138,10 @@ pub(crate) fn check_push_size(records: &VerifiedRecords) -> Result<(), FormatErr
     const HEADER_ALLOWANCE_BYTES: usize = 64;
     let record_count = records.records().len() as u64;
     FormatError::check_limit("record count of a push", record_count, MAX_MESSAGE_REFERENCE_COUNT)?;
-    FormatError::check_limit("push size", records.body().len() as u64, MAX_FRAME_BYTES - HEADER_ALLOWANCE_BYTES)?;
+    FormatError::check_limit(
+        "push size",
+        records.body().len() as u64,
+        MAX_FRAME_BYTES - HEADER_ALLOWANCE_BYTES,
+    )?;
     Ok(())
 }

@@ -27,24 +27,46 @@ pub(crate) enum Output {
     Flushed(FlushResult),
     Maintained(JobResult),
     /// A parked batch was verified again, after its delta base arrived.
-    BatchVerified { origin: Origin, sequence: u64, result: Result<VerifiedRecords, StoreError> },
+    BatchVerified {
+        origin: Origin,
+        sequence: u64,
+        result: Result<VerifiedRecords, StoreError>,
+    },
     /// Batches for a subscriber that is behind the cache, and the first error that ended an origin's range.
-    BatchesRead { connection: ConnectionId, batches: Vec<Batch>, error: Option<StoreError> },
+    BatchesRead {
+        connection: ConnectionId,
+        batches: Vec<Batch>,
+        error: Option<StoreError>,
+    },
     /// The reply to a fetch or a listing.
-    ReplyRead { connection: ConnectionId, message: Message },
+    ReplyRead {
+        connection: ConnectionId,
+        message: Message,
+    },
     FetchVerified {
         connection: ConnectionId,
         request: FetchRequest,
         searched_count: usize,
         result: Result<VerifiedRecords, StoreError>,
     },
-    AbsentFound { target: HealingTarget, entries: Vec<AbsentReferences> },
+    AbsentFound {
+        target: HealingTarget,
+        entries: Vec<AbsentReferences>,
+    },
     /// A hub's parked push was verified again.
-    PushVerified { ticket: Ticket, push: WirePush, result: Result<PreparedPush, StoreError> },
+    PushVerified {
+        ticket: Ticket,
+        push: WirePush,
+        result: Result<PreparedPush, StoreError>,
+    },
     /// The tokens that are past their quota on a hub.
     QuotasCounted(BTreeSet<String>),
     /// A write in a leaf's outbox was read back.
-    OutboxRead { lane: Lane, sequence: u64, result: Result<Option<Bytes>, StoreError> },
+    OutboxRead {
+        lane: Lane,
+        sequence: u64,
+        result: Result<Option<Bytes>, StoreError>,
+    },
 }
 
 impl Job {

@@ -6,24 +6,24 @@
 mod admin;
 mod driver;
 mod error;
-mod options;
-mod status;
 mod hub;
 mod inbound;
 mod job;
 mod leaf;
+mod options;
 mod replica;
+mod status;
 mod wire;
 
 pub use admin::{Access, AdminChange, AdminKey, HubAddress, Membership, Token, hash_token};
 pub use driver::{Action, ConnectionId, Endpoint, Input, LogLevel, Request, Response, StateMachine, Time};
 pub use error::{ErrorCode, SyncError};
-pub use options::{HubOptions, LeafOptions, Scope, Tuning};
-pub use status::{Counters, FetchAttempts, PeerStatus, SharedState, Status};
 pub use hub::Hub;
 pub use inbound::Inbound;
 pub use job::{Job, JobOutput};
 pub use leaf::Leaf;
+pub use options::{HubOptions, LeafOptions, Scope, Tuning};
+pub use status::{Counters, FetchAttempts, PeerStatus, SharedState, Status};
 pub use wire::{
     Condition, Digest, FRAME_HEADER_BYTES, Hello, Message, NodeState, PROTOCOL_VERSION, PeerState, Progress,
     parse_frame_header,

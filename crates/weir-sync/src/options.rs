@@ -113,7 +113,7 @@ impl Default for Tuning {
             bulk_threshold_bytes: 1 << 20,
             batch_bytes: 256 << 10,
             max_pending_bytes: 192 << 20,
-max_deferred_count_per_token: weir_format::limits::MAX_DEFERRED_COUNT_PER_TOKEN,
+            max_deferred_count_per_token: weir_format::limits::MAX_DEFERRED_COUNT_PER_TOKEN,
             scrub_interval: Duration::from_secs(2),
             digest_interval: Duration::from_secs(5),
         }

@@ -87,7 +87,8 @@ impl Membership {
             generation: *generation,
         });
         let removed = self.removed_hubs.iter();
-        let removals = removed.map(|(name, &generation)| AdminChange::RemoveHub { name: name.clone(), generation });
+        let removals =
+            removed.map(|(name, &generation)| AdminChange::RemoveHub { name: name.clone(), generation });
         additions.chain(removals).collect()
     }
 

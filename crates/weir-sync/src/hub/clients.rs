@@ -57,31 +57,38 @@ impl Hub {
             };
             return Err(SyncError::new(ErrorCode::Unauthenticated, reason));
         };
-        // A hub that is catching up may not know a token or its revocation yet, so this check comes first.
-        if !self.is_accepting_clients() {
-            return Err(self.make_state_error());
-        }
-        let token = self.administration.membership.authenticate_token(secret, self.replica.unix_time)?;
+        // A recovering hub takes nothing from a client but signed admin records, which is how an operator removes
+        // the peer that it is waiting for. It may not know a new token yet, so its refusal is retryable.
+        let token = self.administration.membership.authenticate_token(secret, self.replica.unix_time);
+        let token = match (self.replica.get_state(), token) {
+            (NodeState::Recovering, Ok(token)) => token,
+            (_, token) if self.is_answering_clients() => token?,
+            _ => return Err(self.make_state_error()),
+        };
         let role = Role::Client { access: token.access, token_hash: Some(token.hash) };
         self.replica.welcome(id, role, format!("{}/{}", token.name, hello.name).into(), hello.lane);
-        if hello.lane == Lane::Small {
+        if hello.lane == Lane::Small && self.is_answering_clients() {
             self.send_hub_changes(id);
             self.replica.restart_healing(id);
         }
         Ok(())
     }
 
-    fn is_accepting_clients(&self) -> bool {
+    fn is_answering_clients(&self) -> bool {
         matches!(self.replica.get_state(), NodeState::Serving | NodeState::Isolated | NodeState::DiskFull)
     }
 
     /// Closes the connections of clients that would be refused if they connected now.
     pub(super) fn disconnect_invalid_clients(&mut self) {
-        let state_error = (!self.is_accepting_clients()).then(|| self.make_state_error());
+        let state_error = (!self.is_answering_clients()).then(|| self.make_state_error());
+        let is_recovering = self.replica.get_state() == NodeState::Recovering;
         let membership = &self.administration.membership;
         let invalid = self.replica.connections.iter().filter_map(|(&id, connection)| match connection.role {
             Role::Client { token_hash: Some(hash), .. } => {
-                let error = state_error.clone().or_else(|| membership.check_token(hash, self.replica.unix_time).err());
+                let error = state_error
+                    .clone()
+                    .filter(|_| !is_recovering || self.replica.feed.has_subscription(id))
+                    .or_else(|| membership.check_token(hash, self.replica.unix_time).err());
                 error.map(|error| (id, error))
             }
             _ => None,
@@ -95,7 +102,8 @@ impl Hub {
             return Ok(());
         }
         let limit = self.replica.tuning.max_deferred_count_per_token;
-        let message = format!("the token {token:?} has more than {limit} deferred manifests: supply what they lack");
+        let message =
+            format!("the token {token:?} has more than {limit} deferred manifests: supply what they lack");
         Err(SyncError::new(ErrorCode::QuotaExceeded, message))
     }
 

@@ -33,7 +33,9 @@ impl Conditions {
         mut condition: Condition,
         expiry_time: Time,
     ) -> bool {
-        if let Some((origin, sequence)) = condition.position.filter(|&(origin, sequence)| durable.get(origin) < sequence) {
+        if let Some((origin, sequence)) =
+            condition.position.filter(|&(origin, sequence)| durable.get(origin) < sequence)
+        {
             self.by_position.insert((origin, sequence, key), Waiter { condition, expiry_time });
             return false;
         }
@@ -50,11 +52,18 @@ impl Conditions {
     }
 
     /// Returns the conditions that `published` has made true.
-    pub fn wake(&mut self, store: &Store, durable: &VersionVector, published: &Published) -> Vec<ConditionKey> {
+    pub fn wake(
+        &mut self,
+        store: &Store,
+        durable: &VersionVector,
+        published: &Published,
+    ) -> Vec<ConditionKey> {
         let mut woken = Vec::new();
         for &(origin, sequence) in &published.batches {
             let range = (origin, 0, FIRST_KEY)..(origin, sequence + 1, FIRST_KEY);
-            woken.extend(self.by_position.extract_if(range, |_, _| true).map(|((.., key), waiter)| (key, waiter)));
+            woken.extend(
+                self.by_position.extract_if(range, |_, _| true).map(|((.., key), waiter)| (key, waiter)),
+            );
         }
         if !self.by_id.is_empty() {
             for &id in published.artifacts.iter().map(|reference| &reference.id).chain(&published.visible) {
@@ -67,7 +76,9 @@ impl Conditions {
         }
         woken
             .into_iter()
-            .filter_map(|(key, waiter)| self.check(store, durable, key, waiter.condition, waiter.expiry_time).then_some(key))
+            .filter_map(|(key, waiter)| {
+                self.check(store, durable, key, waiter.condition, waiter.expiry_time).then_some(key)
+            })
             .collect()
     }
 

@@ -31,7 +31,8 @@ impl Administration {
     }
 
     pub fn verify_record(&self, content: &[u8]) -> Result<AdminChange, SyncError> {
-        AdminChange::verify(content, &self.public_key).map_err(|error| SyncError::new(ErrorCode::PermissionDenied, error))
+        AdminChange::verify(content, &self.public_key)
+            .map_err(|error| SyncError::new(ErrorCode::PermissionDenied, error))
     }
 }
 
@@ -47,7 +48,8 @@ impl Hub {
     pub(super) fn apply_admin_records(&mut self, ids: &[Id]) {
         let previous_changes = self.administration.membership.list_hub_changes();
         for &id in ids {
-            let Ok(Some(artifact)) = self.replica.store.read_artifact(Reference { id, kind: Kind::Admin }) else {
+            let Ok(Some(artifact)) = self.replica.store.read_artifact(Reference { id, kind: Kind::Admin })
+            else {
                 self.administration.unreadable_ids.push(id);
                 continue;
             };
@@ -60,8 +62,13 @@ impl Hub {
         self.update_peers();
         self.disconnect_invalid_clients();
         if self.administration.membership.list_hub_changes() != previous_changes {
-            let clients = self.replica.connections.iter().filter(|(_, connection)| connection.is_small_client());
-            clients.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.send_hub_changes(id));
+            let clients =
+                self.replica.connections.iter().filter(|(_, connection)| connection.is_small_client());
+            clients
+                .map(|(&id, _)| id)
+                .collect::<Vec<_>>()
+                .into_iter()
+                .for_each(|id| self.send_hub_changes(id));
         }
     }
 
@@ -70,7 +77,8 @@ impl Hub {
         self.peers.iter_mut().for_each(|(name, peer)| peer.is_member = membership.is_member(name));
         for hub in membership.list_hubs().into_iter().filter(|hub| *hub.name != *self.replica.name) {
             let now = self.replica.now;
-            let peer = self.peers.entry(hub.name.as_str().into()).or_insert_with(|| Peer::new(hub.clone(), now));
+            let peer =
+                self.peers.entry(hub.name.as_str().into()).or_insert_with(|| Peer::new(hub.clone(), now));
             peer.address = hub;
         }
     }
@@ -88,7 +96,8 @@ impl Hub {
             self.apply_admin_records(&unreadable_ids);
         }
         // A removed hub keeps the connections that it has until it has drained, and can make no new one.
-        let is_gone = |peer: &mut Peer| !peer.is_member && matches!(peer.state, None | Some(NodeState::Removed));
+        let is_gone =
+            |peer: &mut Peer| !peer.is_member && matches!(peer.state, None | Some(NodeState::Removed));
         for (_, peer) in self.peers.extract_if(.., |_, peer| is_gone(peer)) {
             for id in peer.list_connections() {
                 self.replica.close(id, SyncError::new(ErrorCode::Unauthenticated, "the hub was removed"));

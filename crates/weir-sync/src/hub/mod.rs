@@ -21,8 +21,8 @@ pub(crate) use self::pushes::Ticket;
 use crate::job::Output;
 use crate::replica::{Event, Replica, Role};
 use crate::{
-    Action, ConnectionId, ErrorCode, HubOptions, Input, Message, NodeState, Request, SharedState, StateMachine,
-    Status, SyncError, Time,
+    Action, ConnectionId, ErrorCode, HubOptions, Input, Message, NodeState, Request, SharedState,
+    StateMachine, Status, SyncError, Time,
 };
 
 /// The state machine of a hub.
@@ -49,8 +49,10 @@ impl Hub {
         report: &RecoveryReport,
     ) -> Result<Self, StoreError> {
         let administration = membership::Administration::new(&options);
-        let mut replica = Replica::new(now, &options.name, options.repository, options.seed, options.tuning, writer);
-        let origins = [Lane::Small, Lane::Bulk].map(|lane| Origin::from_random(replica.random.random(), lane));
+        let mut replica =
+            Replica::new(now, &options.name, options.repository, options.seed, options.tuning, writer);
+        let origins =
+            [Lane::Small, Lane::Bulk].map(|lane| Origin::from_random(replica.random.random(), lane));
         (replica.origins, replica.unix_time) = (Some(origins), options.unix_time);
         replica.set_state(NodeState::Recovering);
         let mut hub = Self {
@@ -155,6 +157,9 @@ impl Hub {
             let detail = self.describe_state().unwrap_or_else(|| "the hub is serving".to_owned());
             self.replica.log_info(detail);
             self.disconnect_invalid_clients();
+            if previous_state == NodeState::Recovering {
+                self.check_pending_conditions();
+            }
         }
     }
 
@@ -178,7 +183,8 @@ impl Hub {
 
     /// Returns the error for a client that the hub's state keeps it from serving.
     fn make_state_error(&self) -> SyncError {
-        let code = self.replica.storage.get_fault().map_or(ErrorCode::Unavailable, |_| ErrorCode::StorageFailure);
+        let code =
+            self.replica.storage.get_fault().map_or(ErrorCode::Unavailable, |_| ErrorCode::StorageFailure);
         SyncError::new(code, self.describe_state().unwrap_or_else(|| "the hub cannot write".to_owned()))
     }
 }

@@ -6,7 +6,9 @@ use weir_format::{Lane, Origin, VersionVector};
 
 use super::Hub;
 use crate::replica::{Replica, compute_backoff};
-use crate::{ConnectionId, Endpoint, HubAddress, Message, NodeState, PeerState, PeerStatus, Progress, SyncError, Time};
+use crate::{
+    ConnectionId, Endpoint, HubAddress, Message, NodeState, PeerState, PeerStatus, Progress, SyncError, Time,
+};
 
 /// Another hub.
 pub(super) struct Peer {
@@ -51,8 +53,7 @@ impl Peer {
 
     /// Returns the established connection of `lane`.
     pub fn get_connection(&self, replica: &Replica, lane: Lane) -> Option<ConnectionId> {
-        self.connections[lane as usize]
-            .filter(|&id| replica.is_established(id))
+        self.connections[lane as usize].filter(|&id| replica.is_established(id))
     }
 
     pub fn list_connections(&self) -> Vec<ConnectionId> {
@@ -61,7 +62,8 @@ impl Peer {
 
     /// Whether the peer has sent its state and was heard within the failover timeout.
     pub fn is_responsive(&self, replica: &Replica) -> bool {
-        self.state.is_some() && self.connections[Lane::Small as usize].is_some_and(|id| replica.is_responsive(id))
+        self.state.is_some()
+            && self.connections[Lane::Small as usize].is_some_and(|id| replica.is_responsive(id))
     }
 
     /// Whether the peer's confirmations count towards an acknowledgement.
@@ -87,9 +89,11 @@ impl Hub {
         for (name, peer) in &mut self.peers {
             for lane in [Lane::Small, Lane::Bulk] {
                 let index = lane as usize;
-                let is_due = peer.connections[index].is_none() && self.replica.now >= peer.next_dial_times[index];
+                let is_due =
+                    peer.connections[index].is_none() && self.replica.now >= peer.next_dial_times[index];
                 if is_due && peer.is_member && self.replica.name < *name {
-                    peer.connections[index] = Some(self.replica.connect(Endpoint::Hub(peer.address.clone()), lane));
+                    peer.connections[index] =
+                        Some(self.replica.connect(Endpoint::Hub(peer.address.clone()), lane));
                 }
             }
         }
@@ -100,16 +104,21 @@ impl Hub {
         let connection = &self.replica.connections[&id];
         let (name, lane) = (connection.name.clone(), connection.lane);
         let Some(peer) = self.peers.get_mut(&name) else { return self.replica.refuse_message(id) };
-        let replaced_id = peer.connections[lane as usize].replace(id).filter(|&replaced_id| replaced_id != id);
+        let replaced_id =
+            peer.connections[lane as usize].replace(id).filter(|&replaced_id| replaced_id != id);
         peer.failure_count = 0;
         if lane == Lane::Small {
             peer.state = None;
             peer.synchronize_count += 1;
             peer.remembered.merge(&peer.durable);
             let durable = self.replica.storage.durable.clone();
-            self.replica.connections.entry(id).and_modify(|connection| connection.announced = durable.clone());
+            self.replica
+                .connections
+                .entry(id)
+                .and_modify(|connection| connection.announced = durable.clone());
             let (state, remembered) = (self.replica.get_state(), peer.remembered.clone());
-            let message = Message::Synchronize(PeerState { state, origins: self.origins, durable, remembered });
+            let message =
+                Message::Synchronize(PeerState { state, origins: self.origins, durable, remembered });
             self.replica.send(id, &message);
         }
         if let Some(replaced_id) = replaced_id {
@@ -121,11 +130,14 @@ impl Hub {
     }
 
     pub(super) fn handle_peer_closed(&mut self, id: ConnectionId, reason: &SyncError) {
-        let Some(peer) = self.peers.values_mut().find(|peer| peer.connections.contains(&Some(id))) else { return };
+        let Some(peer) = self.peers.values_mut().find(|peer| peer.connections.contains(&Some(id))) else {
+            return;
+        };
         let index = usize::from(peer.connections[0] != Some(id));
         peer.connections[index] = None;
         let tuning = &self.replica.tuning;
-        let delay = compute_backoff(tuning.heartbeat_interval / 2, peer.failure_count / 4, tuning.failover_timeout);
+        let delay =
+            compute_backoff(tuning.heartbeat_interval / 2, peer.failure_count / 4, tuning.failover_timeout);
         peer.next_dial_times[index] = self.replica.now + delay;
         peer.failure_count = peer.failure_count.saturating_add(1);
         let was_connected = index == Lane::Small as usize && peer.state.take().is_some();
@@ -172,9 +184,10 @@ impl Hub {
     /// hubs that survive a failure.
     pub(super) fn update_feed_limit(&mut self, origin: Origin) {
         let members = self.peers.values().filter(|peer| peer.is_member).map(|peer| peer.durable.get(origin));
-        let (_, second_highest) = members.fold((self.replica.storage.durable.get(origin), 0), |(first, second), next| {
-            (first.max(next), second.max(first.min(next)))
-        });
+        let (_, second_highest) = members
+            .fold((self.replica.storage.durable.get(origin), 0), |(first, second), next| {
+                (first.max(next), second.max(first.min(next)))
+            });
         self.replica.feed.raise_limit(origin, second_highest.min(self.replica.storage.staged.get(origin)));
     }
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use weir_format::limits::MAX_PENDING_PUSH_COUNT;
+use weir_format::limits::{MAX_DECODED_BATCH_BYTES, MAX_PENDING_PUSH_COUNT};
 use weir_format::{Kind, Lane};
 use weir_store::{Published, StoreError, VerifiedRecords};
 
@@ -49,6 +49,8 @@ pub(crate) struct Ticket {
     lane: Lane,
     byte_count: usize,
     start_time: Time,
+    /// Whether the push holds only admin records, which a hub takes even while it can acknowledge nothing.
+    is_administrative: bool,
 }
 
 struct PendingPush {
@@ -67,7 +69,8 @@ struct ParkedPush {
 
 impl Pushes {
     pub fn count_pending(&self) -> usize {
-        self.queues.iter().map(VecDeque::len).chain(self.pending.iter().map(BTreeMap::len)).sum::<usize>() + self.parked.len()
+        self.queues.iter().map(VecDeque::len).chain(self.pending.iter().map(BTreeMap::len)).sum::<usize>()
+            + self.parked.len()
     }
 
     /// Sends `peer` the conditions of all pending pushes again.
@@ -77,15 +80,21 @@ impl Pushes {
 
     /// Removes the pushes whose tickets match `predicate`.
     fn extract_tickets(&mut self, predicate: impl Fn(&Ticket) -> bool) -> Vec<Ticket> {
-        let mut tickets: Vec<Ticket> =
-            self.parked.extract_if(.., |parked| predicate(&parked.ticket)).map(|parked| parked.ticket).collect();
+        let mut tickets: Vec<Ticket> = self
+            .parked
+            .extract_if(.., |parked| predicate(&parked.ticket))
+            .map(|parked| parked.ticket)
+            .collect();
         for queue in &mut self.queues {
-            let (extracted, kept): (VecDeque<_>, _) = queue.drain(..).partition(|(ticket, _)| predicate(ticket));
+            let (extracted, kept): (VecDeque<_>, _) =
+                queue.drain(..).partition(|(ticket, _)| predicate(ticket));
             *queue = kept;
             tickets.extend(extracted.into_iter().map(|(ticket, _)| ticket));
         }
         for pending in &mut self.pending {
-            tickets.extend(pending.extract_if(.., |_, push| predicate(&push.ticket)).map(|(_, push)| push.ticket));
+            tickets.extend(
+                pending.extract_if(.., |_, push| predicate(&push.ticket)).map(|(_, push)| push.ticket),
+            );
         }
         tickets
     }
@@ -99,17 +108,35 @@ impl Pushes {
 }
 
 impl Hub {
-    pub(super) fn handle_wire_push(&mut self, id: ConnectionId, push: WirePush, result: Result<PreparedPush, StoreError>) {
+    pub(super) fn handle_wire_push(
+        &mut self,
+        id: ConnectionId,
+        push: WirePush,
+        result: Result<PreparedPush, StoreError>,
+    ) {
         let Some(connection) = self.replica.connections.get(&id) else { return };
         let Role::Client { access, .. } = connection.role else { return self.replica.refuse_message(id) };
-        let ticket = self.issue_ticket(Some(id), push.request_id, connection.name.clone(), connection.lane, push.body.len());
+        let ticket = self.issue_ticket(
+            Some(id),
+            push.request_id,
+            connection.name.clone(),
+            connection.lane,
+            push.body.len(),
+        );
         match access {
             Access::Write => self.finish_push_verification(ticket, push, result),
-            Access::Read => self.reject_push(ticket, SyncError::new(ErrorCode::PermissionDenied, "the token is read-only")),
+            Access::Read => self
+                .reject_push(ticket, SyncError::new(ErrorCode::PermissionDenied, "the token is read-only")),
         }
     }
 
-    pub(super) fn handle_local_push(&mut self, request_id: u64, records: VerifiedRecords, require_visible: bool, sender: &str) {
+    pub(super) fn handle_local_push(
+        &mut self,
+        request_id: u64,
+        records: VerifiedRecords,
+        require_visible: bool,
+        sender: &str,
+    ) {
         let ticket = self.issue_ticket(None, request_id, sender.into(), Lane::Small, records.body().len());
         match PreparedPush::new(&self.replica.store, records, require_visible) {
             Ok(prepared) => self.queue_push(ticket, prepared),
@@ -117,14 +144,34 @@ impl Hub {
         }
     }
 
-    fn issue_ticket(&mut self, connection: Option<ConnectionId>, request_id: u64, sender: Arc<str>, lane: Lane, byte_count: usize) -> Ticket {
+    fn issue_ticket(
+        &mut self,
+        connection: Option<ConnectionId>,
+        request_id: u64,
+        sender: Arc<str>,
+        lane: Lane,
+        byte_count: usize,
+    ) -> Ticket {
         let lane = if byte_count > self.replica.tuning.bulk_threshold_bytes { Lane::Bulk } else { lane };
         self.pushes.unanswered_bytes[lane as usize] += byte_count;
         connection.into_iter().for_each(|id| *self.pushes.unanswered_counts.entry(id).or_default() += 1);
-        Ticket { connection, request_id, sender, lane, byte_count, start_time: self.replica.now }
+        Ticket {
+            connection,
+            request_id,
+            sender,
+            lane,
+            byte_count,
+            start_time: self.replica.now,
+            is_administrative: false,
+        }
     }
 
-    pub(super) fn finish_push_verification(&mut self, ticket: Ticket, push: WirePush, result: Result<PreparedPush, StoreError>) {
+    pub(super) fn finish_push_verification(
+        &mut self,
+        ticket: Ticket,
+        push: WirePush,
+        result: Result<PreparedPush, StoreError>,
+    ) {
         match result {
             Ok(prepared) => self.queue_push(ticket, prepared),
             Err(StoreError::MissingBase(base)) => match self.check_admission(&ticket) {
@@ -135,17 +182,24 @@ impl Hub {
         }
     }
 
-    fn queue_push(&mut self, ticket: Ticket, prepared: PreparedPush) {
-        match self.check_admission(&ticket).and_then(|()| self.check_records(&ticket.sender, &prepared.new_records)) {
+    fn queue_push(&mut self, mut ticket: Ticket, prepared: PreparedPush) {
+        ticket.is_administrative = prepared.is_administrative();
+        match self
+            .check_admission(&ticket)
+            .and_then(|()| self.check_records(&ticket.sender, &prepared.new_records))
+        {
             Ok(()) => self.pushes.queues[ticket.lane as usize].push_back((ticket, prepared)),
             Err(error) => self.reject_push(ticket, error),
         }
     }
 
     /// Whether the hub takes pushes. A short isolation only delays them, since it is usually a burst of load.
-    fn is_accepting_pushes(&self) -> bool {
+    fn is_accepting_pushes(&self, is_administrative: bool) -> bool {
         match self.replica.get_state() {
             NodeState::Serving => true,
+            NodeState::Isolated | NodeState::Recovering if is_administrative => {
+                self.replica.storage.get_fault().is_none()
+            }
             NodeState::Isolated => self.replica.get_state_age() < self.replica.tuning.connection_timeout / 2,
             _ => false,
         }
@@ -155,7 +209,7 @@ impl Hub {
         let limit_bytes = self.replica.tuning.max_pending_bytes;
         let other_bytes = self.pushes.unanswered_bytes[ticket.lane as usize] - ticket.byte_count;
         let push_count = ticket.connection.and_then(|id| self.pushes.unanswered_counts.get(&id));
-        let reason = if !self.is_accepting_pushes() {
+        let reason = if !self.is_accepting_pushes(ticket.is_administrative) {
             return Err(self.make_state_error());
         } else if other_bytes > limit_bytes || self.replica.storage.get_staged_bytes() > 2 * limit_bytes {
             format!("more than {limit_bytes} bytes of pushes are unacknowledged")
@@ -185,15 +239,18 @@ impl Hub {
     }
 
     fn append_batch(&mut self, lane: Lane) {
-        let (mut pushes, mut parts, mut total_bytes) = (Vec::new(), Vec::new(), 0);
+        let (mut pushes, mut parts, mut total_bytes, mut decoded_bytes) = (Vec::new(), Vec::new(), 0, 0);
         // A batch has one sender, so a manifest that may stay deferred is not mixed with other senders' pushes.
         let mut sender: Option<Arc<str>> = None;
         let batch_bytes = self.replica.tuning.batch_bytes;
         while let Some((ticket, push)) = self.pushes.queues[lane as usize].pop_front_if(|(ticket, push)| {
-            let fits = total_bytes == 0 || total_bytes + push.new_records.body().len() <= batch_bytes;
+            let fits = total_bytes == 0
+                || (total_bytes + push.new_records.body().len() <= batch_bytes
+                    && decoded_bytes + push.new_records.get_decoded_bytes() <= MAX_DECODED_BATCH_BYTES);
             fits && (push.is_complete || sender.as_ref().is_none_or(|sender| *sender == ticket.sender))
         }) {
             total_bytes += push.new_records.body().len();
+            decoded_bytes += push.new_records.get_decoded_bytes();
             if !push.is_complete {
                 sender = Some(ticket.sender.clone());
             }
@@ -224,13 +281,20 @@ impl Hub {
 
     fn verify_parked_pushes(&mut self) {
         let store = self.replica.store.clone();
-        for ParkedPush { ticket, push, .. } in self.pushes.parked.extract_if(.., |parked| has_base(&store, parked.base)) {
-            self.replica.spawn_job(move |store| Output::PushVerified { result: push.prepare(store), ticket, push });
+        for ParkedPush { ticket, push, .. } in
+            self.pushes.parked.extract_if(.., |parked| has_base(&store, parked.base))
+        {
+            self.replica.spawn_job(move |store| Output::PushVerified {
+                result: push.prepare(store),
+                ticket,
+                push,
+            });
         }
     }
 
     fn check_condition(&mut self, key: ConditionKey, condition: Condition) {
-        let (replica, expiry_time) = (&self.replica, self.replica.now + self.replica.tuning.connection_timeout);
+        let (replica, expiry_time) =
+            (&self.replica, self.replica.now + self.replica.tuning.connection_timeout);
         if self.conditions.check(&replica.store, &replica.storage.durable, key, condition, expiry_time) {
             self.report_condition(key);
         }
@@ -254,7 +318,9 @@ impl Hub {
     }
 
     pub(super) fn handle_confirm(&mut self, id: ConnectionId, conditions: Vec<(u64, Condition)>) {
-        conditions.into_iter().for_each(|(number, condition)| self.check_condition((Some(id), number), condition));
+        conditions
+            .into_iter()
+            .for_each(|(number, condition)| self.check_condition((Some(id), number), condition));
     }
 
     pub(super) fn handle_confirmed(&mut self, peer: &Arc<str>, numbers: &[u64]) {
@@ -264,8 +330,13 @@ impl Hub {
     }
 
     fn count_confirmation(&mut self, hub: &Arc<str>, number: u64) {
-        let Some(pending) = self.pushes.pending.iter_mut().find(|pending| pending.contains_key(&number)) else { return };
-        let Some(push) = pending.get_mut(&number).filter(|push| !push.confirmed_by.contains(hub)) else { return };
+        let Some(pending) = self.pushes.pending.iter_mut().find(|pending| pending.contains_key(&number))
+        else {
+            return;
+        };
+        let Some(push) = pending.get_mut(&number).filter(|push| !push.confirmed_by.contains(hub)) else {
+            return;
+        };
         push.confirmed_by.push(hub.clone());
         // A caller in this process reads its own write next, so it needs this hub to be one of the two.
         let first_hub = match push.ticket.connection {
@@ -273,7 +344,9 @@ impl Hub {
             None => push.confirmed_by.iter().find(|&name| *name == self.replica.name),
         };
         let second_hub = push.confirmed_by.iter().find(|&name| Some(name) != first_hub);
-        let Some(hubs) = first_hub.zip(second_hub).map(|(first, second)| [first.to_string(), second.to_string()]) else {
+        let Some(hubs) =
+            first_hub.zip(second_hub).map(|(first, second)| [first.to_string(), second.to_string()])
+        else {
             return;
         };
         let Some(PendingPush { ticket, .. }) = pending.remove(&number) else { return };
@@ -298,17 +371,22 @@ impl Hub {
     /// never asked about a push that faster ones have confirmed by then.
     pub(super) fn send_confirmations(&mut self) {
         for (id, numbers) in std::mem::take(&mut self.pushes.confirmed) {
-            numbers.chunks(MAX_CONFIRM_REFERENCE_COUNT).for_each(|part| self.replica.send(id, &Message::Confirmed(part.into())));
+            numbers
+                .chunks(MAX_CONFIRM_REFERENCE_COUNT)
+                .for_each(|part| self.replica.send(id, &Message::Confirmed(part.into())));
         }
         for lane in [Lane::Small, Lane::Bulk] {
             let pending = &self.pushes.pending[lane as usize];
-            for (name, peer) in self.peers.iter().filter(|(_, peer)| !pending.is_empty() && peer.can_confirm()) {
+            for (name, peer) in
+                self.peers.iter().filter(|(_, peer)| !pending.is_empty() && peer.can_confirm())
+            {
                 let Some(id) = peer.get_connection(&self.replica, lane) else { continue };
                 let cursor = &mut self.pushes.confirm_cursors.entry(name.clone()).or_default()[lane as usize];
                 let (mut conditions, mut reference_count) = (Vec::new(), 0);
                 for (&number, PendingPush { condition, .. }) in pending.range(*cursor + 1..) {
                     let has_batch = |(origin, sequence)| {
-                        self.replica.mesh.has_sent(id, origin, sequence) || peer.durable.get(origin) >= sequence
+                        self.replica.mesh.has_sent(id, origin, sequence)
+                            || peer.durable.get(origin) >= sequence
                     };
                     if !condition.position.is_none_or(has_batch) {
                         break;
@@ -343,8 +421,10 @@ impl Hub {
     }
 
     pub(super) fn tick_pushes(&mut self) {
-        if !self.is_accepting_pushes() {
-            for ticket in self.pushes.extract_tickets(|_| true) {
+        if !self.is_accepting_pushes(false) {
+            let (now, timeout) = (self.replica.now, self.replica.tuning.connection_timeout);
+            let may_wait = |ticket: &Ticket| ticket.is_administrative && now - ticket.start_time < timeout;
+            for ticket in self.pushes.extract_tickets(|ticket| !may_wait(ticket)) {
                 self.reject_push(ticket, self.make_state_error());
             }
         }
@@ -374,22 +454,40 @@ impl Hub {
         }
     }
 
+    /// Checks the conditions of all pending pushes here again, after a state in which this hub could not confirm.
+    pub(super) fn check_pending_conditions(&mut self) {
+        let pending = self.pushes.pending.iter().flatten();
+        for (number, condition) in
+            pending.map(|(&number, push)| (number, push.condition.clone())).collect::<Vec<_>>()
+        {
+            self.check_condition((None, number), condition);
+        }
+    }
+
     /// Renews the conditions of old pushes before they expire, and rejects those that healing did not complete.
     fn repeat_conditions(&mut self) {
         let previous_time = std::mem::replace(&mut self.pushes.last_repeat_time, self.replica.now);
         let pending = self.pushes.pending.iter().flatten();
         let old_pushes = pending.filter(|(_, push)| push.ticket.start_time < previous_time);
-        let old_conditions: Vec<_> = old_pushes.map(|(&number, push)| (number, push.condition.clone())).collect();
+        let old_conditions: Vec<_> =
+            old_pushes.map(|(&number, push)| (number, push.condition.clone())).collect();
         let is_receiving = self.replica.has_recent_bulk_data(self.replica.tuning.connection_timeout);
         for (number, condition) in old_conditions {
             self.pushes.confirm_cursors.clear();
             let store = &self.replica.store;
-            let deferred = condition.visible.iter().find(|&&id| store.get_deferred(weir_format::Reference::manifest(id)).is_some());
+            let deferred = condition
+                .visible
+                .iter()
+                .find(|&&id| store.get_deferred(weir_format::Reference::manifest(id)).is_some());
             match deferred.filter(|_| !is_receiving && self.replica.storage.is_gate_idle()) {
                 Some(id) => {
-                    let message = format!("the manifest {id} is stored, but deferred: run `weir deferred {id}` to list what it lacks");
+                    let message = format!(
+                        "the manifest {id} is stored, but deferred: run `weir deferred {id}` to list what it lacks"
+                    );
                     let push = self.pushes.pending.iter_mut().find_map(|pending| pending.remove(&number));
-                    push.into_iter().for_each(|push| self.reject_push(push.ticket, SyncError::new(ErrorCode::Incomplete, &message)));
+                    push.into_iter().for_each(|push| {
+                        self.reject_push(push.ticket, SyncError::new(ErrorCode::Incomplete, &message))
+                    });
                 }
                 None => self.check_condition((None, number), condition),
             }

@@ -56,7 +56,9 @@ impl Hub {
             None => "its disk is new or empty",
             Some(INCOMPLETE) => "it restarted before it had recovered from an empty or old disk",
             _ if report.lost_entry_count > 0 => "part of its log is unreadable",
-            _ if recorded_position.is_some_and(is_behind) => "its log is behind the position that it last recorded",
+            _ if recorded_position.is_some_and(is_behind) => {
+                "its log is behind the position that it last recorded"
+            }
             _ => return,
         };
         self.record_loss(loss);
@@ -74,7 +76,8 @@ impl Hub {
     /// Takes a peer's vector. `is_first` means that it cannot have heard from this process before.
     pub(super) fn set_recovery_target(&mut self, name: &Arc<str>, peer: &PeerState, is_first: bool) {
         let durable = &self.replica.storage.durable;
-        let is_behind = !if is_first { &self.recovery.start_vector } else { durable }.includes(&peer.remembered);
+        let is_behind =
+            !if is_first { &self.recovery.start_vector } else { durable }.includes(&peer.remembered);
         if !self.recovery.targets.get(name).is_some_and(|target| durable.includes(target)) {
             self.recovery.targets.insert(name.clone(), peer.durable.clone());
         }

@@ -53,7 +53,10 @@ impl Hub {
         let mut origins: BTreeSet<Origin> = self.sources.by_origin.keys().copied().collect();
         for peer in self.peers.values().filter(|peer| peer.state.is_some()) {
             origins.extend(peer.origins.iter().flatten());
-            let ahead = peer.durable.iter().filter(|&(origin, sequence)| sequence > self.replica.storage.staged.get(origin));
+            let ahead = peer
+                .durable
+                .iter()
+                .filter(|&(origin, sequence)| sequence > self.replica.storage.staged.get(origin));
             origins.extend(ahead.map(|(origin, _)| origin));
         }
         origins.retain(|origin| !self.origins.contains(origin));
@@ -64,13 +67,17 @@ impl Hub {
     fn list_candidates(&self, origin: Origin) -> Vec<Candidate> {
         let peers = self.peers.iter().rev();
         let is_predecessor = |name: &str| name < &*self.replica.name;
-        let ring = peers.clone().filter(|(name, _)| is_predecessor(name)).chain(peers.filter(|(name, _)| !is_predecessor(name)));
+        let ring = peers
+            .clone()
+            .filter(|(name, _)| is_predecessor(name))
+            .chain(peers.filter(|(name, _)| !is_predecessor(name)));
         ring.filter(|(_, peer)| peer.is_responsive(&self.replica))
             .filter_map(|(_, peer)| {
                 let is_writer = peer.origins.is_some_and(|origins| origins.contains(&origin));
                 let sequence = peer.durable.get(origin);
                 // A peer that is behind or cannot write would hold up everything after it in the ring.
-                let is_useful = is_writer || peer.can_confirm() || sequence > self.replica.storage.staged.get(origin);
+                let is_useful =
+                    is_writer || peer.can_confirm() || sequence > self.replica.storage.staged.get(origin);
                 let connection = peer.get_connection(&self.replica, origin.lane()).filter(|_| is_useful)?;
                 Some(Candidate { connection, is_writer, sequence })
             })
@@ -113,7 +120,8 @@ impl Hub {
             source.goal = (highest, now);
         }
         let scale = |timeout| compute_backoff(timeout, source.switch_count, timeout * 16);
-        let stall_timeout = scale(if origin.lane() == Lane::Small { base_timeout / 3 } else { base_timeout * 2 });
+        let stall_timeout =
+            scale(if origin.lane() == Lane::Small { base_timeout / 3 } else { base_timeout * 2 });
         let is_stalled = now - source.progress_time >= stall_timeout;
         let is_slow = origin.lane() == Lane::Small
             && !is_recovering
@@ -123,25 +131,35 @@ impl Hub {
         let (current, switch_count) = (source.connection, source.switch_count);
         if is_stalled || is_slow {
             let next_index = holders.iter().position(|&id| id == current).map_or(0, |index| index + 1);
-            if let Some(&next) = holders.get(next_index).or(holders.first()).filter(|&&next| next != current) {
+            if let Some(&next) = holders.get(next_index).or(holders.first()).filter(|&&next| next != current)
+            {
                 self.set_source(origin, Some(next), highest, switch_count + 1);
             }
         } else if is_settled && is_current {
             match preferred {
-                Some(id) if id == current => (source.switch_count, source.start_time) = (switch_count / 2, now),
+                Some(id) if id == current => {
+                    (source.switch_count, source.start_time) = (switch_count / 2, now)
+                }
                 None if !holders.is_empty() => {}
                 _ => self.set_source(origin, preferred, highest, switch_count),
             }
         }
     }
 
-    fn set_source(&mut self, origin: Origin, connection: Option<ConnectionId>, highest: u64, switch_count: u32) {
+    fn set_source(
+        &mut self,
+        origin: Origin,
+        connection: Option<ConnectionId>,
+        highest: u64,
+        switch_count: u32,
+    ) {
         if let Some(previous) = self.sources.by_origin.remove(&origin) {
             self.replica.send(previous.connection, &Message::UnsubscribeOrigin { origin });
         }
         let Some(connection) = connection else { return };
         let now = self.replica.now;
-        let source = Source { connection, start_time: now, progress_time: now, goal: (highest, now), switch_count };
+        let source =
+            Source { connection, start_time: now, progress_time: now, goal: (highest, now), switch_count };
         self.sources.by_origin.insert(origin, source);
         let after = self.replica.storage.staged.get(origin);
         self.replica.send(connection, &Message::SubscribeOrigin { origin, after });

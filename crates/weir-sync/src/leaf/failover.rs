@@ -13,8 +13,8 @@ use weir_format::Lane;
 use super::Leaf;
 use crate::replica::{Replica, compute_backoff};
 use crate::{
-    Action, AdminChange, ConnectionId, Endpoint, ErrorCode, HubAddress, LeafOptions, Membership, Message, NodeState,
-    SyncError, Time,
+    Action, AdminChange, ConnectionId, Endpoint, ErrorCode, HubAddress, LeafOptions, Membership, Message,
+    NodeState, SyncError, Time,
 };
 
 /// The note that holds the last [`Message::HubChanges`], as a frame.
@@ -56,7 +56,9 @@ struct Link {
 impl HubLinks {
     pub fn new(replica: &mut Replica, options: &LeafOptions) -> Self {
         let mut membership = Membership::new(&options.hubs, &[]);
-        if let Some(Ok(Message::HubChanges(changes))) = replica.store.get_note(NOTE_KEY).map(Message::decode_frame) {
+        if let Some(Ok(Message::HubChanges(changes))) =
+            replica.store.get_note(NOTE_KEY).map(Message::decode_frame)
+        {
             changes.into_iter().for_each(|change| membership.apply_change(change));
         }
         let mut links = Self {
@@ -119,13 +121,16 @@ impl HubLinks {
             }
             Some(link) => Some(format!("{} cannot write, and no other hub is serving", link.hub.name)),
             None if self.is_offline => Some("the leaf is offline".to_owned()),
-            None => Some(self.last_error.clone().unwrap_or_else(|| "the leaf is connecting to a hub".to_owned())),
+            None => {
+                Some(self.last_error.clone().unwrap_or_else(|| "the leaf is connecting to a hub".to_owned()))
+            }
         }
     }
 
     /// Returns the next hub in the order to which there is no connection.
     fn choose_hub(&mut self) -> Option<HubAddress> {
-        let is_linked = |hub: &HubAddress| self.current.iter().chain(&self.candidates).any(|link| link.hub == *hub);
+        let is_linked =
+            |hub: &HubAddress| self.current.iter().chain(&self.candidates).any(|link| link.hub == *hub);
         let mut indexes = (0..self.order.len()).map(|offset| (self.next_index + offset) % self.order.len());
         let index = indexes.find(|&index| !is_linked(&self.order[index]))?;
         self.next_index = index + 1;
@@ -137,15 +142,23 @@ impl Leaf {
     pub(super) fn update_hub_links(&mut self) {
         let is_slow = self.is_hub_slow();
         let is_suspect = is_slow || !self.is_hub_healthy();
-        for candidate in self.hubs.candidates.extract_if(.., |link| link.state.is_some()).collect::<Vec<_>>() {
+        for candidate in self.hubs.candidates.extract_if(.., |link| link.state.is_some()).collect::<Vec<_>>()
+        {
             let is_serving = candidate.state == Some(NodeState::Serving);
             // Moving sends the unacknowledged writes again, so a return waits until there are none.
-            let is_return = self.hubs.order.first() == Some(&candidate.hub) && self.outbox.count_unacknowledged() == 0;
+            let is_return =
+                self.hubs.order.first() == Some(&candidate.hub) && self.outbox.count_unacknowledged() == 0;
             let is_reachable = self.hubs.get_connections()[0].is_some_and(|id| !self.is_feed_silent(id));
-            if (is_serving && (is_suspect || is_return)) || !is_reachable {
+            if (is_serving && (is_suspect || is_return))
+                || (!is_reachable && candidate.state != Some(NodeState::Recovering))
+            {
                 self.hubs.slow_count += u32::from(is_slow);
                 self.adopt_hub(candidate);
                 return self.replica.wake_at(self.replica.now);
+            }
+            if self.hubs.current.is_none() {
+                self.hubs.last_error =
+                    Some(format!("no hub is available; {} is recovering", candidate.hub.name));
             }
             self.close_link(&candidate);
             self.record_failure();
@@ -154,10 +167,19 @@ impl Leaf {
         if !is_suspect {
             (self.hubs.failure_count, self.hubs.next_dial_time) = (0, now);
             if now >= self.hubs.next_return_time {
-                let interval = compute_backoff(tuning.connection_timeout / 2, self.hubs.return_count, tuning.client_timeout);
-                self.hubs.next_return_time = now + interval.mul_f64(self.replica.random.random_range(0.5..1.5));
+                let interval = compute_backoff(
+                    tuning.connection_timeout / 2,
+                    self.hubs.return_count,
+                    tuning.client_timeout,
+                );
+                self.hubs.next_return_time =
+                    now + interval.mul_f64(self.replica.random.random_range(0.5..1.5));
                 self.hubs.return_count = self.hubs.return_count.saturating_add(1);
-                let first = self.hubs.order.first().filter(|hub| Some(hub.name.as_str()) != self.hubs.get_current_name());
+                let first = self
+                    .hubs
+                    .order
+                    .first()
+                    .filter(|hub| Some(hub.name.as_str()) != self.hubs.get_current_name());
                 if let Some(hub) = first.cloned().filter(|_| self.hubs.candidates.is_empty()) {
                     self.dial_hub(hub);
                 }
@@ -184,14 +206,16 @@ impl Leaf {
     /// Whether the current hub has left a push or a pull unanswered for too long.
     fn is_hub_slow(&self) -> bool {
         let tuning = &self.replica.tuning;
-        let timeout = compute_backoff(tuning.failover_timeout, self.hubs.slow_count, tuning.client_timeout * 4);
+        let timeout =
+            compute_backoff(tuning.failover_timeout, self.hubs.slow_count, tuning.client_timeout * 4);
         self.outbox.is_overdue(self.replica.now, timeout)
             || self.get_oldest_pull_time().is_some_and(|time| self.replica.get_age(time) >= timeout)
     }
 
     /// Shortens the time that an answer may take again, after one that took only `latency`.
     pub(super) fn record_answer_latency(&mut self, latency: Duration) {
-        let timeout = compute_backoff(self.replica.tuning.failover_timeout, self.hubs.slow_count, Duration::MAX);
+        let timeout =
+            compute_backoff(self.replica.tuning.failover_timeout, self.hubs.slow_count, Duration::MAX);
         if latency < timeout / 4 {
             self.hubs.slow_count = self.hubs.slow_count.saturating_sub(1);
         }
@@ -214,12 +238,15 @@ impl Leaf {
         } else {
             self.record_failure();
         }
-        link.connections[Lane::Bulk as usize] = Some(self.replica.connect(Endpoint::Hub(link.hub.clone()), Lane::Bulk));
+        link.connections[Lane::Bulk as usize] =
+            Some(self.replica.connect(Endpoint::Hub(link.hub.clone()), Lane::Bulk));
         link.connections[0].into_iter().for_each(|id| self.replica.restart_healing(id));
         // A hub that took long to connect to is far away, and its answers will take long too.
-        let handshake_ratio = self.replica.get_age(link.start_time).div_duration_f64(self.replica.tuning.failover_timeout);
+        let handshake_ratio =
+            self.replica.get_age(link.start_time).div_duration_f64(self.replica.tuning.failover_timeout);
         self.hubs.slow_count = self.hubs.slow_count.max((1.0 + handshake_ratio).log2() as u32);
-        self.hubs.next_return_time = self.hubs.next_return_time.max(self.replica.now + self.replica.tuning.connection_timeout / 2);
+        self.hubs.next_return_time =
+            self.hubs.next_return_time.max(self.replica.now + self.replica.tuning.connection_timeout / 2);
         self.hubs.refusing_hubs.clear();
         (self.hubs.current, self.hubs.last_error) = (Some(link), None);
         self.reset_hub_requests();
@@ -237,9 +264,14 @@ impl Leaf {
         let tuning = &self.replica.tuning;
         let delay = match self.hubs.failure_count / self.hubs.order.len().max(1) {
             0 => Duration::ZERO,
-            round_count => compute_backoff(tuning.heartbeat_interval / 4, round_count as u32, tuning.failover_timeout * 2),
+            round_count => compute_backoff(
+                tuning.heartbeat_interval / 4,
+                round_count as u32,
+                tuning.failover_timeout * 2,
+            ),
         };
-        self.hubs.next_dial_time = self.replica.now + delay.mul_f64(self.replica.random.random_range(0.5..1.5));
+        self.hubs.next_dial_time =
+            self.replica.now + delay.mul_f64(self.replica.random.random_range(0.5..1.5));
         self.replica.wake_at(self.hubs.next_dial_time);
     }
 
@@ -270,7 +302,8 @@ impl Leaf {
         let previous = self.hubs.membership.clone();
         changes.into_iter().for_each(|change| self.hubs.membership.apply_change(change));
         if self.hubs.membership != previous {
-            self.replica.set_note(NOTE_KEY, Message::HubChanges(self.hubs.membership.list_hub_changes()).encode());
+            self.replica
+                .set_note(NOTE_KEY, Message::HubChanges(self.hubs.membership.list_hub_changes()).encode());
             self.hubs.shuffle_hubs(&mut self.replica);
             self.replica.push_action(Action::HubsChanged(self.hubs.membership.list_hubs()));
         }

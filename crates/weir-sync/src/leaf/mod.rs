@@ -40,8 +40,14 @@ enum Pull {
 impl Leaf {
     /// Starts a leaf.
     pub fn new(now: Time, options: LeafOptions, writer: StoreWriter) -> Result<Self, StoreError> {
-        let mut replica =
-            Replica::new(now, &options.name, options.repository.clone(), options.seed, options.tuning.clone(), writer);
+        let mut replica = Replica::new(
+            now,
+            &options.name,
+            options.repository.clone(),
+            options.seed,
+            options.tuning.clone(),
+            writer,
+        );
         replica.unix_time = options.unix_time;
         replica.set_state(NodeState::Isolated);
         Ok(Self {
@@ -69,7 +75,9 @@ impl Leaf {
                     self.handle_relay_closed(id);
                 }
                 Event::Published(_) => {}
-                Event::JobFinished(Output::OutboxRead { lane, sequence, result }) => self.finish_outbox_read(lane, sequence, result),
+                Event::JobFinished(Output::OutboxRead { lane, sequence, result }) => {
+                    self.finish_outbox_read(lane, sequence, result)
+                }
                 Event::JobFinished(output) => unreachable!("a leaf starts no job that returns {output:?}"),
                 Event::Request(request_id, request) => self.handle_request(request_id, request),
                 Event::RequestCancelled(request_id) => {
@@ -152,7 +160,9 @@ impl Leaf {
                 *pull = Pull::Sent(replica.now);
                 true
             }
-            (Pull::Waiting(vector), _) if replica.storage.durable.includes(vector) && replica.storage.is_gate_idle() => {
+            (Pull::Waiting(vector), _)
+                if replica.storage.durable.includes(vector) && replica.storage.is_gate_idle() =>
+            {
                 replica.reply(request_id, Ok(Response::Done));
                 false
             }
@@ -162,7 +172,10 @@ impl Leaf {
 
     /// Returns when the oldest unanswered pull was sent.
     fn get_oldest_pull_time(&self) -> Option<Time> {
-        self.pulls.values().filter_map(|pull| if let Pull::Sent(time) = pull { Some(*time) } else { None }).min()
+        self.pulls
+            .values()
+            .filter_map(|pull| if let Pull::Sent(time) = pull { Some(*time) } else { None })
+            .min()
     }
 
     /// Subscribes to the feed at the relay if it is usable, and otherwise at the hub.
@@ -173,7 +186,8 @@ impl Leaf {
             if *current != next {
                 current.iter().for_each(|&id| self.replica.send(id, &Message::Unsubscribe));
                 if let Some(id) = next {
-                    self.replica.send(id, &Message::Subscribe { vector: self.replica.storage.staged.clone() });
+                    self.replica
+                        .send(id, &Message::Subscribe { vector: self.replica.storage.staged.clone() });
                     // The heartbeats that show a live feed start only now.
                     self.replica.record_activity(id);
                 }
@@ -215,7 +229,11 @@ impl StateMachine for Leaf {
             && self.outbox.count_unacknowledged() == 0
             && self.pulls.is_empty()
             && !self.replica.feed.has_subscriptions();
-        self.replica.get_next_timeout(if is_idle { self.replica.tuning.heartbeat_interval } else { Duration::ZERO })
+        self.replica.get_next_timeout(if is_idle {
+            self.replica.tuning.heartbeat_interval
+        } else {
+            Duration::ZERO
+        })
     }
 
     fn get_status(&self, now: Time) -> Status {
@@ -225,7 +243,11 @@ impl StateMachine for Leaf {
             _ => None,
         });
         Status {
-            detail: status.detail.clone().or_else(|| self.hubs.describe_problem()).or_else(|| self.outbox.describe_problem()),
+            detail: status
+                .detail
+                .clone()
+                .or_else(|| self.hubs.describe_problem())
+                .or_else(|| self.outbox.describe_problem()),
             hub: self.hubs.get_current_name().map(str::to_owned),
             uses_relay: self.feed_connections[0].is_some_and(|id| self.relay.has_connection(id)),
             unacknowledged_count: self.outbox.count_unacknowledged() as u64,

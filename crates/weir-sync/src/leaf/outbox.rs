@@ -64,11 +64,14 @@ impl Outbox {
         let mut outbox = Self::default();
         let last_sequence = replica.storage.get_last_sequence(Origin::OUTBOX);
         let mut acknowledged_sequence = 0;
-        if let Some(Ok(Message::Acknowledged { request_id, hubs })) = replica.store.get_note(NOTE_KEY).map(Message::decode_frame) {
+        if let Some(Ok(Message::Acknowledged { request_id, hubs })) =
+            replica.store.get_note(NOTE_KEY).map(Message::decode_frame)
+        {
             (acknowledged_sequence, outbox.last_hubs) = (request_id.min(last_sequence), hubs.to_vec());
             // If the log lost writes, their sequence numbers are used again and must not count as acknowledged.
             if request_id > last_sequence {
-                replica.set_note(NOTE_KEY, Message::Acknowledged { request_id: last_sequence, hubs }.encode());
+                replica
+                    .set_note(NOTE_KEY, Message::Acknowledged { request_id: last_sequence, hubs }.encode());
             }
         }
         let sequences = acknowledged_sequence + 1..=last_sequence;
@@ -79,7 +82,9 @@ impl Outbox {
             total_bytes > replica.tuning.bulk_threshold_bytes
         });
         outbox.last_recovered_bulk_sequence = if is_bulk { last_sequence } else { 0 };
-        sequences.for_each(|sequence| outbox.insert(sequence, if is_bulk { Lane::Bulk } else { Lane::Small }, None));
+        sequences.for_each(|sequence| {
+            outbox.insert(sequence, if is_bulk { Lane::Bulk } else { Lane::Small }, None)
+        });
         outbox
     }
 
@@ -142,7 +147,8 @@ impl Outbox {
     /// node, and its push unanswered, for as long as the bulk transfer takes.
     fn depends_on_bulk(&self, records: &VerifiedRecords) -> bool {
         let is_bulk = |id: Id| self.bulk_ids.contains(&id);
-        let has_bulk_reference = |artifact: &Artifact| artifact.iterate_references().any(|reference| is_bulk(reference.id));
+        let has_bulk_reference =
+            |artifact: &Artifact| artifact.references().any(|reference| is_bulk(reference.id));
         self.get_first_unacknowledged() <= self.last_recovered_bulk_sequence
             || (!self.bulk_ids.is_empty()
                 && (records.records().iter().any(|record| record.base().is_some_and(is_bulk))
@@ -181,14 +187,17 @@ impl Leaf {
 
     fn answer_acknowledgement_waiters(&mut self) {
         let first_sequence = self.outbox.get_first_unacknowledged();
-        for (request_id, _) in self.outbox.waiters.extract_if(.., |(_, sequence)| *sequence < first_sequence) {
-            self.replica.reply(request_id, Ok(Response::Acknowledged { hubs: self.outbox.last_hubs.clone() }));
+        for (request_id, _) in self.outbox.waiters.extract_if(.., |(_, sequence)| *sequence < first_sequence)
+        {
+            self.replica
+                .reply(request_id, Ok(Response::Acknowledged { hubs: self.outbox.last_hubs.clone() }));
         }
     }
 
     /// Fails the requests that wait for the write `first_sequence` or a later one.
     pub(super) fn fail_acknowledgement_waiters(&mut self, first_sequence: u64, error: &SyncError) {
-        for (request_id, _) in self.outbox.waiters.extract_if(.., |(_, sequence)| *sequence >= first_sequence) {
+        for (request_id, _) in self.outbox.waiters.extract_if(.., |(_, sequence)| *sequence >= first_sequence)
+        {
             self.replica.reply(request_id, Err(error.clone()));
         }
     }
@@ -212,10 +221,13 @@ impl Leaf {
             && queue.sent.len() < MAX_IN_FLIGHT_COUNT
             && let Some(&sequence) = queue.unsent.first()
         {
-            let Some(records) = self.outbox.writes.get_mut(&sequence).and_then(|write| write.body.take()) else {
+            let Some(records) = self.outbox.writes.get_mut(&sequence).and_then(|write| write.body.take())
+            else {
                 if !std::mem::replace(&mut queue.is_reading, true) {
                     self.replica.spawn_job(move |store| {
-                        let result = store.read_batch(Origin::OUTBOX, sequence).map(|batch| batch.map(|batch| batch.body));
+                        let result = store
+                            .read_batch(Origin::OUTBOX, sequence)
+                            .map(|batch| batch.map(|batch| batch.body));
                         Output::OutboxRead { lane, sequence, result }
                     });
                 }
@@ -232,10 +244,17 @@ impl Leaf {
         }
     }
 
-    pub(super) fn finish_outbox_read(&mut self, lane: Lane, sequence: u64, result: Result<Option<Bytes>, StoreError>) {
+    pub(super) fn finish_outbox_read(
+        &mut self,
+        lane: Lane,
+        sequence: u64,
+        result: Result<Option<Bytes>, StoreError>,
+    ) {
         self.outbox.lanes[lane as usize].is_reading = false;
         let Some(write) = self.outbox.writes.get_mut(&sequence) else { return };
-        match result.and_then(|body| body.ok_or(StoreError::UnreadableBatch { origin: Origin::OUTBOX, sequence })) {
+        match result
+            .and_then(|body| body.ok_or(StoreError::UnreadableBatch { origin: Origin::OUTBOX, sequence }))
+        {
             Ok(body) => {
                 self.outbox.retained_bytes += body.len();
                 write.body = Some(body);
@@ -282,7 +301,8 @@ impl Leaf {
     fn schedule_retry(&mut self, sequence: u64, error: SyncError) {
         let Some(write) = self.outbox.writes.get_mut(&sequence) else { return };
         let tuning = &self.replica.tuning;
-        let delay = compute_backoff(tuning.heartbeat_interval / 2, write.rejection_count, tuning.connection_timeout);
+        let delay =
+            compute_backoff(tuning.heartbeat_interval / 2, write.rejection_count, tuning.connection_timeout);
         write.rejection_count = write.rejection_count.saturating_add(1);
         self.outbox.retries.insert((self.replica.now + delay, sequence));
         if !error.code.is_retryable() && error.code != ErrorCode::MissingBase {

@@ -22,7 +22,14 @@ pub(super) struct RelayLink {
 
 impl RelayLink {
     pub fn new(is_enabled: bool) -> Self {
-        Self { is_enabled, connections: None, is_ready: false, outage_time: None, next_dial_time: Time::ZERO, has_failed: false }
+        Self {
+            is_enabled,
+            connections: None,
+            is_ready: false,
+            outage_time: None,
+            next_dial_time: Time::ZERO,
+            has_failed: false,
+        }
     }
 
     pub fn has_connection(&self, id: ConnectionId) -> bool {
@@ -50,7 +57,8 @@ impl Leaf {
         let now = self.replica.now;
         match self.relay.connections {
             None if self.relay.is_enabled && now >= self.relay.next_dial_time => {
-                self.relay.connections = Some([Lane::Small, Lane::Bulk].map(|lane| self.replica.connect(Endpoint::Relay, lane)));
+                self.relay.connections =
+                    Some([Lane::Small, Lane::Bulk].map(|lane| self.replica.connect(Endpoint::Relay, lane)));
                 self.relay.outage_time = Some(now);
             }
             None => {}
@@ -59,7 +67,8 @@ impl Leaf {
                 let timeout = self.replica.tuning.failover_timeout;
                 let has_outage = self.relay.outage_time.is_some_and(|time| now - time >= timeout);
                 if has_outage || (self.feed_connections[0] == Some(id) && !self.replica.is_responsive(id)) {
-                    self.replica.close(id, SyncError::new(ErrorCode::Unavailable, "the relay has no live feed"));
+                    self.replica
+                        .close(id, SyncError::new(ErrorCode::Unavailable, "the relay has no live feed"));
                     self.handle_relay_closed(id);
                 }
             }
@@ -67,15 +76,20 @@ impl Leaf {
     }
 
     pub(super) fn handle_relay_closed(&mut self, id: ConnectionId) {
-        let Some(connections) = self.relay.connections.take_if(|connections| connections.contains(&id)) else { return };
+        let Some(connections) = self.relay.connections.take_if(|connections| connections.contains(&id))
+        else {
+            return;
+        };
         for id in connections {
-            self.replica.close(id, SyncError::new(ErrorCode::Unavailable, "the relay's other connection closed"));
+            self.replica
+                .close(id, SyncError::new(ErrorCode::Unavailable, "the relay's other connection closed"));
         }
         if std::mem::take(&mut self.relay.is_ready) {
             self.replica.log_info("lost the relay: taking the feed from the hub".to_owned());
             self.replica.counters.failover_count += 1;
         }
-        let delay = self.replica.tuning.connection_timeout.mul_f64(self.replica.random.random_range(0.2..0.4));
+        let delay =
+            self.replica.tuning.connection_timeout.mul_f64(self.replica.random.random_range(0.2..0.4));
         (self.relay.has_failed, self.relay.next_dial_time) = (true, self.replica.now + delay);
     }
 

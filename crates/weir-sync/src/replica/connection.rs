@@ -9,9 +9,7 @@ use weir_format::{Id, Lane, VersionVector};
 
 use super::digest::DigestHistory;
 use super::{Event, FetchRequest, Replica};
-use crate::{
-    Access, Action, ConnectionId, Endpoint, ErrorCode, Hello, Message, Progress, SyncError, Time,
-};
+use crate::{Access, Action, ConnectionId, Endpoint, ErrorCode, Hello, Message, Progress, SyncError, Time};
 
 /// What the other side of a connection is, which decides the messages that it may send.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -107,9 +105,13 @@ impl Replica {
 
     /// Checks that `hello` opens an accepted connection to this repository. Returns the name in its certificate.
     pub fn check_hello(&self, id: ConnectionId, hello: &Hello) -> Result<Option<String>, SyncError> {
-        let Some(Role::Accepted { certified_hub }) = self.connections.get(&id).map(|connection| &connection.role)
+        let Some(Role::Accepted { certified_hub }) =
+            self.connections.get(&id).map(|connection| &connection.role)
         else {
-            return Err(SyncError::new(ErrorCode::InvalidInput, "a hello is only valid as the first message"));
+            return Err(SyncError::new(
+                ErrorCode::InvalidInput,
+                "a hello is only valid as the first message",
+            ));
         };
         if hello.repository != self.repository {
             let message = format!("{} serves another repository than {:?}", self.name, hello.repository);
@@ -203,7 +205,11 @@ impl Replica {
     }
 
     pub fn list_connections(&self, predicate: impl Fn(&Role) -> bool) -> Vec<ConnectionId> {
-        self.connections.iter().filter(|(_, connection)| predicate(&connection.role)).map(|(id, _)| *id).collect()
+        self.connections
+            .iter()
+            .filter(|(_, connection)| predicate(&connection.role))
+            .map(|(id, _)| *id)
+            .collect()
     }
 
     pub fn is_established(&self, id: ConnectionId) -> bool {
@@ -248,7 +254,10 @@ impl Replica {
         }
         idle_ids.into_iter().for_each(|id| self.send_progress(id));
         for (id, timeout) in expired {
-            self.close(id, SyncError::new(ErrorCode::Unavailable, format!("no message arrived for {timeout:?}")));
+            self.close(
+                id,
+                SyncError::new(ErrorCode::Unavailable, format!("no message arrived for {timeout:?}")),
+            );
         }
     }
 

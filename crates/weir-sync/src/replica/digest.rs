@@ -86,9 +86,11 @@ impl Replica {
             return;
         }
         let history = &mut connection.digest_history;
-        let mismatch = local.filter(|local| local.visible_hash != remote.visible_hash).map(|local| (local, remote));
+        let mismatch =
+            local.filter(|local| local.visible_hash != remote.visible_hash).map(|local| (local, remote));
         let previous = std::mem::replace(&mut history.mismatch, mismatch);
-        history.repeat_count = if previous == mismatch && !is_receiving { history.repeat_count + 1 } else { 0 };
+        history.repeat_count =
+            if previous == mismatch && !is_receiving { history.repeat_count + 1 } else { 0 };
         let (is_alarm, name) = (history.is_alarm(), connection.name.clone());
         // A leaf replies only to a mismatch and to its end, so the usual comparison costs one message.
         if connection.role == Role::Upstream

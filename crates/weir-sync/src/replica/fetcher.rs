@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use weir_format::limits::{MAX_FETCH_REFERENCE_COUNT, MAX_PENDING_FETCH_COUNT};
+use weir_format::limits::{MAX_DECODED_BATCH_BYTES, MAX_FETCH_REFERENCE_COUNT, MAX_PENDING_FETCH_COUNT};
 use weir_format::{FormatError, Lane, Origin, Record, Reference, encode_records};
 use weir_store::{Presence, Store, StoreError, VerifiedRecords};
 
@@ -32,11 +32,13 @@ pub(crate) enum FetchPurpose {
 
 /// Reads `references` in order until the reply has `budget_bytes`. A damaged artifact counts as not found.
 fn read_artifacts(store: &Store, request_id: u64, references: &[Reference], budget_bytes: usize) -> Message {
-    let (mut records, mut total_bytes, mut searched_count) = (Vec::new(), 0, 0);
+    let (mut records, mut total_bytes, mut decoded_bytes, mut searched_count) = (Vec::new(), 0, 0, 0);
     for &reference in references {
         if let Ok(Some(record)) = store.read_whole_record(reference) {
             total_bytes += record.get_encoded_length();
-            if total_bytes > budget_bytes && !records.is_empty() {
+            decoded_bytes += record.content_length as usize;
+            if (total_bytes > budget_bytes || decoded_bytes > MAX_DECODED_BATCH_BYTES) && !records.is_empty()
+            {
                 break;
             }
             records.push(record);
@@ -50,7 +52,8 @@ fn read_artifacts(store: &Store, request_id: u64, references: &[Reference], budg
 fn verify_reply(store: &Store, references: &[Reference], body: Bytes) -> Result<VerifiedRecords, StoreError> {
     let requested: HashSet<&Reference> = references.iter().collect();
     let records = store.verify_body(body)?;
-    let is_unexpected = |record: &&Record| record.base().is_some() || !requested.contains(&record.reference());
+    let is_unexpected =
+        |record: &&Record| record.base().is_some() || !requested.contains(&record.reference());
     match records.records().iter().find(is_unexpected) {
         Some(record) => {
             let reason = format!("{} is a delta, or was not requested", record.reference());
@@ -63,7 +66,8 @@ fn verify_reply(store: &Store, references: &[Reference], body: Bytes) -> Result<
 impl Replica {
     pub(super) fn serve_fetch(&mut self, id: ConnectionId, request_id: u64, references: Vec<Reference>) {
         let reference_count = references.len() as u64;
-        if let Err(error) = FormatError::check_limit("fetch size", reference_count, MAX_FETCH_REFERENCE_COUNT) {
+        if let Err(error) = FormatError::check_limit("fetch size", reference_count, MAX_FETCH_REFERENCE_COUNT)
+        {
             return self.refuse(id, error.into());
         }
         let budget_bytes = self.tuning.bulk_threshold_bytes;
@@ -112,8 +116,15 @@ impl Replica {
         true
     }
 
-    pub(super) fn receive_artifacts(&mut self, id: ConnectionId, request_id: u64, searched_count: u64, body: Bytes) {
-        let Some(request) = self.connections.get_mut(&id).and_then(|connection| connection.fetches.remove(&request_id))
+    pub(super) fn receive_artifacts(
+        &mut self,
+        id: ConnectionId,
+        request_id: u64,
+        searched_count: u64,
+        body: Bytes,
+    ) {
+        let Some(request) =
+            self.connections.get_mut(&id).and_then(|connection| connection.fetches.remove(&request_id))
         else {
             return self.refuse_message(id);
         };
@@ -166,8 +177,10 @@ impl Replica {
     /// A hub appends new artifacts to its own stream, or they could outlive every stream that holds them. A repair
     /// stays local, because its artifact is already in a stream.
     fn store_fetched(&mut self, id: ConnectionId, records: VerifiedRecords) -> bool {
-        let sender = self.connections.get(&id).map_or_else(Arc::default, |connection| connection.name.clone());
-        let lane = if records.body().len() > self.tuning.bulk_threshold_bytes { Lane::Bulk } else { Lane::Small };
+        let sender =
+            self.connections.get(&id).map_or_else(Arc::default, |connection| connection.name.clone());
+        let lane =
+            if records.body().len() > self.tuning.bulk_threshold_bytes { Lane::Bulk } else { Lane::Small };
         let new_origin = self.origins.map_or(Origin::LOCAL, |origins| origins[lane as usize]);
         let mut has_progress = false;
         for (presence, origin) in [(Presence::Damaged, Origin::LOCAL), (Presence::Absent, new_origin)] {

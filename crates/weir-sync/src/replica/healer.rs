@@ -154,7 +154,10 @@ impl Replica {
     fn begin_round(&mut self) {
         // Unrelated bulk traffic may postpone healing, but not indefinitely.
         let is_overdue = self.get_age(self.healer.last_round_time) >= self.tuning.max_fetch_interval / 2;
-        if !self.healer.round.is_empty() || self.healer.budget <= 0.0 || (self.is_receiving_backlog() && !is_overdue) {
+        if !self.healer.round.is_empty()
+            || self.healer.budget <= 0.0
+            || (self.is_receiving_backlog() && !is_overdue)
+        {
             return;
         }
         self.healer.last_round_time = self.now;
@@ -169,7 +172,10 @@ impl Replica {
                 {
                     has_due_entry = true;
                     match self.store.get_deferred(reference) {
-                        Some(deferred) => { entries.push(deferred); self.healer.round.push((level, reference)); }
+                        Some(deferred) => {
+                            entries.push(deferred);
+                            self.healer.round.push((level, reference));
+                        }
                         None => drop(self.shared.lock_attempts().remove(&reference)),
                     }
                 }
@@ -185,12 +191,16 @@ impl Replica {
 
     fn spawn_search(&mut self, target: HealingTarget, entries: Vec<Arc<Deferred>>) {
         let rotation = self.healer.rotation;
-        self.spawn_job(move |store| Output::AbsentFound { target, entries: find_absent(store, entries, rotation) });
+        self.spawn_job(move |store| Output::AbsentFound {
+            target,
+            entries: find_absent(store, entries, rotation),
+        });
     }
 
     pub(super) fn request_absent(&mut self, target: HealingTarget, entries: Vec<AbsentReferences>) {
         // Scanning a long list costs time even if little of it is requested.
-        self.healer.budget -= entries.iter().map(|entry| 1 + entry.absent_count / 16).sum::<usize>() as f64 / 2.0;
+        self.healer.budget -=
+            entries.iter().map(|entry| 1 + entry.absent_count / 16).sum::<usize>() as f64 / 2.0;
         match target {
             HealingTarget::Rotation => self.finish_round(&entries),
             HealingTarget::Connection { id, sweep_cursor } => {
@@ -214,7 +224,8 @@ impl Replica {
             let targets = self.choose_targets(fan_out);
             let mut asked: Vec<_> =
                 targets.iter().filter_map(|&id| self.send_healing_request(id, &lacking, None)).collect();
-            let senders: BTreeSet<&str> = lacking.iter().map(|entry| &*entry.deferred.arrival.sender).collect();
+            let senders: BTreeSet<&str> =
+                lacking.iter().map(|entry| &*entry.deferred.arrival.sender).collect();
             for id in self.list_fetch_targets(|_| true) {
                 let name = self.connections[&id].name.clone();
                 if senders.contains(&*name) && !targets.contains(&id) {
@@ -271,7 +282,9 @@ impl Replica {
         let offset = self.healer.rotation;
         self.healer.rotation += fan_out;
         let hubs = self.list_fetch_targets(|role| matches!(role, Role::Peer | Role::Upstream));
-        let clients = self.list_fetch_targets(|role| matches!(role, Role::Client { .. }));
+        let clients = self.list_fetch_targets(|role| {
+            matches!(role, Role::Client { .. }) && self.state != NodeState::Recovering
+        });
         let rotate = |ids: Vec<ConnectionId>| {
             (0..fan_out.min(ids.len())).map(move |index| ids[(offset + index) % ids.len()])
         };
@@ -308,14 +321,16 @@ impl Replica {
         has_progress: bool,
     ) {
         let Some(connection) = self.connections.get(&id) else { return };
-        let sender_range = self.healer.sender_ranges.get(&connection.name).filter(|_| connection.is_small_client());
+        let sender_range =
+            self.healer.sender_ranges.get(&connection.name).filter(|_| connection.is_small_client());
         if let Some(cursor) = sweep_cursor
             && (has_progress || sender_range.is_some_and(|&(_, last)| cursor < last))
         {
             self.sweep_page(id, cursor);
         }
         if has_progress && !self.is_receiving_backlog() {
-            let entries = deferred.iter().filter_map(|&reference| self.store.get_deferred(reference)).collect();
+            let entries =
+                deferred.iter().filter_map(|&reference| self.store.get_deferred(reference)).collect();
             self.spawn_search(HealingTarget::Connection { id, sweep_cursor: None }, entries);
         }
     }
@@ -331,7 +346,8 @@ impl Replica {
         let mut references = self.list_overdue_bases();
         references.extend(damaged);
         let repair = &mut self.healer.repair;
-        let has_new_reference = references.iter().any(|reference| repair.references.binary_search(reference).is_err());
+        let has_new_reference =
+            references.iter().any(|reference| repair.references.binary_search(reference).is_err());
         let is_paging = repair.damage_cursor.is_some() || damage_cursor.is_some();
         if has_new_reference && !is_paging {
             repair.attempt_count = 0;
@@ -341,7 +357,8 @@ impl Replica {
         references.sort_unstable();
         references.dedup();
         let limit = self.tuning.max_fetch_interval / 8;
-        repair.next_time = self.now + compute_backoff(self.tuning.heartbeat_interval, repair.attempt_count / 2, limit);
+        repair.next_time =
+            self.now + compute_backoff(self.tuning.heartbeat_interval, repair.attempt_count / 2, limit);
         // The first attempts ask one hub each, so that the usual repair arrives once.
         let fan_out = if repair.attempt_count < 4 { 1 } else { MAX_FAN_OUT };
         repair.attempt_count = if references.is_empty() { 0 } else { repair.attempt_count.saturating_add(1) };

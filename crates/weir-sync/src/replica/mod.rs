@@ -87,7 +87,14 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    pub fn new(now: Time, name: &str, repository: String, seed: u64, tuning: Tuning, writer: StoreWriter) -> Self {
+    pub fn new(
+        now: Time,
+        name: &str,
+        repository: String,
+        seed: u64,
+        tuning: Tuning,
+        writer: StoreWriter,
+    ) -> Self {
         Self {
             name: name.into(),
             repository,
@@ -128,7 +135,8 @@ impl Replica {
                 }
             }
             Input::Accepted { connection, certified_hub } => {
-                self.connections.insert(connection, Connection::new(self.now, Role::Accepted { certified_hub }));
+                self.connections
+                    .insert(connection, Connection::new(self.now, Role::Accepted { certified_hub }));
             }
             Input::Received { connection, inbound } => {
                 if self.record_activity(connection) {
@@ -149,7 +157,9 @@ impl Replica {
             }
             Input::JobFinished(output) => self.handle_output(output.0),
             Input::Request { request_id, request: Request::Flush } => self.request_flush(request_id),
-            Input::Request { request_id, request } => self.events.push_back(Event::Request(request_id, request)),
+            Input::Request { request_id, request } => {
+                self.events.push_back(Event::Request(request_id, request))
+            }
             Input::CancelRequest { request_id } => {
                 self.visibility_waiters.retain(|_, request_ids| {
                     request_ids.retain(|&waiting_id| waiting_id != request_id);
@@ -170,9 +180,22 @@ impl Replica {
                 self.events.push_back(Event::Message(id, message));
             }
             _ if !is_established => {
-                self.refuse(id, SyncError::new(ErrorCode::Unauthenticated, "the first message must be a hello"));
+                self.refuse(
+                    id,
+                    SyncError::new(ErrorCode::Unauthenticated, "the first message must be a hello"),
+                );
             }
             Content::Batch(..) if is_client => self.refuse_message(id),
+            Content::Other(message)
+                if is_client
+                    && self.state == NodeState::Recovering
+                    && !matches!(message, Message::Progress(_)) =>
+            {
+                self.refuse(
+                    id,
+                    SyncError::new(ErrorCode::Unavailable, format!("{} is recovering", self.name)),
+                );
+            }
             Content::Batch(batch, records) => self.receive_batch(id, batch, records),
             Content::Push(push, prepared) => {
                 self.record_data(id);
@@ -203,8 +226,12 @@ impl Replica {
         match output {
             Output::Flushed(result) => self.finish_flush(result),
             Output::Maintained(result) => self.finish_maintenance(result),
-            Output::BatchVerified { origin, sequence, result } => self.finish_verification(origin, sequence, result),
-            Output::BatchesRead { connection, batches, error } => self.finish_read(connection, batches, error),
+            Output::BatchVerified { origin, sequence, result } => {
+                self.finish_verification(origin, sequence, result)
+            }
+            Output::BatchesRead { connection, batches, error } => {
+                self.finish_read(connection, batches, error)
+            }
             Output::ReplyRead { connection, message } => self.finish_reply(connection, &message),
             Output::FetchVerified { connection, request, searched_count, result } => {
                 self.finish_fetch(connection, request, searched_count, result);

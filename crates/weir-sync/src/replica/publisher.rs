@@ -54,13 +54,19 @@ impl Subscription {
 
     /// Takes the cached batches that are next in log order, up to `credit` bytes. The second result is true if it
     /// stopped at a batch that is not cached.
-    fn take_cached(&mut self, limit: &VersionVector, cache: &BatchCache, mut credit: usize) -> (Vec<Batch>, bool) {
+    fn take_cached(
+        &mut self,
+        limit: &VersionVector,
+        cache: &BatchCache,
+        mut credit: usize,
+    ) -> (Vec<Batch>, bool) {
         let mut behind_origins = std::mem::take(&mut self.behind_origins);
         let mut batches = Vec::new();
         let is_cache_miss = loop {
             behind_origins.retain(|&origin| self.get_next_sequence(origin) <= limit.get(origin));
             // `None` sorts first, so a miss in any origin ends the loop.
-            let candidates = behind_origins.iter().map(|&origin| cache.get(origin, self.get_next_sequence(origin)));
+            let candidates =
+                behind_origins.iter().map(|&origin| cache.get(origin, self.get_next_sequence(origin)));
             match candidates.min_by_key(|entry| entry.map(|(position, _)| *position)) {
                 Some(Some((_, batch))) if credit > 0 => {
                     credit = credit.saturating_sub(batch.body.len());
@@ -89,8 +95,8 @@ impl Publisher {
     }
 
     pub fn has_subscriptions(&self) -> bool {
-!self.subscriptions.is_empty()
-}
+        !self.subscriptions.is_empty()
+    }
 
     pub fn has_subscription(&self, id: ConnectionId) -> bool {
         self.subscriptions.contains_key(&id)
@@ -116,7 +122,9 @@ impl Publisher {
 
     /// Whether the subscriber `id` has or was sent the batch.
     pub fn has_sent(&self, id: ConnectionId, origin: Origin, sequence: u64) -> bool {
-        self.subscriptions.get(&id).is_some_and(|subscription| subscription.get_next_sequence(origin) > sequence)
+        self.subscriptions
+            .get(&id)
+            .is_some_and(|subscription| subscription.get_next_sequence(origin) > sequence)
     }
 
     fn begin_round(&mut self) {
@@ -191,14 +199,19 @@ impl EncodedBatches {
 
 /// Reads the batches in `ranges` (origin, first, last) in log order, up to `budget_bytes`. An origin whose next
 /// batch cannot be read is left out.
-fn read_batches(store: &Store, ranges: &[(Origin, u64, u64)], budget_bytes: usize) -> (Vec<Batch>, Option<StoreError>) {
+fn read_batches(
+    store: &Store,
+    ranges: &[(Origin, u64, u64)],
+    budget_bytes: usize,
+) -> (Vec<Batch>, Option<StoreError>) {
     let (mut batches, mut first_error, mut total_bytes) = (Vec::new(), None, 0);
     let locate = |origin, sequence, last| {
         let position = if sequence <= last { store.get_batch_position(origin, sequence) } else { Ok(None) };
         // After an error, position 0 makes the read come next and report it.
         position.unwrap_or(Some(0)).map(|position| (position, origin, sequence, last))
     };
-    let mut heads: BTreeSet<_> = ranges.iter().filter_map(|&(origin, first, last)| locate(origin, first, last)).collect();
+    let mut heads: BTreeSet<_> =
+        ranges.iter().filter_map(|&(origin, first, last)| locate(origin, first, last)).collect();
     while total_bytes < budget_bytes
         && let Some((_, origin, sequence, last)) = heads.pop_first()
     {
@@ -269,7 +282,10 @@ impl Replica {
             }
         }
         let mut encoded = EncodedBatches::default();
-        for id in std::mem::take(&mut self.mesh.ready_ids).into_iter().chain(std::mem::take(&mut self.feed.ready_ids)) {
+        for id in std::mem::take(&mut self.mesh.ready_ids)
+            .into_iter()
+            .chain(std::mem::take(&mut self.feed.ready_ids))
+        {
             self.serve_subscription(id, &mut encoded);
         }
     }
@@ -277,7 +293,8 @@ impl Replica {
     fn serve_subscription(&mut self, id: ConnectionId, encoded: &mut EncodedBatches) {
         let Some(connection) = self.connections.get(&id) else { return };
         let window_bytes = self.tuning.window_bytes[connection.lane as usize];
-        let credit = window_bytes.saturating_sub((connection.sent_bytes - connection.returned_bytes) as usize);
+        let credit =
+            window_bytes.saturating_sub((connection.sent_bytes - connection.returned_bytes) as usize);
         let publisher = if connection.role == Role::Peer { &mut self.mesh } else { &mut self.feed };
         let Some(subscription) = publisher.subscriptions.get_mut(&id) else { return };
         if subscription.is_reading {
@@ -306,14 +323,19 @@ impl Replica {
         encoded.encode(batches).iter().for_each(|part| self.send_frames(id, part.clone()));
     }
 
-    pub(super) fn finish_read(&mut self, id: ConnectionId, mut batches: Vec<Batch>, error: Option<StoreError>) {
+    pub(super) fn finish_read(
+        &mut self,
+        id: ConnectionId,
+        mut batches: Vec<Batch>,
+        error: Option<StoreError>,
+    ) {
         let publisher = self.get_publisher(id);
         let Some(subscription) = publisher.subscriptions.get_mut(&id) else { return };
         subscription.is_reading = false;
         // The subscription may have changed while the job ran.
         batches.retain(|batch| {
-            let is_next =
-                subscription.includes(batch.origin) && subscription.get_next_sequence(batch.origin) == batch.sequence;
+            let is_next = subscription.includes(batch.origin)
+                && subscription.get_next_sequence(batch.origin) == batch.sequence;
             is_next.then(|| subscription.sent.insert(batch.origin, batch.sequence)).is_some()
         });
         // After a read that yields nothing, such as one of a damaged batch, the next tick tries again.

@@ -75,7 +75,13 @@ impl Replica {
             return self.refuse_message(id);
         }
         let sender = self.connections[&id].name.clone();
-        let queued = QueuedBatch { connection: id, sender, body, state: BatchState::Verifying, receive_time: self.now };
+        let queued = QueuedBatch {
+            connection: id,
+            sender,
+            body,
+            state: BatchState::Verifying,
+            receive_time: self.now,
+        };
         self.receiver.queues.entry(origin).or_default().insert(sequence, queued);
         self.finish_verification(origin, sequence, records);
     }
@@ -125,7 +131,8 @@ impl Replica {
             };
             match std::mem::replace(&mut queued.state, BatchState::Unverified) {
                 BatchState::Verified(records) if can_append => {
-                    let (id, sender, byte_count) = (queued.connection, queued.sender.clone(), queued.body.len());
+                    let (id, sender, byte_count) =
+                        (queued.connection, queued.sender.clone(), queued.body.len());
                     if self.append(origin, records, sender).is_err() {
                         return;
                     }
@@ -146,7 +153,11 @@ impl Replica {
         let Some(queued) = queue.and_then(|queue| queue.get_mut(&sequence)) else { return };
         queued.state = BatchState::Verifying;
         let body = queued.body.clone();
-        self.spawn_job(move |store| Output::BatchVerified { origin, sequence, result: store.verify_body(body) });
+        self.spawn_job(move |store| Output::BatchVerified {
+            origin,
+            sequence,
+            result: store.verify_body(body),
+        });
     }
 
     /// Returns the next batch of each origin that has one in its queue.
@@ -158,8 +169,11 @@ impl Replica {
     }
 
     pub(super) fn tick_receiver(&mut self) {
-        let unverified = self.list_queue_heads().filter(|(.., queued)| matches!(queued.state, BatchState::Unverified));
-        for (origin, sequence) in unverified.map(|(origin, sequence, _)| (origin, sequence)).collect::<Vec<_>>() {
+        let unverified =
+            self.list_queue_heads().filter(|(.., queued)| matches!(queued.state, BatchState::Unverified));
+        for (origin, sequence) in
+            unverified.map(|(origin, sequence, _)| (origin, sequence)).collect::<Vec<_>>()
+        {
             self.verify_again(origin, sequence);
         }
     }

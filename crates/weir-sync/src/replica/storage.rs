@@ -57,8 +57,8 @@ impl Storage {
     }
 
     pub fn get_staged_bytes(&self) -> usize {
-self.writer.get_staged_bytes()
-}
+        self.writer.get_staged_bytes()
+    }
 
     /// Whether the gate has processed every durable artifact.
     pub fn is_gate_idle(&self) -> bool {
@@ -87,7 +87,12 @@ impl Replica {
     }
 
     /// Stages `records` as the next batch of `origin`, and returns its sequence number.
-    pub fn append(&mut self, origin: Origin, records: VerifiedRecords, sender: Arc<str>) -> Result<u64, SyncError> {
+    pub fn append(
+        &mut self,
+        origin: Origin,
+        records: VerifiedRecords,
+        sender: Arc<str>,
+    ) -> Result<u64, SyncError> {
         let sequence = if origin == Origin::LOCAL { 0 } else { self.storage.get_last_sequence(origin) + 1 };
         let body = records.body().clone();
         let arrival = Arrival { time_seconds: self.unix_time, sender };
@@ -133,10 +138,13 @@ impl Replica {
     }
 
     fn answer_flush_waiters(&mut self) {
-        let fault = self.storage.describe_fault().map(|reason| SyncError::new(ErrorCode::StorageFailure, reason));
+        let fault =
+            self.storage.describe_fault().map(|reason| SyncError::new(ErrorCode::StorageFailure, reason));
         while let Some(&(position, request_id)) = self.storage.flush_waiters.front() {
             let result = match &fault {
-                _ if position <= self.storage.durable_position && self.storage.is_gate_idle() => Ok(Response::Done),
+                _ if position <= self.storage.durable_position && self.storage.is_gate_idle() => {
+                    Ok(Response::Done)
+                }
                 Some(error) => Err(error.clone()),
                 None => return,
             };

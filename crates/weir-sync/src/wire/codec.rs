@@ -45,7 +45,8 @@ impl Message {
         let start = output.len();
         output.extend_from_slice(&[0; FRAME_HEADER_BYTES]);
         self.write_fields(output);
-        let body_length = (output.len() - start - FRAME_HEADER_BYTES + self.get_records().map_or(0, Bytes::len)) as u32;
+        let body_length =
+            (output.len() - start - FRAME_HEADER_BYTES + self.get_records().map_or(0, Bytes::len)) as u32;
         output[start..start + FRAME_HEADER_BYTES].copy_from_slice(&body_length.to_le_bytes());
     }
 
