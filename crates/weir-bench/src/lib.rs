@@ -2,5 +2,6 @@
 
 pub mod handoff;
 pub mod process;
+pub mod small_push;
 pub mod statistics;
 pub mod workload;

@@ -1,14 +1,17 @@
 //! The load generator. docs/performance.md has the commands behind each figure.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::{Parser, Subcommand};
+use rustix::thread::{CpuSet, sched_setaffinity};
 use weir_bench::handoff::fleet::{Fleet, FleetOptions, TreeOptions, push_initial_tree};
 use weir_bench::handoff::report::{MachineRecord, build_report};
 use weir_bench::handoff::run::{LoadOptions, run_load};
 use weir_bench::process::{LocalCluster, Weir};
+use weir_bench::small_push::{SmallPushOptions, run_small_pushes};
+use weir_node::ClientConfig;
 
 /// An open-loop load generator for weir. It checks every answer and prints percentiles as JSON.
 #[derive(Parser)]
@@ -31,6 +34,23 @@ enum Command {
         fleet: FleetOptions,
         #[command(flatten)]
         load: LoadOptions,
+    },
+    /// Measure small pushes straight to the hubs, of a temporary cluster or of an existing one
+    SmallPush {
+        /// Use this cluster instead of a temporary one
+        #[arg(long)]
+        client_config: Option<PathBuf>,
+        /// Where to put the temporary cluster; it must be on a real disk
+        #[arg(long, default_value = ".")]
+        directory: PathBuf,
+        /// The number of hubs of the temporary cluster
+        #[arg(long, default_value_t = 3)]
+        hubs: usize,
+        /// Confine the temporary cluster to this many cores, and the agents to the others
+        #[arg(long)]
+        hub_cores: Option<usize>,
+        #[command(flatten)]
+        load: SmallPushOptions,
     },
     /// Write the agent workload's initial tree into a directory
     WriteTree {
@@ -82,6 +102,14 @@ fn main() -> Result<()> {
             fleet.control_daemons(&weir, "stop")?;
             print_report(&[record?])
         }
+        Command::SmallPush { client_config: Some(path), load, .. } => print_small_pushes(&path, &load),
+        Command::SmallPush { client_config: None, directory, hubs, hub_cores, load } => {
+            let directory = tempfile::Builder::new().prefix("weir-bench-").tempdir_in(directory)?;
+            hub_cores.map(|count| confine_to_cores(0..count)).transpose()?;
+            let cluster = LocalCluster::start(&find_weir()?, directory.path(), hubs)?;
+            hub_cores.map(|count| confine_to_cores(count..CpuSet::MAX_CPU)).transpose()?;
+            print_small_pushes(&cluster.get_client_config(), &load)
+        }
         Command::WriteTree { directory, tree } => {
             println!("{}", serde_json::json!({ "byte_count": tree.build_tree().write_files(&directory)? }));
             Ok(())
@@ -110,4 +138,18 @@ fn print_report(records: &[MachineRecord]) -> Result<()> {
     println!("{}", serde_json::to_string(&report)?);
     ensure!(report.violation_count == 0, "the run had {} violations", report.violation_count);
     Ok(())
+}
+
+fn print_small_pushes(client_config: &Path, load: &SmallPushOptions) -> Result<()> {
+    for report in run_small_pushes(&ClientConfig::load(client_config)?, load)? {
+        println!("{}", serde_json::to_string(&report)?);
+    }
+    Ok(())
+}
+
+/// Confines the calling thread, and the threads and processes that it starts from now on.
+fn confine_to_cores(cores: std::ops::Range<usize>) -> Result<()> {
+    let mut set = CpuSet::new();
+    cores.for_each(|core| set.set(core));
+    Ok(sched_setaffinity(None, &set)?)
 }
