@@ -3,6 +3,8 @@
 mod agent_interface;
 mod concurrency;
 mod daemon;
+mod deferral;
+mod documentation;
 mod handoff;
 mod scope;
 mod snapshots;

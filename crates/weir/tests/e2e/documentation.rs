@@ -1,0 +1,73 @@
+//! The documents' commands work as written.
+
+use std::path::Path;
+use std::process::Command;
+
+use crate::support::{Cluster, CommandExt, build_command, collect_field};
+
+fn read_document(path: &str) -> String {
+    std::fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)).unwrap()
+}
+
+/// Returns the lines of the document's `sh` blocks, without the `cargo` commands that build what is being tested.
+fn extract_script(document: &str) -> String {
+    let blocks = document.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap());
+    blocks.flat_map(str::lines).filter(|line| !line.starts_with("cargo ")).collect::<Vec<_>>().join("\n")
+}
+
+fn build_shell(script: &str, directory: &Path) -> Command {
+    let binary_directory = Path::new(env!("CARGO_BIN_EXE_weir")).parent().unwrap();
+    let search_path = format!("{}:{}", binary_directory.display(), std::env::var("PATH").unwrap());
+    let mut command = Command::new("bash");
+    command.args(["-euxo", "pipefail", "-c", script]).current_dir(directory);
+    command.env("PATH", search_path).env_remove("WEIR_TOKEN");
+    command
+}
+
+#[test]
+fn agent_guide_commands_succeed() {
+    let cluster = Cluster::start(2);
+    let [colleague, agent] = ["colleague", "agent"].map(|name| cluster.clone_agent(name, &[]));
+    colleague.write_file("README", "hello\n");
+    agent.run_json(&["wait", &colleague.commit_and_push("Start")]);
+    colleague.run_json(&["checkout", "--new-branch", "handoff"]);
+    colleague.write_file("handoff.txt", "for you\n");
+    let handoff_id = colleague.commit_and_push("Hand off");
+
+    let script = extract_script(&read_document("docs/agents.md"));
+    build_shell(&script, &agent.directory).env("ID", handoff_id).run().expect_success();
+    assert_eq!(agent.read_file("parser.rs"), "fn parse() {}\n");
+    let open_branches = collect_field(&agent.run_json(&["leaves", "--open"])["leaves"], "branch");
+    assert_eq!(open_branches, ["fix-parser", "handoff", "main"]);
+}
+
+#[test]
+fn every_option_in_the_guide_and_the_reference_exists() {
+    let pattern = regex::Regex::new(r"`weir ([a-z][a-z -]*?)( [^a-z`][^`]*)?`").unwrap();
+    let option_pattern = regex::Regex::new(r"--[a-z][a-z-]+").unwrap();
+    let text = read_document("docs/agents.md") + &read_document("docs/cli.md");
+    let mut checked_count = 0;
+    for captures in pattern.captures_iter(&text).filter(|captures| !captures[1].starts_with("help")) {
+        let is_subcommand = |word: &&str| word.starts_with(|first: char| first.is_ascii_lowercase());
+        let words = captures[1].split(' ').take_while(is_subcommand);
+        let help = build_command(words).arg("--help").run().expect_success();
+        for option in option_pattern.find_iter(&captures[0]) {
+            assert!(
+                help.contains(option.as_str()),
+                "{} is not an option in {}",
+                option.as_str(),
+                &captures[0]
+            );
+            checked_count += 1;
+        }
+    }
+    assert!(checked_count > 10);
+}
+
+#[test]
+fn demo_passes_its_checks_and_leaves_nothing_behind() {
+    let directory = tempfile::tempdir().unwrap();
+    let document = build_command(["demo", "--json"]).env("TMPDIR", directory.path()).run().expect_json();
+    assert_eq!(document["checks"].as_array().unwrap().len(), 9);
+    assert_eq!(std::fs::read_dir(directory.path()).unwrap().count(), 0);
+}
