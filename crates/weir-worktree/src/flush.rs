@@ -73,14 +73,15 @@ impl OpenTree {
         Some(FlushJob { root: Arc::clone(&self.root), paths, transition_count, index_write })
     }
 
-    /// Drops the transitions that `job` made durable. Losing this journal write only makes a recovery check more.
+    /// Drops the transitions that `job` made durable. The write is fsynced: otherwise a torn write hours later
+    /// could bring them back, and a recovery would undo the deletions that the agent made since.
     pub fn finish_flush(&mut self, job: FlushJob, result: Result<()>) -> Result<()> {
         let was_reopened = !Arc::ptr_eq(&job.root, &self.root);
         if result.is_err() {
             self.unsynced_paths = UnsyncedPaths::Failed;
         } else if job.transition_count > 0 && !was_reopened && !self.is_stale {
             self.journal.transitions.drain(..job.transition_count);
-            self.save_journal()?;
+            self.save_journal_durably()?;
         }
         result
     }

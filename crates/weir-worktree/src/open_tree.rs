@@ -132,6 +132,12 @@ impl OpenTree {
         self.check_journal_write(result)
     }
 
+    /// Fsyncs the journal as it was opened, since its writer may have been killed before its own fsync.
+    pub fn sync_opened_journal(&mut self) -> Result<()> {
+        let result = self.journal_file.sync_retained();
+        self.check_journal_write(result)
+    }
+
     fn check_journal_write(&mut self, result: std::io::Result<()>) -> Result<()> {
         self.is_stale |= result.is_err();
         result.in_operation("write the journal in", STATE_DIRECTORY.as_bytes())

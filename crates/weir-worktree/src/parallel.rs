@@ -26,6 +26,8 @@ pub fn map_parallel<'a, Item: Sync, State, Output: Send>(
     process: impl Fn(&mut State, &'a Item) -> Result<Output> + Sync,
 ) -> Result<Vec<Output>> {
     let thread_count = (items.len() / items_per_thread).min(*THREAD_COUNT);
+    #[cfg(test)]
+    let thread_count = if crate::tests::faults::is_simulating() { 1 } else { thread_count };
     if thread_count <= 1 {
         let mut state = make_state();
         return items.iter().map(|item| process(&mut state, item)).collect();

@@ -1,10 +1,10 @@
 //! Turns the changes on disk into a manifest.
 
-use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader, Read};
 
+use weir_format::limits::MAX_TEXT_MERGE_BYTES;
 use weir_format::{Id, Manifest, ManifestHeader, validate_path};
-use weir_history::{Change, ConflictKind};
+use weir_history::{Change, Conflict, ConflictKind};
 
 use crate::disk::{Fingerprint, open_file, read_path};
 use crate::error::IoContext;
@@ -15,8 +15,6 @@ use crate::scan::Candidate;
 use crate::{Context, Error, PathChange, PendingMerge, Result};
 
 const FILES_PER_THREAD: usize = 8;
-/// How much of a line is compared with the conflict markers of the parents.
-const MAX_MARKER_LINE_BYTES: u64 = 1024;
 
 /// Who made a commit, when and why.
 #[derive(Clone, Copy, Debug)]
@@ -29,7 +27,7 @@ pub struct Description<'a> {
 
 impl Description<'_> {
     /// Returns a header that [`Manifest::build`] is known to accept.
-    pub(super) fn to_header(self, parents: Vec<Id>, branch: &str) -> Result<ManifestHeader> {
+    pub(crate) fn to_header(self, parents: Vec<Id>, branch: &str) -> Result<ManifestHeader> {
         let header = ManifestHeader {
             parents,
             branch: branch.to_owned(),
@@ -156,24 +154,25 @@ impl OpenTree {
         Ok(self.record_observations(candidates, observations))
     }
 
-    /// Fails if a conflicted file has a marker line that it has in no parent. A file may document conflict markers.
+    /// Fails if a conflicted file has more marker lines than in every parent. A file may document conflict markers.
     fn check_conflict_markers(&self, context: Context<'_>, merge: &PendingMerge) -> Result<()> {
         let mut cursor = self.create_cursor();
         let mut marked_paths = Vec::new();
         let has_markers = |kind| matches!(kind, ConflictKind::Content | ConflictKind::AddAdd);
-        for conflict in merge.conflicts.iter().filter(|conflict| has_markers(conflict.kind)) {
-            let path = &conflict.path;
+        for Conflict { path, .. } in merge.conflicts.iter().filter(|conflict| has_markers(conflict.kind)) {
             let Some(file) = open_file(&mut cursor, path)? else { continue };
-            let mut markers = read_marker_lines(file).in_operation("read", path)?;
+            let marker_count = count_marker_lines(file).in_operation("read", path)?;
+            let mut allowed_count = 0;
             for &parent in &merge.parents {
-                if !markers.is_empty()
+                if marker_count > allowed_count
                     && let Some(file) = context.history.load_tree(parent)?.find_file(path)
-                    && let Some(content) = context.history.read_content(file.content, 0)?
+                    && let Some(content) = context.history.read_content(file.content, MAX_TEXT_MERGE_BYTES)?
                 {
-                    markers = &markers - &read_marker_lines(&*content).in_operation("read", path)?;
+                    allowed_count =
+                        allowed_count.max(count_marker_lines(&*content).in_operation("read", path)?);
                 }
             }
-            if !markers.is_empty() {
+            if marker_count > allowed_count {
                 marked_paths.push(path.clone());
             }
         }
@@ -181,18 +180,18 @@ impl OpenTree {
     }
 }
 
-fn read_marker_lines(source: impl Read) -> std::io::Result<BTreeSet<Vec<u8>>> {
+/// `=======` is not counted, since it also underlines headings.
+fn count_marker_lines(source: impl Read) -> std::io::Result<usize> {
+    const MARKERS: [&[u8]; 3] = [b"<<<<<<< ", b"||||||| ", b">>>>>>> "];
     let mut reader = BufReader::new(source);
-    let mut markers = BTreeSet::new();
-    let mut line = Vec::new();
-    while reader.by_ref().take(MAX_MARKER_LINE_BYTES).read_until(b'\n', &mut line)? > 0 {
-        if [b"<<<<<<< ", b"||||||| ", b">>>>>>> "].iter().any(|marker| line.starts_with(*marker)) {
-            markers.insert(line.trim_ascii_end().to_vec());
-        }
-        if !line.ends_with(b"\n") {
+    let mut marker_count = 0;
+    let mut line_start = Vec::new();
+    while reader.by_ref().take(MARKERS[0].len() as u64).read_until(b'\n', &mut line_start)? > 0 {
+        marker_count += usize::from(MARKERS.contains(&line_start.as_slice()));
+        if !line_start.ends_with(b"\n") {
             reader.skip_until(b'\n')?;
         }
-        line.clear();
+        line_start.clear();
     }
-    Ok(markers)
+    Ok(marker_count)
 }

@@ -56,12 +56,18 @@ impl JournalFile {
         }))
     }
 
-    /// Writes `journal` so that it survives the end of this process, but not necessarily a power loss.
-    pub fn write(&mut self, journal: &Journal) -> io::Result<()> {
+    /// Makes the journal that [`Self::open`] returned durable, unless a later one is.
+    pub fn sync_retained(&mut self) -> io::Result<()> {
         if !self.is_retained_synced {
             self.sync_file(self.retained_index)?;
             self.is_retained_synced = true;
         }
+        Ok(())
+    }
+
+    /// Writes `journal` so that it survives the end of this process, but not necessarily a power loss.
+    pub fn write(&mut self, journal: &Journal) -> io::Result<()> {
+        self.sync_retained()?;
         self.generation += 1;
         #[cfg(test)]
         crate::tests::faults::reach_fault_point()?;

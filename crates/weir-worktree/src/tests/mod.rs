@@ -1,3 +1,9 @@
-//! Tests that need the fault injection points inside this crate.
+//! These tests are inside the crate because they use its fault injection points.
 
+mod behavior;
+mod crash;
+mod detection;
 pub mod faults;
+mod fixture;
+mod model;
+mod operation;

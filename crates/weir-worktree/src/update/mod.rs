@@ -94,9 +94,14 @@ impl OpenTree {
     ) -> Result<()> {
         let id = Some(manifest.id());
         let state = TreeState { id, branch: manifest.header().branch.clone(), merge: None };
-        let transition =
-            Transition { from: self.state().id, to: id, overrides: Vec::new(), discarded: Vec::new() };
-        self.unsynced_paths.extend(changes.iter().map(|change| change.path.as_slice()));
+        // A merged file that the agent reset is in no diff, and a recovery must not bring the merge's version back.
+        let merged_paths = self.state().merge.iter().flat_map(|merge| &merge.paths);
+        let overrides: Vec<Change> = merged_paths
+            .filter(|&path| changes.binary_search_by(|change| change.path.cmp(path)).is_err())
+            .map(|path| Change { path: path.clone(), old: None, new: self.index.get_file(path) })
+            .collect();
+        self.unsynced_paths.extend(changes.iter().chain(&overrides).map(|change| change.path.as_slice()));
+        let transition = Transition { from: self.state().id, to: id, overrides, discarded: Vec::new() };
         self.begin_transition(state, transition, |previous| Phase::Committing { previous })?;
         store_manifest(context, manifest)?;
         self.move_index(id, changes.iter().zip(fingerprints.iter().copied()));

@@ -35,6 +35,9 @@ impl OpenTree {
         let cache_epoch = self.read_cache_epoch();
         let was_cache_lost = self.journal.cache_epoch != cache_epoch && !self.journal.transitions.is_empty();
         let needs_save = self.journal.phase != Phase::Finished || was_cache_lost;
+        if needs_save {
+            self.sync_opened_journal()?;
+        }
         self.drop_unstored_transition(context)?;
         let mut undo_cause = None;
         let mut result = self.repair_files(context, was_cache_lost);

@@ -1,0 +1,210 @@
+//! A working tree in a temporary directory, and naive ways to read and write it.
+
+use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::fs;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use tempfile::TempDir;
+use weir_format::{Entry, FileState, Id, Mode};
+use weir_history::{History, MemoryRepository, RecordSink};
+
+use super::faults::{FAULTS, Faults};
+use crate::open_tree::OpenTree;
+use crate::path::{is_within, iterate_ancestors};
+use crate::{CheckoutRequest, CommitRequest, Context, Description, Result, TreeState};
+
+pub const DESCRIPTION: Description<'static> =
+    Description { author: "agent", message: "Test", time_microseconds: 0 };
+
+/// A file's mode and content.
+pub type Content = (Mode, Vec<u8>);
+/// The content of every file, by path.
+pub type Files = BTreeMap<Vec<u8>, Content>;
+
+pub fn make_files(files: &[(&str, &str)]) -> Files {
+    files.iter().map(|&(path, text)| (path.into(), (Mode::File, text.into()))).collect()
+}
+
+/// Removes from `files` whatever a file at `path` excludes.
+pub fn remove_overlapping(files: &mut Files, path: &[u8]) {
+    files.retain(|other, _| !is_within(other, path) && !is_within(path, other));
+}
+
+/// It drives an [`OpenTree`] directly: no background thread runs, and dropping one is the same as a kill.
+pub struct Fixture {
+    pub directory: TempDir,
+    pub root: PathBuf,
+    pub repository: Arc<MemoryRepository>,
+    pub history: History,
+    pub tree: OpenTree,
+    should_watch: bool,
+}
+
+impl Fixture {
+    pub fn new(should_watch: bool) -> Self {
+        FAULTS.set(Faults::default());
+        // Thousands of trees are created, which is far quicker in memory.
+        let directory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
+        let root = directory.path().join("tree");
+        OpenTree::create(&root, "main").unwrap();
+        let (repository, history) = MemoryRepository::create_with_history();
+        let tree = OpenTree::open(&root, should_watch).unwrap();
+        Self { directory, root, repository, history, tree, should_watch }
+    }
+
+    /// Creates a tree in which `files` are checked out.
+    pub fn with_files(should_watch: bool, files: &[(&str, &str)]) -> Self {
+        let mut fixture = Self::new(should_watch);
+        let id = fixture.store_files(None, &make_files(files));
+        fixture.checkout(id).unwrap();
+        fixture
+    }
+
+    pub fn reopen(&mut self) {
+        self.tree = OpenTree::open(&self.root, self.should_watch).unwrap();
+    }
+
+    pub fn run<T>(&mut self, command: impl FnOnce(&mut OpenTree, Context<'_>) -> Result<T>) -> Result<T> {
+        let context = Context { history: &self.history, sink: &*self.repository, progress: None };
+        self.tree.reopen_if_needed(self.should_watch)?;
+        self.tree.recover(context)?;
+        command(&mut self.tree, context)
+    }
+
+    pub fn get_state(&mut self) -> TreeState {
+        self.run(|tree, _| Ok(tree.state().clone())).unwrap()
+    }
+
+    pub fn checkout(&mut self, id: Id) -> Result<usize> {
+        self.run(|tree, context| tree.checkout(context, CheckoutRequest { id, branch: None, force: false }))
+    }
+
+    pub fn commit(&mut self, paths: &[Vec<u8>]) -> Result<Id> {
+        let request = CommitRequest { description: DESCRIPTION, branch: None, paths };
+        self.run(|tree, context| Ok(tree.commit(context, request)?.id))
+    }
+
+    /// Returns the status as lines such as `modified a/b`.
+    pub fn get_status_lines(&mut self) -> Vec<String> {
+        let changes = self.run(|tree, _| tree.get_status()).unwrap().changes;
+        changes
+            .iter()
+            .map(|change| format!("{} {}", change.kind.as_str(), change.path.escape_ascii()))
+            .collect()
+    }
+
+    pub fn flush(&mut self) {
+        self.get_state();
+        let job = self.tree.begin_flush().unwrap();
+        let result = job.run();
+        self.tree.finish_flush(job, result).unwrap();
+    }
+
+    /// Stores a manifest of exactly `files`.
+    pub fn store_files(&self, parent: Option<Id>, files: &Files) -> Id {
+        let entries = files.iter().map(|(path, (mode, content))| {
+            let content =
+                self.history.write_content(content.clone().into(), None, &*self.repository).unwrap();
+            Entry { path, file: Some(FileState { mode: *mode, content }) }
+        });
+        let header = DESCRIPTION.to_header(parent.into_iter().collect(), "main").unwrap();
+        let manifest = self.history.build_manifest(header, None, entries).unwrap();
+        self.repository.write_manifest(&manifest).unwrap();
+        manifest.id()
+    }
+
+    pub fn read_content(&self, file: FileState) -> Content {
+        (file.mode, self.history.read_content(file.content, usize::MAX).unwrap().unwrap().to_vec())
+    }
+
+    pub fn read_manifest_files(&self, id: Option<Id>) -> Files {
+        let tree = self.history.load_tree(id).unwrap();
+        tree.iterate_files().map(|(path, file)| (path.to_vec(), self.read_content(file))).collect()
+    }
+
+    pub fn read_disk(&self) -> Files {
+        read_directory(&self.root)
+    }
+
+    pub fn get_path(&self, path: impl AsRef<[u8]>) -> PathBuf {
+        self.root.join(OsStr::from_bytes(path.as_ref()))
+    }
+
+    /// Removes the file or directory at `path`, unless the path leads through a symlink.
+    pub fn remove(&self, path: &[u8]) {
+        if !iterate_ancestors(path).any(|ancestor| self.get_path(ancestor).is_symlink()) {
+            let _ = fs::remove_file(self.get_path(path)).or_else(|_| fs::remove_dir_all(self.get_path(path)));
+        }
+    }
+
+    /// Makes `path` free for a new file, by removing whatever is in the way and creating its directories.
+    pub fn prepare_path(&self, path: &[u8]) {
+        for ancestor in iterate_ancestors(path) {
+            let _ = fs::remove_file(self.get_path(ancestor));
+            let _ = fs::create_dir(self.get_path(ancestor));
+        }
+        self.remove(path);
+    }
+
+    /// Replaces whatever is at `path` with a new file.
+    pub fn put(&self, path: &[u8], (mode, content): &Content) {
+        self.prepare_path(path);
+        let path = self.get_path(path);
+        if *mode == Mode::Symlink {
+            return symlink(OsStr::from_bytes(content), path).unwrap();
+        }
+        fs::write(&path, content).unwrap();
+        let permissions = if *mode == Mode::Executable { 0o755 } else { 0o644 };
+        fs::set_permissions(path, fs::Permissions::from_mode(permissions)).unwrap();
+    }
+
+    /// Writes `text` as an editor would: in place if the file exists.
+    pub fn write(&self, path: &str, text: &str) {
+        fs::create_dir_all(self.get_path(path).parent().unwrap()).unwrap();
+        fs::write(self.get_path(path), text).unwrap();
+    }
+}
+
+/// Reads every file below `root`, apart from the working tree's state.
+pub fn read_directory(root: &Path) -> Files {
+    let mut files = Files::new();
+    let mut pending_paths = vec![root.to_owned()];
+    while let Some(path) = pending_paths.pop() {
+        let metadata = fs::symlink_metadata(&path).unwrap();
+        let relative_path = path.strip_prefix(root).unwrap().as_os_str().as_bytes().to_vec();
+        if metadata.is_symlink() {
+            files.insert(
+                relative_path,
+                (Mode::Symlink, fs::read_link(&path).unwrap().into_os_string().into_vec()),
+            );
+        } else if metadata.is_file() {
+            let mode = if metadata.permissions().mode() & 0o100 == 0 { Mode::File } else { Mode::Executable };
+            files.insert(relative_path, (mode, fs::read(&path).unwrap()));
+        } else if metadata.is_dir() && relative_path != b".weir" {
+            pending_paths.extend(fs::read_dir(&path).unwrap().map(|entry| entry.unwrap().path()));
+        }
+    }
+    files
+}
+
+/// Returns the paths at which `left` and `right` differ.
+pub fn list_different_paths(left: &Files, right: &Files) -> Vec<Vec<u8>> {
+    let paths: std::collections::BTreeSet<_> = left.keys().chain(right.keys()).collect();
+    paths.into_iter().filter(|&path| left.get(path) != right.get(path)).cloned().collect()
+}
+
+/// Compares without printing the content.
+#[track_caller]
+pub fn assert_same_files(actual: &Files, expected: &Files, description: &str) {
+    let describe = |files: &Files, path| files.get(path).map(|(mode, content)| (*mode, content.len()));
+    let paths = list_different_paths(actual, expected);
+    let differences: Vec<_> = paths
+        .iter()
+        .map(|path| (path.escape_ascii().to_string(), describe(actual, path), describe(expected, path)))
+        .collect();
+    assert!(differences.is_empty(), "{description}: (path, actual, expected) = {differences:?}");
+}

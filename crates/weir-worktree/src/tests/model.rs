@@ -1,0 +1,245 @@
+//! Compares every command, in random sequences, with a model that reads whole trees into maps.
+
+use std::collections::BTreeMap;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use weir_format::Mode;
+use weir_history::{HistoryError, MergeRequest, TreeMerge};
+
+use super::faults::FAULTS;
+use super::fixture::{Files, Fixture, assert_same_files, list_different_paths, remove_overlapping};
+use super::operation::{Command, Edit, IGNORE_RULE, get_seed_count, store_random_commit};
+use crate::path::{is_within, iterate_ancestors, split_path};
+use crate::{Error, TreeState};
+
+/// The tree before a command.
+struct Model {
+    state: TreeState,
+    tracked: Files,
+    disk: Files,
+}
+
+impl Model {
+    fn read(fixture: &mut Fixture) -> Self {
+        let state = fixture.get_state();
+        Self { tracked: fixture.read_manifest_files(state.id), disk: fixture.read_disk(), state }
+    }
+
+    fn get_merged_paths(&self) -> &[Vec<u8>] {
+        self.state.merge.as_ref().map_or(&[], |merge| &merge.paths)
+    }
+
+    fn is_ignored(&self, path: &[u8]) -> bool {
+        let has_rule = |prefix: &[u8]| {
+            self.disk
+                .get(&[prefix, b".gitignore"].concat())
+                .is_some_and(|(_, content)| content == IGNORE_RULE)
+        };
+        iterate_ancestors(path).chain([path]).filter(|path| path.ends_with(b".o")).any(|path| {
+            iterate_ancestors(path).chain([path]).any(|component| has_rule(split_path(component).0))
+        })
+    }
+
+    /// The tree that a commit of everything has.
+    fn get_committable_files(&self) -> Files {
+        let is_included = |path: &Vec<u8>| {
+            self.tracked.contains_key(path)
+                || self.get_merged_paths().contains(path)
+                || !self.is_ignored(path)
+        };
+        self.disk.clone().into_iter().filter(|(path, _)| is_included(path)).collect()
+    }
+
+    fn get_status_lines(&self) -> Vec<String> {
+        let files = self.get_committable_files();
+        let describe = |path: Vec<u8>| {
+            let kind = match (self.tracked.contains_key(&path), files.contains_key(&path)) {
+                (false, _) => "added",
+                (_, false) => "deleted",
+                _ => "modified",
+            };
+            format!("{kind} {}", path.escape_ascii())
+        };
+        list_different_paths(&self.tracked, &files).into_iter().map(describe).collect()
+    }
+
+    /// Returns the disk after `paths` are set as in `target`, or `None` if that must be refused.
+    fn update(
+        &self,
+        target: &Files,
+        paths: &[Vec<u8>],
+        may_overwrite: impl Fn(&Vec<u8>) -> bool,
+    ) -> Option<Files> {
+        let is_safe =
+            |path| [&self.tracked, target].iter().any(|files| files.get(path) == self.disk.get(path));
+        if !paths.iter().all(|path| is_safe(path) || may_overwrite(path)) {
+            return None;
+        }
+        let mut disk = self.disk.clone();
+        disk.retain(|path, _| !paths.contains(path));
+        for path in paths.iter().filter(|&path| target.contains_key(path)) {
+            if disk.keys().any(|other| is_within(other, path) || is_within(path, other)) {
+                return None;
+            }
+            disk.insert(path.clone(), target[path].clone());
+        }
+        Some(disk)
+    }
+
+    fn update_to(&self, target: &Files) -> Option<Files> {
+        self.update(target, &list_different_paths(&self.tracked, target), |_| false)
+    }
+
+    fn apply_merge(&self, fixture: &Fixture, result: &TreeMerge) -> Option<Files> {
+        let mut target = self.tracked.clone();
+        for change in &result.changes {
+            target.remove(&change.path);
+            target.extend(change.new.map(|file| (change.path.clone(), fixture.read_content(file))));
+        }
+        self.update_to(&target)
+    }
+
+    /// Returns the disk after `command`, or `None` if it must be refused.
+    fn predict_disk(&self, fixture: &Fixture, command: &Command) -> Option<Files> {
+        let is_versioned =
+            |path: &Vec<u8>| self.tracked.contains_key(path) || self.get_merged_paths().contains(path);
+        match command {
+            Command::Commit { paths } => self.predict_commit(paths).map(|_| self.disk.clone()),
+            Command::Checkout { id, force: true } => {
+                let mut disk = self.disk.clone();
+                disk.retain(|path, _| !is_versioned(path));
+                for (path, content) in fixture.read_manifest_files(Some(*id)) {
+                    remove_overlapping(&mut disk, &path);
+                    disk.insert(path, content);
+                }
+                Some(disk)
+            }
+            Command::AbortMerge => self.update(&self.tracked, self.get_merged_paths(), |_| true),
+            Command::Restore { paths, source } => {
+                let source = fixture.read_manifest_files(source.or(self.state.id));
+                let merged_paths =
+                    self.get_merged_paths().iter().filter(|&path| self.disk.contains_key(path));
+                let known_paths = self.tracked.keys().chain(source.keys()).chain(merged_paths);
+                let mut selected: Vec<Vec<u8>> = known_paths
+                    .filter(|known| paths.iter().any(|path| is_within(known, path)))
+                    .cloned()
+                    .collect();
+                selected.sort();
+                selected.dedup();
+                let are_all_known =
+                    paths.iter().all(|path| selected.iter().any(|known| is_within(known, path)));
+                self.update(&source, &selected, |path| is_versioned(path) || paths.contains(path))
+                    .filter(|_| are_all_known)
+            }
+            _ if self.state.merge.is_some() => None,
+            Command::Checkout { id, .. } => self.update_to(&fixture.read_manifest_files(Some(*id))),
+            Command::Merge { other, .. } => {
+                let request =
+                    MergeRequest { ours: self.state.id?, others: &[*other], keep_all_parents: false };
+                self.apply_merge(fixture, &fixture.history.merge(request, &*fixture.repository).unwrap().tree)
+            }
+            Command::Revert { target } => {
+                let result = fixture.history.revert(self.state.id?, *target, &*fixture.repository).ok()?;
+                self.apply_merge(fixture, &result).filter(|_| result != TreeMerge::default())
+            }
+        }
+    }
+
+    /// Returns the committed tree, or `None` if the commit must be refused.
+    fn predict_commit(&self, paths: &[Vec<u8>]) -> Option<Files> {
+        let files = self.get_committable_files();
+        if paths.is_empty() {
+            return (files != self.tracked || self.state.merge.is_some()).then_some(files);
+        }
+        let is_selected = |file_path: &[u8]| paths.iter().any(|path| is_within(file_path, path));
+        let is_known = |path| files.keys().chain(self.tracked.keys()).any(|known| is_within(known, path));
+        let mut committed = self.tracked.clone();
+        committed.retain(|path, _| !is_selected(path));
+        for (path, content) in files.iter().filter(|(path, _)| is_selected(path)) {
+            remove_overlapping(&mut committed, path);
+            committed.insert(path.clone(), content.clone());
+        }
+        let is_valid = self.state.merge.is_none() && paths.iter().all(|path| is_known(path));
+        (is_valid && committed != self.tracked).then_some(committed)
+    }
+}
+
+/// Returns the name of the outcome.
+fn check_command(fixture: &mut Fixture, command: &Command, description: &str) -> &'static str {
+    let model = Model::read(fixture);
+    let expected_disk = model.predict_disk(fixture, command);
+    let result = command.run(fixture);
+    let state = fixture.get_state();
+    if let Err(error) = &result {
+        let is_marked = |path| model.disk[path].0 != Mode::Symlink && model.disk[path].1.contains(&b'>');
+        let is_expected = match error {
+            Error::ConflictMarkers(paths) => paths.iter().all(is_marked),
+            Error::History(HistoryError::AmbiguousRevert(_)) => expected_disk.is_none(),
+            Error::Io { .. } | Error::History(_) | Error::Format(_) => false,
+            _ => expected_disk.is_none(),
+        };
+        assert!(is_expected, "{description}: {error}");
+        assert_eq!(state, model.state, "{description}");
+        assert_same_files(&fixture.read_disk(), &model.disk, description);
+        return "refused";
+    }
+    let expected_disk = expected_disk.unwrap_or_else(|| panic!("{description}: it must be refused"));
+    assert_same_files(&fixture.read_disk(), &expected_disk, description);
+    match command {
+        Command::Commit { paths } => {
+            assert_same_files(
+                &fixture.read_manifest_files(state.id),
+                &model.predict_commit(paths).unwrap(),
+                description,
+            );
+            "committed"
+        }
+        Command::Checkout { id, .. } => {
+            assert_eq!((state.id, state.merge), (Some(*id), None), "{description}");
+            "checked out"
+        }
+        Command::Merge { .. } | Command::Revert { .. } if state.merge.is_some() => "pending",
+        Command::Merge { .. } | Command::Revert { .. } => "merged",
+        Command::AbortMerge | Command::Restore { .. } => "restored",
+    }
+}
+
+#[test]
+fn random_commands_match_the_model() {
+    let mut outcome_counts: BTreeMap<&str, usize> = BTreeMap::new();
+    for seed in 0..get_seed_count(150) {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut fixture = Fixture::new(seed % 3 != 0);
+        FAULTS.with_borrow_mut(|faults| {
+            faults.is_simulating = true;
+            faults.tick_nanoseconds = [None, Some(4_000_000), Some(1_000_000_000), None][seed as usize % 4];
+            faults.remaining_watch_count = (seed % 7 == 0).then_some(10);
+        });
+        store_random_commit(&mut random, &fixture);
+        for step in 0..100 {
+            match random.random_range(0..20) {
+                0..7 => Edit::generate(&mut random, &fixture.read_disk()).apply(&fixture),
+                7..9 => store_random_commit(&mut random, &fixture),
+                9 if random.random_bool(0.3) => fixture.reopen(),
+                9 => fixture.flush(),
+                10..13 => {
+                    let expected_lines = Model::read(&mut fixture).get_status_lines();
+                    assert_eq!(fixture.get_status_lines(), expected_lines, "seed {seed}, step {step}");
+                }
+                _ => {
+                    let command = Command::generate(&mut random, &mut fixture);
+                    let description = format!("seed {seed}, step {step}, {command:?}");
+                    *outcome_counts
+                        .entry(check_command(&mut fixture, &command, &description))
+                        .or_default() += 1;
+                }
+            }
+        }
+    }
+    println!("{outcome_counts:?}");
+    assert!(
+        outcome_counts.len() == 6 && outcome_counts.values().all(|&count| count >= 50),
+        "{outcome_counts:?}"
+    );
+}
