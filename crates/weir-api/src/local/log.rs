@@ -34,7 +34,7 @@ impl TimelinePosition {
 
 impl From<&ManifestInfo> for TimelinePosition {
     fn from(info: &ManifestInfo) -> Self {
-        Self { ordinal: info.ordinal, checksum: info.id.get_prefix() /*TEMP3*/ }
+        Self { ordinal: info.ordinal, checksum: info.timeline_checksum }
     }
 }
 

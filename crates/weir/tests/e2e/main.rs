@@ -6,6 +6,7 @@ mod daemon;
 mod deferral;
 mod documentation;
 mod handoff;
+mod http;
 mod scope;
 mod snapshots;
 mod support;

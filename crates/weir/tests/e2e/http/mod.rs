@@ -1,0 +1,27 @@
+//! The HTTP API, through a stock HTTPS client. Every response is checked against the OpenAPI document.
+
+mod access;
+mod client;
+mod events;
+mod invalid_input;
+mod openapi;
+mod repository;
+mod status_page;
+
+use serde_json::{Value, json};
+use weir_format::{Id, Kind};
+
+pub use client::Api;
+
+/// Returns a manifest document that is a delta on its first parent.
+pub fn build_manifest(parents: &[&str], message: &str, entries: Value) -> Value {
+    json!({
+        "parents": parents, "baseline": parents.first(), "branch": "main", "author": "agent-17",
+        "time": "2027-01-08T09:30:00Z", "message": message, "entries": entries,
+    })
+}
+
+/// Returns the id of the blob `content`.
+pub fn hash_blob(content: impl AsRef<[u8]>) -> String {
+    Id::compute(Kind::Blob, content.as_ref()).to_string()
+}

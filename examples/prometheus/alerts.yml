@@ -1,0 +1,69 @@
+# Example alerts. `page` means that pushes fail or a promise is at risk; `ticket` can wait for working hours.
+groups:
+  - name: weir
+    rules:
+      - alert: WeirCannotAcknowledge
+        expr: (sum(weir_serving) or vector(0)) < 2
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: Fewer than two hubs are serving, so no push is acknowledged.
+
+      - alert: WeirDigestMismatch
+        expr: weir_digest_alarm == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} and a peer hold the same batches and show different manifests."
+
+      - alert: WeirDiskFull
+        expr: weir_disk_full == 1
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} refuses writes until its disk has space."
+
+      - alert: WeirDamageNotRepaired
+        expr: weir_damaged_artifacts > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has found no good copy of {{ $value }} damaged artifacts."
+
+      - alert: WeirHubDown
+        expr: up{job="weir"} == 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      - alert: WeirRecoveryStalled
+        expr: weir_recovering == 1 and delta(weir_log_bytes[5m]) == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is recovering and receives nothing. Its status names the peers it waits for."
+
+      - alert: WeirPeerUnreachable
+        expr: weir_peer_silence_seconds > 60
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has not heard from {{ $labels.peer }} for a minute."
+
+      - alert: WeirReplicationLag
+        expr: min_over_time(weir_backlog_batches[2m]) > 1000
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has been over 1,000 batches behind its peers for two minutes."
+
+      - alert: WeirManifestStuck
+        expr: max(weir_deferred_oldest_age_seconds) > 600
+        labels: { severity: ticket }
+        annotations:
+          summary: A manifest has been deferred for ten minutes. `weir deferred --hub NAME` lists what it lacks.
+
+      - alert: WeirSlowAcknowledgements
+        expr: histogram_quantile(0.99, rate(weir_push_acknowledgement_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The p99 of acknowledgements on {{ $labels.instance }} is over 100 ms."
