@@ -78,7 +78,7 @@ fn chromium_renders_the_page_with_text_as_text() {
             "--disable-gpu",
             "--no-first-run",
             "--no-proxy-server",
-            "--window-size=1280,860",
+            "--window-size=1280,740",
         ])
         .args(["--disable-background-networking", "--disable-component-update", "--disable-sync"])
         // The cluster's certificate authority is not in the browser's trust store.
