@@ -260,7 +260,7 @@ impl Simulation<'_> {
     }
 
     /// Clears `is_degraded` on each serving hub that holds a sound copy of all that any hub has.
-    fn detect_repairs(&mut self) {
+    pub fn detect_repairs(&mut self) {
         let hubs = self.select_nodes(Node::is_hub);
         let stores: Option<Vec<_>> = hubs.iter().map(|&index| self.nodes[index].get_store()).collect();
         let Some(stores) = stores else { return };

@@ -4,6 +4,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use rand::Rng;
+use weir_store::disk::MemoryDisk;
 use weir_sync::{AdminChange, AdminKey, HubAddress, NodeState};
 
 use crate::node::{Node, NodeIndex, Role};
@@ -31,7 +32,11 @@ impl Simulation<'_> {
     /// Requests a change, unless one is in progress. At least one of the first hubs stays, because
     /// a leaf that has never connected knows no other.
     pub fn begin_membership_change(&mut self) {
-        if self.membership_change.is_some() {
+        // Removing a hub while another lacks data would give up a second copy.
+        self.detect_repairs();
+        if self.membership_change.is_some()
+            || !self.select_nodes(|node| node.is_hub() && node.is_degraded).is_empty()
+        {
             return;
         }
         let mut hubs = self.select_nodes(Node::is_hub);
@@ -65,19 +70,36 @@ impl Simulation<'_> {
             {
                 self.membership_change = None;
             }
-            Some(MembershipChange::Remove(index))
-                if self.nodes[index].get_state() == Some(NodeState::Removed) =>
-            {
+            Some(MembershipChange::Remove(index)) if self.is_removal_complete(index) => {
                 self.membership_change = None;
                 self.retire_node(index);
                 // An acknowledgement that is on its way to a client may still name this hub.
                 self.nodes[index].repair_time = Some(self.scheduler.now);
-                self.nodes[index].disk = weir_store::disk::MemoryDisk::new(0);
+                self.nodes[index].disk = MemoryDisk::new(0);
                 self.check_copies_after_removal()?;
             }
-            _ => {}
+            _ => return Ok(()),
         }
+        // The operator's last step updates the configuration files, which a node with an empty disk relies on.
+        let hubs: Vec<_> = self.select_nodes(Node::is_hub).into_iter().map(make_hub_address).collect();
+        self.nodes.iter_mut().for_each(|node| node.configured_hubs.clone_from(&hubs));
         Ok(())
+    }
+
+    /// A removed hub cannot reconnect, so one that lost its connections never reports that it has
+    /// drained. The operator then waits until the other hubs agree, as for a dead hub.
+    fn is_removal_complete(&self, node_index: NodeIndex) -> bool {
+        let removed = &self.nodes[node_index];
+        let get_vector = |index: NodeIndex| {
+            let machine = &self.nodes[index].process.as_ref()?.machine;
+            let is_ready = machine.shared().get_state() == NodeState::Serving
+                && !machine.shared().get_membership().is_member(&removed.name);
+            is_ready.then(|| machine.store().get_vector())
+        };
+        let others = self.select_nodes(Node::is_hub).into_iter().filter(|&index| index != node_index);
+        let vectors: Vec<_> = others.map(get_vector).collect();
+        removed.get_state() == Some(NodeState::Removed)
+            || vectors.iter().all(|vector| vector.is_some() && *vector == vectors[0])
     }
 
     pub fn retire_node(&mut self, node_index: NodeIndex) {

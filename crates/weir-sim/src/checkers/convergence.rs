@@ -87,6 +87,8 @@ impl Simulation<'_> {
                 for &reference in self.model.list_artifacts() {
                     require_read(node, store.read_artifact(reference))?;
                 }
+                let damaged = store.list_damaged(None, 10);
+                require!(damaged.is_empty(), P5, "{} does not repair {damaged:?}", node.name);
             }
         }
         Ok(())

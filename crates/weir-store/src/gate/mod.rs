@@ -124,9 +124,9 @@ impl Gate {
         self.tasks.extend(sequences.into_iter().map(|sequence| Task::Scan { sequence, references: None }));
     }
 
-    /// Whether [`Gate::retry_unreadable`] would queue a scan.
-    pub fn has_unreadable(&self) -> bool {
-        !self.unreadable_sequences.is_empty()
+    /// Returns the artifacts that [`Gate::retry_unreadable`] would scan.
+    pub fn list_unreadable(&self) -> impl Iterator<Item = Reference> {
+        self.unreadable_sequences.iter().map(|sequence| self.deferred[sequence].reference)
     }
 
     /// Whether [`Gate::promote`] has queued work.
@@ -232,6 +232,7 @@ impl Gate {
                 self.unreadable_sequences.insert(sequence);
                 return;
             };
+            self.unreadable_sequences.remove(&sequence);
             let is_closed = |reference: Reference| {
                 (reference.kind == Kind::Blob || !self.sequences.contains_key(&reference))
                     && lookup.is_durable(reference)

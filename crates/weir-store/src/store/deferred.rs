@@ -32,6 +32,12 @@ impl Store {
             && self.contains_key(Table::Scope, &ScopeKey::ParentExemption { manifest, parent }.encode())?)
     }
 
+    /// Returns an artifact that the gate could not read although it is not damaged.
+    pub(crate) fn find_stalled_promotion(&self) -> Option<Reference> {
+        let gate = self.shared.gate.lock();
+        gate.list_unreadable().find(|reference| !self.shared.damaged.read().contains(reference))
+    }
+
     pub(crate) fn is_scoped(&self) -> bool {
         self.shared.state.read().ledger.scope_record_count > 0
     }

@@ -164,6 +164,11 @@ impl StoreWriter {
         self.store.check_failure().is_ok() && self.store.shared.gate.lock().has_work()
     }
 
+    /// Whether a transient read error has stopped a promotion. [`StoreWriter::request_scrub_step`] retries it.
+    pub fn has_stalled_promotion(&self) -> bool {
+        self.store.find_stalled_promotion().is_some()
+    }
+
     /// Runs one bounded step of a large promotion.
     pub fn promote(&mut self) -> Result<Published, StoreError> {
         let visible = visibility::promote(&self.store, self.store.shared.options.promotion_step_size, &[])?;

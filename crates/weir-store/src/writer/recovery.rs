@@ -164,7 +164,10 @@ fn promote_all(store: &Store) -> Result<(), StoreError> {
     while store.shared.gate.lock().has_work() {
         visibility::promote(store, 1 << 16, &[])?;
     }
-    Ok(())
+    // Opening without it could hide a manifest that was visible (P3).
+    store.find_stalled_promotion().map_or(Ok(()), |reference| {
+        Err(make_recovery_error(io::Error::other(format!("{reference} cannot be read"))))
+    })
 }
 
 fn make_recovery_error(error: io::Error) -> StoreError {

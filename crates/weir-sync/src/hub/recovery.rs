@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use weir_format::VersionVector;
 use weir_format::codec::Reader;
-use weir_store::RecoveryReport;
+use weir_store::{LogPosition, RecoveryReport};
 
 use super::Hub;
 use super::peers::Peer;
@@ -25,6 +25,8 @@ pub(super) struct Recovery {
     is_complete: bool,
     /// The evidence of loss, if there is any.
     loss: Option<&'static str>,
+    /// The position of the note that the loss is repaired, once it is staged.
+    completion_position: Option<LogPosition>,
     start_time: Time,
     start_vector: VersionVector,
     /// What each peer held when it connected to this process.
@@ -38,6 +40,7 @@ impl Recovery {
         Self {
             is_complete: false,
             loss: None,
+            completion_position: None,
             start_time: replica.now,
             start_vector: replica.storage.durable.clone(),
             targets: BTreeMap::new(),
@@ -92,7 +95,8 @@ impl Hub {
         let is_caught_up = target.is_some_and(|target| self.replica.storage.durable.includes(target));
         // A peer that is connected but briefly silent is still alive: only the connection timeout gives it up.
         let is_alive = peer.get_connection(&self.replica, weir_format::Lane::Small).is_some();
-        peer.is_member && !is_caught_up && (self.recovery.loss.is_some() || is_early || is_alive)
+        // A removed peer that is still connected is draining, and may hold what no member has yet.
+        !is_caught_up && (is_alive || (peer.is_member && (self.recovery.loss.is_some() || is_early)))
     }
 
     pub(super) fn list_awaited_peers(&self) -> Vec<String> {
@@ -107,16 +111,27 @@ impl Hub {
         }
         if !self.recovery.is_complete
             && self.replica.storage.is_gate_idle()
+            && !self.replica.storage.has_stalled_promotion()
             && !self.peers.iter().any(|(name, peer)| self.is_waiting_for(name, peer))
+            && (self.recovery.loss.is_none() || self.record_completion())
         {
             self.recovery.is_complete = true;
             if self.recovery.loss.take().is_some() {
-                self.replica.set_note(NOTE_KEY, COMPLETE);
-                self.recovery.recorded = None;
+                (self.recovery.recorded, self.recovery.completion_position) = (None, None);
             }
             self.record_position();
         }
         self.recovery.is_complete
+    }
+
+    /// Notes in the log that the loss is repaired, and returns whether that is durable. A hub that served before it
+    /// is would, after a crash, wait for every peer again, even for one that has died since.
+    fn record_completion(&mut self) -> bool {
+        if self.recovery.completion_position.is_none() {
+            self.recovery.completion_position =
+                self.replica.write_entry(|writer| writer.set_note(NOTE_KEY, COMPLETE.into())).ok();
+        }
+        self.recovery.completion_position.is_some_and(|position| self.replica.storage.is_durable(position))
     }
 
     pub(super) fn describe_recovery(&self) -> String {

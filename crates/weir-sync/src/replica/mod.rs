@@ -309,7 +309,8 @@ impl Replica {
     /// Changes the state and tells every peer and client. A storage fault overrides a state in which the node works.
     pub fn set_state(&mut self, state: NodeState) {
         let state = match (self.storage.get_fault(), state) {
-            (Some(NodeState::DiskFull), NodeState::Recovering) | (None, _) => state,
+            // Queries are refused only in this state, so no fault may end it (I9).
+            (_, NodeState::Recovering) | (None, _) => state,
             (Some(fault), _) => fault,
         };
         if state != self.state {

@@ -60,9 +60,18 @@ impl Storage {
         self.writer.get_staged_bytes()
     }
 
+    pub fn is_durable(&self, position: LogPosition) -> bool {
+        position <= self.durable_position
+    }
+
     /// Whether the gate has processed every durable artifact.
     pub fn is_gate_idle(&self) -> bool {
         !self.writer.has_promotion_work()
+    }
+
+    /// Whether a transient read error keeps a manifest deferred, until the next scrub step retries it.
+    pub fn has_stalled_promotion(&self) -> bool {
+        self.writer.has_stalled_promotion()
     }
 
     /// Returns the state that a storage fault puts the node in, if there is a fault.
@@ -271,7 +280,7 @@ impl Replica {
     pub fn stop_if_failed(&mut self, error: &StoreError) {
         if matches!(error, StoreError::Failed { .. }) && self.storage.failure.is_none() {
             self.storage.failure = Some(error.to_string());
-            self.set_state(NodeState::Failed);
+            self.set_state(self.state);
             self.answer_flush_waiters();
             self.push_action(Action::Stop { reason: error.to_string() });
         }

@@ -1,0 +1,36 @@
+//! The fixed seeds that every change must pass.
+
+use rayon::prelude::*;
+use weir_sim::{Scenario, list_crash_scenarios, run_scenario};
+
+const SEED_COUNT: u64 = 400;
+
+/// Returns a description of each of `scenarios` that has a violation.
+fn list_failures(scenarios: impl ParallelIterator<Item = Scenario>) -> Vec<String> {
+    let describe_failure = |scenario: Scenario| {
+        let violation = run_scenario(&scenario, false).violation?;
+        Some(format!("seed {} with the crash point {:?}: {violation}", scenario.seed, scenario.crash_point))
+    };
+    scenarios.filter_map(describe_failure).collect()
+}
+
+#[test]
+fn random_faults_break_no_promise() {
+    let failures = list_failures((0..SEED_COUNT).into_par_iter().map(Scenario::from_seed));
+    assert!(failures.is_empty(), "run `cargo run --release -p weir-sim -- replay SEED` on {failures:#?}");
+}
+
+#[test]
+fn crash_at_any_write_or_fsync_breaks_no_promise() {
+    let scenarios = list_crash_scenarios(0);
+    assert!(scenarios.len() > 100, "the storm has only {} crash points", scenarios.len());
+    let failures = list_failures(scenarios.into_par_iter());
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
+fn seed_replays_exactly() {
+    (0..40).into_par_iter().map(Scenario::from_seed).for_each(|scenario| {
+        assert_eq!(run_scenario(&scenario, false), run_scenario(&scenario, false), "seed {}", scenario.seed);
+    });
+}
