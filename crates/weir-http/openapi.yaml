@@ -534,7 +534,10 @@ components:
       properties:
         id: { $ref: "#/components/schemas/Id" }
         state: { enum: [visible, deferred] }
-        missing: { type: array, items: { $ref: "#/components/schemas/Missing" } }
+        missing:
+          type: [array, "null"]
+          items: { $ref: "#/components/schemas/Missing" }
+          description: Null only in the response to /v1/push, once its earlier lists have reached 16 MiB.
 
     Manifest:
       type: object

@@ -25,6 +25,9 @@ impl LocalQueries {
     }
 
     /// Describes each of the stored manifests `ids`, or gives `None` for one that is visible.
+    ///
+    /// The result covers only the first of `ids` that fit a page, at least one: in a chain whose links each lack a
+    /// blob, the size of all reports is quadratic.
     pub fn find_deferred(&self, ids: &[Id]) -> ApiResult<Vec<Option<DeferredRecord>>> {
         let mut resolver = self.create_resolver();
         let describe_manifest = |&id: &Id| {
@@ -37,7 +40,9 @@ impl LocalQueries {
                 (false, None) => Err(ApiError::from_unknown(Reference::manifest(id))),
             }
         };
-        ids.iter().map(describe_manifest).collect()
+        fill_page(ids.iter().map(describe_manifest), ids.len(), |record| {
+            record.as_ref().map_or(0, count_record_bytes)
+        })
     }
 
     pub(super) fn read_deferred_page(
@@ -54,10 +59,7 @@ impl LocalQueries {
         let candidates = self.store.list_deferred_manifests(after_id, limit + 1);
         let mut resolver = self.create_resolver();
         let records = candidates.iter().map(|deferred| Ok(self.describe_deferred(deferred, &mut resolver)));
-        let deferred = fill_page(records, limit, |record| {
-            let paths = record.missing.iter().filter_map(|missing| missing.path.as_ref());
-            record.missing.len() * RECORD_BYTES + paths.map(String::len).sum::<usize>()
-        })?;
+        let deferred = fill_page(records, limit, count_record_bytes)?;
         let last = deferred.last().filter(|_| deferred.len() < candidates.len());
         Ok(DeferredPage { next_cursor: last.map(|last| encode_cursor(&last.id.0)), deferred })
     }
@@ -94,6 +96,11 @@ impl LocalQueries {
             asked: attempts.asked.to_vec(),
         }
     }
+}
+
+fn count_record_bytes(record: &DeferredRecord) -> usize {
+    let paths = record.missing.iter().filter_map(|missing| missing.path.as_ref());
+    record.missing.len() * RECORD_BYTES + paths.map(String::len).sum::<usize>()
 }
 
 fn create_deferred_error(DeferredRecord { id, missing, .. }: DeferredRecord) -> ApiError {

@@ -1,6 +1,7 @@
 //! The JSON forms of manifests and blobs, and their conversion to records.
 
 use std::borrow::Cow;
+use std::collections::HashSet;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
@@ -11,6 +12,7 @@ use weir_format::{
     Artifact, Entry, FileState, FormatError, Id, Kind, Manifest, ManifestHeader, Mode, Record, Reference,
     unescape_path,
 };
+use weir_store::gate::Lookup;
 
 use super::encoder::encode_file;
 use crate::server::request::create_input_error;
@@ -86,6 +88,7 @@ pub struct EncodedPush {
     pub content_records: Vec<Record>,
     /// One for each element of `manifests`.
     pub manifest_records: Vec<Record>,
+    manifests: Vec<Manifest>,
 }
 
 impl EncodedPush {
@@ -124,8 +127,17 @@ impl EncodedPush {
         }
         let manifest =
             Manifest::build(&header, files.iter().map(|(path, file)| Entry { path, file: *file }))?;
-        self.manifest_records.push(Record::from_artifact(&Artifact::Manifest(manifest)));
+        self.manifest_records.push(Record::from_artifact(&Artifact::Manifest(manifest.clone())));
+        self.manifests.push(manifest);
         Ok(())
+    }
+
+    /// Returns whether every manifest will be visible as soon as the push is in `store`.
+    pub fn is_complete(&self, store: &impl Lookup) -> bool {
+        let records = self.content_records.iter().chain(&self.manifest_records);
+        let included: HashSet<Reference> = records.map(Record::reference).collect();
+        let mut references = self.manifests.iter().flat_map(Manifest::references);
+        references.all(|reference| included.contains(&reference) || store.is_closed(reference))
     }
 
     fn add_blob(&mut self, blob: &BlobDocument) -> ApiResult<()> {

@@ -11,7 +11,7 @@ use axum::extract::State;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use weir_api::{ApiError, ApiResult, ErrorCode, MissingRecord};
+use weir_api::{ApiError, ApiResult, ErrorCode, LocalQueries, MissingRecord};
 use weir_format::limits::{MAX_BLOB_BYTES, MAX_JSON_BODY_BYTES};
 use weir_format::{FormatError, Id, Kind, Record, Reference};
 
@@ -43,7 +43,18 @@ type HubNames = BTreeSet<String>;
 struct ManifestResult {
     id: Id,
     state: &'static str,
-    missing: Vec<MissingRecord>,
+    /// `None` if the reports of earlier manifests have filled the response.
+    missing: Option<Vec<MissingRecord>>,
+}
+
+impl ManifestResult {
+    fn create_visible(id: Id) -> Self {
+        Self { id, state: "visible", missing: Some(Vec::new()) }
+    }
+
+    fn is_visible(&self) -> bool {
+        self.missing.as_ref().is_some_and(Vec::is_empty)
+    }
 }
 
 #[derive(Serialize)]
@@ -152,30 +163,46 @@ pub async fn post_push(
 async fn store_push(
     context: &Context,
     caller: &Caller,
-    EncodedPush { mut content_records, manifest_records, .. }: EncodedPush,
+    push: EncodedPush,
 ) -> ApiResult<(Vec<ManifestResult>, HubNames)> {
-    content_records.extend(manifest_records.iter().cloned());
-    let mut hub_names = push_groups(context, caller, content_records, false).await?;
+    let check_push = |queries: &LocalQueries| {
+        let records = push.content_records.iter().chain(&push.manifest_records);
+        let is_one_group = records.map(count_group_bytes).sum::<usize>() <= GROUP_BYTES;
+        Ok((is_one_group && push.is_complete(queries.store()), push))
+    };
+    let (is_complete_group, push) = context.run_blocking(check_push).await?;
+    let EncodedPush { content_records: mut records, manifest_records, .. } = push;
+    records.extend(manifest_records.iter().cloned());
+    let mut hub_names = push_groups(context, caller, records, is_complete_group).await?;
     let ids: Vec<Id> = manifest_records.iter().map(|record| record.id).collect();
-    let deferred = context.run_blocking(move |queries| queries.find_deferred(&ids)).await?;
-
-    let (mut results, mut visible_records) = (Vec::new(), Vec::new());
-    for (record, deferred) in manifest_records.into_iter().zip(deferred) {
-        let id = record.id;
-        results.push(match deferred {
-            Some(deferred) if !deferred.missing.is_empty() => {
-                ManifestResult { id, state: "deferred", missing: deferred.missing }
-            }
-            _ => {
-                visible_records.push(record);
-                ManifestResult { id, state: "visible", missing: Vec::new() }
-            }
-        });
+    if is_complete_group {
+        return Ok((ids.into_iter().map(ManifestResult::create_visible).collect(), hub_names));
     }
+
+    let results = context.run_blocking(move |queries| describe_manifests(queries, &ids)).await?;
     // This hub may hold the only copy of a blob from an unacknowledged push. `visible` must survive its loss, so a
     // second hub confirms that it shows the manifest too.
-    hub_names.extend(push_groups(context, caller, visible_records, true).await?);
+    let visible = manifest_records.into_iter().zip(&results).filter(|(_, result)| result.is_visible());
+    hub_names.extend(push_groups(context, caller, visible.map(|(record, _)| record).collect(), true).await?);
     Ok((results, hub_names))
+}
+
+/// Describes stored manifests. One that lacks nothing counts as visible, although it may still be being linked.
+fn describe_manifests(queries: &LocalQueries, ids: &[Id]) -> ApiResult<Vec<ManifestResult>> {
+    let mut reports = queries.find_deferred(ids)?.into_iter();
+    let describe_manifest = |&id: &Id| {
+        let missing = match reports.next() {
+            Some(Some(deferred)) if !deferred.missing.is_empty() => Some(deferred.missing),
+            None if !queries.store().is_visible(id)? => None,
+            _ => return Ok(ManifestResult::create_visible(id)),
+        };
+        Ok(ManifestResult { id, state: "deferred", missing })
+    };
+    ids.iter().map(describe_manifest).collect()
+}
+
+fn count_group_bytes(record: &Record) -> usize {
+    record.get_encoded_length().max(record.content_length as usize)
 }
 
 async fn push_groups(
@@ -187,7 +214,7 @@ async fn push_groups(
     let mut groups: Vec<Vec<Record>> = Vec::new();
     let mut group_bytes = 0;
     for record in records {
-        let record_bytes = record.get_encoded_length().max(record.content_length as usize);
+        let record_bytes = count_group_bytes(&record);
         group_bytes += record_bytes;
         match groups.last_mut() {
             Some(group) if group_bytes <= GROUP_BYTES => group.push(record),

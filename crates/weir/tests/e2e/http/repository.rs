@@ -2,8 +2,10 @@
 
 use std::ffi::OsStr;
 use std::fs;
+use std::io::Read;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::Path;
 use std::process::Command;
 
 use rand::{RngCore, SeedableRng};
@@ -14,7 +16,7 @@ use weir_format::limits::MAX_BLOB_BYTES;
 
 use super::client::Reply;
 use super::{Api, build_manifest, hash_blob};
-use crate::support::{Cluster, CommandExt, collect_field, get_string};
+use crate::support::{Cluster, CommandExt, collect_field, get_string, wait_until};
 
 fn generate_bytes(length: usize) -> Vec<u8> {
     let mut content = vec![0; length];
@@ -205,4 +207,77 @@ fn the_cli_prints_the_same_records_from_a_hub_as_from_its_leaf() {
     assert_eq!(agent.run_json(&["status", "--hub", "hub-2"])["visible_digest"], digest);
     cluster.kill_hub("hub-2");
     agent.try_json(&["leaves", "--hub", "hub-2"]).expect_error(4, "unavailable");
+}
+
+#[test]
+fn the_reports_of_a_long_deferred_chain_are_bounded() {
+    const CHAIN_LENGTH: usize = 600;
+    let cluster = Cluster::start(2);
+    let api = Api::connect(&cluster, "hub-1");
+    let (mut manifests, mut parent) = (Vec::new(), None::<String>);
+    for index in 0..CHAIN_LENGTH {
+        let entries = json!([{"path": "a", "mode": "file", "id": hash_blob(index.to_string())}]);
+        let manifest = build_manifest(parent.as_deref().as_slice(), "Link", entries);
+        parent =
+            Some(get_string(&api.post_json("/v1/manifests?dry_run=true", &manifest).expect_json(), "id"));
+        manifests.push(manifest);
+    }
+    manifests.push(build_manifest(&[], "Complete", json!([])));
+    let results =
+        api.post_json("/v1/push", &json!({"manifests": manifests})).expect_json()["manifests"].take();
+    assert_eq!(results[99]["missing"].as_array().unwrap().len(), 100);
+    assert_eq!(results[CHAIN_LENGTH - 1], json!({"id": parent, "state": "deferred", "missing": null}));
+    assert_eq!(results[CHAIN_LENGTH]["state"], "visible");
+    let page = api.get(&format!("/v1/deferred?id={}", parent.unwrap())).expect_json();
+    assert_eq!(page["deferred"][0]["missing"].as_array().unwrap().len(), CHAIN_LENGTH);
+}
+
+#[test]
+fn damaged_content_is_an_error_or_an_aborted_body_until_it_is_repaired() {
+    let cluster = Cluster::start(2);
+    let api = Api::connect(&cluster, "hub-1");
+    let contents = [generate_bytes(1000), generate_bytes(3 * MAX_BLOB_BYTES)];
+    let targets = contents.each_ref().map(|content| {
+        format!("/v1/blobs/{}", get_string(&api.send("POST", "/v1/blobs", content).expect_json(), "id"))
+    });
+    // A restart empties the caches, and without its peer the hub cannot repair anything.
+    cluster.stop();
+    cluster.restart();
+    cluster.kill_hub("hub-2");
+    for content in &contents {
+        overwrite_stored_bytes(&cluster.get_hub("hub-1").data_directory, &content[content.len() - 32..]);
+    }
+
+    let api = Api::connect(&cluster, "hub-1");
+    assert_eq!(api.get(&targets[0]).expect_error(503, "damaged")["retryable"], true);
+    let read_body = |target, body: &mut Vec<u8>| {
+        let response = api.start_request("GET", target, &[], ()).unwrap();
+        response.into_body().into_reader().read_to_end(body)
+    };
+    let mut partial_body = Vec::new();
+    read_body(&targets[1], &mut partial_body).unwrap_err();
+    assert!(contents[1].starts_with(&partial_body));
+
+    cluster.restart();
+    for (target, expected) in targets.iter().zip(&contents) {
+        wait_until("the blob is repaired", || {
+            let mut body = Vec::new();
+            read_body(target, &mut body).is_ok() && body == *expected
+        });
+    }
+}
+
+/// Zeroes `pattern` in the log. Random content is stored uncompressed.
+fn overwrite_stored_bytes(data_directory: &Path, pattern: &[u8]) {
+    let paths = fs::read_dir(data_directory).unwrap().map(|entry| entry.unwrap().path());
+    let (path, offset) = paths
+        .filter(|path| path.extension().is_some_and(|extension| extension == "log"))
+        .find_map(|path| {
+            let offset =
+                fs::read(&path).unwrap().windows(pattern.len()).position(|window| window == pattern)?;
+            Some((path, offset))
+        })
+        .expect("the log holds the pattern");
+    let file = fs::OpenOptions::new().write(true).open(path).unwrap();
+    file.write_all_at(&vec![0; pattern.len()], offset as u64).unwrap();
 }
