@@ -90,6 +90,11 @@ pub fn escape_text(text: &str) -> Cow<'_, str> {
     Cow::Owned(escaped)
 }
 
+/// Returns the JSON form of a directory's path, which loses no byte.
+pub fn escape_directory(path: &Path) -> Cow<'_, str> {
+    weir_format::escape_path(path.as_os_str().as_encoded_bytes())
+}
+
 /// Returns `duration` in the unit of every `timings` field.
 pub fn to_microseconds(duration: Duration) -> u64 {
     duration.as_micros() as u64

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use serde_json::{Value, json};
 use weir_bench::process::{LocalCluster, Weir, get_text};
+use weir_bench::statistics::{summarize_samples, to_milliseconds};
 
 /// Times whole `weir` processes on a repository of one file, and prints JSON lines.
 #[derive(Parser)]
@@ -72,10 +73,8 @@ fn measure_commands(weir: &Weir, tree: &Path, run_count: usize) -> Result<()> {
     Ok(())
 }
 
-fn summarize(label: &str, mut durations: Vec<Duration>) -> Value {
-    durations.sort();
-    let get_percentile = |percent: usize| durations[(durations.len() - 1) * percent / 100].as_micros() as u64;
-    json!({ "command": label, "p50_microseconds": get_percentile(50), "p99_microseconds": get_percentile(99) })
+fn summarize(label: &str, durations: Vec<Duration>) -> Value {
+    json!({ "command": label, "milliseconds": summarize_samples(durations.into_iter().map(to_milliseconds)) })
 }
 
 /// Reports the largest value over the leaves, each of which holds the commits of [`measure_commands`].

@@ -35,6 +35,7 @@ pub fn run_merge(arguments: &MergeArguments, session: &Session, context: &Contex
         others.extend(wait_for_stable_heads(&session.get_tree_state(context)?.branch, session, context)?);
     }
     let start_time = Instant::now();
+    let previous_id = session.get_current_id(context)?;
     let commit = match arguments.no_commit {
         true => MergeCommit::Pending,
         false => select_merge_commit(arguments.message.as_deref(), context),
@@ -42,7 +43,8 @@ pub fn run_merge(arguments: &MergeArguments, session: &Session, context: &Contex
     let request =
         MergeRequest { others: &others, keep_all_parents: arguments.all_heads, branch: None, commit };
     let outcome = run_with_history(session, context, |tree, tree_context| tree.merge(tree_context, request))?;
-    finish_merge(outcome, "Merged as", start_time, arguments.push, session, context)
+    let verb = if previous_id == Some(outcome.id) { "Already merged in" } else { "Merged as" };
+    finish_merge(outcome, verb, start_time, arguments.push, session, context)
 }
 
 /// Runs `land`. The working tree is on the target branch afterwards.
@@ -87,6 +89,14 @@ pub fn run_revert(arguments: &RevertArguments, session: &Session, context: &Cont
     let description = build_description(arguments.message.as_ref().unwrap_or(&default_message), context);
     let outcome = run_with_history(session, context, |tree, tree_context| {
         tree.revert(tree_context, target_id, Some(description))
+    });
+    let outcome = outcome.map_err(|error| match error.code {
+        ErrorCode::NothingToCommit => ApiError::new(
+            error.code,
+            format!("the checked-out commit has none of the changes of {target_id:.12}"),
+        )
+        .with_hint("run `weir log` to see whether they are reverted already"),
+        _ => error,
     })?;
     finish_merge(outcome, "Reverted with", start_time, false, session, context)
 }

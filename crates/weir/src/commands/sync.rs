@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use serde_json::json;
 use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_format::Id;
-use weir_history::RecordSink;
+use weir_history::{MemoryRepository, RecordSink};
 use weir_sync::Scope;
 
 use crate::arguments::ScopeOptions;
@@ -56,10 +56,12 @@ pub fn run_wait(id_text: &str, session: &Session, context: &Context) -> ApiResul
 /// Runs `blob put`. Content that this leaf already holds is sent too, since the hubs may lack it.
 pub fn run_blob_put(paths: &[PathBuf], session: &Session, context: &Context) -> ApiResult<()> {
     let sink = &session.sink;
+    // A history leaves out the artifacts that its repository holds, and this one holds none.
+    let (_, empty_history) = MemoryRepository::create_with_history();
     let mut ids: Vec<Id> = Vec::new();
     for path in paths {
         let file = File::open(context.resolve_path(path)).with_path(path)?;
-        let content = session.leaf.queries.history().write_file(file, None, sink);
+        let content = empty_history.write_file(file, None, sink);
         ids.push(content.map_err(|error| ApiError::from(error).with_context(path.display()))?.id);
     }
     sink.flush()?;

@@ -24,7 +24,7 @@ use crate::arguments::WorktreeCommand;
 use crate::context::Context;
 use crate::leaf::{Leaf, Session};
 use crate::location::LEAF_LINK;
-use crate::output::{PathContext, escape_text, format_count};
+use crate::output::{PathContext, escape_directory, escape_text, format_count};
 
 const REGISTRY_DIRECTORY: &str = "worktrees";
 
@@ -61,7 +61,8 @@ fn add_worktree(
             return Err(error);
         }
     };
-    let document = json!({ "directory": root.to_string_lossy(), "id": id, "changed_file_count": file_count });
+    let document =
+        json!({ "directory": escape_directory(&root), "id": id, "changed_file_count": file_count });
     context.print_result(&document, || {
         format!("Created {} with {}.", root.display(), format_count(file_count, "file"))
     })
@@ -114,7 +115,7 @@ fn list_worktrees(leaf: &Leaf, context: &Context) -> ApiResult<()> {
         let id_text = state.id.map_or_else(|| "(no commit) ".to_owned(), |id| format!("{id:.12}"));
         text += &escape_text(&format!("{id_text}  {}  {}", state.branch, root.display()));
         text.push('\n');
-        records.push(json!({ "directory": root.to_string_lossy(), "id": state.id, "branch": state.branch }));
+        records.push(json!({ "directory": escape_directory(&root), "id": state.id, "branch": state.branch }));
     }
     context.print_result(&json!({ "worktrees": records }), || text)
 }
@@ -147,7 +148,7 @@ fn remove_worktree(directory: &Path, force: bool, leaf: &Leaf, context: &Context
     leaf.trees.release_deleted();
     fs::remove_dir_all(&root).with_path(&root)?;
     let _ = fs::remove_file(get_registry_entry(leaf, &root));
-    context.print_result(&json!({ "directory": root.to_string_lossy() }), || {
+    context.print_result(&json!({ "directory": escape_directory(&root) }), || {
         format!("Removed {}.", root.display())
     })
 }

@@ -121,7 +121,10 @@ impl Leaf {
                 match request.wait(POLL_INTERVAL.min(deadline.saturating_duration_since(Instant::now()))) {
                     Err(NodeError::Timeout { detail, .. }) => detail,
                     // A caller that was killed during the wait must not have its working tree changed afterwards.
-                    result => return self.check_caller(context).and(result.map_err(ApiError::from)),
+                    result => {
+                        self.check_caller(context)?;
+                        return result.map_err(|error| self.describe_refusal(error.into(), context));
+                    }
                 };
             self.check_caller(context)?;
             self.check_disk_space()?;
@@ -137,6 +140,17 @@ impl Leaf {
                 return Err(ApiError::new(ErrorCode::Timeout, error.to_string())
                     .with_hint("run the command again; `weir status` shows the connection"));
             }
+        }
+    }
+
+    /// A daemon keeps the token that it started with, which may not be the one that the caller has set.
+    fn describe_refusal(&self, error: ApiError, context: &Context) -> ApiError {
+        let is_token_refused = matches!(error.code, ErrorCode::Unauthenticated | ErrorCode::Forbidden);
+        match &context.environment.token {
+            Some(token) if is_token_refused && token.trim() != self.node.get_config().token => error.with_hint(
+                "the daemon uses another token than your WEIR_TOKEN; run `weir daemon stop`, then `weir daemon start`",
+            ),
+            _ => error,
         }
     }
 
