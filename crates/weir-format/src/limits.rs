@@ -106,3 +106,5 @@ pub const MAX_FETCH_REFERENCE_COUNT: usize = 1024;
 pub const MAX_PENDING_FETCH_COUNT: usize = 16;
 /// The most deferred artifacts that one token may have pushed to one hub. Past it, its manifests are refused.
 pub const MAX_DEFERRED_COUNT_PER_TOKEN: usize = 4_000_000;
+/// The longest command line in a git fast-import stream: two of the longest paths with every byte escaped.
+pub const MAX_GIT_STREAM_LINE_BYTES: usize = 64 << 10;

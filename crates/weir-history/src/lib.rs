@@ -39,5 +39,6 @@ pub use memory::MemoryRepository;
 pub use merge::{Conflict, ConflictKind, Merge, MergeRequest, TreeMerge};
 pub use patch::{get_git_mode, quote_path, write_patch};
 pub use repository::{GraphNode, RecordSink, Repository};
+pub use store::StoreSink;
 pub use text::has_conflict_markers;
-pub use tree::{Change, Tree};
+pub use tree::{Change, Tree, iterate_ancestors};

@@ -1,10 +1,14 @@
-//! [`Repository`] for a node's store.
+//! [`Repository`] and [`RecordSink`] for a store.
 
-use weir_format::{Artifact, Id, Reference};
+use parking_lot::Mutex;
+use weir_format::{Artifact, Id, Origin, Record, Reference};
 use weir_store::gate::Lookup;
-use weir_store::{Store, StoreError};
+use weir_store::{Arrival, Store, StoreError, StoreWriter};
 
-use crate::{GraphNode, HistoryError, Repository, Result};
+use crate::{GraphNode, HistoryError, RecordSink, Repository, Result};
+
+/// A [`StoreSink`] flushes by itself when this much is staged.
+const MAX_STAGED_BYTES: usize = 16 << 20;
 
 impl Repository for Store {
     fn read_artifact(&self, reference: Reference) -> Result<Artifact> {
@@ -32,5 +36,32 @@ impl From<StoreError> for HistoryError {
             StoreError::Invalid(error) => Self::Format(error),
             error => Self::Storage(Box::new(error)),
         }
+    }
+}
+
+/// Writes straight into a store that no node runs, for tests and benchmarks. Nothing is replicated.
+pub struct StoreSink(Mutex<StoreWriter>);
+
+impl StoreSink {
+    /// Takes the store's single writer.
+    pub fn new(writer: StoreWriter) -> Self {
+        Self(Mutex::new(writer))
+    }
+}
+
+impl RecordSink for StoreSink {
+    fn write_record(&self, record: Record) -> Result<()> {
+        let mut writer = self.0.lock();
+        let records = writer.store().verify_records(&[record])?;
+        writer.append(Origin::LOCAL, 0, records, Arrival { time_seconds: 0, sender: "local".into() })?;
+        let is_full = writer.get_staged_bytes() > MAX_STAGED_BYTES;
+        drop(writer);
+        if is_full { self.flush() } else { Ok(()) }
+    }
+
+    fn flush(&self) -> Result<()> {
+        let mut writer = self.0.lock();
+        writer.flush()?;
+        Ok(writer.run_jobs()?)
     }
 }

@@ -80,7 +80,7 @@ impl Tree {
 }
 
 /// Iterates over the directories that contain `path`, outermost first.
-pub(crate) fn iterate_ancestors(path: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub fn iterate_ancestors(path: &[u8]) -> impl Iterator<Item = &[u8]> {
     (0..path.len()).filter(|&index| path[index] == b'/').map(|index| &path[..index])
 }
 

@@ -8,7 +8,7 @@ mod listing;
 mod merge;
 mod new_directory;
 mod outcome;
-mod query;
+pub mod query;
 mod revision;
 mod status;
 mod sync;

@@ -1,16 +1,163 @@
 //! `git import` and `git export`.
 
-use clap::Subcommand;
-use weir_api::ApiResult;
+use std::fmt::Write;
+use std::fs::File;
+use std::io::{BufReader, BufWriter, Read};
+use std::path::{Path, PathBuf};
 
+use clap::{Args, Subcommand};
+use serde::Serialize;
+use serde_json::{Map, Value, json};
+use weir_api::{ApiError, ApiResult, ErrorCode};
+use weir_git::{Bridge, GitError, ImportOptions, Warning};
+use weir_history::HistoryError;
+
+use crate::commands::query::JsonContent;
 use crate::context::Context;
 use crate::leaf::Session;
+use crate::output::{escape_text, format_count};
+use crate::progress::Progress;
+
+const STREAM_BUFFER_BYTES: usize = 256 << 10;
 
 /// Subcommands of `git`.
 #[derive(Debug, Subcommand)]
-pub enum GitCommand {}
+pub enum GitCommand {
+    /// Import a git repository or a fast-import stream; commits that are already here are skipped
+    Import(ImportArguments),
+    /// Write a fast-import stream to stdout, or export into a git repository
+    Export(ExportArguments),
+}
+
+/// Arguments of `git import`.
+#[derive(Debug, Args)]
+pub struct ImportArguments {
+    /// A git repository, a file with a fast-import stream, or `-` for a stream on stdin
+    #[arg(value_name = "GIT_DIR")]
+    source: PathBuf,
+    /// Import the git branch NAME as `main`
+    #[arg(long, value_name = "NAME")]
+    main_branch: Option<String>,
+    /// Wait until the import is acknowledged
+    #[arg(long)]
+    push: bool,
+}
+
+/// Arguments of `git export`.
+#[derive(Debug, Args)]
+pub struct ExportArguments {
+    /// The git repository to update or create. Unlike a stream, it keeps signatures
+    #[arg(value_name = "GIT_DIR")]
+    destination: Option<PathBuf>,
+    /// Export only this branch; may be repeated
+    #[arg(long = "branch", value_name = "NAME")]
+    branches: Vec<String>,
+}
 
 /// Runs `command` on the leaf of `session`, and prints its result through `context`.
-pub fn run_command(command: GitCommand, _session: &Session, _context: &Context) -> ApiResult<()> {
-    match command {}
+pub fn run_command(command: GitCommand, session: &Session, context: &Context) -> ApiResult<()> {
+    let progress = Progress::start(context, "Converting commits");
+    let report_progress = |commit_count| {
+        progress.update(commit_count, 0);
+        session.leaf.check_caller(context).map_err(|error| HistoryError::Storage(error.into()))
+    };
+    let (store, history) = (session.leaf.node.store(), session.leaf.queries.history());
+    let bridge = Bridge { store, history, report_progress: &report_progress };
+    let (document, text, warnings) = match command {
+        GitCommand::Import(arguments) => run_import(arguments, bridge, session, context)?,
+        GitCommand::Export(arguments) => run_export(&arguments, bridge, context)?,
+    };
+    drop(progress);
+    for Warning { kind, name, message } in warnings.iter().filter(|_| !context.json) {
+        let kind = format!("{kind:?}").to_lowercase();
+        context.print_notice(&escape_text(&format!("warning: {kind} {name}: {message}")));
+    }
+    context.print_result(&document, || text)
+}
+
+/// A command's JSON document, its text, and the warnings that the document includes.
+type Outcome = (Map<String, Value>, String, Vec<Warning>);
+
+fn run_import(
+    arguments: ImportArguments,
+    bridge: Bridge<'_>,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<Outcome> {
+    let options = ImportOptions { main_branch: arguments.main_branch };
+    let import_stream = |input: &mut dyn Read| {
+        bridge.import_stream(
+            &mut BufReader::with_capacity(STREAM_BUFFER_BYTES, input),
+            &options,
+            &session.sink,
+        )
+    };
+    let path = context.resolve_path(&arguments.source);
+    let result = if arguments.source == Path::new("-") {
+        import_stream(&mut context.get_stdin())
+    } else if path.is_dir() {
+        bridge.import_repository(&path, &options, &session.sink)
+    } else {
+        let to_error = |error| ApiError::new(ErrorCode::NotFound, format!("cannot open {path:?}: {error}"));
+        import_stream(&mut File::open(&path).map_err(to_error)?)
+    };
+    let report = result.map_err(convert_error)?;
+
+    let mut document = to_document(&report);
+    let mut text = format!(
+        "imported {}; {} already here\n",
+        format_count(report.imported_count, "commit"),
+        report.existing_count
+    );
+    for branch in &report.branches {
+        let _ = writeln!(text, "{:.12} {}", branch.id, escape_text(&branch.branch));
+    }
+    if arguments.push {
+        let hub_names = session.leaf.push(context)?;
+        let _ = writeln!(text, "acknowledged by {}", hub_names.join(", "));
+        document.insert("acknowledged_by".to_owned(), json!(hub_names));
+    }
+    Ok((document, text, report.warnings))
+}
+
+fn run_export(arguments: &ExportArguments, bridge: Bridge<'_>, context: &Context) -> ApiResult<Outcome> {
+    let branches = &arguments.branches;
+    if let Some(destination) = &arguments.destination {
+        let report =
+            bridge.export_repository(branches, &context.resolve_path(destination)).map_err(convert_error)?;
+        let text = format!(
+            "exported {} and {}",
+            format_count(report.commit_count, "commit"),
+            format_count(report.refs.len(), "ref")
+        );
+        return Ok((to_document(&report), text, report.warnings));
+    }
+    if !context.json {
+        let mut output = BufWriter::with_capacity(STREAM_BUFFER_BYTES, context.get_stdout());
+        let report = bridge.export_stream(branches, &mut output).map_err(convert_error)?;
+        return Ok((Map::new(), String::new(), report.warnings));
+    }
+    let (mut content, mut document) = (JsonContent::default(), Map::new());
+    let result = bridge.export_stream(branches, &mut content).map(|report| document = to_document(&report));
+    content.insert_into(result.map_err(convert_error), "stream", &mut document)?;
+    Ok((document, String::new(), Vec::new()))
+}
+
+fn to_document(report: &impl Serialize) -> Map<String, Value> {
+    serde_json::from_value(json!(report)).expect("a report is a JSON object")
+}
+
+fn convert_error(error: GitError) -> ApiError {
+    let invalid_input = ApiError::new(ErrorCode::InvalidInput, error.to_string());
+    match error {
+        GitError::Stream { line_number, .. } => invalid_input
+            .with_detail("line", line_number)
+            .with_hint("no commit was imported; run the import again with a whole, corrected stream"),
+        GitError::Commit { .. } => {
+            invalid_input.with_hint("no commit was imported; rewrite that commit in git first")
+        }
+        GitError::Process { .. } => invalid_input,
+        GitError::UnknownBranch(_) => ApiError { code: ErrorCode::NotFound, ..invalid_input },
+        GitError::History(error) => error.into(),
+    }
 }

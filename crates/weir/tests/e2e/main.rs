@@ -5,6 +5,7 @@ mod concurrency;
 mod daemon;
 mod deferral;
 mod documentation;
+mod git;
 mod handoff;
 mod http;
 mod scope;

@@ -1,0 +1,182 @@
+//! The mapping between a git commit's metadata and a manifest's header.
+
+use std::collections::BTreeMap;
+
+use bstr::ByteSlice;
+use weir_format::limits::{
+    MAX_AUTHOR_BYTES, MAX_MESSAGE_BYTES, MAX_TIME_MICROSECONDS, MIN_TIME_MICROSECONDS,
+};
+use weir_format::{Id, ManifestHeader};
+use weir_history::{History, HistoryError};
+
+use crate::Result;
+
+/// The commit's header lines after `tree` and `parent`, verbatim.
+const HEADERS_EXTENSION: &str = "git-headers";
+/// The commit's message, if it is not the manifest's.
+const MESSAGE_EXTENSION: &str = "git-message";
+/// Every submodule of the tree, as `COMMIT PATH` and a NUL byte.
+const SUBMODULES_EXTENSION: &str = "git-submodules";
+/// The commit's id in hexadecimal, if it was read from a repository.
+pub const ID_EXTENSION: &str = "git-commit";
+/// Marks a manifest that only gives a branch a head, or closes one. In git it is its parent.
+pub const REF_EXTENSION: &str = "git-ref";
+
+/// The commit id of each submodule, by path.
+pub type Submodules = BTreeMap<Vec<u8>, String>;
+
+/// A git commit without its tree and parents.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct CommitText {
+    /// Header lines from `author` on, each ending in a line feed. A continuation line starts with a space.
+    pub headers: Vec<u8>,
+    pub message: Vec<u8>,
+}
+
+impl CommitText {
+    /// Splits a commit object.
+    pub fn parse_object(object: &[u8]) -> Self {
+        let (headers, message) =
+            object.find(b"\n\n").map_or((object, &[][..]), |end| (&object[..=end], &object[end + 2..]));
+        let is_structural = |line: &&[u8]| line.starts_with(b"tree ") || line.starts_with(b"parent ");
+        let headers = headers.lines_with_terminator().skip_while(is_structural).flatten().copied().collect();
+        Self { headers, message: message.to_vec() }
+    }
+
+    /// Returns what the manifest was imported from, or else what it is exported as.
+    pub fn from_header(header: &ManifestHeader) -> Self {
+        let mut message =
+            header.extensions.get(MESSAGE_EXTENSION).cloned().unwrap_or(header.message.clone().into());
+        if let Some(headers) = header.extensions.get(HEADERS_EXTENSION) {
+            return Self { headers: headers.clone(), message };
+        }
+        // git refuses a NUL byte in a message.
+        message.retain(|&byte| byte != 0);
+        if message.last().is_some_and(|&byte| byte != b'\n') {
+            message.push(b'\n');
+        }
+        let identity = format_identity(&header.author, header.time_microseconds);
+        Self { headers: format!("author {identity}\ncommitter {identity}\n").into(), message }
+    }
+
+    /// Returns a manifest header that holds this commit, without parents or a branch.
+    pub fn to_header(&self, submodules: &Submodules) -> ManifestHeader {
+        let author = self.find_header("author").unwrap_or_default();
+        let author = &author[..author.rfind_byte(b'>').map_or(author.len(), |end| end + 1)];
+        let message = decode_text(&self.message, MAX_MESSAGE_BYTES);
+        let mut extensions = BTreeMap::from([(HEADERS_EXTENSION.to_owned(), self.headers.clone())]);
+        if message.as_bytes() != self.message {
+            extensions.insert(MESSAGE_EXTENSION.to_owned(), self.message.clone());
+        }
+        if !submodules.is_empty() {
+            let entries = submodules.iter().flat_map(|(path, commit)| [commit.as_bytes(), b" ", path, b"\0"]);
+            extensions.insert(SUBMODULES_EXTENSION.to_owned(), entries.flatten().copied().collect());
+        }
+        let (author, time_microseconds) =
+            (decode_text(author.trim(), MAX_AUTHOR_BYTES), self.get_time_microseconds());
+        ManifestHeader { author, time_microseconds, message, extensions, ..ManifestHeader::default() }
+    }
+
+    /// Returns the committer's time, within a manifest's range.
+    pub fn get_time_microseconds(&self) -> i64 {
+        let seconds = self.find_header("committer").and_then(parse_identity_time).unwrap_or(0);
+        i64::try_from(seconds)
+            .unwrap_or(i64::MAX)
+            .saturating_mul(1_000_000)
+            .clamp(MIN_TIME_MICROSECONDS, MAX_TIME_MICROSECONDS)
+    }
+
+    /// Returns the first line of the value of the header `name`.
+    pub fn find_header(&self, name: &str) -> Option<&[u8]> {
+        self.headers.split_str("\n").find_map(|line| line.strip_prefix(name.as_bytes())?.strip_prefix(b" "))
+    }
+
+    /// Appends a header whose value may have several lines.
+    pub fn append_header(&mut self, name: &str, value: &[u8]) {
+        self.headers.extend([name.as_bytes(), b" ", &value.replace("\n", "\n "), b"\n"].concat());
+    }
+}
+
+/// Returns the seconds of `NAME <EMAIL> SECONDS ZONE`, if `identity` has exactly the form that fast-import takes.
+pub fn parse_identity_time(identity: &[u8]) -> Option<u64> {
+    let (name, rest) = identity.split_once_str(" <")?;
+    let (email, date) = rest.split_once_str("> ")?;
+    let (seconds, zone) = date.split_once_str(" ")?;
+    let is_number = |digits: &[u8]| !digits.is_empty() && digits.iter().all(u8::is_ascii_digit);
+    let is_zone = matches!(zone, [b'+' | b'-', digits @ ..] if is_number(digits) && digits.len() < 19);
+    let is_valid = [name, email].iter().all(|text| text.find_byteset(b"<>\0").is_none())
+        && is_number(seconds)
+        && is_zone;
+    seconds.to_str().ok().filter(|_| is_valid)?.parse().ok()
+}
+
+/// Returns a git identity for a weir author, which is `NAME <EMAIL>` or any other text.
+pub fn format_identity(author: &str, time_microseconds: i64) -> String {
+    let (name, email) =
+        author.strip_suffix('>').and_then(|text| text.rsplit_once('<')).unwrap_or((author, ""));
+    let [name, email] = [name, email]
+        .map(|text| text.replace(|character: char| character.is_control() || "<>".contains(character), ""));
+    format!("{} <{email}> {} +0000", name.trim(), time_microseconds.max(0) / 1_000_000)
+}
+
+/// Returns the submodules of an imported manifest. Any other has those of its first parent in git.
+pub fn find_submodules(header: &ManifestHeader) -> Option<Submodules> {
+    let entries = header.extensions.get(SUBMODULES_EXTENSION).map_or(&[][..], Vec::as_slice).split_str("\0");
+    let entries =
+        entries.filter_map(|entry| entry.split_once_str(" ")).filter(|(commit, _)| is_git_id(commit));
+    let entries = entries.filter(|(_, path)| weir_format::validate_path(path).is_ok());
+    is_imported(header)
+        .then(|| entries.map(|(commit, path)| (path.to_vec(), commit.to_str_lossy().into())).collect())
+}
+
+pub fn is_imported(header: &ManifestHeader) -> bool {
+    header.extensions.contains_key(HEADERS_EXTENSION)
+}
+
+/// Returns whether `text` is a SHA-1 or SHA-256 object id.
+pub fn is_git_id(text: &[u8]) -> bool {
+    matches!(text.len(), 40 | 64) && text.iter().all(u8::is_ascii_hexdigit)
+}
+
+/// Returns the manifest that is `id` in git: `id` itself, unless that only stands for a ref.
+pub fn skip_ref_manifests(history: &History, mut id: Id) -> Result<Id> {
+    loop {
+        let manifest = history.read_manifest(id).map_err(|error| match error {
+            HistoryError::NotVisible(id) => HistoryError::HistoryMissing { missing: vec![id] },
+            error => error,
+        })?;
+        let header = manifest.header();
+        match header.parents[..] {
+            [parent]
+                if header.extensions.contains_key(REF_EXTENSION)
+                    && history.diff(Some(parent), Some(id))?.is_empty() =>
+            {
+                id = parent
+            }
+            _ => return Ok(id),
+        }
+    }
+}
+
+/// Returns the parents of `header` in git. Those of a weir merge are sorted by id, so its own branch is put first.
+pub fn list_git_parents(history: &History, header: &ManifestHeader) -> Result<Vec<Id>> {
+    let mut parents = Vec::new();
+    for &parent in &header.parents {
+        let git_parent = skip_ref_manifests(history, parent)?;
+        let is_foreign =
+            !is_imported(header) && history.read_manifest(parent)?.header().branch != header.branch;
+        if parents.iter().all(|&(_, other)| other != git_parent) {
+            parents.push((is_foreign, git_parent));
+        }
+    }
+    parents.sort_by_key(|&(is_foreign, _)| is_foreign);
+    Ok(parents.into_iter().map(|(_, parent)| parent).collect())
+}
+
+/// Decodes UTF-8, or else Latin-1, and cuts the text to `max_bytes`. The exact bytes are kept elsewhere.
+fn decode_text(bytes: &[u8], max_bytes: usize) -> String {
+    let mut text =
+        bytes.to_str().map_or_else(|_| bytes.iter().copied().map(char::from).collect(), str::to_owned);
+    text.truncate(text.floor_char_boundary(max_bytes));
+    text
+}

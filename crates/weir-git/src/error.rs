@@ -1,0 +1,52 @@
+//! The error of an import or an export.
+
+use weir_format::FormatError;
+use weir_history::HistoryError;
+use weir_store::StoreError;
+
+/// The result of an operation in this crate.
+pub type Result<T, E = GitError> = std::result::Result<T, E>;
+
+/// Why an import or an export failed. Only after `History` can an import have made manifests visible.
+#[derive(Debug, thiserror::Error)]
+pub enum GitError {
+    /// The stream is malformed, is cut off, or holds something that weir cannot store.
+    #[error("line {line_number} of the fast-import stream: {reason}")]
+    Stream { line_number: u64, reason: String },
+    /// A commit of a git repository holds something that weir cannot store.
+    #[error("git commit {git_id}: {reason}")]
+    Commit { git_id: String, reason: String },
+    /// An option names a branch that does not exist.
+    #[error("there is no branch {0:?}")]
+    UnknownBranch(String),
+    /// git could not be started, or it failed.
+    #[error("`git {subcommand}` failed: {reason}")]
+    Process { subcommand: String, reason: String },
+    /// Reading or writing the weir repository, or the stream, failed.
+    #[error(transparent)]
+    History(#[from] HistoryError),
+}
+
+impl GitError {
+    pub(crate) fn at_line(line_number: u64, reason: impl ToString) -> Self {
+        Self::Stream { line_number, reason: reason.to_string() }
+    }
+}
+
+impl From<std::io::Error> for GitError {
+    fn from(error: std::io::Error) -> Self {
+        Self::History(error.into())
+    }
+}
+
+impl From<StoreError> for GitError {
+    fn from(error: StoreError) -> Self {
+        Self::History(error.into())
+    }
+}
+
+impl From<FormatError> for GitError {
+    fn from(error: FormatError) -> Self {
+        Self::History(error.into())
+    }
+}

@@ -1,0 +1,40 @@
+//! Export to a fast-import stream or to a git repository.
+
+mod refs;
+mod repository;
+mod writer;
+
+use std::io::Write;
+
+use serde::Serialize;
+use weir_format::Id;
+
+use self::writer::StreamWriter;
+use crate::{Bridge, Result, Warning};
+
+/// What an export did.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct ExportReport {
+    pub commit_count: usize,
+    pub refs: Vec<ExportedRef>,
+    pub warnings: Vec<Warning>,
+}
+
+/// A git ref, and the manifest whose commit it names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct ExportedRef {
+    #[serde(rename = "ref")]
+    pub ref_name: String,
+    pub id: Id,
+}
+
+impl Bridge<'_> {
+    /// Writes the heads of `branches`, or of all branches if that is empty, and their history as a fast-import stream.
+    /// The stream carries no signatures, since git before 2.51 cannot read them.
+    pub fn export_stream(&self, branches: &[String], output: &mut dyn Write) -> Result<ExportReport> {
+        let (refs, mut warnings) = refs::choose_refs(self, branches)?;
+        let commits = StreamWriter::new(self, output).write_stream(&refs, true)?;
+        warnings.extend(commits.iter().filter_map(|commit| commit.loss.clone()));
+        Ok(ExportReport { commit_count: commits.len(), refs, warnings })
+    }
+}

@@ -1,0 +1,166 @@
+//! Writing history as a fast-import stream.
+
+use std::collections::HashMap;
+use std::io::Write;
+use std::rc::Rc;
+
+use bstr::ByteSlice;
+use weir_format::{Id, Kind, Manifest, Reference};
+use weir_history::{get_git_mode, quote_path};
+
+use super::ExportedRef;
+use crate::commit::{
+    CommitText, ID_EXTENSION, Submodules, find_submodules, format_identity, list_git_parents,
+    parse_identity_time,
+};
+use crate::{Bridge, Result, Warning, WarningKind};
+
+/// Every commit is made on this ref. The stream resets it at its end, so git never creates it.
+const TEMPORARY_REF: &str = "refs/weir/export";
+
+/// A commit of the stream.
+pub struct WrittenCommit {
+    pub id: Id,
+    pub mark: usize,
+    /// What the stream cannot say about it.
+    pub loss: Option<Warning>,
+}
+
+pub struct StreamWriter<'a> {
+    bridge: &'a Bridge<'a>,
+    output: &'a mut dyn Write,
+    marks: HashMap<Reference, usize>,
+    submodules: HashMap<Id, Rc<Submodules>>,
+}
+
+impl<'a> StreamWriter<'a> {
+    pub fn new(bridge: &'a Bridge<'a>, output: &'a mut dyn Write) -> Self {
+        Self { bridge, output, marks: HashMap::new(), submodules: HashMap::new() }
+    }
+
+    /// Writes the history of `refs`, and the refs themselves if `sets_refs`. Returns the commits, parents first.
+    pub fn write_stream(mut self, refs: &[ExportedRef], sets_refs: bool) -> Result<Vec<WrittenCommit>> {
+        // Missing history fails here, before any output.
+        let ordered_commits = self.order_commits(refs)?;
+        writeln!(self.output, "feature done\nfeature date-format=raw-permissive")?;
+        let mut commits = Vec::new();
+        for (id, parents) in ordered_commits {
+            commits.push(self.write_commit(&self.bridge.history.read_manifest(id)?, &parents)?);
+            (self.bridge.report_progress)(commits.len() as u64)?;
+        }
+        writeln!(self.output, "reset {TEMPORARY_REF}\n")?;
+        for ExportedRef { ref_name, id } in refs.iter().filter(|_| sets_refs) {
+            writeln!(self.output, "reset {ref_name}\nfrom :{}\n", self.marks[&Reference::manifest(*id)])?;
+        }
+        writeln!(self.output, "done")?;
+        self.output.flush()?;
+        Ok(commits)
+    }
+
+    /// Returns each ancestor of `refs` with its parents in git, after those parents.
+    fn order_commits(&self, refs: &[ExportedRef]) -> Result<Vec<(Id, Vec<Id>)>> {
+        let (mut ordered, mut seen_ids) = (Vec::new(), std::collections::HashSet::new());
+        let mut stack: Vec<(Id, Option<Vec<Id>>)> =
+            refs.iter().rev().map(|exported| (exported.id, None)).collect();
+        while let Some((id, parents)) = stack.pop() {
+            if let Some(parents) = parents {
+                ordered.push((id, parents));
+            } else if seen_ids.insert(id) {
+                let parents =
+                    list_git_parents(self.bridge.history, self.bridge.history.read_manifest(id)?.header())?;
+                stack.push((id, Some(parents.clone())));
+                stack.extend(parents.into_iter().rev().map(|parent| (parent, None)));
+            }
+        }
+        Ok(ordered)
+    }
+
+    fn write_commit(&mut self, manifest: &Manifest, parents: &[Id]) -> Result<WrittenCommit> {
+        let (id, header) = (manifest.id(), manifest.header());
+        let changes = self.bridge.history.diff(parents.first().copied(), Some(id))?;
+        changes.iter().filter_map(|change| change.new).try_for_each(|file| self.write_blob(file.content))?;
+
+        let text = CommitText::from_header(header);
+        let mut carried = CommitText::default();
+        for name in ["author", "committer"] {
+            match text.find_header(name).filter(|identity| parse_identity_time(identity).is_some()) {
+                Some(identity) => carried.append_header(name, identity),
+                None => carried.append_header(
+                    name,
+                    format_identity(&header.author, header.time_microseconds).as_bytes(),
+                ),
+            }
+        }
+        if let Some(encoding) = text.find_header("encoding") {
+            carried.append_header("encoding", encoding);
+        }
+        let mark = self.assign_mark(Reference::manifest(id));
+        if parents.is_empty() {
+            writeln!(self.output, "reset {TEMPORARY_REF}")?;
+        }
+        writeln!(self.output, "commit {TEMPORARY_REF}\nmark :{mark}")?;
+        self.output.write_all(&carried.headers)?;
+        writeln!(self.output, "data {}", text.message.len())?;
+        self.output.write_all(&[&text.message, &b"\n"[..]].concat())?;
+        for (index, parent) in parents.iter().enumerate() {
+            let command = if index == 0 { "from" } else { "merge" };
+            writeln!(self.output, "{command} :{}", self.marks[&Reference::manifest(*parent)])?;
+        }
+
+        // Deletions come first, because `D` also removes a directory that has taken a file's place.
+        let old_submodules =
+            parents.first().map(|parent| self.submodules[parent].clone()).unwrap_or_default();
+        let submodules = find_submodules(header).map_or(old_submodules.clone(), Rc::new);
+        let deleted_files = changes.iter().filter(|change| change.new.is_none()).map(|change| &change.path);
+        for path in deleted_files.chain(old_submodules.keys().filter(|path| !submodules.contains_key(*path)))
+        {
+            writeln!(self.output, "D {}", quote_path(path))?;
+        }
+        for (path, commit) in
+            submodules.iter().filter(|&(path, commit)| old_submodules.get(path) != Some(commit))
+        {
+            writeln!(self.output, "M 160000 {commit} {}", quote_path(path))?;
+        }
+        for (path, file) in changes.iter().filter_map(|change| Some((&change.path, change.new?))) {
+            writeln!(
+                self.output,
+                "M {} :{} {}",
+                get_git_mode(file.mode),
+                self.marks[&file.content],
+                quote_path(path)
+            )?;
+        }
+        writeln!(self.output)?;
+        self.submodules.insert(id, submodules);
+
+        let loss = (carried.headers != text.headers).then(|| {
+            let name = header.extensions.get(ID_EXTENSION).map_or(id.to_string(), |git_id| git_id.to_str_lossy().into());
+            let message = "a stream cannot carry all its headers, so its id changes; an export to a repository keeps them";
+            Warning::new(WarningKind::Signature, name, message)
+        });
+        Ok(WrittenCommit { id, mark, loss })
+    }
+
+    fn write_blob(&mut self, content: Reference) -> Result<()> {
+        if self.marks.contains_key(&content) {
+            return Ok(());
+        }
+        let (history, mark) = (self.bridge.history, self.assign_mark(content));
+        let blob = (content.kind == Kind::Blob).then(|| history.read_blob(content.id)).transpose()?;
+        let length = blob
+            .as_ref()
+            .map_or_else(|| history.compute_content_length(content), |blob| Ok(blob.len() as u64))?;
+        writeln!(self.output, "blob\nmark :{mark}\ndata {length}")?;
+        match blob {
+            Some(blob) => self.output.write_all(&blob)?,
+            None => drop(history.copy_content(content, self.output)?),
+        }
+        Ok(writeln!(self.output)?)
+    }
+
+    fn assign_mark(&mut self, reference: Reference) -> usize {
+        let mark = self.marks.len() + 1;
+        self.marks.insert(reference, mark);
+        mark
+    }
+}

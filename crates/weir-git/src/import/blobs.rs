@@ -1,0 +1,89 @@
+//! Storing a stream's blobs as deltas.
+//!
+//! A stream gives a blob before the commit that gives its path, so a blob waits in memory until then.
+
+use std::collections::HashSet;
+use std::io::Read;
+
+use bytes::Bytes;
+use lru::LruCache;
+use weir_format::limits::MAX_BLOB_BYTES;
+use weir_format::{Artifact, Id, Kind, Record, Reference};
+use weir_history::{History, RecordSink};
+
+use crate::Result;
+
+/// Past this, the oldest waiting blob is stored whole.
+const MAX_WAITING_BYTES: usize = 256 << 20;
+/// Past this, the least recently changed path forgets its content, and its next version is stored whole.
+const MAX_BASE_BYTES: usize = 256 << 20;
+
+pub struct BlobWriter<'a> {
+    history: &'a History,
+    sink: &'a dyn RecordSink,
+    waiting_blobs: LruCache<Id, Bytes>,
+    waiting_bytes: usize,
+    /// The last stored blob of each path.
+    bases: LruCache<Vec<u8>, (Id, Bytes)>,
+    base_bytes: usize,
+    written_ids: HashSet<Id>,
+}
+
+impl<'a> BlobWriter<'a> {
+    pub fn new(history: &'a History, sink: &'a dyn RecordSink) -> Self {
+        let (waiting_blobs, bases) = (LruCache::unbounded(), LruCache::unbounded());
+        Self {
+            history,
+            sink,
+            waiting_blobs,
+            waiting_bytes: 0,
+            bases,
+            base_bytes: 0,
+            written_ids: HashSet::new(),
+        }
+    }
+
+    /// Reads a file of `length` bytes. It is stored at the latest when [`BlobWriter::assign_path`] names it.
+    pub fn read_file(&mut self, source: &mut dyn Read, length: u64) -> Result<Reference> {
+        if length > MAX_BLOB_BYTES as u64 {
+            return Ok(self.history.write_file(source, None, self.sink)?);
+        }
+        let mut content = vec![0; length as usize];
+        source.read_exact(&mut content)?;
+        let id = Id::compute(Kind::Blob, &content);
+        if self.waiting_blobs.put(id, content.into()).is_none() {
+            self.waiting_bytes += length as usize;
+        }
+        while self.waiting_bytes > MAX_WAITING_BYTES
+            && let Some((id, content)) = self.waiting_blobs.pop_lru()
+        {
+            self.write_blob(id, content, None)?;
+        }
+        Ok(Reference::blob(id))
+    }
+
+    pub fn assign_path(&mut self, content: Reference, path: &[u8]) -> Result<()> {
+        let Some(bytes) = self.waiting_blobs.pop(&content.id) else { return Ok(()) };
+        self.base_bytes += bytes.len();
+        let base = self.bases.put(path.to_vec(), (content.id, bytes.clone()));
+        self.base_bytes -= base.as_ref().map_or(0, |(_, base)| base.len());
+        while self.base_bytes > MAX_BASE_BYTES
+            && let Some((_, (_, evicted))) = self.bases.pop_lru()
+        {
+            self.base_bytes -= evicted.len();
+        }
+        self.write_blob(content.id, bytes, base)
+    }
+
+    fn write_blob(&mut self, id: Id, content: Bytes, base: Option<(Id, Bytes)>) -> Result<()> {
+        self.waiting_bytes -= content.len();
+        if !self.written_ids.insert(id) || self.history.repository().contains_artifact(Reference::blob(id))? {
+            return Ok(());
+        }
+        let artifact = Artifact::Blob { id, content };
+        Ok(self.sink.write_record(match base {
+            Some((base_id, base)) => Record::from_artifact_with_base(&artifact, base_id, &base),
+            None => Record::from_artifact(&artifact),
+        })?)
+    }
+}

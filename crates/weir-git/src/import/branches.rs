@@ -1,0 +1,120 @@
+//! Giving each commit a branch, and each git branch one head.
+
+use std::collections::BTreeMap;
+
+use weir_format::limits::MAX_BRANCH_BYTES;
+use weir_format::{Id, Manifest, ManifestHeader, validate_branch};
+use weir_history::RecordSink;
+
+use super::{ImportOptions, ImportedBranch, ParsedStream, Revision};
+use crate::commit::{REF_EXTENSION, skip_ref_manifests};
+use crate::{Bridge, GitError, Result, Warning, WarningKind};
+
+/// These branches claim their commits first, in this order.
+const MAINLINE_BRANCHES: [&str; 3] = ["main", "master", "trunk"];
+
+pub struct BranchPlan {
+    /// The branch of each parsed commit.
+    pub commit_branches: Vec<String>,
+    pub tips: BTreeMap<String, Revision>,
+}
+
+/// Returns the name of the branch `ref_name`, unless it is another kind of ref.
+pub fn find_branch_name(ref_name: &str) -> Option<&str> {
+    ref_name.strip_prefix("refs/heads/").or((!ref_name.starts_with("refs/")).then_some(ref_name))
+}
+
+/// Each branch claims the unclaimed first-parent chain of its tip. Any other commit takes the branch of its newest
+/// child, so that it is no head, or else the name of the ref that the stream made it on.
+pub fn assign_branches(stream: &mut ParsedStream, options: &ImportOptions) -> Result<BranchPlan> {
+    let ParsedStream { commits, refs, warnings } = stream;
+    let has_branch = |name: &str| refs.keys().any(|ref_name| find_branch_name(ref_name) == Some(name));
+    if let Some(name) = options.main_branch.as_deref().filter(|name| !has_branch(name)) {
+        return Err(GitError::UnknownBranch(name.to_owned()));
+    }
+    let mut to_branch = |ref_name: &str| {
+        let name = find_branch_name(ref_name).unwrap_or(ref_name.trim_start_matches("refs/"));
+        let branch = match options.main_branch.as_deref() {
+            Some(main_branch) if name == main_branch => return "main".to_owned(),
+            Some(_) if name == "main" => "git-main".to_owned(),
+            _ if validate_branch(name).is_ok() => return name.to_owned(),
+            _ => {
+                let printable =
+                    name.replace(|character: char| character == ' ' || character.is_ascii_control(), "_");
+                let hash = Id::compute(weir_format::Kind::Blob, name.as_bytes());
+                format!("{}_{hash:.8}", &printable[..printable.floor_char_boundary(MAX_BRANCH_BYTES - 9)])
+            }
+        };
+        warnings.insert(Warning::new(WarningKind::Branch, name, format!("renamed to {branch}")));
+        branch
+    };
+    let branch_refs = refs.iter().filter(|(ref_name, _)| find_branch_name(ref_name).is_some());
+    let tips: BTreeMap<String, Revision> =
+        branch_refs.filter_map(|(ref_name, &target)| Some((to_branch(ref_name), target?))).collect();
+
+    let mut branches: Vec<Option<String>> = vec![None; commits.len()];
+    let mainline_tips = MAINLINE_BRANCHES.into_iter().filter_map(|name| tips.get_key_value(name));
+    for (branch, &tip) in mainline_tips.chain(&tips) {
+        let mut revision = Some(tip);
+        while let Some(Revision::Parsed(index)) = revision
+            && branches[index].is_none()
+        {
+            branches[index] = Some(branch.clone());
+            revision = commits[index].parents.first().copied();
+        }
+    }
+    for (index, commit) in commits.iter().enumerate().rev() {
+        let branch = branches[index].get_or_insert_with(|| to_branch(&commit.ref_name)).clone();
+        for &parent in &commit.parents {
+            if let Revision::Parsed(parent_index) = parent {
+                branches[parent_index].get_or_insert_with(|| branch.clone());
+            }
+        }
+    }
+    Ok(BranchPlan { commit_branches: branches.into_iter().flatten().collect(), tips })
+}
+
+/// Gives each branch a head at its visible tip, and closes its older heads that the tip descends from. A head that
+/// the tip does not descend from stays open: it is work that git lacks.
+pub fn update_heads(
+    bridge: &Bridge<'_>,
+    tips: BTreeMap<String, Id>,
+    sink: &dyn RecordSink,
+) -> Result<Vec<ImportedBranch>> {
+    let history = bridge.history;
+    let write_ref_manifest = |parent: Id, branch: &str, closed: bool| -> Result<Id> {
+        let header = ManifestHeader {
+            parents: vec![parent],
+            closed,
+            branch: branch.to_owned(),
+            author: "weir".to_owned(),
+            time_microseconds: history.read_manifest(parent)?.header().time_microseconds,
+            message: if closed {
+                "Close a head that git has moved past".to_owned()
+            } else {
+                format!("Point {branch} at a git commit")
+            },
+            extensions: [(REF_EXTENSION.to_owned(), Vec::new())].into(),
+            ..ManifestHeader::default()
+        };
+        let manifest: Manifest = history.build_manifest(header, Some(parent), [])?;
+        if !bridge.store.is_visible(manifest.id())? {
+            sink.write_manifest(&manifest)?;
+        }
+        Ok(manifest.id())
+    };
+    let mut branches = Vec::new();
+    for (branch, tip) in tips {
+        let is_on_branch = history.read_manifest(tip)?.header().branch == branch;
+        let id = if is_on_branch { tip } else { write_ref_manifest(tip, &branch, false)? };
+        for head in bridge.list_heads(Some(&branch), true)?.into_iter().filter(|head| head.id != id) {
+            let commit = skip_ref_manifests(history, head.id)?;
+            if history.find_merge_bases(commit, tip).is_ok_and(|bases| bases == [commit]) {
+                write_ref_manifest(head.id, &branch, true)?;
+            }
+        }
+        branches.push(ImportedBranch { branch, id });
+    }
+    sink.flush()?;
+    Ok(branches)
+}

@@ -1,0 +1,132 @@
+//! Building the manifest of each parsed commit, or finding the one that it already is.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use weir_format::{Id, Manifest, ManifestHeader, escape_path};
+use weir_history::{HistoryError, Tree};
+
+use super::draft::{Draft, Snapshot};
+use super::existing::ExistingCommits;
+use super::{Commit, ParsedStream, Revision};
+use crate::commit::{ID_EXTENSION, find_submodules, list_git_parents};
+use crate::{Bridge, GitError, Result, Warning, WarningKind};
+
+#[derive(Default)]
+pub struct BuiltManifests {
+    /// The manifest of each parsed commit.
+    pub ids: Vec<Id>,
+    /// Those that are not stored yet, parents first.
+    pub new_manifests: Vec<Manifest>,
+}
+
+/// Consumes the commits of `stream`, whose branches are `branches`.
+pub fn build_manifests(
+    bridge: &Bridge<'_>,
+    stream: &mut ParsedStream,
+    branches: &[String],
+    existing: &ExistingCommits,
+    has_trusted_ids: bool,
+) -> Result<BuiltManifests> {
+    let commits = std::mem::take(&mut stream.commits);
+    let mut builder = Builder {
+        bridge,
+        existing,
+        snapshots: Vec::new(),
+        new_ids: BTreeSet::new(),
+        built: BuiltManifests::default(),
+        warnings: &mut stream.warnings,
+    };
+    for (mut commit, branch) in commits.into_iter().zip(branches) {
+        commit.git_id = commit.git_id.filter(|_| has_trusted_ids);
+        let (line_number, git_id) = (commit.line_number, commit.git_id.clone());
+        builder.add_commit(commit, branch).map_err(|error| match (error, git_id) {
+            (GitError::History(HistoryError::Format(error)), None) => GitError::at_line(line_number, error),
+            (GitError::History(HistoryError::Format(error)), Some(git_id)) => {
+                GitError::Commit { git_id, reason: error.to_string() }
+            }
+            (error, _) => error,
+        })?;
+    }
+    Ok(builder.built)
+}
+
+struct Builder<'a> {
+    bridge: &'a Bridge<'a>,
+    existing: &'a ExistingCommits,
+    snapshots: Vec<Snapshot>,
+    new_ids: BTreeSet<Id>,
+    built: BuiltManifests,
+    warnings: &'a mut BTreeSet<Warning>,
+}
+
+impl Builder<'_> {
+    fn add_commit(&mut self, commit: Commit, branch: &str) -> Result<()> {
+        let (mut parents, mut parent_snapshots) = (Vec::new(), Vec::new());
+        for &revision in &commit.parents {
+            let (id, snapshot) = match revision {
+                Revision::Parsed(index) => (self.built.ids[index], self.snapshots[index].clone()),
+                Revision::Existing(id) => (id, self.load_snapshot(id)?),
+            };
+            if parents.contains(&id) {
+                let name = commit.git_id.clone().unwrap_or(format!("at line {}", commit.line_number));
+                let message = "a repeated parent is kept once, so the commit is exported with another id";
+                self.warnings.insert(Warning::new(WarningKind::Commit, name, message));
+            } else {
+                parents.push(id);
+                parent_snapshots.push(snapshot);
+            }
+        }
+        let base = parent_snapshots.first().cloned().unwrap_or_default();
+        let mut draft = Draft::new(base.clone());
+        for (line_number, operation) in commit.operations {
+            draft.apply_operation(operation).map_err(|reason| GitError::at_line(line_number, reason))?;
+        }
+        let Snapshot { tree, submodules } = draft.finish()?;
+        for path in submodules.keys().filter(|path| !base.submodules.contains_key(*path)) {
+            let message = "its commit id is kept for export, but checkouts do not have it";
+            self.warnings.insert(Warning::new(WarningKind::Submodule, escape_path(path), message));
+        }
+
+        for &id in self.existing.find_by_text(&commit.text) {
+            let stored_tree = self.bridge.history.load_tree(id)?;
+            let header = stored_tree.layers()[0].header();
+            if list_git_parents(self.bridge.history, header).is_ok_and(|stored| stored == parents)
+                && *find_submodules(header).as_ref().unwrap_or(&base.submodules) == *submodules
+                && stored_tree.diff(&tree).is_empty()
+            {
+                self.built.ids.push(id);
+                self.snapshots.push(Snapshot { tree: stored_tree, submodules });
+                return Ok(());
+            }
+        }
+
+        let mut header =
+            ManifestHeader { parents, branch: branch.to_owned(), ..commit.text.to_header(&submodules) };
+        header.extensions.extend(commit.git_id.map(|git_id| (ID_EXTENSION.to_owned(), git_id.into())));
+        let parent_trees: Vec<Tree> = parent_snapshots.into_iter().map(|snapshot| snapshot.tree).collect();
+        let manifest = tree.build_manifest(header, &parent_trees)?;
+        let tree =
+            parent_trees.iter().chain([&Tree::default()]).find_map(|parent| parent.derive_tree(&manifest));
+        self.snapshots
+            .push(Snapshot { tree: tree.expect("the baseline is in a parent's chain"), submodules });
+        self.built.ids.push(manifest.id());
+        if self.new_ids.insert(manifest.id()) {
+            self.built.new_manifests.push(manifest);
+        }
+        Ok(())
+    }
+
+    fn load_snapshot(&self, id: Id) -> Result<Snapshot> {
+        let history = self.bridge.history;
+        let (mut ancestor, mut submodules) = (Some(id), None);
+        while let (Some(id), None) = (ancestor, &submodules) {
+            let manifest = history.read_manifest(id)?;
+            submodules = find_submodules(manifest.header());
+            if submodules.is_none() {
+                ancestor = list_git_parents(history, manifest.header())?.first().copied();
+            }
+        }
+        Ok(Snapshot { tree: history.load_tree(id)?, submodules: Rc::new(submodules.unwrap_or_default()) })
+    }
+}

@@ -1,0 +1,33 @@
+//! What an import or an export could not keep as it was.
+
+use serde::Serialize;
+
+/// One thing that was left out or changed.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct Warning {
+    pub kind: WarningKind,
+    /// The tag, ref, path or commit.
+    pub name: String,
+    /// What happened to it.
+    pub message: String,
+}
+
+/// The type of the thing that a [`Warning`] names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WarningKind {
+    Tag,
+    /// A ref that is neither a branch nor a tag, such as notes.
+    Ref,
+    Branch,
+    Submodule,
+    /// A signature or another commit header that a fast-import stream cannot carry.
+    Signature,
+    Commit,
+}
+
+impl Warning {
+    pub(crate) fn new(kind: WarningKind, name: impl ToString, message: impl Into<String>) -> Self {
+        Self { kind, name: name.to_string(), message: message.into() }
+    }
+}

@@ -1,0 +1,6 @@
+//! Tests of import and export against stock git.
+
+mod bad_streams;
+mod repositories;
+mod round_trip;
+mod support;

@@ -1,0 +1,142 @@
+//! Incremental imports, signatures, refs, and weir's own manifests in git.
+
+use weir_format::{Entry, FileState, Id, ManifestHeader, Mode};
+use weir_git::{GitError, ImportOptions, Warning, WarningKind};
+use weir_history::RecordSink;
+
+use crate::support::{Git, Leaf, format_commit};
+
+fn list_names(warnings: &[Warning]) -> Vec<(WarningKind, &str)> {
+    warnings.iter().map(|warning| (warning.kind, warning.name.as_str())).collect()
+}
+
+fn commit_file(leaf: &Leaf, branch: &str, parents: &[Id], path: &str) -> Id {
+    let content = leaf.history.write_file(path.as_bytes(), None, &leaf.sink).unwrap();
+    let header = ManifestHeader {
+        parents: parents.to_vec(),
+        branch: branch.to_owned(),
+        author: "agent <7>\n".to_owned(),
+        time_microseconds: 1_700_000_000_123_456,
+        message: format!("Add {path}"),
+        ..ManifestHeader::default()
+    };
+    let entry = Entry { path: path.as_bytes(), file: Some(FileState { mode: Mode::File, content }) };
+    let manifest = leaf.history.build_manifest(header, parents.first().copied(), [entry]).unwrap();
+    leaf.sink.write_manifest(&manifest).unwrap();
+    leaf.sink.flush().unwrap();
+    manifest.id()
+}
+
+#[test]
+fn signed_and_malformed_commits_keep_their_ids_in_a_repository() {
+    let git = Git::from_stream(format_commit("main", 1, ""));
+    let tree = git.run(&["rev-parse", "main^{tree}"], "");
+    let signature = "gpgsig -----BEGIN PGP SIGNATURE-----\n \n abc\n -----END PGP SIGNATURE-----\n";
+    let headers = [
+        format!("author A <a> 2 +0000\ncommitter A <a> 2 +0000\n{signature}"),
+        "author no address\ncommitter A <a> 3 +051800\n".to_owned(),
+    ];
+    let mut special_ids = headers.map(|headers| {
+        let object =
+            format!("tree {tree}\nparent {}\n{headers}\nMessage\n", git.run(&["rev-parse", "main"], ""));
+        let id = git.run(&["hash-object", "-w", "-t", "commit", "--literally", "--stdin"], object);
+        git.run(&["update-ref", "refs/heads/main", &id], "");
+        id
+    });
+    git.import_stream(format_commit("main", 4, "from refs/heads/main^0\n"));
+    let leaf = Leaf::new();
+    assert_eq!(leaf.import_repository(&git).warnings, []);
+    let (exported, report) = leaf.export_repository();
+    assert_eq!((exported.list_branches(), report.warnings), (git.list_branches(), vec![]));
+    let (exported, report) = leaf.export_stream();
+    assert_eq!(
+        list_names(&report.warnings),
+        special_ids.each_mut().map(|id| (WarningKind::Signature, id.as_str()))
+    );
+    assert_eq!(exported.run(&["rev-parse", "main^{tree}"], ""), git.run(&["rev-parse", "main^{tree}"], ""));
+}
+
+#[test]
+fn later_imports_add_only_new_commits_however_refs_move() {
+    for uses_stream in [false, true] {
+        let (git, leaf) = (Git::from_stream(""), Leaf::new());
+        let steps = [
+            (format_commit("main", 1, "") + &format_commit("feature", 2, "from :1\n"), 2),
+            (format_commit("feature", 3, "from refs/heads/feature^0\n"), 1),
+            ("reset refs/heads/main\nfrom refs/heads/feature^0\n".to_owned(), 0),
+            (format_commit("main", 4, "from refs/heads/main^0\n"), 1),
+            (String::new(), 0),
+        ];
+        for (stream, imported_count) in steps {
+            git.import_stream(stream);
+            let report = match uses_stream {
+                true => leaf.import_stream(git.run(&["fast-export", "--all"], "") + "\n").unwrap(),
+                false => leaf.import_repository(&git),
+            };
+            assert_eq!(report.imported_count, imported_count);
+            assert_eq!(leaf.list_open_branches(), ["feature", "main"]);
+            assert_eq!(leaf.export_stream().0.run(&["for-each-ref"], ""), git.list_branches());
+        }
+    }
+}
+
+#[test]
+fn tags_notes_other_refs_and_submodules_are_listed_by_name() {
+    let submodule = format!("M 160000 {:040} vendor/library\n", 1);
+    let git = Git::from_stream(
+        format_commit("master", 1, &submodule)
+            + &format_commit("released", 2, "from :1\n").replace("heads/released", "tags/only")
+            + "tag v1\nfrom :1\ntagger A <a> 1 +0000\ndata 0\nreset refs/remotes/origin/x\nfrom :1\n\
+               commit refs/notes/commits\ncommitter A <a> 1 +0000\ndata 0\nN inline :1\ndata 4\nnote\n",
+    );
+    let expected = [
+        (WarningKind::Tag, "only"),
+        (WarningKind::Tag, "v1"),
+        (WarningKind::Ref, "refs/notes/commits"),
+        (WarningKind::Ref, "refs/remotes/origin/x"),
+        (WarningKind::Submodule, "vendor/library"),
+    ];
+    let (leaf, options) = (Leaf::new(), ImportOptions { main_branch: Some("master".to_owned()) });
+    let report = leaf.get_bridge().import_repository(git.0.path(), &options, &leaf.sink).unwrap();
+    assert_eq!(list_names(&report.warnings), expected);
+    assert_eq!(leaf.list_open_branches(), ["main", "tags/only"]);
+    let report = Leaf::new().import_stream(git.run(&["fast-export", "--all"], "") + "\n").unwrap();
+    assert_eq!(list_names(&report.warnings), expected);
+
+    git.import_stream(format_commit("master", 3, "from refs/heads/master^0\n"));
+    let report = leaf.get_bridge().import_repository(git.0.path(), &options, &leaf.sink).unwrap();
+    assert_eq!((report.imported_count, report.existing_count), (1, 2));
+    assert_eq!(leaf.export_stream().0.run(&["rev-parse", "main"], ""), git.run(&["rev-parse", "master"], ""));
+}
+
+#[test]
+fn work_goes_from_weir_to_git_and_back_without_duplicates() {
+    let leaf = Leaf::new();
+    let root = commit_file(&leaf, "main", &[], "root");
+    for (branch, path) in [("main", "first"), ("main", "second"), ("main/below", "third"), ("a..b", "fourth")]
+    {
+        commit_file(&leaf, branch, &[root], path);
+    }
+    let (git, report) = leaf.export_repository();
+    assert_eq!(
+        list_names(&report.warnings),
+        ["a..b", "main", "main/below"].map(|name| (WarningKind::Branch, name))
+    );
+    assert_eq!(git.run(&["rev-list", "--all", "--count"], ""), "5");
+    git.run(&["fsck", "--strict"], "");
+
+    git.import_stream(format_commit("main", 1, "from refs/heads/main^0\n"));
+    let error = leaf.get_bridge().export_repository(&[], git.0.path()).unwrap_err();
+    assert!(matches!(error, GitError::Process { .. }), "an export must not discard git's commit: {error}");
+    let report = leaf.import_repository(&git);
+    assert_eq!((report.imported_count, report.existing_count), (1, 2));
+}
+
+#[test]
+fn a_directory_that_is_no_repository_is_refused_even_inside_one() {
+    let (git, leaf) = (Git::from_stream(format_commit("main", 1, "")), Leaf::new());
+    for path in ["hooks", "absent"].map(|name| git.0.path().join(name)) {
+        let result = leaf.get_bridge().import_repository(&path, &ImportOptions::default(), &leaf.sink);
+        assert!(matches!(result, Err(GitError::Process { .. })));
+    }
+}

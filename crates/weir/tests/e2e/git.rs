@@ -1,0 +1,86 @@
+//! `git import` and `git export` against a running cluster. The crate weir-git tests the conversion in depth.
+
+use std::path::Path;
+use std::process::Command;
+
+use crate::support::{Cluster, CommandExt};
+
+fn run_git(directory: &Path, arguments: &[&str], input: &[u8]) -> String {
+    std::fs::create_dir_all(directory).unwrap();
+    let mut command = Command::new("git");
+    command.current_dir(directory).args(arguments).env("GIT_CONFIG_GLOBAL", "/dev/null");
+    command.run_with_input(input).expect_success()
+}
+
+/// Imports `stream` into a new git repository, and returns the id of `main`.
+fn create_repository(directory: &Path, stream: &[u8]) -> String {
+    run_git(directory, &["init", "--quiet", "--bare"], b"");
+    run_git(directory, &["fast-import", "--quiet"], stream);
+    run_git(directory, &["rev-parse", "main"], b"")
+}
+
+/// Each commit rewrites a file of 100 KB, so that delta chains span several writes of the leaf.
+fn build_stream() -> String {
+    let format_commit = |number: usize| {
+        let content = format!("version {number:03}\n{}", "unchanged\n".repeat(10_000));
+        let header = format!("commit refs/heads/main\ncommitter A <a@example.com> {number} +0100\ndata 0\n");
+        format!("{header}M 644 inline file\ndata {}\n{content}\n", content.len())
+    };
+    (1..=100).map(format_commit).collect()
+}
+
+#[test]
+fn s4_a_cut_import_shows_nothing_and_a_repeated_one_reaches_another_agent_once() {
+    let cluster = Cluster::start(3);
+    let [importer, reader] = ["importer", "reader"].map(|name| cluster.clone_agent(name, &[]));
+    let stream = build_stream();
+    let import = |stream: &str| {
+        importer.build_command(&["--json", "git", "import", "-", "--push"]).run_with_input(stream.as_bytes())
+    };
+
+    import(&stream[..stream.len() * 3 / 5 + 5_000]).expect_error(1, "invalid_input");
+    assert_eq!(importer.run_json(&["status"])["visible_count"], 0);
+    assert_eq!(import(&stream).expect_json()["imported_count"], 100);
+    let digest = importer.run_json(&["status"])["visible_digest"].clone();
+    let report = import(&stream).expect_json();
+    assert_eq!((&report["imported_count"], &report["existing_count"]), (&0.into(), &100.into()));
+
+    reader.run_json(&["wait", report["branches"][0]["id"].as_str().unwrap()]);
+    reader.run_json(&["checkout", "main"]);
+    assert!(reader.read_file("file").starts_with("version 100\n"));
+    assert_eq!(reader.run_json(&["status"])["visible_digest"], digest);
+    let exported = reader.run(&["git", "export"]).stdout;
+    assert_eq!(reader.run_json(&["git", "export"])["stream"].as_str().map(str::as_bytes), Some(&*exported));
+    let root = cluster.get_root();
+    assert_eq!(
+        create_repository(&root.join("copy"), &exported),
+        create_repository(&root.join("original"), stream.as_bytes())
+    );
+}
+
+#[test]
+fn an_agents_commit_on_imported_history_fast_forwards_the_git_repository() {
+    let cluster = Cluster::start(3);
+    let (agent, directory) = (cluster.clone_agent("agent", &[]), cluster.get_root().join("original"));
+    let original_id = create_repository(
+        &directory,
+        (build_stream() + "reset refs/tags/v1\nfrom refs/heads/main\n").as_bytes(),
+    );
+    let path = directory.to_str().unwrap();
+    let outcome = agent.run(&["git", "import", path]);
+    assert!(
+        outcome.expect_success().starts_with("imported 100 commits")
+            && outcome.stderr.contains("warning: tag v1")
+    );
+
+    agent.run_json(&["checkout", "main"]);
+    agent.write_file("new", "from weir\n");
+    agent.commit_and_push("Add a file");
+    assert_eq!(agent.run_json(&["git", "export", path])["commit_count"], 101);
+    assert_eq!(run_git(&directory, &["rev-parse", "main^"], b""), original_id);
+    assert_eq!(run_git(&directory, &["show", "main:new"], b""), "from weir\n");
+    assert_eq!(agent.run_json(&["git", "import", path])["imported_count"], 0);
+
+    agent.try_json(&["git", "import", cluster.get_root().to_str().unwrap()]).expect_error(1, "invalid_input");
+    agent.try_json(&["git", "export", "--branch", "absent"]).expect_error(1, "not_found");
+}
