@@ -52,6 +52,13 @@ pub fn validate_hubs(hubs: &[HubAddress]) -> Result<(), NodeError> {
     Ok(())
 }
 
+/// Returns `members`, with the address from `known_hubs` wherever that lists the same name.
+pub fn keep_known_addresses(members: Vec<HubAddress>, known_hubs: &[HubAddress]) -> Vec<HubAddress> {
+    let find_known =
+        |member: HubAddress| known_hubs.iter().find(|hub| hub.name == member.name).cloned().unwrap_or(member);
+    members.into_iter().map(find_known).collect()
+}
+
 /// A hub's name is a DNS label, because it is part of the identity in its certificate.
 fn is_valid_hub_name(name: &str) -> bool {
     (1..=MAX_HUB_NAME_BYTES).contains(&name.len())

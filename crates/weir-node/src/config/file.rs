@@ -13,6 +13,7 @@ use toml_edit::{DocumentMut, Item, Table};
 use weir_format::limits::MAX_CONFIG_FILE_BYTES;
 use weir_sync::HubAddress;
 
+use super::address::keep_known_addresses;
 use crate::error::{IoContext, NodeError};
 use crate::files::write_private_file;
 
@@ -42,13 +43,20 @@ pub(crate) fn save_toml<T: Serialize>(path: &Path, comment: &str, value: &T) -> 
     write_private_file(path, format!("# {comment}\n{text}").as_bytes())
 }
 
-/// Replaces the `hubs` of the client or hub configuration at `path`, and keeps the rest as it was written.
-pub fn replace_configured_hubs(path: &Path, hubs: &[HubAddress]) -> Result<(), NodeError> {
+/// Makes `members` the `hubs` of the client or hub configuration at `path`. The rest of the file stays as it was
+/// written, and so do the addresses of hubs that it already lists, which may lead through a gateway.
+pub fn update_configured_hubs(path: &Path, members: &[HubAddress]) -> Result<(), NodeError> {
+    #[derive(Deserialize)]
+    struct Configured {
+        hubs: Vec<HubAddress>,
+    }
+    let configured: Configured = load_toml(path, |_| Ok(()))?;
     let mut document: DocumentMut = read_text(path)?.parse().map_err(|error: toml_edit::TomlError| {
         NodeError::InvalidConfig { path: path.to_owned(), reason: error.message().to_owned() }
     })?;
-    let build_table = |hub: &HubAddress| Table::from_iter([("name", &hub.name), ("address", &hub.address)]);
-    document["hubs"] = Item::ArrayOfTables(hubs.iter().map(build_table).collect());
+    let build_table = |hub: HubAddress| Table::from_iter([("name", hub.name), ("address", hub.address)]);
+    let hubs = keep_known_addresses(members.to_vec(), &configured.hubs);
+    document["hubs"] = Item::ArrayOfTables(hubs.into_iter().map(build_table).collect());
     write_private_file(path, document.to_string().as_bytes())
 }
 

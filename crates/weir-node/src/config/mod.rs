@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 use weir_format::Id;
 use weir_sync::{HubAddress, Scope, Token};
 
-pub use address::{parse_address, validate_hubs};
-pub use file::replace_configured_hubs;
+pub use address::{keep_known_addresses, parse_address, validate_hubs};
+pub use file::update_configured_hubs;
 
 use crate::certificates::{CertifiedKey, parse_hub_name};
 use crate::error::{IoContext, NodeError};

@@ -85,6 +85,22 @@ fn inconsistent_hub_config_is_refused() {
 }
 
 #[test]
+fn updating_the_hubs_keeps_comments_and_edited_addresses() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("client.toml");
+    generate_configs().1.save(&path).unwrap();
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(&path, text.replace("127.0.0.1:1", "gateway:1").replace("token =", "# Ours.\ntoken ="))
+        .unwrap();
+    update_configured_hubs(&path, &[build_hub("a", "127.0.0.1:1"), build_hub("c", "host:3")]).unwrap();
+    assert_eq!(
+        ClientConfig::load(&path).unwrap().hubs,
+        [build_hub("a", "gateway:1"), build_hub("c", "host:3")]
+    );
+    assert!(fs::read_to_string(&path).unwrap().contains("# Ours.\ntoken ="));
+}
+
+#[test]
 fn invalid_hub_lists_are_refused() {
     for (name, address, expected) in [
         ("a", "host:2", "two hubs have the name"),

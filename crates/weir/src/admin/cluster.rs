@@ -16,6 +16,7 @@ use super::status::{ClusterStatus, HubState, map_hubs, report_hub};
 use crate::context::Context;
 
 const DEFAULT_HUB_COUNT: usize = 3;
+pub(super) const CONTINUE_HINT: &str = "the hubs continue by themselves; run the same command again to keep waiting";
 
 /// The subcommands of `cluster`.
 #[derive(Debug, Subcommand)]
@@ -70,7 +71,7 @@ pub struct RemovalArguments {
     name: String,
     #[command(flatten)]
     directory: DirectoryOption,
-    /// Remove a dead hub although another is down too, which can lose pushes that only those two hold
+    /// Remove it although another hub is down or recovering, which can lose pushes that only those two hold
     #[arg(long)]
     force: bool,
 }
@@ -149,7 +150,7 @@ pub fn start_local_cluster(
             .with_hint("omit `--hubs`; `weir cluster add-hub` and `remove-hub` change the number"));
     }
     let spawned_hubs = spawn_stopped_hubs(&cluster, cluster.get_hubs())?;
-    wait_for_state(&cluster, cluster.get_hubs(), NodeState::Serving, spawned_hubs, context)?;
+    wait_until_serving(&cluster, cluster.get_hubs(), spawned_hubs, context)?;
     ClusterStatus::collect(&cluster)
 }
 
@@ -198,11 +199,10 @@ pub(super) fn stop_hubs(cluster: &ClusterDirectory, hubs: &[HubAddress]) -> ApiR
     stop_hub_processes(&configs.collect::<ApiResult<Vec<_>>>()?)
 }
 
-/// Returns once each of `hubs` has reported `expected_state`. Fails early if one of `spawned_hubs` exits.
-pub(super) fn wait_for_state(
+/// Returns once each of `hubs` has served. Fails early if one of `spawned_hubs` exits.
+pub(super) fn wait_until_serving(
     cluster: &ClusterDirectory,
     hubs: &[HubAddress],
-    expected_state: NodeState,
     mut spawned_hubs: Vec<SpawnedHub>,
     context: &Context,
 ) -> ApiResult<()> {
@@ -212,7 +212,7 @@ pub(super) fn wait_for_state(
         let mut reports = map_hubs(&remaining_hubs, |hub| report_hub(cluster, hub))
             .into_iter()
             .collect::<ApiResult<Vec<_>>>()?;
-        reports.retain(|report| report.state != HubState::Reported(expected_state));
+        reports.retain(|report| report.state != HubState::Reported(NodeState::Serving));
         remaining_hubs.retain(|hub| reports.iter().any(|report| report.name == hub.name));
         if reports.is_empty() {
             return Ok(());
@@ -221,7 +221,7 @@ pub(super) fn wait_for_state(
         if Instant::now() >= deadline {
             let states: Vec<_> = reports.iter().map(|report| report.describe_state()).collect();
             return Err(ApiError::new(ErrorCode::Timeout, format!("timed out while {}", states.join(", ")))
-                .with_hint("the hubs continue by themselves; run the same command again to keep waiting"));
+                .with_hint(CONTINUE_HINT));
         }
         std::thread::sleep(POLL_INTERVAL);
     }

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use clap::Args;
 use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_node::provision::{generate_cluster, generate_hub_config};
-use weir_node::{AdminConfig, HubConfig, lock_directory, replace_configured_hubs};
-use weir_sync::HubAddress;
+use weir_node::{AdminConfig, HubConfig, keep_known_addresses, lock_directory, update_configured_hubs};
+use weir_sync::{HubAddress, Membership};
 
 use crate::context::Context;
 
@@ -88,6 +88,11 @@ impl ClusterDirectory {
         &self.admin.client.hubs
     }
 
+    /// Returns the hubs of `membership`, at the addresses through which this directory knows them.
+    pub fn list_members(&self, membership: &Membership) -> Vec<HubAddress> {
+        keep_known_addresses(membership.list_hubs(), self.get_hubs())
+    }
+
     pub fn get_client_config_path(&self) -> PathBuf {
         self.path.join(CLIENT_FILE)
     }
@@ -119,7 +124,7 @@ impl ClusterDirectory {
     pub fn update_configs(&self, members: &[HubAddress]) -> ApiResult<()> {
         let hub_paths = members.iter().map(|hub| self.get_hub_config_path(&hub.name));
         let mut paths = hub_paths.chain([self.get_client_config_path()]).filter(|path| path.exists());
-        Ok(paths.try_for_each(|path| replace_configured_hubs(&path, members))?)
+        Ok(paths.try_for_each(|path| update_configured_hubs(&path, members))?)
     }
 }
 

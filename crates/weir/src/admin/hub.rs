@@ -63,6 +63,8 @@ pub(super) fn run_hub_command(arguments: HubArguments, context: &Context) -> Api
 
 async fn run_until_signal(config: &HubConfig, json: bool) -> ApiResult<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    // With a handler, a write past `ulimit -f` fails like any other instead of ending the process.
+    let _file_size_signal = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
     lock_pid_file(config)?;
     initialize_logging(json);
     let (stop_sender, stop_receiver) = tokio::sync::oneshot::channel();

@@ -1,5 +1,6 @@
 //! Reading a running cluster's hubs and tokens, and publishing signed changes to them.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use tokio::task::JoinSet;
@@ -20,17 +21,14 @@ const PUSH_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The cluster's hubs and tokens, as far as the hubs that answer know.
 pub struct ClusterView {
     pub membership: Membership,
-    /// The hubs that answered.
-    pub reachable_names: Vec<String>,
-    /// Whether one of them has caught up, so that the view lacks nothing that was acknowledged long ago.
-    pub is_current: bool,
+    /// The state of each hub that answered.
+    pub states: BTreeMap<String, NodeState>,
 }
 
 impl ClusterView {
     /// Merges what every hub knows, including hubs that another copy of the directory has added.
     pub fn fetch(cluster: &ClusterDirectory) -> ApiResult<Self> {
-        let mut view =
-            Self { membership: Membership::default(), reachable_names: Vec::new(), is_current: false };
+        let mut view = Self { membership: Membership::default(), states: BTreeMap::new() };
         let mut hubs = cluster.get_hubs().to_vec();
         let (mut asked_names, mut errors) = (Vec::new(), Vec::new());
         while !hubs.is_empty() {
@@ -39,8 +37,7 @@ impl ClusterView {
                 match result {
                     Ok((membership, state)) => {
                         view.membership.merge(&membership);
-                        view.reachable_names.push(hub.name.clone());
-                        view.is_current |= state != NodeState::Recovering;
+                        view.states.insert(hub.name.clone(), state);
                     }
                     Err(error) => errors.push(error),
                 }
@@ -49,7 +46,7 @@ impl ClusterView {
             hubs.retain(|hub| !asked_names.contains(&hub.name));
         }
         match errors.first() {
-            Some(error) if view.reachable_names.is_empty() => {
+            Some(error) if view.states.is_empty() => {
                 Err(ApiError::new(ErrorCode::Unavailable, format!("no hub answers: {error}"))
                     .with_hint("run `weir cluster status`, and start the hubs"))
             }
@@ -60,7 +57,7 @@ impl ClusterView {
     /// Like [`ClusterView::fetch`], but fails while every hub is recovering and may lack tokens.
     pub fn fetch_current(cluster: &ClusterDirectory) -> ApiResult<Self> {
         let view = Self::fetch(cluster)?;
-        if !view.is_current {
+        if view.states.values().all(|&state| state == NodeState::Recovering) {
             return Err(ApiError::new(ErrorCode::Recovering, "every hub that answers is still recovering")
                 .with_hint("run `weir cluster status` to see what they wait for"));
         }

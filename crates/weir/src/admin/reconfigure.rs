@@ -5,16 +5,17 @@
 
 use std::path::Path;
 use std::slice;
+use std::time::Instant;
 
 use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_format::limits::MIN_HUB_COUNT;
 use weir_node::validate_hubs;
 use weir_sync::{AdminChange, HubAddress, NodeState};
 
-use super::cluster::{parse_hub, spawn_stopped_hubs, stop_hubs, wait_for_state};
+use super::cluster::{CONTINUE_HINT, parse_hub, spawn_stopped_hubs, stop_hubs, wait_until_serving};
 use super::directory::{ClusterDirectory, check_file_name};
-use super::membership::{ClusterView, apply_changes, publish_changes};
-use super::process::find_free_addresses;
+use super::membership::{ClusterView, apply_changes, connect_as_admin, publish_changes};
+use super::process::{POLL_INTERVAL, find_free_addresses};
 use super::status::ClusterStatus;
 use crate::context::Context;
 
@@ -43,7 +44,7 @@ pub fn parse_new_hub(text: &str) -> Result<NewHub, String> {
 pub struct Reconfiguration {
     pub added: Option<NewHub>,
     pub removed_name: Option<String>,
-    /// Whether to remove a hub that is down although another one is down too.
+    /// Whether to remove the hub although another one is down or recovering.
     pub force: bool,
 }
 
@@ -52,9 +53,29 @@ impl Reconfiguration {
     /// loopback hub serves.
     pub fn apply(&self, path: &Path, context: &Context) -> ApiResult<ClusterStatus> {
         let mut cluster = ClusterDirectory::open_locked(path, context)?;
-        let view = ClusterView::fetch(&cluster)?;
-        let added =
-            self.added.as_ref().map(|hub| self.resolve_added_hub(hub, &cluster, &view)).transpose()?;
+        let mut view = ClusterView::fetch(&cluster)?;
+        // A live hub is removed only after its replacement has caught up. A dead one must go at once, because
+        // the replacement would wait for it (I9).
+        let is_live = |name: &String| view.states.contains_key(name) && view.membership.is_member(name);
+        if let Some(added) = self.added.as_ref().filter(|_| self.removed_name.as_ref().is_some_and(is_live)) {
+            let hub = self.resolve_added_hub(added, &cluster, &view)?;
+            let addition = Self { added: Some(added.clone()), ..Self::default() };
+            addition.apply_step(&mut cluster, &view, context)?;
+            let hub = cluster.admin.client.find_hub(&hub.name)?;
+            wait_until_serving(&cluster, slice::from_ref(hub), Vec::new(), context)?;
+            view = ClusterView::fetch(&cluster)?;
+        }
+        self.apply_step(&mut cluster, &view, context)?;
+        ClusterStatus::collect(&cluster)
+    }
+
+    fn apply_step(
+        &self,
+        cluster: &mut ClusterDirectory,
+        view: &ClusterView,
+        context: &Context,
+    ) -> ApiResult<()> {
+        let added = self.added.as_ref().map(|hub| self.resolve_added_hub(hub, cluster, view)).transpose()?;
         let mut changes = Vec::new();
         changes.extend(added.clone().map(|hub| AdminChange::AddHub { hub, generation: ADDED_GENERATION }));
         changes.extend(
@@ -62,41 +83,42 @@ impl Reconfiguration {
                 .clone()
                 .map(|name| AdminChange::RemoveHub { name, generation: REMOVED_GENERATION }),
         );
-        let members = apply_changes(&view.membership, &changes).list_hubs();
+        let members = cluster.list_members(&apply_changes(&view.membership, &changes));
         let removed =
-            self.removed_name.as_ref().map(|name| self.check_removal(name, &cluster, &view, &members));
+            self.removed_name.as_ref().map(|name| self.check_removal(name, cluster, view, &members));
         let removed = removed.transpose()?.flatten();
-        let draining = removed.clone().filter(|hub| view.reachable_names.contains(&hub.name));
+        let draining = removed.clone().filter(|hub| view.states.contains_key(&hub.name));
         // A draining hub stays listed, so that `cluster status` shows it and a repeated command finds it.
-        let listed_hubs: Vec<_> = members.iter().chain(&draining).cloned().collect();
+        let listed_hubs: Vec<_> = draining.iter().chain(&members).cloned().collect();
         validate_hubs(&listed_hubs)?;
 
-        if let Some(hub) = added.as_ref().filter(|hub| !has_config(&cluster, hub)) {
+        if let Some(hub) = added.as_ref().filter(|hub| !has_config(cluster, hub)) {
             cluster.write_hub_config(&hub.name, &members)?;
         }
         if draining.is_none() {
-            stop_hubs(&cluster, removed.as_slice())?;
+            stop_hubs(cluster, removed.as_slice())?;
         }
         cluster.save_listed_hubs(listed_hubs.clone())?;
         // The new hub starts first, because it may be the second hub that the acknowledgement needs.
         let local_hub = added.filter(|_| self.added.as_ref().is_some_and(|hub| hub.address.is_none()));
-        let spawned_hubs = spawn_stopped_hubs(&cluster, local_hub.as_slice())?;
-        if let Some(NewHub { name, address: Some(address) }) = &self.added {
+        let spawned_hubs = spawn_stopped_hubs(cluster, local_hub.as_slice())?;
+        if let Some(NewHub { name, address: Some(address) }) = &self.added
+            && !view.states.contains_key(name)
+        {
             let config_path = cluster.get_hub_config_path(name);
             context.print_notice(&format!(
                 "Copy {} to {address}, and run `weir hub --config` on it",
                 config_path.display()
             ));
         }
-        publish_changes(&cluster, &listed_hubs, &changes, context)?;
+        publish_changes(cluster, &listed_hubs, &changes, context)?;
         cluster.update_configs(&members)?;
-        wait_for_state(&cluster, local_hub.as_slice(), NodeState::Serving, spawned_hubs, context)?;
+        wait_until_serving(cluster, local_hub.as_slice(), spawned_hubs, context)?;
         if let Some(hub) = &draining {
-            wait_for_state(&cluster, slice::from_ref(hub), NodeState::Removed, Vec::new(), context)?;
-            stop_hubs(&cluster, slice::from_ref(hub))?;
+            wait_until_drained(cluster, hub, &members, context)?;
+            stop_hubs(cluster, slice::from_ref(hub))?;
         }
-        cluster.save_listed_hubs(members)?;
-        ClusterStatus::collect(&cluster)
+        cluster.save_listed_hubs(members)
     }
 
     fn resolve_added_hub(
@@ -114,7 +136,7 @@ impl Reconfiguration {
                 format!("the name {name} cannot be used again: the removed hub's certificate has it");
             return Err(ApiError::new(ErrorCode::InvalidInput, message).with_hint("choose a new name"));
         }
-        let members = view.membership.list_hubs();
+        let members = cluster.list_members(&view.membership);
         let known_hub = members.iter().chain(cluster.get_hubs()).find(|known| known.name == *name);
         let address = match (&hub.address, known_hub) {
             (Some(address), Some(known)) if *address != known.address && view.membership.is_member(name) => {
@@ -142,7 +164,7 @@ impl Reconfiguration {
         view: &ClusterView,
         remaining_hubs: &[HubAddress],
     ) -> ApiResult<Option<HubAddress>> {
-        let members = view.membership.list_hubs();
+        let members = cluster.list_members(&view.membership);
         let hub = members.iter().chain(cluster.get_hubs()).find(|hub| hub.name == name).cloned();
         if view.membership.get_generation(name) == REMOVED_GENERATION {
             return Ok(hub);
@@ -156,9 +178,14 @@ impl Reconfiguration {
                 ApiError::new(ErrorCode::InvalidState, message).with_hint("run `weir cluster replace-hub`")
             );
         }
+        let is_recovering = |hub: &&HubAddress| view.states.get(&hub.name) == Some(&NodeState::Recovering);
+        if let Some(recovering) = remaining_hubs.iter().find(is_recovering).filter(|_| view.states.contains_key(name) && !self.force) {
+            let message = format!("{} is recovering, and {name} may hold the only copy of what it lost", recovering.name);
+            return Err(ApiError::new(ErrorCode::Recovering, message).with_hint("retry when it serves"));
+        }
         let names = members.iter().map(|hub| hub.name.as_str());
         let down_names: Vec<_> =
-            names.filter(|name| !view.reachable_names.iter().any(|other| other == name)).collect();
+            names.filter(|name| !view.states.contains_key(*name)).collect();
         if down_names.contains(&name) && down_names.len() > 1 && !self.force {
             let message =
                 format!("{} are down, and may hold the only copies of a push", down_names.join(" and "));
@@ -166,6 +193,36 @@ impl Reconfiguration {
                 .with_hint(format!("start the others first; if {name} is lost for good, add `--force`")));
         }
         Ok(hub)
+    }
+}
+
+/// Returns once stopping the removed `hub` leaves two copies of every acknowledged push.
+fn wait_until_drained(cluster: &ClusterDirectory, hub: &HubAddress, members: &[HubAddress], context: &Context) -> ApiResult<()> {
+    let fetch_status = |hub: &HubAddress| connect_as_admin(cluster, hub).and_then(|client| client.get_status()).ok();
+    let is_replicated = |member: &HubAddress| {
+        fetch_status(member).is_some_and(|status| {
+            let mut peers = status.node.peers.iter().filter(|peer| peer.name != hub.name);
+            status.node.state == NodeState::Serving && peers.any(|peer| peer.connected && peer.lag_batch_count == 0)
+        })
+    };
+    let deadline = Instant::now() + context.get_timeout();
+    let mut unreplicated_members = members.to_vec();
+    loop {
+        match fetch_status(hub).map(|status| status.node) {
+            Some(status) if status.state == NodeState::Removed => return Ok(()),
+            Some(status) if status.peers.iter().any(|peer| peer.connected) => {}
+            // A removed hub cannot connect again. Each push that it confirmed is on a member too, so it is
+            // enough that every member's log is on another.
+            _ => unreplicated_members.retain(|member| !is_replicated(member)),
+        }
+        if unreplicated_members.is_empty() {
+            return Ok(());
+        }
+        if Instant::now() >= deadline {
+            let message = format!("timed out while {} is copying its data to two other hubs", hub.name);
+            return Err(ApiError::new(ErrorCode::Timeout, message).with_hint(CONTINUE_HINT));
+        }
+        std::thread::sleep(POLL_INTERVAL);
     }
 }
 

@@ -125,7 +125,7 @@ fn create_token(arguments: CreateArguments, context: &Context) -> ApiResult<()> 
     let access = if arguments.read_only { Access::Read } else { Access::Write };
     let expiry_time = arguments.expires_in.map(|lifetime| get_unix_time() + lifetime.as_secs());
     let (token, secret) = generate_token(&arguments.name, access, expiry_time);
-    let hubs = membership.list_hubs();
+    let hubs = cluster.list_members(&membership);
     // The secret is saved first: an unwritable path must not leave an active token that nobody has.
     if let Some(path) = &output_path {
         ClientConfig { token: secret.clone(), hubs: hubs.clone(), ..cluster.admin.client.clone() }
@@ -176,7 +176,7 @@ fn revoke_token(name: &str, path: &Path, context: &Context) -> ApiResult<()> {
         return Err(ApiError::new(ErrorCode::NotFound, format!("no token is named {name:?}"))
             .with_hint("run `weir token list`"));
     }
-    let pending_hubs = publish_changes(&cluster, &membership.list_hubs(), &changes, context)?;
+    let pending_hubs = publish_changes(&cluster, &cluster.list_members(&membership), &changes, context)?;
     report_pending_hubs(&pending_hubs, context);
     let document = json!({ "name": name, "state": TokenState::Revoked, "pending_hubs": pending_hubs });
     context.print_result(&document, || format!("Revoked {}", escape_text(name)))

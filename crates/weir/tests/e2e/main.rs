@@ -1,5 +1,6 @@
 //! End-to-end tests that run the `weir` binary as a user would: real processes, sockets and disks.
 
+mod administration;
 mod agent_interface;
 mod concurrency;
 mod daemon;
@@ -8,6 +9,9 @@ mod documentation;
 mod git;
 mod handoff;
 mod http;
+mod partitions;
+mod protocol;
+mod recovery;
 mod scope;
 mod snapshots;
 mod support;

@@ -3,7 +3,9 @@
 
 mod agent;
 mod cluster;
+pub mod hubs;
 mod process;
+pub mod proxy;
 mod terminal;
 
 use std::time::{Duration, Instant};

@@ -1,0 +1,253 @@
+//! The `cluster`, `token` and `backup` commands, on running clusters.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use serde_json::Value;
+use weir_node::{ClientConfig, NodeError};
+use weir_sync::{ErrorCode, NodeState};
+
+use crate::support::hubs::{BackgroundLoad, CheckIn, block_on, damage_stored_blob, push_records};
+use crate::support::proxy::Network;
+use crate::support::{
+    Cluster, CommandExt, Outcome, Signal, build_command, collect_field, get_string, wait_until,
+};
+
+const HUBS: [&str; 3] = ["hub-1", "hub-2", "hub-3"];
+
+fn run_in(directory: &Path, arguments: &[&str]) -> Outcome {
+    build_command(["--json"]).args(arguments).current_dir(directory).run()
+}
+
+fn run_token_command(cluster: &Cluster, arguments: &[&str]) -> Outcome {
+    run_in(cluster.get_root(), &[&["token"], arguments, &["--directory", "cluster"]].concat())
+}
+
+/// Pushes one check-in with `token` to each hub, and asserts that each ends with `expected_code`.
+#[track_caller]
+fn assert_push_results(cluster: &Cluster, token: &str, expected_code: Option<ErrorCode>) {
+    let config = ClientConfig { token: token.to_owned(), ..cluster.load_client_config() };
+    for name in cluster.list_hub_names() {
+        wait_until("the hub gives a final answer", || {
+            let code =
+                match block_on(push_records(&config, &name, &CheckIn::generate(token, 1).records, true)) {
+                    Ok(_) => None,
+                    Err(NodeError::Refused(error)) if !error.code.is_retryable() => Some(error.code),
+                    Err(_) => return false,
+                };
+            assert_eq!(code, expected_code, "at {name}");
+            true
+        });
+    }
+}
+
+fn get_hub_states(status: &Value) -> Vec<String> {
+    let names = collect_field(&status["hubs"], "name").into_iter();
+    names
+        .zip(collect_field(&status["hubs"], "state"))
+        .map(|(name, state)| format!("{name} {state}"))
+        .collect()
+}
+
+#[test]
+fn cluster_up_restarts_only_stopped_hubs_and_down_keeps_the_data() {
+    let cluster = Cluster::start(3);
+    let check_in = cluster.push_check_in("hub-1", "kept");
+    let pid = cluster.get_hub("hub-1").pid;
+    cluster.kill_hub("hub-2");
+    let status = cluster.run_cluster_command(&["status"]).expect_json();
+    assert_eq!((&status["hubs"][1]["state"], &status["hubs"][1]["pid"]), (&"stopped".into(), &Value::Null));
+    cluster.restart();
+    assert_eq!(cluster.get_hub("hub-1").pid, pid);
+    cluster.run_cluster_command(&["up", "--hubs", "4"]).expect_error(1, "invalid_state");
+    cluster.signal_hub("hub-3", Signal::STOP);
+    let status = cluster.run_cluster_command(&["down"]).expect_json();
+    assert_eq!(collect_field(&status["hubs"], "state"), ["stopped"; 3]);
+    cluster.restart();
+    cluster.assert_converged(&HUBS, &[check_in]);
+}
+
+#[test]
+fn cluster_up_reports_why_a_hub_cannot_start() {
+    let cluster = Cluster::start(2);
+    cluster.stop();
+    let data_directory = cluster.get_hub("hub-2").data_directory;
+    fs::remove_dir_all(&data_directory).unwrap();
+    fs::write(&data_directory, "not a directory").unwrap();
+    let error = cluster.run_cluster_command(&["up"]).expect_error(1, "io");
+    assert!(get_string(&error, "message").contains("hub-2.data"), "{error}");
+}
+
+#[test]
+fn cluster_init_writes_private_files_and_never_overwrites_them() {
+    let root = tempfile::tempdir().unwrap();
+    let init = |hubs: &[&str]| {
+        run_in(root.path(), &[&["cluster", "init", "--directory", "keys", "--hub"], hubs].concat())
+    };
+    init(&["a=127.0.0.1:7001"]).expect_error(1, "invalid_input");
+    init(&["a=127.0.0.1:7001", "client=127.0.0.1:7002"]).expect_error(1, "invalid_input");
+    init(&["a=127.0.0.1:7001", "b"]).expect_error(2, "usage");
+    assert!(!root.path().join("keys").exists());
+    let hubs = ["a=127.0.0.1:7001", "--hub", "b=localhost:7002"];
+    assert_eq!(collect_field(&init(&hubs).expect_json()["hubs"], "name"), ["a", "b"]);
+    let read_files = || {
+        ["a", "b", "admin", "client"].map(|name| {
+            let path = root.path().join(format!("keys/{name}.toml"));
+            assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+            fs::read_to_string(path).unwrap()
+        })
+    };
+    let files = read_files();
+    init(&hubs).expect_error(1, "already_exists");
+    assert_eq!(read_files(), files);
+    assert!(!files[0].contains("weir_") && !files[3].contains("PRIVATE KEY"), "a file has another's secret");
+}
+
+#[test]
+fn tokens_are_created_limited_and_revoked_on_every_hub_under_load() {
+    let cluster = Cluster::start(3);
+    let load = BackgroundLoad::start(&cluster);
+    let create = |arguments: &[&str]| {
+        get_string(&run_token_command(&cluster, &[&["create"], arguments].concat()).expect_json(), "token")
+    };
+    let (writer, reader) = (create(&["writer"]), create(&["reader", "--read-only"]));
+    let expiring = create(&["expiring", "--expires-in", "1s"]);
+    run_token_command(&cluster, &["create", "writer"]).expect_error(1, "already_exists");
+    assert_push_results(&cluster, &writer, None);
+    assert_push_results(&cluster, &reader, Some(ErrorCode::PermissionDenied));
+    let agent =
+        cluster.clone_with_config("reader", &ClientConfig { token: reader, ..cluster.load_client_config() });
+    agent.write_file("file", "refused");
+    agent.try_json(&["commit", "-m", "refused", "--push"]).expect_error(1, "forbidden");
+
+    cluster.kill_hub("hub-3");
+    assert_eq!(run_token_command(&cluster, &["revoke", "writer"]).expect_json()["pending_hubs"][0], "hub-3");
+    run_token_command(&cluster, &["revoke", "reader"]).expect_success();
+    run_token_command(&cluster, &["revoke", "admin"]).expect_error(1, "invalid_input");
+    run_token_command(&cluster, &["revoke", "nobody"]).expect_error(1, "not_found");
+    cluster.restart();
+    assert_push_results(&cluster, &writer, Some(ErrorCode::Unauthenticated));
+    agent.try_json(&["pull"]).expect_error(1, "unauthenticated");
+    wait_until("the token has expired", || {
+        let tokens = run_token_command(&cluster, &["list"]).expect_json()["tokens"].take();
+        assert_eq!(collect_field(&tokens, "name"), ["admin", "default", "expiring", "reader", "writer"]);
+        collect_field(&tokens, "state") == ["active", "active", "expired", "revoked", "revoked"]
+    });
+    assert_push_results(&cluster, &expiring, Some(ErrorCode::Unauthenticated));
+    cluster.assert_converged(&HUBS, &load.finish());
+}
+
+#[test]
+fn every_hub_is_replaced_under_load_and_a_leaf_follows() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    let load = BackgroundLoad::start(&cluster);
+    let change_hubs = |arguments: &[&str]| {
+        let status = cluster.run_cluster_command(arguments).expect_json();
+        load.wait_for_progress();
+        agent.run_json(&["pull"]);
+        collect_field(&status["hubs"], "name")
+    };
+    cluster.run_cluster_command(&["remove-hub", "hub-1"]).expect_error(1, "invalid_state");
+    assert_eq!(change_hubs(&["add-hub", "hub-3"]), ["hub-1", "hub-2", "hub-3"]);
+    assert_eq!(change_hubs(&["remove-hub", "hub-1"]), ["hub-2", "hub-3"]);
+    assert_eq!(change_hubs(&["replace-hub", "hub-2", "hub-4"]), ["hub-3", "hub-4"]);
+    cluster.kill_hub("hub-3");
+    assert_eq!(change_hubs(&["replace-hub", "hub-3", "hub-5"]), ["hub-4", "hub-5"]);
+    assert_eq!(change_hubs(&["replace-hub", "hub-3", "hub-5"]), ["hub-4", "hub-5"]);
+    cluster.run_cluster_command(&["add-hub", "hub-1"]).expect_error(1, "invalid_input");
+    cluster.run_cluster_command(&["remove-hub", "hub-9"]).expect_error(1, "not_found");
+
+    let check_ins = load.finish();
+    cluster.assert_converged(&["hub-4", "hub-5"], &check_ins);
+    agent.kill_daemon();
+    agent.write_file("file", "after every hub has changed");
+    let mut hubs = agent.run_json(&["commit", "-m", "after", "--push"])["acknowledged_by"].take();
+    hubs.as_array_mut().unwrap().sort_by_key(Value::to_string);
+    assert_eq!(hubs, serde_json::json!(["hub-4", "hub-5"]));
+}
+
+#[test]
+fn removed_hub_is_stopped_only_after_two_others_hold_its_data() {
+    let cluster = Cluster::start(3);
+    let network = Network::interpose(&cluster);
+    network.isolate_hub("hub-3");
+    let check_in = cluster.push_check_in("hub-1", "on hub-1 and hub-2");
+    cluster.run_cluster_command(&["remove-hub", "hub-1", "--timeout", "2"]);
+    let status = cluster.run_cluster_command(&["status"]).expect_json();
+    assert_eq!(get_hub_states(&status)[0], "hub-1 draining");
+    network.heal();
+    cluster.run_cluster_command(&["remove-hub", "hub-1"]).expect_success();
+    cluster.kill_hub("hub-2");
+    check_in.check_served_by(&cluster.connect_http("hub-3").unwrap()).unwrap();
+}
+
+#[test]
+fn hub_that_is_cut_off_from_its_peers_is_removed() {
+    let cluster = Cluster::start(3);
+    let network = Network::interpose(&cluster);
+    let check_in = cluster.push_check_in("hub-1", "before");
+    network.isolate_hub("hub-1");
+    cluster.run_cluster_command(&["remove-hub", "hub-1"]).expect_success();
+    cluster.kill_hub("hub-2");
+    check_in.check_served_by(&cluster.connect_http("hub-3").unwrap()).unwrap();
+}
+
+#[test]
+fn dead_hub_is_not_removed_while_another_is_down() {
+    let cluster = Cluster::start(4);
+    cluster.kill_hub("hub-1");
+    cluster.kill_hub("hub-2");
+    cluster.run_cluster_command(&["remove-hub", "hub-1"]).expect_error(1, "invalid_state");
+    let status = cluster.run_cluster_command(&["remove-hub", "hub-1", "--force"]).expect_json();
+    assert_eq!(collect_field(&status["hubs"], "name"), ["hub-2", "hub-3", "hub-4"]);
+}
+
+#[test]
+fn online_backup_restores_a_cluster_that_lost_every_disk() {
+    let cluster = Cluster::start(3);
+    let root = cluster.get_root();
+    run_token_command(&cluster, &["create", "backup", "--read-only", "--output", "backup.toml"])
+        .expect_success();
+    let revoked = get_string(&run_token_command(&cluster, &["create", "revoked"]).expect_json(), "token");
+    run_token_command(&cluster, &["revoke", "revoked"]).expect_success();
+    let load = BackgroundLoad::start(&cluster);
+    let create_backup = || run_in(root, &["backup", "create", "backup.toml", "backup"]).expect_json();
+    let first_count = create_backup()["visible_count"].as_u64().unwrap();
+    load.wait_for_progress();
+    let check_ins = load.finish();
+    assert!(create_backup()["visible_count"].as_u64().unwrap() > first_count);
+    assert!(!fs::read_to_string(root.join("backup/config.toml")).unwrap().contains("weir_"));
+
+    let restore = || run_in(root, &["backup", "restore", "backup", "--config", "cluster/hub-2.toml"]);
+    restore().expect_error(1, "io");
+    cluster.stop();
+    restore().expect_error(1, "already_exists");
+    HUBS.iter().for_each(|name| fs::remove_dir_all(cluster.get_hub(name).data_directory).unwrap());
+    restore().expect_success();
+    cluster.restart();
+    cluster.assert_converged(&HUBS, &check_ins);
+    assert_push_results(&cluster, &revoked, Some(ErrorCode::Unauthenticated));
+    cluster.wait_for_state("hub-1", NodeState::Serving);
+    cluster.push_check_in("hub-1", "afterwards");
+}
+
+#[test]
+fn damaged_or_foreign_backup_is_not_restored() {
+    let cluster = Cluster::start(2);
+    let root = cluster.get_root();
+    let check_in = cluster.push_check_in("hub-1", "saved");
+    run_in(root, &["backup", "create", "cluster/client.toml", "backup"]).expect_success();
+    run_in(root, &["backup", "create", "cluster/client.toml", "cluster"]).expect_error(1, "already_exists");
+    run_in(root, &["cluster", "init", "--directory", "other", "--hub", "a=127.0.0.1:1", "b=127.0.0.1:2"])
+        .expect_success();
+    run_in(root, &["backup", "restore", "backup", "--config", "other/a.toml"])
+        .expect_error(1, "incompatible");
+
+    damage_stored_blob(&root.join("backup/store"), &check_in.files[0].1, |bytes| bytes[0] ^= 1);
+    let arguments =
+        ["backup", "restore", "backup", "--config", "cluster/hub-1.toml", "--data-directory", "restored"];
+    run_in(root, &arguments).expect_error(1, "verification_failed");
+    assert_eq!(fs::read_dir(root.join("restored")).unwrap().count(), 0);
+}
