@@ -5,12 +5,13 @@
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::Child;
 use std::time::{Duration, Instant};
 
 use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::net;
 use rustix::process::{Flock, FlockType, Pid, Signal, fcntl_getlk, kill_process};
 use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_node::{HubConfig, IoContext};
@@ -126,14 +127,40 @@ pub fn stop_hub_processes(configs: &[HubConfig]) -> ApiResult<()> {
     Err(ApiError::new(ErrorCode::Timeout, format!("the hub processes {} did not exit", pids.join(", "))))
 }
 
-/// Returns `count` distinct loopback addresses that are free at present.
+/// Returns `count` distinct loopback addresses that are free, and that no other cluster takes for a minute.
 pub fn find_free_addresses(count: usize) -> ApiResult<Vec<String>> {
-    let listeners: Vec<TcpListener> = (0..PORT_ATTEMPT_COUNT)
-        .filter_map(|_| TcpListener::bind((Ipv4Addr::LOCALHOST, rand::random_range(LOOPBACK_PORTS))).ok())
+    let addresses: Vec<String> = (0..PORT_ATTEMPT_COUNT)
+        .map(|_| SocketAddr::from((Ipv4Addr::LOCALHOST, rand::random_range(LOOPBACK_PORTS))))
+        .filter(|&address| reserve_address(address).is_ok())
+        .map(|address| address.to_string())
         .take(count)
         .collect();
-    if listeners.len() < count {
+    if addresses.len() < count {
         return Err(ApiError::new(ErrorCode::Io, format!("cannot find {count} free loopback ports")));
     }
-    listeners.iter().map(|listener| Ok(listener.local_addr()?.to_string())).collect()
+    Ok(addresses)
+}
+
+/// Leaves a connection on `address` in `TIME_WAIT`. That fails the next call, which binds without
+/// `SO_REUSEADDR`, but not a hub, which binds with it. Clusters that start together then never collide.
+fn reserve_address(address: SocketAddr) -> io::Result<()> {
+    let socket = net::socket_with(net::AddressFamily::INET, net::SocketType::STREAM, net::SocketFlags::CLOEXEC, None)?;
+    net::bind(&socket, &address)?;
+    net::sockopt::set_socket_reuseaddr(&socket, true)?;
+    net::listen(&socket, 1)?;
+    let _client = TcpStream::connect(address)?;
+    // The side that closes first enters `TIME_WAIT`.
+    TcpListener::from(socket).accept().map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reserved_address_is_refused_to_other_clusters_but_not_to_a_hub() {
+        let address = find_free_addresses(1).unwrap()[0].parse().unwrap();
+        assert_eq!(reserve_address(address).unwrap_err().kind(), io::ErrorKind::AddrInUse);
+        TcpListener::bind(address).unwrap();
+    }
 }
