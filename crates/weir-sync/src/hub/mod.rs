@@ -191,6 +191,7 @@ impl Hub {
 
 impl StateMachine for Hub {
     fn handle_input(&mut self, now: Time, input: Input) {
+        self.recovery.is_stopping |= matches!(input, Input::Request { request: Request::Flush, .. });
         self.replica.handle_input(now, input);
         self.handle_events();
     }
@@ -205,6 +206,8 @@ impl StateMachine for Hub {
             self.tick_pushes();
             self.tick_clients();
             self.conditions.remove_expired(self.replica.now);
+        }
+        if is_tick || self.recovery.is_stopping {
             self.record_position();
         }
         self.update_sources(is_tick);

@@ -33,6 +33,8 @@ pub(super) struct Recovery {
     targets: BTreeMap<Arc<str>, VersionVector>,
     /// The vector in the last [`Action::RecordPosition`], and its time.
     recorded: Option<(VersionVector, Time)>,
+    /// Whether the driver has asked for its last flush, after which no later tick would record the position.
+    pub is_stopping: bool,
 }
 
 impl Recovery {
@@ -45,6 +47,7 @@ impl Recovery {
             start_vector: replica.storage.durable.clone(),
             targets: BTreeMap::new(),
             recorded: None,
+            is_stopping: false,
         }
     }
 }
@@ -150,7 +153,8 @@ impl Hub {
     pub(super) fn record_position(&mut self) {
         let durable = &self.replica.storage.durable;
         let is_due = self.recovery.recorded.as_ref().is_none_or(|(vector, time)| {
-            self.replica.get_age(*time) >= self.replica.tuning.recovery_timeout && vector != durable
+            (self.recovery.is_stopping || self.replica.get_age(*time) >= self.replica.tuning.recovery_timeout)
+                && vector != durable
         });
         if self.recovery.is_complete && is_due {
             let mut position = Vec::new();

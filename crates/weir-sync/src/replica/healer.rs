@@ -343,6 +343,13 @@ impl Replica {
     fn run_repair(&mut self) {
         let damaged = self.store.list_damaged(self.healer.repair.damage_cursor, PAGE_SIZE);
         let damage_cursor = damaged.last().copied().filter(|_| damaged.len() == PAGE_SIZE);
+        for reference in &damaged {
+            if self.healer.repair.references.binary_search(reference).is_err()
+                && damage_cursor.or(self.healer.repair.damage_cursor).is_none()
+            {
+                self.log_warning(format!("the stored copy of {reference} is damaged; requesting a good one"));
+            }
+        }
         let mut references = self.list_overdue_bases();
         references.extend(damaged);
         let repair = &mut self.healer.repair;

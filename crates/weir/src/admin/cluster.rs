@@ -16,7 +16,8 @@ use super::status::{ClusterStatus, HubState, map_hubs, report_hub};
 use crate::context::Context;
 
 const DEFAULT_HUB_COUNT: usize = 3;
-pub(super) const CONTINUE_HINT: &str = "the hubs continue by themselves; run the same command again to keep waiting";
+pub(super) const CONTINUE_HINT: &str =
+    "the hubs continue by themselves; run the same command again to keep waiting";
 
 /// The subcommands of `cluster`.
 #[derive(Debug, Subcommand)]

@@ -144,7 +144,8 @@ pub fn find_free_addresses(count: usize) -> ApiResult<Vec<String>> {
 /// Leaves a connection on `address` in `TIME_WAIT`. That fails the next call, which binds without
 /// `SO_REUSEADDR`, but not a hub, which binds with it. Clusters that start together then never collide.
 fn reserve_address(address: SocketAddr) -> io::Result<()> {
-    let socket = net::socket_with(net::AddressFamily::INET, net::SocketType::STREAM, net::SocketFlags::CLOEXEC, None)?;
+    let socket =
+        net::socket_with(net::AddressFamily::INET, net::SocketType::STREAM, net::SocketFlags::CLOEXEC, None)?;
     net::bind(&socket, &address)?;
     net::sockopt::set_socket_reuseaddr(&socket, true)?;
     net::listen(&socket, 1)?;

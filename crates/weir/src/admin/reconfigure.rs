@@ -179,13 +179,19 @@ impl Reconfiguration {
             );
         }
         let is_recovering = |hub: &&HubAddress| view.states.get(&hub.name) == Some(&NodeState::Recovering);
-        if let Some(recovering) = remaining_hubs.iter().find(is_recovering).filter(|_| view.states.contains_key(name) && !self.force) {
-            let message = format!("{} is recovering, and {name} may hold the only copy of what it lost", recovering.name);
+        if let Some(recovering) = remaining_hubs
+            .iter()
+            .find(is_recovering)
+            .filter(|_| view.states.contains_key(name) && !self.force)
+        {
+            let message = format!(
+                "{} is recovering, and {name} may hold the only copy of what it lost",
+                recovering.name
+            );
             return Err(ApiError::new(ErrorCode::Recovering, message).with_hint("retry when it serves"));
         }
         let names = members.iter().map(|hub| hub.name.as_str());
-        let down_names: Vec<_> =
-            names.filter(|name| !view.states.contains_key(*name)).collect();
+        let down_names: Vec<_> = names.filter(|name| !view.states.contains_key(*name)).collect();
         if down_names.contains(&name) && down_names.len() > 1 && !self.force {
             let message =
                 format!("{} are down, and may hold the only copies of a push", down_names.join(" and "));
@@ -197,12 +203,19 @@ impl Reconfiguration {
 }
 
 /// Returns once stopping the removed `hub` leaves two copies of every acknowledged push.
-fn wait_until_drained(cluster: &ClusterDirectory, hub: &HubAddress, members: &[HubAddress], context: &Context) -> ApiResult<()> {
-    let fetch_status = |hub: &HubAddress| connect_as_admin(cluster, hub).and_then(|client| client.get_status()).ok();
+fn wait_until_drained(
+    cluster: &ClusterDirectory,
+    hub: &HubAddress,
+    members: &[HubAddress],
+    context: &Context,
+) -> ApiResult<()> {
+    let fetch_status =
+        |hub: &HubAddress| connect_as_admin(cluster, hub).and_then(|client| client.get_status()).ok();
     let is_replicated = |member: &HubAddress| {
         fetch_status(member).is_some_and(|status| {
             let mut peers = status.node.peers.iter().filter(|peer| peer.name != hub.name);
-            status.node.state == NodeState::Serving && peers.any(|peer| peer.connected && peer.lag_batch_count == 0)
+            status.node.state == NodeState::Serving
+                && peers.any(|peer| peer.connected && peer.lag_batch_count == 0)
         })
     };
     let deadline = Instant::now() + context.get_timeout();
