@@ -282,19 +282,20 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    pub fn deliver_packet(&mut self, direction: Direction) {
+    pub fn deliver_packet(&mut self, direction: Direction) -> CheckResult {
         let delivery =
             self.network.receive(&mut self.scheduler, direction, |index| self.nodes[index].is_responsive());
-        let Some(Delivery { sender, receiver, id, packet }) = delivery else { return };
+        let Some(Delivery { sender, receiver, id, packet }) = delivery else { return Ok(()) };
         let input = match (packet, id) {
             (Packet::Connect, _) if self.nodes[receiver].process.is_some() => {
                 let connection = self.network.accept(&mut self.scheduler, direction);
                 let client = &self.nodes[sender];
                 Input::Accepted { connection, certified_hub: client.is_hub().then(|| client.name.clone()) }
             }
-            (Packet::Close, None) => return,
+            (Packet::Close, None) => return Ok(()),
             (Packet::Connect, _) | (_, None) => {
-                return self.network.send_packet(&mut self.scheduler, direction.reverse(), Packet::Close);
+                self.network.send_packet(&mut self.scheduler, direction.reverse(), Packet::Close);
+                return Ok(());
             }
             (Packet::Accept, Some(connection)) => Input::Connected { connection },
             (Packet::Close, Some(connection)) => {
@@ -303,6 +304,11 @@ impl Simulation<'_> {
             }
             (Packet::Frame(body), Some(connection)) => {
                 self.trace_frame(sender, receiver, direction, &body);
+                if !self.nodes[receiver].is_hub()
+                    && let Ok(Message::Batch(batch)) = Message::decode(&body)
+                {
+                    self.check_feed_batch(&batch)?;
+                }
                 let inbound = self.run_with_disk_errors(receiver, |simulation| {
                     Inbound::decode(simulation.get_process(receiver).machine.store(), body)
                 });
@@ -314,6 +320,7 @@ impl Simulation<'_> {
             self.trace(format_args!("{receiver} <- {sender} #{} {input:?}", direction.connection_number));
         }
         self.queue_input(receiver, input);
+        Ok(())
     }
 
     fn trace_frame(&self, sender: NodeIndex, receiver: NodeIndex, direction: Direction, body: &Bytes) {

@@ -288,10 +288,7 @@ impl Simulation<'_> {
             let holders = others.iter().flatten().filter(|other| has_durable_copy(other, reference));
             store.get_presence(reference) == Ok(Presence::Absent) || holders.count() >= others.len().min(2)
         };
-        if self.nodes[node_index].disk_faults.flipped_bit_count > 0
-            || !self.can_lose_data(node_index)
-            || !self.model.list_artifacts().iter().all(has_other_copies)
-        {
+        if !self.can_lose_data(node_index) || !self.model.list_artifacts().iter().all(has_other_copies) {
             return false;
         }
         let (node, random) = (&mut self.nodes[node_index], &mut self.scheduler.random);
@@ -304,9 +301,17 @@ impl Simulation<'_> {
             *size = content.iter().rposition(|&byte| byte != 0).map_or(0, |offset| offset as u64 + 1);
         }
         let Ok((name, size)) = used_sizes.choose_weighted(random, |file| file.1) else { return false };
+        // The store survives damage to the log or to its summary, not to both copies of a frame.
+        let (extension, flipped) =
+            (name.rsplit('.').next().unwrap_or_default(), &mut node.disk_faults.flipped_extensions);
+        if extension == "log" && flipped.contains("summary")
+            || extension == "summary" && flipped.contains("log")
+        {
+            return false;
+        }
+        flipped.insert(extension.to_owned());
         let offset = random.random_range(0..*size);
         node.disk.flip_bit(name, offset, random.random_range(0..8)).expect("the offset is within the file");
-        node.disk_faults.flipped_bit_count += 1;
         (node.disk_faults.is_unreliable, node.is_degraded) = (true, true);
         self.trace(format_args!("flipped a bit of {name} at offset {offset} of {size}"));
         if self.scheduler.random.random() {

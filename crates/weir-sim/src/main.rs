@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::process::ExitCode;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use clap::Parser;
 use rayon::prelude::*;
@@ -38,7 +38,8 @@ enum Command {
 struct Summary {
     run_count: u64,
     statistics: Statistics,
-    convergence_seconds: Vec<f64>,
+    /// The virtual time that each passing run took to converge, with its arguments of `replay`.
+    convergence_times: Vec<(Duration, String)>,
     /// The arguments of `replay` for each failed run, with its report.
     failures: Vec<(String, Report)>,
 }
@@ -49,7 +50,7 @@ impl Summary {
         self.statistics.merge(&report.statistics);
         match report.violation {
             Some(_) => self.failures.push((replay_arguments, report)),
-            None => self.convergence_seconds.push(report.convergence_time.as_secs_f64()),
+            None => self.convergence_times.push((report.convergence_time, replay_arguments)),
         }
         self
     }
@@ -57,7 +58,7 @@ impl Summary {
     fn merge(mut self, other: Self) -> Self {
         self.run_count += other.run_count;
         self.statistics.merge(&other.statistics);
-        self.convergence_seconds.extend(other.convergence_seconds);
+        self.convergence_times.extend(other.convergence_times);
         self.failures.extend(other.failures);
         self
     }
@@ -70,11 +71,13 @@ impl Summary {
             println!("replay {replay_arguments}: at {:.3?}: {violation}", report.end_time);
         }
         self.statistics.0.iter().for_each(|(name, count)| println!("{count:>12} {name}"));
-        self.convergence_seconds.sort_by(f64::total_cmp);
-        if let Some(last_index) = self.convergence_seconds.len().checked_sub(1) {
-            let [p50, p99, max] =
-                [50, 99, 100].map(|percent| self.convergence_seconds[last_index * percent / 100]);
-            println!("convergence in virtual seconds: p50 {p50:.2}, p99 {p99:.2}, max {max:.2}");
+        self.convergence_times.sort();
+        if let Some(last_index) = self.convergence_times.len().checked_sub(1) {
+            let percentiles = [500, 990, 999, 1000].map(|permille| {
+                let (time, replay_arguments) = &self.convergence_times[last_index * permille / 1000];
+                format!("p{} {time:.2?} (replay {replay_arguments})", permille as f64 / 10.0)
+            });
+            println!("virtual time to converge: {}", percentiles.join(", "));
         }
         println!("{} runs, {} violations {counts:?}", self.run_count, self.failures.len());
     }

@@ -51,7 +51,8 @@ pub struct DiskFaults {
     pub is_crash_power_loss: bool,
     /// Whether this disk has ever returned an injected error or had a bit flipped.
     pub is_unreliable: bool,
-    pub flipped_bit_count: usize,
+    /// The extensions of the files in which a bit was flipped.
+    pub flipped_extensions: BTreeSet<String>,
 }
 
 pub struct Node {

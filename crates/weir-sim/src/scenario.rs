@@ -46,6 +46,8 @@ pub struct Scenario {
     pub(crate) fault_kinds: Vec<FaultKind>,
     pub(crate) fault_count: usize,
     pub(crate) membership_change_count: usize,
+    /// Whether a hub's disk may be replaced or removed.
+    pub(crate) may_lose_data: bool,
     /// Whether one hub stays down after the faults end.
     pub(crate) has_dead_hub: bool,
     pub(crate) max_network_latency: Duration,
@@ -67,6 +69,10 @@ impl Scenario {
         let enabled_fraction = choose(random, &[0.2, 0.5, 1.0]);
         fault_kinds.retain(|_| random.random_bool(enabled_fraction));
         let membership_change_count = choose(random, &[0, 0, 0, 0, 0, 1, 3]);
+        // Reconciliation by id is needed only after a loss of data. Elsewhere it would hide faults of the streams.
+        let may_lose_data = membership_change_count > 0
+            || fault_kinds.iter().any(|kind| matches!(kind, FaultKind::OldDisk | FaultKind::EmptyDisk));
+        let digest_seconds = if may_lose_data { 5 } else { choose(random, &[5, 3600, 3600]) };
         Self {
             seed,
             crash_point: None,
@@ -78,6 +84,7 @@ impl Scenario {
             fault_kinds,
             fault_count: choose(random, &[2, 5, 10, 20]),
             membership_change_count,
+            may_lose_data,
             has_dead_hub: hub_count > 2 && membership_change_count == 0 && random.random_ratio(1, 6),
             max_network_latency: Duration::from_millis(choose(random, &[1, 5, 40])),
             max_disk_latency: Duration::from_millis(choose(random, &[1, 10, 60])),
@@ -93,6 +100,7 @@ impl Scenario {
                 batch_bytes: choose(random, &[256, 4 << 10, 256 << 10]),
                 max_pending_bytes: choose(random, &[8 << 10, 1 << 20, 1 << 20]),
                 scrub_interval: Duration::from_millis(choose(random, &[300, 2000])),
+                digest_interval: Duration::from_secs(digest_seconds),
                 ..Tuning::default()
             },
         }

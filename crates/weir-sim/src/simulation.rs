@@ -119,7 +119,7 @@ impl<'a> Simulation<'a> {
                         self.handle_process_event(node_index, event)?;
                     }
                 }
-                Event::Packet(direction) => self.deliver_packet(direction),
+                Event::Packet(direction) => self.deliver_packet(direction)?,
                 Event::Start(node_index) => self.start_node(node_index)?,
                 Event::Workload(event) => self.handle_workload_event(event)?,
                 Event::Fault(event) => self.handle_fault_event(event)?,

@@ -77,6 +77,9 @@ impl Simulation<'_> {
             } else {
                 require_equal(node, "manifests", &list_visible(node, store)?, &visible)?;
                 require_equal(node, "heads", &list_heads(node, store)?, &heads)?;
+                let (vector, expected) = (store.get_vector(), stores[0].1.get_vector());
+                let is_equal = vector == expected || self.scenario.may_lose_data;
+                require!(is_equal, P5, "{} has the vector {vector:?}, not {expected:?}", node.name);
             }
         }
         for &(node, store) in &stores {

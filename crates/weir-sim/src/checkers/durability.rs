@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rand::Rng;
-use weir_format::{Id, Kind, Reference};
+use weir_format::{Batch, Id, Kind, Reference};
 use weir_store::{Presence, Store};
 
 use crate::node::{Node, NodeIndex};
@@ -78,6 +78,24 @@ impl Simulation<'_> {
         let manifests =
             push.references.iter().filter(|part| push.require_visible && part.kind == Kind::Manifest);
         self.acknowledged.visible.extend(manifests.map(|manifest| manifest.id));
+        Ok(())
+    }
+
+    /// Checks that a batch in a feed is durable on two hubs, so that no leaf is ahead of those that survive.
+    pub fn check_feed_batch(&self, batch: &Batch) -> CheckResult {
+        let may_hold = |node: &&Node| {
+            let is_durable = |store: Store| store.get_durable_sequence(batch.origin) >= batch.sequence;
+            node.is_hub()
+                && (node.is_degraded || node.repair_time.is_some() || node.get_store().is_none_or(is_durable))
+        };
+        let holder_count = self.nodes.iter().filter(may_hold).count();
+        require!(
+            holder_count >= 2,
+            P5,
+            "a feed carries batch {} of {}, which one hub holds",
+            batch.sequence,
+            batch.origin
+        );
         Ok(())
     }
 

@@ -70,16 +70,23 @@ impl Simulation<'_> {
     pub(super) fn run_agent_query(&mut self) {
         let Some((node_index, _)) = self.choose_leaf() else { return };
         let random = &mut self.scheduler.random;
-        let (request, id) = match self.model.list_manifests().choose(random) {
+        let (request, ids) = match self.model.list_manifests().choose(random) {
             _ if self.nodes[node_index].is_scoped() && random.random_bool(0.3) => {
                 self.statistics.count("scope widenings");
                 let depth = choose(random, &[Some(2), Some(5), None]);
-                (Request::WidenScope { scope: Scope { depth, ..Scope::default() } }, None)
+                (Request::WidenScope { scope: Scope { depth, ..Scope::default() } }, Vec::new())
             }
-            Some(id) if random.random_bool(0.7) => (Request::WaitUntilVisible { id }, Some(id)),
-            _ => (Request::Pull, None),
+            Some(id) if random.random_bool(0.7) => (Request::WaitUntilVisible { id }, vec![id]),
+            _ if self.nodes[node_index].is_scoped() => (Request::Pull, Vec::new()),
+            _ => (Request::Pull, self.list_visible_on_every_hub()),
         };
-        self.send_request(node_index, request, PendingRequest::Query(id));
+        self.send_request(node_index, request, PendingRequest::Query(ids));
+    }
+
+    /// Returns what a pull must bring from any hub, provided that none can lose it or join meanwhile.
+    fn list_visible_on_every_hub(&self) -> Vec<Id> {
+        let is_shown = |id: &Id| self.nodes.iter().all(|node| !node.is_hub() || node.shown.contains(id));
+        self.model.list_manifests().filter(|id| !self.scenario.may_lose_data && is_shown(id)).collect()
     }
 
     /// Writes the manifest and the content that the leaf lacks. An agent whose leaf cannot read a

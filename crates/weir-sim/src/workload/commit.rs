@@ -3,6 +3,7 @@
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand_chacha::ChaCha8Rng;
+use weir_format::limits::MAX_DELTA_CHAIN_LENGTH;
 use weir_format::{
     Artifact, ChunkList, Entry, FileState, Id, Kind, Manifest, ManifestHeader, Mode, Record, Reference,
 };
@@ -26,8 +27,8 @@ pub fn make_commit(model: &mut Model, random: &mut ChaCha8Rng, mut header: Manif
     for path_number in rand::seq::index::sample(random, PATH_COUNT, 3).iter().take(random.random_range(1..=3))
     {
         let path = format!("src/file-{path_number}");
-        let previous = tree.remove(&path);
         let is_blob = |reference: &Reference| reference.kind == Kind::Blob;
+        let mut base = tree.remove(&path).filter(is_blob);
         let content = match random.random_range(0..12) {
             0 => continue,
             // Old content makes duplicates, and lets two hubs hold two blobs as deltas on each other.
@@ -42,9 +43,16 @@ pub fn make_commit(model: &mut Model, random: &mut ChaCha8Rng, mut header: Manif
                 let chunk_list = ChunkList::build(&chunks.map(|chunk| chunk.id)).expect("3 chunks are valid");
                 model.add_artifact(Artifact::ChunkList(chunk_list))
             }
-            _ => make_blob(model, random, previous.filter(is_blob)),
+            5 if random.random_ratio(1, 20) => {
+                for _ in 0..MAX_DELTA_CHAIN_LENGTH + 2 {
+                    let edit = make_blob(model, random, base);
+                    contents.push((edit, base.replace(edit)));
+                }
+                make_blob(model, random, base)
+            }
+            _ => make_blob(model, random, base),
         };
-        contents.push((content, previous.filter(is_blob)));
+        contents.push((content, base));
         tree.insert(path, content);
     }
     header.message = format!("Change {}", model.list_artifacts().len());

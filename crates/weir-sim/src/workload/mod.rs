@@ -52,8 +52,8 @@ pub enum PendingRequest {
     Acknowledgement {
         write_count: usize,
     },
-    /// A pull, or a wait for the manifest.
-    Query(Option<Id>),
+    /// A pull or a wait, after which these manifests must be visible.
+    Query(Vec<Id>),
     ClientPush(Push),
 }
 
@@ -150,7 +150,7 @@ impl Simulation<'_> {
                 self.workload.pending_push_count -= 1;
                 self.check_acknowledged_durability(&push, Some(&hubs))?;
             }
-            (PendingRequest::Query(id), Ok(_)) => self.check_announced(node_index, id.as_slice())?,
+            (PendingRequest::Query(ids), Ok(_)) => self.check_announced(node_index, &ids)?,
             (request, result) => {
                 let is_retryable = result.as_ref().is_err_and(|error| error.code.is_retryable());
                 let name = &self.nodes[node_index].name;

@@ -50,6 +50,12 @@ impl Leaf {
         );
         replica.unix_time = options.unix_time;
         replica.set_state(NodeState::Isolated);
+        // As a relay, the leaf also serves what its earlier processes received.
+        replica
+            .storage
+            .staged
+            .iter()
+            .for_each(|(origin, sequence)| replica.feed.raise_limit(origin, sequence));
         Ok(Self {
             hubs: failover::HubLinks::new(&mut replica, &options),
             relay: relay::RelayLink::new(options.use_relay && !options.hubs.is_empty()),
