@@ -7,12 +7,12 @@ use serde_json::json;
 use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_format::Id;
 use weir_history::{MemoryRepository, RecordSink};
-use weir_sync::Scope;
+use weir_sync::{NodeState, Scope};
 
 use crate::arguments::ScopeOptions;
 use crate::context::Context;
 use crate::leaf::Session;
-use crate::output::{PathContext, format_count};
+use crate::output::{PathContext, escape_text, format_count};
 
 /// Runs `push`.
 pub fn run_push(session: &Session, context: &Context) -> ApiResult<()> {
@@ -34,11 +34,21 @@ pub fn run_pull(session: &Session, context: &Context) -> ApiResult<()> {
     print_summary(session, context)
 }
 
+/// A hub that has lost its peers still answers a pull, so the result says whether the leaf may be stale.
 fn print_summary(session: &Session, context: &Context) -> ApiResult<()> {
     let summary = session.leaf.queries.get_summary();
-    context.print_result(&summary, || {
+    let status = session.leaf.node.get_status()?;
+    let mut document = json!(summary);
+    document["hub"] = json!(status.hub);
+    document["state"] = json!(status.state);
+    document["detail"] = json!(status.detail);
+    if status.state != NodeState::Serving {
+        let cause = status.detail.as_deref().unwrap_or("it has no feed");
+        context.print_notice(&format!("notice: this leaf may lack recent commits: {}", escape_text(cause)));
+    }
+    context.print_result(&document, || {
         let visible = format_count(summary.visible_count, "manifest");
-        format!("Up to date: {visible} visible, {} deferred.", summary.deferred_count)
+        format!("This leaf has {visible} visible, and {} deferred.", summary.deferred_count)
     })
 }
 

@@ -17,7 +17,7 @@ use crate::location::{LeafLock, Location};
 use crate::output::PathContext;
 
 /// The least silence after which a daemon counts as paused, however small `--timeout` is.
-const MIN_SILENCE_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(6);
+const MIN_SILENCE_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(4);
 const MIN_LOCK_RETRY_INTERVAL: Duration = Duration::from_micros(500);
 const MAX_LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 

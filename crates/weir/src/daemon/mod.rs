@@ -2,6 +2,7 @@
 
 pub mod client;
 mod connection;
+mod memory;
 mod protocol;
 mod server;
 

@@ -14,7 +14,7 @@ use weir_format::limits::MAX_COMMAND_FRAME_BYTES;
 use crate::context::Environment;
 
 /// How often the daemon shows a waiting client that it is alive.
-pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The version of the program, which a client and its daemon must share.
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");

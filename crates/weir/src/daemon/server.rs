@@ -14,6 +14,7 @@ use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_node::{Connectivity, bind_unix_socket};
 
 use super::connection::Connection;
+use super::memory::HeapTrimmer;
 use super::protocol::{self, HEARTBEAT_INTERVAL, Request, Tag};
 use crate::arguments::{Arguments, Command, DaemonCommand};
 use crate::commands;
@@ -94,6 +95,7 @@ impl Server {
     ) -> StopCause {
         let poll_timeout = Timespec::try_from(HEARTBEAT_INTERVAL).expect("the interval is small");
         let mut last_heartbeat_time = Instant::now();
+        let mut heap_trimmer = HeapTrimmer::new();
         loop {
             let mut descriptors =
                 [PollFd::new(listener, PollFlags::IN), PollFd::new(stop_receiver, PollFlags::IN)];
@@ -115,6 +117,9 @@ impl Server {
                 last_heartbeat_time = Instant::now();
                 self.send_heartbeats();
                 self.leaf.trees.release_deleted();
+                if self.connections.is_empty() {
+                    heap_trimmer.trim_if_grown();
+                }
             }
         }
     }

@@ -118,3 +118,17 @@ fn s18_nothing_prompts_and_every_failure_says_what_to_run() {
         check("push", 0, "hub-1");
     }
 }
+
+#[test]
+fn long_wait_shows_progress_only_on_a_terminal_and_clears_it() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    let command_line = format!("wait {UNKNOWN_ID} --timeout 2");
+    let [(_, piped_text), (_, terminal_text)] =
+        [false, true].map(|uses_terminal| run_with_blocking_tools(&agent, &command_line, uses_terminal));
+    assert!(piped_text.starts_with("error: "), "{piped_text:?}");
+    assert!(
+        terminal_text.contains("Waiting for") && terminal_text.contains("\r\x1b[Kerror: "),
+        "{terminal_text:?}"
+    );
+}

@@ -148,3 +148,51 @@ fn leaf_follows_a_relay_and_outlives_it() {
         relay.kill_daemon();
     }
 }
+
+#[test]
+fn pull_from_a_hub_without_peers_says_that_it_may_be_stale() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &["--hub", "hub-1"]);
+    cluster.kill_hub("hub-2");
+    crate::support::wait_until("the pull reports the isolation", || {
+        let outcome = agent.try_json(&["pull"]);
+        outcome.expect_json()["state"] == "isolated" && outcome.stderr.contains("may lack recent commits")
+    });
+}
+
+#[test]
+fn killed_clone_is_resumed_by_the_same_command() {
+    let cluster = Cluster::start(2);
+    let alice = cluster.clone_agent("alice", &[]);
+    alice.write_file("file", "content");
+    alice.commit_and_push("Add a file");
+    ["hub-1", "hub-2"].iter().for_each(|name| cluster.signal_hub(name, Signal::STOP));
+    let interrupted = crate::support::Agent::new(cluster.get_root().join("bob"), "bob");
+    let mut clone = build_command(["clone"])
+        .arg(cluster.get_client_config())
+        .arg(&interrupted.directory)
+        .spawn()
+        .unwrap();
+    crate::support::wait_until("the clone has started its daemon", || interrupted.get_daemon_pid().is_some());
+    clone.kill().and_then(|()| clone.wait()).unwrap();
+    ["hub-1", "hub-2"].iter().for_each(|name| cluster.signal_hub(name, Signal::CONT));
+    assert_eq!(cluster.clone_agent("bob", &[]).read_file("file"), "content");
+}
+
+#[test]
+fn token_comes_from_the_environment_and_is_not_stored() {
+    let cluster = Cluster::start(2);
+    let token = cluster.read_client_setting("token");
+    let config = fs::read_to_string(cluster.get_client_config()).unwrap();
+    let lines: Vec<&str> = config.lines().filter(|line| !line.contains(&token)).collect();
+    fs::write(cluster.get_root().join("public.toml"), lines.join("\n")).unwrap();
+    let agent = crate::support::Agent::new(cluster.get_root().join("agent"), "agent");
+    let mut clone = build_command(["--json", "clone", "public.toml", "agent"]);
+    clone.current_dir(cluster.get_root()).run().expect_error(1, "invalid_config");
+    clone.env("WEIR_TOKEN", &token).run().expect_success();
+    agent.write_file("file", "content");
+    agent.commit_and_push("Add a file");
+    assert!(!agent.read_file(".weir/config.toml").contains(&token));
+    let mut query = agent.build_command(&["--json", "status", "--hub", "hub-1"]);
+    query.env("WEIR_TOKEN", "wrong").run().expect_error(1, "unauthenticated");
+}

@@ -22,8 +22,12 @@ impl Transcript {
     /// Replaces what differs between runs. An id and its abbreviation get the same number.
     fn normalize(&self) -> String {
         let mut text = self.text.replace(&self.root, "[ROOT]");
-        let patterns =
-            [(r"\d{4}-\d\d-\d\dT[\d:.]+Z", "[TIME]"), (r"pid \d+", "pid [PID]"), (r"hub-[12]", "[HUB]")];
+        let patterns = [
+            (r"\d{4}-\d\d-\d\dT[\d:.]+Z", "[TIME]"),
+            (r"pid \d+", "pid [PID]"),
+            (r"Merge \w{12} and \w{12}", "Merge [PARENTS]"),
+            (r"hub-[12]", "[HUB]"),
+        ];
         for (pattern, replacement) in patterns {
             text = Regex::new(pattern).unwrap().replace_all(&text, replacement).into_owned();
         }
@@ -65,16 +69,18 @@ fn session_text_matches_the_snapshot() {
     ]);
     run(&["checkout topic", "land"]);
     agent.write_file("notes.txt", "both\n");
+    run(&["commit --push", "merge topic", "log --limit 1", "log topic", "leaves", "cat main notes.txt"]);
     run(&[
-        "commit --push",
-        "merge topic",
-        "log --limit 1",
-        "log topic",
-        "leaves",
+        "restore notes.txt --from topic",
+        "restore .",
+        "revert topic",
+        "merge --abort",
         "close topic",
-        "cat main notes.txt",
+        "revert topic",
+        "merge --abort",
+        "push",
+        "pull",
     ]);
-    run(&["restore notes.txt --from topic", "restore .", "revert topic", "merge --abort", "push", "pull"]);
     run(&["worktree add ../second", "worktree list", "worktree remove ../second", "blob put notes.txt"]);
     run(&["checkout absent", "wait 12345", &format!("wait {} --timeout 0", "1".repeat(64))]);
     run(&["daemon start", "daemon stop", "status", "verify", "-C .. status"]);

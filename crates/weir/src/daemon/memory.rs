@@ -1,0 +1,47 @@
+//! Returning freed memory to the system. The allocator keeps what a large clone or commit used, and a machine may
+//! run a hundred daemons. journal/command-line.md has the figures.
+
+use std::time::{Duration, Instant};
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// Less growth than this is not worth the page faults that follow a trim.
+const MIN_GROWTH_PAGE_COUNT: u64 = 256;
+
+/// Trims the heap of an idle daemon once it has grown.
+pub struct HeapTrimmer {
+    next_check_time: Instant,
+    trimmed_page_count: u64,
+}
+
+impl HeapTrimmer {
+    /// Starts from the current size.
+    pub fn new() -> Self {
+        HeapTrimmer {
+            next_check_time: Instant::now() + CHECK_INTERVAL,
+            trimmed_page_count: read_anonymous_page_count().unwrap_or(0),
+        }
+    }
+
+    /// Call this periodically while no command is running.
+    pub fn trim_if_grown(&mut self) {
+        if Instant::now() < self.next_check_time {
+            return;
+        }
+        self.next_check_time = Instant::now() + CHECK_INTERVAL;
+        if read_anonymous_page_count() > Some(self.trimmed_page_count + MIN_GROWTH_PAGE_COUNT) {
+            // SAFETY: `malloc_trim` has no preconditions, and releases only memory that is free.
+            #[cfg(target_env = "gnu")]
+            unsafe {
+                libc::malloc_trim(0);
+            }
+            *self = HeapTrimmer::new();
+        }
+    }
+}
+
+fn read_anonymous_page_count() -> Option<u64> {
+    let text = std::fs::read_to_string("/proc/self/statm").ok()?;
+    let mut fields = text.split(' ').skip(1).map(|field| field.parse::<u64>().ok());
+    let (resident_count, file_backed_count) = (fields.next()??, fields.next()??);
+    resident_count.checked_sub(file_backed_count)
+}
