@@ -16,7 +16,10 @@ const MAX_PREWRITTEN_FRAME_BYTES: usize = 64 << 10;
 /// A short-lived process that flushes fewer times than this never pre-writes.
 const MIN_PREWRITTEN_FLUSH_COUNT: u64 = 8;
 /// Zeros are synced in pieces of this size, so that the log's fsync never queues behind a long writeback.
-const PREWRITE_STEP_BYTES: u32 = 512 << 10;
+const PREWRITE_SYNC_BYTES: u32 = 512 << 10;
+/// Zeros are written a page at a time. The page cache keeps a larger write as one folio, all of which every later
+/// flush then dirties (journal/write-path.md).
+const PREWRITE_PIECE_BYTES: u32 = 4 << 10;
 
 /// The writer's view of the end of the log.
 #[derive(Debug)]
@@ -203,10 +206,12 @@ impl PrewriteJob {
     fn write_files(&self) -> io::Result<()> {
         let disk = &self.segments.disk;
         let file = disk.create(&Part::Log.format_name(self.segment))?;
-        let zeros = vec![0; self.size_bytes.min(PREWRITE_STEP_BYTES) as usize];
-        for offset in (0..self.size_bytes).step_by(zeros.len()) {
-            file.write_all_at(&zeros[..zeros.len().min((self.size_bytes - offset) as usize)], offset.into())?;
-            file.sync_data()?;
+        for offset in (0..self.size_bytes).step_by(PREWRITE_PIECE_BYTES as usize) {
+            let end = (offset + PREWRITE_PIECE_BYTES).min(self.size_bytes);
+            file.write_all_at(&[0; PREWRITE_PIECE_BYTES as usize][..(end - offset) as usize], offset.into())?;
+            if end == self.size_bytes || end.is_multiple_of(PREWRITE_SYNC_BYTES) {
+                file.sync_data()?;
+            }
         }
         disk.create(&Part::Summary.format_name(self.segment))?;
         disk.sync_directory()
