@@ -8,22 +8,16 @@ use anyhow::{Result, ensure};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Distribution, Zipf};
-use rustix::time::{ClockId, clock_gettime};
 use serde_json::{Value, json};
 use weir_format::{Artifact, Entry, FileState, Kind, Manifest, ManifestHeader, Mode, Record, encode_records};
 use weir_store::StoreOptions;
 
 use crate::pipeline::append_batch;
-use crate::{open_store, read_process_counter};
+use crate::{get_cpu_time, open_store, read_process_counter};
 
 const FILE_COUNT: u64 = 2000;
 const FILE_BYTES: usize = 25_000;
 const EDITS_PER_BATCH: usize = 4;
-
-fn get_cpu_time() -> Duration {
-    let time = clock_gettime(ClockId::ThreadCPUTime);
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
-}
 
 /// Returns words from a small vocabulary, which compress about as source text does.
 fn generate_text(random: &mut ChaCha8Rng, byte_count: usize) -> Vec<u8> {

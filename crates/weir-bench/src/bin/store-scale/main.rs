@@ -8,9 +8,11 @@ mod writes;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
+use rustix::time::{ClockId, clock_gettime};
 use weir_store::disk::FileDisk;
 use weir_store::{RecoveryReport, StoreOptions, StoreWriter};
 
@@ -76,6 +78,12 @@ fn main() -> Result<()> {
 
 fn open_store(directory: &Path, options: StoreOptions) -> Result<(StoreWriter, RecoveryReport)> {
     Ok(StoreWriter::open(Arc::new(FileDisk::open(directory)?), options)?)
+}
+
+/// Returns the CPU time of the calling thread.
+fn get_cpu_time() -> Duration {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 /// Returns a counter of `/proc/self/FILE_NAME`.

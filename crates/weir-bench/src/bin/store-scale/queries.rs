@@ -13,7 +13,7 @@ use weir_history::History;
 use weir_store::{HeadQuery, Presence, Store, StoreOptions};
 
 use crate::history::{BLOBS_PER_MANIFEST, PATH_COUNT, make_blob_content, make_path};
-use crate::{list_percentiles, open_store, read_process_counter};
+use crate::{get_cpu_time, list_percentiles, open_store, read_process_counter};
 
 const PAGE_SIZE: usize = 100;
 /// The files of a checkout.
@@ -47,6 +47,7 @@ pub fn measure_queries(directory: &Path, is_cold: bool) -> Result<Value> {
     let (writer, recovery) = open_store(directory, StoreOptions::for_hub())?;
     let mut report = json!({
         "open_ms": start_time.elapsed().as_millis(),
+        "open_cpu_ms": get_cpu_time().as_millis(),
         "open_read_mb": read_process_counter("io", "read_bytes")? / 1_000_000,
         "replayed_entry_count": recovery.replayed_entry_count,
         "is_index_rebuilt": recovery.is_index_rebuilt,
