@@ -9,8 +9,6 @@ use crate::{Head, LogPosition, ManifestInfo};
 
 /// A timeline entry with more parents than this leaves them out, so that it fits a page.
 const MAX_INDEXED_PARENT_COUNT: usize = 32;
-/// Greater than every key.
-pub(crate) const END_KEY: &[u8] = &[0xff; 34];
 
 fn decode<T>(bytes: &[u8], read: impl FnOnce(&mut Reader<'_>) -> Result<T, FormatError>) -> T {
     read(&mut Reader::new(bytes)).expect("a checksummed index entry is well formed")

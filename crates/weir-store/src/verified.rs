@@ -1,8 +1,7 @@
 //! Verification of arriving records (I1, I2). It runs on any thread, so the writer hashes nothing.
 
-use std::collections::{HashMap, HashSet};
-
 use bytes::Bytes;
+use foldhash::{HashMap, HashSet};
 use weir_format::limits::{MAX_DECODED_BATCH_BYTES, MAX_DELTA_CHAIN_LENGTH};
 use weir_format::{Artifact, FormatError, Id, Kind, Record, Reference, encode_records, parse_records};
 
@@ -87,7 +86,7 @@ impl Store {
         let mut verifier = Verifier {
             store: self,
             base_ids: records.iter().filter_map(Record::base).collect(),
-            earlier_records: HashMap::new(),
+            earlier_records: HashMap::default(),
             whole_copies: Vec::new(),
             whole_copy_bytes: 0,
         };

@@ -1,7 +1,8 @@
 //! Offline verification. It shares the log's scanner with the store, and neither its index nor its gate.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 
+use foldhash::{HashMap, HashSet};
 use weir_format::{Artifact, Id, Kind, Origin, Reference};
 
 use crate::chain::reconstruct_artifact;
@@ -142,7 +143,7 @@ impl Closure {
             Some(Artifact::Manifest(manifest)) => manifest.header().baseline,
             _ => None,
         };
-        let mut missing = HashMap::new();
+        let mut missing = HashMap::default();
         for needed in artifact.iter().flat_map(Artifact::references) {
             let is_exemptible = needed.kind == Kind::Manifest && Some(needed.id) != baseline;
             let is_exempt = is_exemptible && self.exemptions.contains(&(reference.id, needed.id));

@@ -4,6 +4,7 @@
 //! runs logarithmic. The log is the index's write-ahead log.
 
 mod bloom;
+mod memtable;
 mod merge;
 mod page;
 mod run;
@@ -11,13 +12,12 @@ mod run_writer;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
-use std::ops::{Bound, Range};
+use std::ops::Range;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
 
+pub(crate) use self::memtable::Memtable;
 use self::merge::{MergedEntries, Source};
 pub(crate) use self::run::Run;
 pub(crate) use self::run_writer::write_run;
@@ -26,6 +26,8 @@ use crate::StoreError;
 pub(crate) type Key = SmallVec<[u8; 40]>;
 pub(crate) type Value = SmallVec<[u8; 16]>;
 
+/// Greater than every key.
+pub(crate) const END_KEY: &[u8] = &[0xff; 34];
 /// The number of runs that one merge combines.
 const MERGE_WIDTH: usize = 4;
 
@@ -59,8 +61,8 @@ impl Table {
         Self::Scope,
     ];
 
-    /// Whether keys start with 16 bytes of a hash, and lookups of absent keys are frequent.
-    fn has_bloom_filter(self) -> bool {
+    /// Whether keys start with 16 bytes of a hash. Such a table has Bloom filters.
+    fn has_hash_keys(self) -> bool {
         matches!(self, Self::Artifacts | Self::Closed)
     }
 
@@ -92,40 +94,6 @@ pub(crate) enum RunError {
     Output(StoreError),
 }
 
-/// The writes since a checkpoint.
-#[derive(Debug, Default)]
-pub(crate) struct Memtable {
-    tables: [BTreeMap<Key, Value>; Table::ALL.len()],
-    write_count: usize,
-}
-
-impl Memtable {
-    pub fn get(&self, table: Table, key: &[u8]) -> Option<&Value> {
-        self.tables[table as usize].get(key)
-    }
-
-    pub fn insert(&mut self, table: Table, key: Key, value: Value) {
-        self.write_count += 1;
-        match self.tables[table as usize].entry(key) {
-            Entry::Vacant(entry) => drop(entry.insert(value)),
-            Entry::Occupied(entry) if table.has_deletions() => drop(entry.remove()),
-            Entry::Occupied(mut entry) => drop(entry.insert(value)),
-        }
-    }
-
-    /// Returns the number of insertions, which is what a restart would replay.
-    pub fn get_write_count(&self) -> usize {
-        self.write_count
-    }
-
-    /// Copies the part of `table` in `range`, so that a scan holds no lock.
-    pub fn copy_range(&self, table: Table, range: Range<&[u8]>) -> Vec<(Key, Value)> {
-        let bounds = (Bound::Included(range.start), Bound::Excluded(range.end.max(range.start)));
-        let entries = self.tables[table as usize].range::<[u8], _>(bounds);
-        entries.map(|(key, value)| (key.clone(), value.clone())).collect()
-    }
-}
-
 /// The immutable part of the index. Both lists are oldest first, and all runs are older than all memtables.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Layers {
@@ -151,7 +119,7 @@ impl Layers {
         newest_entries: &[(Key, Value)],
         mut visit: impl FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<(), IndexDamage> {
-        let mut sources = self.open_sources(table, range.start)?;
+        let mut sources = self.open_sources(table, range.clone())?;
         sources.push(Box::new(newest_entries.iter().map(|(key, value)| Ok((&key[..], &value[..])))));
         for entry in MergedEntries::new(table, sources)? {
             let (key, value) = entry?;
@@ -173,23 +141,18 @@ impl Layers {
         window.map(<[_]>::to_vec)
     }
 
-    fn open_sources<'a>(&'a self, table: Table, start: &[u8]) -> Result<Vec<Source<'a>>, IndexDamage> {
+    fn open_sources<'a>(&'a self, table: Table, range: Range<&[u8]>) -> Result<Vec<Source<'a>>, IndexDamage> {
         let mut sources: Vec<Source<'a>> = Vec::new();
         for run in &self.runs {
-            sources.push(Box::new(run.iterate_from(table, start)?));
+            sources.push(Box::new(run.iterate_from(table, range.start)?));
         }
-        for memtable in &self.frozen {
-            let entries =
-                memtable.tables[table as usize].range::<[u8], _>((Bound::Included(start), Bound::Unbounded));
-            sources.push(Box::new(entries.map(|(key, value)| Ok((&key[..], &value[..])))));
-        }
+        sources.extend(self.frozen.iter().map(|memtable| memtable.iterate_range(table, range.clone())));
         Ok(sources)
     }
 
     /// Returns an upper bound of the number of keys in `table`.
     fn count_entries(&self, table: Table) -> usize {
-        let frozen_count: usize =
-            self.frozen.iter().map(|memtable| memtable.tables[table as usize].len()).sum();
+        let frozen_count: usize = self.frozen.iter().map(|memtable| memtable.get_entry_count(table)).sum();
         frozen_count + self.runs.iter().map(|run| run.get_entry_count(table)).sum::<usize>()
     }
 }

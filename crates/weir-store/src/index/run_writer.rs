@@ -8,7 +8,7 @@ use weir_format::codec::write_varint;
 use super::merge::MergedEntries;
 use super::page::{DataPageBuilder, FENCES_PER_PAGE, PAYLOAD_BYTES, compute_checksum, get_key_prefix};
 use super::run::Section;
-use super::{IndexDamage, Layers, Run, RunError, Table, bloom};
+use super::{END_KEY, IndexDamage, Layers, Run, RunError, Table, bloom};
 use crate::StoreError;
 use crate::disk::{Disk, DiskFile};
 
@@ -63,12 +63,12 @@ impl RunWriter {
 
     fn write_table(&mut self, layers: &Layers, table: Table) -> Result<Section, RunError> {
         let bloom_block_count =
-            if table.has_bloom_filter() { bloom::get_block_count(layers.count_entries(table)) } else { 0 };
+            if table.has_hash_keys() { bloom::get_block_count(layers.count_entries(table)) } else { 0 };
         let mut section = Section { first_page: self.page_count, bloom_block_count, ..Section::default() };
         let mut filter = vec![0; bloom_block_count * bloom::BLOCK_BYTES];
         let mut fences = Vec::new();
         let mut page = DataPageBuilder::default();
-        for entry in MergedEntries::new(table, layers.open_sources(table, &[])?)? {
+        for entry in MergedEntries::new(table, layers.open_sources(table, &[]..END_KEY)?)? {
             let entry @ (key, _) = entry?;
             if !page.has_space_for(entry) {
                 self.write_page(&page.take_payload())?;

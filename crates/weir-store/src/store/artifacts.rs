@@ -7,9 +7,9 @@ use weir_format::{Artifact, ChunkList, Id, Manifest, Record, Reference};
 
 use super::Store;
 use crate::chain::reconstruct_artifact;
-use crate::index::Table;
+use crate::index::{END_KEY, Table};
 use crate::log::{Extent, Part};
-use crate::schema::{ArtifactLocation, END_KEY, make_reference_key, parse_reference_key};
+use crate::schema::{ArtifactLocation, make_reference_key, parse_reference_key};
 use crate::{Presence, StoreError};
 
 /// A hash-checked artifact, with its stored form.

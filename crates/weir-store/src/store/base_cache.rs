@@ -1,8 +1,7 @@
 //! Recently reconstructed blobs, as bases for the deltas that arrive next.
 
-use std::collections::HashMap;
-
 use bytes::Bytes;
+use foldhash::HashMap;
 use weir_format::Id;
 
 /// The memory of an entry apart from its content.
@@ -19,8 +18,8 @@ pub(crate) struct BaseCache {
 impl BaseCache {
     pub fn new(capacity_bytes: usize) -> Self {
         Self {
-            young: HashMap::new(),
-            old: HashMap::new(),
+            young: HashMap::default(),
+            old: HashMap::default(),
             young_bytes: 0,
             generation_bytes: capacity_bytes / 2,
         }

@@ -1,8 +1,9 @@
 //! Reads numbered batches for forwarding.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use weir_format::{Batch, Origin, Record, encode_records};
 
 use super::Store;
@@ -26,7 +27,7 @@ pub(crate) struct BatchCache {
 
 impl BatchCache {
     pub fn new(capacity_bytes: usize) -> Self {
-        Self { batches: HashMap::new(), keys: VecDeque::new(), size_bytes: 0, capacity_bytes }
+        Self { batches: HashMap::default(), keys: VecDeque::new(), size_bytes: 0, capacity_bytes }
     }
 
     pub fn insert(&mut self, position: LogPosition, batch: Batch) {

@@ -5,10 +5,10 @@ use std::ops::Range;
 use weir_format::{Id, Kind, Reference};
 
 use super::Store;
-use crate::index::{Key, Table};
+use crate::index::{END_KEY, Key, Table};
 use crate::schema::{
-    END_KEY, decode_head, decode_manifest_info, decode_numbers, make_head_key, make_reference_key,
-    make_timeline_key, parse_reference_key,
+    decode_head, decode_manifest_info, decode_numbers, make_head_key, make_reference_key, make_timeline_key,
+    parse_reference_key,
 };
 use crate::{Head, HeadQuery, ManifestInfo, StoreError};
 

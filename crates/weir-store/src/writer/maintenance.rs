@@ -165,7 +165,9 @@ impl Maintenance {
         let damaged = store.list_damaged(None, MAX_CHECKPOINTED_DAMAGE_COUNT);
         let state = &mut *store.shared.state.write();
         if state.memtable.get_write_count() > 0 {
-            Arc::make_mut(&mut state.layers).frozen.push(Arc::new(std::mem::take(&mut state.memtable)));
+            let successor = state.memtable.create_successor();
+            let frozen = std::mem::replace(&mut state.memtable, successor);
+            Arc::make_mut(&mut state.layers).frozen.push(Arc::new(frozen));
         }
         self.checkpoint_summary_bytes = state.ledger.summary_bytes;
         let run_numbers = state.layers.runs.iter().map(|run| run.number()).collect();

@@ -7,11 +7,12 @@ mod recovery;
 mod scrub;
 mod visibility;
 
+use std::collections::VecDeque;
 use std::collections::hash_map::Entry as MapEntry;
-use std::collections::{HashSet, VecDeque};
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
+use foldhash::HashSet;
 use weir_format::limits::MAX_LOG_ENTRY_BYTES;
 use weir_format::{
     Artifact, Batch, FormatError, Kind, Origin, Record, Reference, VersionVector, encode_records,

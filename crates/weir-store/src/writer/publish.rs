@@ -1,7 +1,6 @@
 //! Applies a durable frame to the index and the gate. A flush and a replay run this same code.
 
-use std::collections::HashMap;
-
+use foldhash::HashMap;
 use weir_format::{Artifact, Kind, Manifest, Origin, Reference, VersionVector};
 
 use super::visibility;

@@ -1,7 +1,6 @@
 //! Turns what the gate closes into the visible index: the timeline, generations, heads and the digest.
 
-use std::collections::HashMap;
-
+use foldhash::HashMap;
 use weir_format::{Id, Kind, Manifest, ManifestHeader, Reference};
 
 use crate::index::{Key, Table, Value};

@@ -1,0 +1,101 @@
+//! The writes since a checkpoint.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::ops::{Bound, Range};
+
+use foldhash::HashMap;
+
+use super::merge::Source;
+use super::page::get_key_prefix;
+use super::{Key, Table, Value};
+
+/// The entries of one table. Lookups by hash dominate the write path, and cost a tree several cache misses.
+#[derive(Debug)]
+enum Entries {
+    Hashed(HashMap<Key, Value>),
+    Ordered(BTreeMap<Key, Value>),
+}
+
+/// The newest layer of the index, in memory.
+#[derive(Debug)]
+pub(crate) struct Memtable {
+    tables: [Entries; Table::ALL.len()],
+    write_count: usize,
+}
+
+impl Default for Memtable {
+    fn default() -> Self {
+        let create_entries = |table: Table| match table.has_hash_keys() {
+            true => Entries::Hashed(HashMap::default()),
+            false => Entries::Ordered(BTreeMap::new()),
+        };
+        Self { tables: Table::ALL.map(create_entries), write_count: 0 }
+    }
+}
+
+impl Memtable {
+    /// Returns an empty memtable with room for as many entries as this one, so that filling it never rehashes.
+    pub fn create_successor(&self) -> Self {
+        let mut successor = Self::default();
+        for (entries, table) in successor.tables.iter_mut().zip(Table::ALL) {
+            if let Entries::Hashed(map) = entries {
+                map.reserve(self.get_entry_count(table));
+            }
+        }
+        successor
+    }
+
+    pub fn get(&self, table: Table, key: &[u8]) -> Option<&Value> {
+        match &self.tables[table as usize] {
+            Entries::Hashed(map) => map.get(key),
+            Entries::Ordered(map) => map.get(key),
+        }
+    }
+
+    pub fn insert(&mut self, table: Table, key: Key, value: Value) {
+        self.write_count += 1;
+        match &mut self.tables[table as usize] {
+            Entries::Hashed(map) => drop(map.insert(key, value)),
+            Entries::Ordered(map) => match map.entry(key) {
+                Entry::Occupied(entry) if table.has_deletions() => drop(entry.remove()),
+                entry => drop(entry.insert_entry(value)),
+            },
+        }
+    }
+
+    /// Returns the number of insertions, which is what a restart would replay.
+    pub fn get_write_count(&self) -> usize {
+        self.write_count
+    }
+
+    /// Copies the part of `table` in `range`, so that a scan holds no lock.
+    pub fn copy_range(&self, table: Table, range: Range<&[u8]>) -> Vec<(Key, Value)> {
+        let entries = self.iterate_range(table, range).flatten();
+        entries.map(|(key, value)| (key.into(), value.into())).collect()
+    }
+
+    pub(super) fn get_entry_count(&self, table: Table) -> usize {
+        match &self.tables[table as usize] {
+            Entries::Hashed(map) => map.len(),
+            Entries::Ordered(map) => map.len(),
+        }
+    }
+
+    /// Iterates in key order. For a table with hash keys, this reads every entry.
+    pub(super) fn iterate_range(&self, table: Table, range: Range<&[u8]>) -> Source<'_> {
+        match &self.tables[table as usize] {
+            Entries::Hashed(map) => {
+                let entries = map.iter().filter(|(key, _)| range.contains(&&key[..]));
+                let mut entries: Vec<_> =
+                    entries.map(|(key, value)| (get_key_prefix(key), key, value)).collect();
+                entries.sort_unstable();
+                Box::new(entries.into_iter().map(|(_, key, value)| Ok((&key[..], &value[..]))))
+            }
+            Entries::Ordered(map) => {
+                let bounds = (Bound::Included(range.start), Bound::Excluded(range.end.max(range.start)));
+                Box::new(map.range::<[u8], _>(bounds).map(|(key, value)| Ok((&key[..], &value[..]))))
+            }
+        }
+    }
+}
