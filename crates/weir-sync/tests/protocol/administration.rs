@@ -1,0 +1,125 @@
+//! Membership and tokens.
+
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use weir_sync::{
+    Access, AdminChange, AdminKey, ErrorCode, Input, Membership, Message, NodeState, Token, hash_token,
+};
+
+use crate::support::*;
+
+fn make_token(secret: &str, expiry_time: Option<u64>) -> AdminChange {
+    AdminChange::AddToken(Token { name: secret.to_owned(), hash: hash_token(secret), access: Access::Write, expiry_time })
+}
+
+fn make_removal(name: &str) -> AdminChange {
+    AdminChange::RemoveHub { name: name.to_owned(), generation: u64::MAX }
+}
+
+fn apply_change(cluster: &mut Cluster, hub: &str, change: &AdminChange) {
+    cluster.push_to_hub(hub, &[get_admin_key().sign_change(change).unwrap()]).unwrap();
+}
+
+#[test]
+fn removal_wins_in_every_order() {
+    let mut changes = [
+        AdminChange::AddHub { hub: make_address("hub-x"), generation: 1 },
+        AdminChange::AddHub { hub: make_address("hub-y"), generation: 1 },
+        make_removal("hub-x"),
+        make_token("kept", None),
+        make_token("revoked", None),
+        AdminChange::RevokeToken { hash: hash_token("revoked") },
+    ];
+    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    for _ in 0..100 {
+        changes.shuffle(&mut random);
+        let mut membership = Membership::default();
+        changes.iter().for_each(|change| membership.apply_change(change.clone()));
+        assert_eq!(membership.list_hubs(), [make_address("hub-y")]);
+        assert!(membership.authenticate_token("kept", 0).is_ok() && membership.authenticate_token("revoked", 0).is_err());
+    }
+}
+
+#[test]
+fn a_record_signed_with_another_key_is_refused() {
+    let mut cluster = Cluster::start(2);
+    let record = AdminKey::from_seed(&[8; 32]).sign_change(&make_token("forged", None)).unwrap();
+    assert_eq!(cluster.push_to_hub("hub-a", &[record]).unwrap_err().code, ErrorCode::PermissionDenied);
+}
+
+#[test]
+fn revocation_and_expiry_end_open_connections_and_survive_a_restart() {
+    let mut cluster = Cluster::start(2);
+    apply_change(&mut cluster, "hub-a", &make_token("first", None));
+    apply_change(&mut cluster, "hub-a", &make_token("second", Some(100)));
+    for secret in ["first", "second"] {
+        assert!(matches!(cluster.connect_client(secret, "hub-b", secret), Message::Welcome { .. }));
+    }
+    apply_change(&mut cluster, "hub-a", &AdminChange::RevokeToken { hash: hash_token("first") });
+    cluster.network.give_input("hub-b", Input::WallClock { unix_time: 100 });
+    for (client, expected) in [("first", "revoked"), ("second", "expired")] {
+        let error = cluster.receive(client, |message| if let Message::Refused(error) = message { Some(error) } else { None });
+        assert!(error.message.contains(expected), "{error}");
+    }
+    cluster.network.kill("hub-b");
+    cluster.start_hub("hub-b");
+    cluster.wait_for_state("hub-b", NodeState::Serving);
+    assert!(matches!(cluster.connect_client("first", "hub-b", "first"), Message::Refused(_)));
+}
+
+#[test]
+fn every_hub_can_be_replaced_while_a_leaf_learns_the_list() {
+    let mut cluster = Cluster::start(2);
+    let original_hubs = cluster.hubs.clone();
+    cluster.start_leaf("writer", "hub-a");
+    let first = cluster.commit("writer", "main", &[]);
+    cluster.push("writer");
+    for (new_hub, old_hub) in [("hub-c", "hub-a"), ("hub-d", "hub-b")] {
+        cluster.network.add_node(new_hub);
+        apply_change(&mut cluster, old_hub, &AdminChange::AddHub { hub: make_address(new_hub), generation: 1 });
+        cluster.hubs.push(make_address(new_hub));
+        cluster.start_hub(new_hub);
+        cluster.wait_for_state(new_hub, NodeState::Serving);
+        apply_change(&mut cluster, new_hub, &make_removal(old_hub));
+        cluster.wait_for_state(old_hub, NodeState::Removed);
+        cluster.network.kill(old_hub);
+        cluster.hubs.retain(|hub| hub.name != old_hub);
+        cluster.run_for(seconds(1.0));
+    }
+    cluster.network.kill("writer");
+    cluster.start_leaf_with("writer", "hub-a", |options| options.hubs = original_hubs);
+    let second = cluster.commit("writer", "main", &[first]);
+    cluster.push("writer");
+    assert!(cluster.is_visible("hub-c", second) && cluster.is_visible("hub-d", second));
+}
+
+#[test]
+fn a_removed_hub_drains_to_two_others() {
+    let mut cluster = Cluster::start(3);
+    cluster.network.get_node("hub-c").is_paused = true;
+    let manifest = make_manifest("main", &[], None, &[]);
+    cluster.push_to_hub("hub-a", std::slice::from_ref(&manifest)).unwrap();
+    cluster.begin_hub_push("hub-b", &[get_admin_key().sign_change(&make_removal("hub-a")).unwrap()]);
+    cluster.run_for(seconds(2.0));
+    assert_eq!(cluster.get_status("hub-a").state, NodeState::Draining);
+    cluster.network.get_node("hub-c").is_paused = false;
+    cluster.wait_for_state("hub-a", NodeState::Removed);
+    assert!(cluster.is_visible("hub-c", manifest.id));
+}
+
+#[test]
+fn an_operator_removes_the_peer_that_recovering_hubs_wait_for() {
+    let mut cluster = Cluster::start(3);
+    cluster.network.kill("hub-c");
+    for hub in ["hub-a", "hub-b"] {
+        cluster.replace_machine(hub);
+        cluster.start_hub(hub);
+    }
+    cluster.run_for(seconds(5.0));
+    cluster.connect_client("operator", "hub-a", WRITE_TOKEN);
+    let error = cluster.push_from_client("operator", &[make_blob(1, 10)], false).unwrap_err();
+    assert!(error.message.contains("hub-c"), "{error}");
+    let removal = get_admin_key().sign_change(&make_removal("hub-c")).unwrap();
+    cluster.push_from_client("operator", &[removal], false).unwrap();
+    assert_eq!(cluster.get_status("hub-b").state, NodeState::Serving);
+}

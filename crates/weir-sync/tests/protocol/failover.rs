@@ -1,0 +1,105 @@
+//! Leaves that lose their hub or their relay.
+
+use weir_sync::{NodeState, Request};
+
+use crate::support::*;
+
+/// Breaks the hub of two leaves, and checks that a handoff between them still takes under a second (T4).
+fn check_failover(break_hub: impl FnOnce(&mut Cluster)) -> Cluster {
+    let mut cluster = Cluster::start(4);
+    cluster.start_leaf("writer", "hub-a");
+    cluster.start_leaf("reader", "hub-a");
+    cluster.run_for(seconds(1.0));
+    break_hub(&mut cluster);
+    let start_time = cluster.network.now;
+    let id = cluster.commit("writer", "main", &[]);
+    assert!(!cluster.push("writer").contains(&"hub-a".to_owned()));
+    cluster.request("reader", Request::WaitUntilVisible { id }).unwrap();
+    let duration = cluster.network.now - start_time;
+    println!("handoff in {duration:?}");
+    assert!(duration < seconds(0.6));
+    cluster
+}
+
+#[test]
+fn leaves_leave_a_dead_hub_and_return_when_it_restarts() {
+    let mut cluster = check_failover(|cluster| cluster.network.kill("hub-a"));
+    cluster.start_hub("hub-a");
+    cluster.wait_until(|cluster| cluster.get_status("hub-a").client_count == 2);
+}
+
+#[test]
+fn leaves_leave_a_paused_hub() {
+    check_failover(|cluster| cluster.network.get_node("hub-a").is_paused = true);
+}
+
+#[test]
+fn leaves_leave_a_hub_that_lost_its_peers() {
+    let cluster = check_failover(|cluster| cluster.partition("hub-a", &["hub-b", "hub-c", "hub-d"]));
+    assert_eq!(cluster.get_status("hub-a").state, NodeState::Isolated);
+}
+
+#[test]
+fn leaves_leave_a_hub_that_cannot_hear_them() {
+    check_failover(|cluster| {
+        cluster.network.blocked.extend([("writer".into(), "hub-a".into()), ("hub-a".into(), "reader".into())]);
+    });
+}
+
+#[test]
+fn a_leaf_leaves_a_hub_that_falls_behind_its_peers() {
+    let mut cluster = Cluster::start(3);
+    cluster.start_leaf("reader", "hub-c");
+    for hub in ["hub-a", "hub-b"] {
+        cluster.network.bandwidths.insert((hub.into(), "hub-c".into()), 50_000.0);
+    }
+    cluster.push_to_hub("hub-a", &[make_blob(1, 900_000)]).unwrap();
+    cluster.push_to_hub("hub-b", &[make_blob(2, 900_000)]).unwrap();
+    let manifest = make_manifest("main", &[], None, &[]);
+    cluster.push_to_hub("hub-a", std::slice::from_ref(&manifest)).unwrap();
+    assert!(cluster.wait_until_visible("reader", manifest.id) < seconds(2.0));
+}
+
+#[test]
+fn a_slow_link_to_every_hub_still_completes_a_push() {
+    let mut cluster = Cluster::start(3);
+    for hub in ["hub-a", "hub-b", "hub-c"] {
+        cluster.network.bandwidths.insert(("writer".into(), hub.into()), 100_000.0);
+    }
+    cluster.start_leaf("writer", "hub-a");
+    cluster.write("writer", &[make_blob(1, 900_000)]);
+    cluster.push("writer");
+}
+
+#[test]
+fn a_paused_leaf_keeps_its_hub() {
+    let mut cluster = Cluster::start(3);
+    cluster.start_leaf("reader", "hub-a");
+    cluster.network.get_node("reader").is_paused = true;
+    cluster.run_for(seconds(8.0));
+    cluster.network.get_node("reader").is_paused = false;
+    cluster.run_for(seconds(2.0));
+    assert_eq!(cluster.get_status("reader").counters.failover_count, 0);
+}
+
+#[test]
+fn a_relay_carries_the_feed_and_its_loss_costs_one_failover() {
+    let mut cluster = Cluster::start(3);
+    cluster.start_leaf("relay", "hub-b");
+    cluster.start_leaf("writer", "hub-a");
+    cluster.network.add_node("reader").relay = Some("relay".to_owned());
+    cluster.start_leaf_with("reader", "hub-c", |options| options.use_relay = true);
+    let blob = make_blob(1, 100_000);
+    let manifest = make_manifest("main", &[], None, &[blob.reference()]);
+    cluster.write("writer", &[blob, manifest.clone()]);
+    cluster.wait_until_visible("reader", manifest.id);
+    assert!(cluster.get_status("reader").uses_relay && cluster.count_traffic("hub", "reader") < 1000);
+
+    cluster.network.get_node("relay").is_paused = true;
+    let id = cluster.commit("writer", "main", &[manifest.id]);
+    assert!(cluster.wait_until_visible("reader", id) < seconds(0.6));
+    cluster.run_for(seconds(10.0));
+    assert_eq!(cluster.get_status("reader").counters.failover_count, 1);
+    cluster.network.get_node("relay").is_paused = false;
+    cluster.wait_until(|cluster| cluster.get_status("reader").uses_relay);
+}

@@ -1,0 +1,11 @@
+//! Directed tests of the protocol. They run in virtual time, so the durations that they assert do not depend on
+//! the machine. The crate weir-sim tests the same state machines under random faults.
+
+mod administration;
+mod codec;
+mod failover;
+mod healing;
+mod recovery;
+mod refusal;
+mod replication;
+mod support;

@@ -1,0 +1,120 @@
+//! Hubs that restart with a whole, empty, old or damaged disk (I9).
+
+use weir_format::{Id, Reference};
+use weir_store::Presence;
+use weir_store::disk::Disk;
+use weir_sync::{ErrorCode, NodeState};
+
+use crate::support::*;
+
+const HUBS: [&str; 3] = ["hub-a", "hub-b", "hub-c"];
+
+/// Returns a manifest that only hub-a and hub-b hold. All three hubs are then stopped.
+fn push_without_hub_c(cluster: &mut Cluster) -> Id {
+    cluster.run_for(seconds(0.1));
+    cluster.network.kill("hub-c");
+    let manifest = make_manifest("main", &[], None, &[]);
+    cluster.push_to_hub("hub-a", std::slice::from_ref(&manifest)).unwrap();
+    cluster.run_for(seconds(1.5));
+    HUBS.iter().for_each(|hub| cluster.network.kill(hub));
+    manifest.id
+}
+
+/// Checks that hub-a, whose disk has lost `id`, stays in recovery until hub-b returns.
+fn check_waits_for_hub_b(cluster: &mut Cluster, id: Id) {
+    cluster.start_hub("hub-c");
+    for _ in 0..2 {
+        cluster.network.kill("hub-a");
+        cluster.start_hub("hub-a");
+        cluster.run_for(seconds(10.0));
+        let status = cluster.get_status("hub-a");
+        assert_eq!((status.state, status.waiting_for), (NodeState::Recovering, vec!["hub-b".to_owned()]));
+    }
+    assert_eq!(cluster.push_to_hub("hub-c", &[make_blob(1, 10)]).unwrap_err().code, ErrorCode::Unavailable);
+    cluster.start_hub("hub-b");
+    cluster.wait_for_state("hub-a", NodeState::Serving);
+    assert!(cluster.is_visible("hub-a", id));
+}
+
+#[test]
+fn a_cluster_restarts_with_one_hub_dead_for_good() {
+    let mut cluster = Cluster::start(3);
+    let id = push_without_hub_c(&mut cluster);
+    cluster.start_hub("hub-b");
+    cluster.start_hub("hub-c");
+    cluster.wait_for_state("hub-c", NodeState::Serving);
+    assert!(cluster.is_visible("hub-c", id));
+    cluster.push_to_hub("hub-c", &[make_blob(1, 10)]).unwrap();
+}
+
+#[test]
+fn an_empty_disk_waits_for_every_peer() {
+    let mut cluster = Cluster::start(3);
+    let id = push_without_hub_c(&mut cluster);
+    cluster.replace_machine("hub-a");
+    check_waits_for_hub_b(&mut cluster, id);
+}
+
+#[test]
+fn an_old_disk_is_detected_by_the_recorded_position() {
+    let mut cluster = Cluster::start(3);
+    cluster.run_for(seconds(0.1));
+    let old_disk = cluster.network.get_node("hub-a").disk.snapshot(1);
+    let id = push_without_hub_c(&mut cluster);
+    cluster.network.get_node("hub-a").disk = old_disk;
+    check_waits_for_hub_b(&mut cluster, id);
+}
+
+#[test]
+fn an_old_machine_is_detected_by_a_peer() {
+    let mut cluster = Cluster::start(3);
+    cluster.run_for(seconds(0.1));
+    let old_disk = cluster.network.get_node("hub-a").disk.snapshot(1);
+    cluster.push_to_hub("hub-a", &[make_blob(1, 10)]).unwrap();
+    cluster.run_for(seconds(0.5));
+    cluster.network.kill("hub-b");
+    cluster.replace_machine("hub-a");
+    cluster.network.get_node("hub-a").disk = old_disk;
+    cluster.start_hub("hub-a");
+    cluster.run_for(seconds(10.0));
+    assert_eq!(cluster.get_status("hub-a").waiting_for, ["hub-b"]);
+}
+
+#[test]
+fn damage_is_repaired_from_a_peer() {
+    let mut cluster = Cluster::start(3);
+    let blob = make_blob(1, 1000);
+    cluster.push_to_hub("hub-a", std::slice::from_ref(&blob)).unwrap();
+    cluster.run_for(seconds(0.5));
+    let disk = cluster.network.get_node("hub-b").disk.clone();
+    disk.write_back();
+    cluster.network.kill("hub-b");
+    let offsets = disk.list().unwrap().into_iter().filter_map(|name| {
+        let content = disk.read_file(&name).unwrap();
+        content.windows(32).position(|window| window == &blob.payload[..32]).map(|offset| (name, offset))
+    });
+    let (name, offset) = offsets.last().unwrap();
+    disk.flip_bit(&name, offset as u64, 0).unwrap();
+    cluster.start_hub("hub-b");
+    let store = cluster.get_store("hub-b");
+    assert!(store.read_blob(blob.id).is_err());
+    cluster.wait_until(|_| store.get_presence(Reference::blob(blob.id)) == Ok(Presence::Durable));
+    assert_eq!(store.read_blob(blob.id), Ok(Some(blob.payload)));
+}
+
+#[test]
+fn reconciliation_restores_from_a_leaf_what_every_hub_lost() {
+    let mut cluster = Cluster::start(2);
+    cluster.start_leaf("writer", "hub-a");
+    let first = cluster.commit("writer", "main", &[]);
+    let second = cluster.commit("writer", "main", &[first]);
+    cluster.push("writer");
+    cluster.run_for(seconds(0.5));
+    for hub in ["hub-a", "hub-b"] {
+        cluster.replace_machine(hub);
+        cluster.start_hub(hub);
+    }
+    cluster.wait_until(|cluster| cluster.get_status("writer").digest_alarm);
+    cluster.wait_until_visible("hub-b", second);
+    cluster.wait_until(|cluster| ["writer", "hub-a", "hub-b"].iter().all(|name| !cluster.get_status(name).digest_alarm));
+}

@@ -1,0 +1,242 @@
+//! A deterministic driver: state machines on memory disks, joined by ordered links, in virtual time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::{Buf, Bytes, BytesMut};
+use weir_store::disk::MemoryDisk;
+use weir_sync::{
+    Action, ConnectionId, Endpoint, FRAME_HEADER_BYTES, Inbound, Input, Job, Message, Response, StateMachine,
+    SyncError, Time, parse_frame_header,
+};
+
+const LATENCY: Duration = Duration::from_millis(1);
+const JOB_TIME: Duration = Duration::from_micros(500);
+
+/// One side of a connection.
+type Socket = (String, ConnectionId);
+
+/// A process. Without a state machine it is stopped, or is a raw client whose messages a test reads.
+pub struct Node {
+    pub machine: Option<Box<dyn StateMachine>>,
+    pub disk: MemoryDisk,
+    pub recorded_position: Option<Bytes>,
+    pub relay: Option<String>,
+    pub is_paused: bool,
+    pub replies: BTreeMap<u64, Result<Response, SyncError>>,
+    pub inbox: Vec<Message>,
+    jobs: Vec<(Time, Job)>,
+    needs_poll: bool,
+}
+
+enum Packet {
+    Open { certified_hub: Option<String> },
+    Opened,
+    Data(Bytes),
+    Closed,
+}
+
+/// One direction of a connection.
+#[derive(Default)]
+struct Pipe {
+    packets: std::collections::VecDeque<(Time, Packet)>,
+    buffer: BytesMut,
+}
+
+#[derive(Default)]
+pub struct Network {
+    pub now: Time,
+    pub nodes: BTreeMap<String, Node>,
+    /// The directions, as sender and receiver, in which nothing is delivered.
+    pub blocked: BTreeSet<(String, String)>,
+    /// Bytes a second, for the directions that are slow.
+    pub bandwidths: BTreeMap<(String, String), f64>,
+    /// The bytes sent in each direction.
+    pub traffic: BTreeMap<(String, String), usize>,
+    /// The other side of each open socket.
+    peers: BTreeMap<Socket, Socket>,
+    /// Keyed by the receiving socket and the sender's name.
+    pipes: BTreeMap<(Socket, String), Pipe>,
+    last_number: u64,
+}
+
+impl Network {
+    pub fn add_node(&mut self, name: &str) -> &mut Node {
+        let disk = MemoryDisk::new(self.allocate_number());
+        self.nodes.entry(name.to_owned()).or_insert_with(|| Node {
+            machine: None,
+            disk,
+            recorded_position: None,
+            relay: None,
+            is_paused: false,
+            replies: BTreeMap::new(),
+            inbox: Vec::new(),
+            jobs: Vec::new(),
+            needs_poll: true,
+        })
+    }
+
+    pub fn get_node(&mut self, name: &str) -> &mut Node {
+        self.nodes.get_mut(name).expect("the node exists")
+    }
+
+    pub fn allocate_number(&mut self) -> u64 {
+        self.last_number += 1;
+        self.last_number
+    }
+
+    /// Stops the process and drops its unsynced writes. Its connections are reset.
+    pub fn kill(&mut self, name: &str) {
+        let node = self.get_node(name);
+        (node.machine, node.jobs, node.is_paused) = (None, Vec::new(), false);
+        node.disk.lose_power();
+        let sockets: Vec<Socket> = self.peers.keys().filter(|socket| socket.0 == name).cloned().collect();
+        sockets.into_iter().for_each(|socket| self.close(&socket));
+    }
+
+    pub fn give_input(&mut self, name: &str, input: Input) {
+        let now = self.now;
+        let node = self.get_node(name);
+        node.needs_poll = true;
+        node.machine.iter_mut().zip([input]).for_each(|(machine, input)| machine.handle_input(now, input));
+    }
+
+    pub fn connect(&mut self, socket: Socket, target: &str, certified_hub: Option<String>) {
+        let remote = (target.to_owned(), ConnectionId::Inbound(self.allocate_number()));
+        self.peers.extend([(socket.clone(), remote.clone()), (remote, socket.clone())]);
+        self.transmit(&socket, Packet::Open { certified_hub });
+    }
+
+    pub fn send(&mut self, socket: &Socket, frames: Bytes) {
+        self.transmit(socket, Packet::Data(frames));
+    }
+
+    pub fn close(&mut self, socket: &Socket) {
+        self.transmit(socket, Packet::Closed);
+        self.peers.remove(socket);
+    }
+
+    fn transmit(&mut self, socket: &Socket, packet: Packet) {
+        let Some(remote) = self.peers.get(socket) else { return };
+        let direction = (socket.0.clone(), remote.0.clone());
+        let pipe = self.pipes.entry((remote.clone(), socket.0.clone())).or_default();
+        let mut time = pipe.packets.back().map_or(Time::ZERO, |(time, _)| *time).max(self.now + LATENCY);
+        let Packet::Data(mut data) = packet else { return pipe.packets.push_back((time, packet)) };
+        let bandwidth = self.bandwidths.get(&direction).copied();
+        *self.traffic.entry(direction).or_default() += data.len();
+        while !data.is_empty() {
+            let part = data.split_to(bandwidth.map_or(data.len(), |rate| data.len().min(rate as usize / 20)));
+            time += Duration::from_secs_f64(bandwidth.map_or(0.0, |rate| part.len() as f64 / rate));
+            pipe.packets.push_back((time, Packet::Data(part)));
+        }
+    }
+
+    fn can_deliver(&self, (socket, sender): &(Socket, String)) -> bool {
+        !self.nodes[&socket.0].is_paused
+            && (self.blocked.is_empty() || !self.blocked.contains(&(sender.clone(), socket.0.clone())))
+    }
+
+    /// Handles everything that is due, and advances the time to the next event or to `deadline`.
+    pub fn step(&mut self, deadline: Time) {
+        let now = self.now;
+        let is_due = |pipe: &Pipe| pipe.packets.front().is_some_and(|(time, _)| *time <= now);
+        let due_pipes = self.pipes.iter().filter(|(key, pipe)| is_due(pipe) && self.can_deliver(key));
+        for key in due_pipes.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
+            while let Some((_, packet)) =
+                self.pipes.get_mut(&key).and_then(|pipe| pipe.packets.pop_front_if(|(time, _)| *time <= now))
+            {
+                self.deliver(&key, packet);
+            }
+        }
+        self.pipes.retain(|_, pipe| !pipe.packets.is_empty() || !pipe.buffer.is_empty());
+        for name in self.nodes.keys().cloned().collect::<Vec<_>>() {
+            self.run_node(&name);
+        }
+        let pipes = self.pipes.iter().filter(|(key, _)| self.can_deliver(key));
+        let packet_times = pipes.filter_map(|(_, pipe)| pipe.packets.front().map(|(time, _)| *time));
+        let node_times = self.nodes.values().filter(|node| !node.is_paused).flat_map(|node| {
+            node.jobs.iter().map(|(time, _)| *time).chain(node.machine.as_ref().map(|machine| machine.get_next_timeout()))
+        });
+        self.now = packet_times.chain(node_times).fold(deadline, Time::min).max(now + Duration::from_micros(10));
+    }
+
+    fn deliver(&mut self, key: &(Socket, String), packet: Packet) {
+        let socket = &key.0;
+        let (name, connection) = (&socket.0, socket.1);
+        match packet {
+            _ if !self.peers.contains_key(socket) => {}
+            Packet::Open { .. } if self.nodes[name].machine.is_none() => self.close(socket),
+            Packet::Open { certified_hub } => {
+                self.give_input(name, Input::Accepted { connection, certified_hub });
+                self.transmit(socket, Packet::Opened);
+            }
+            Packet::Opened => self.give_input(name, Input::Connected { connection }),
+            Packet::Closed => {
+                self.peers.remove(socket);
+                self.give_input(name, Input::Disconnected { connection, reason: "connection reset".to_owned() });
+            }
+            Packet::Data(data) => {
+                let buffer = &mut self.pipes.get_mut(key).expect("the pipe exists").buffer;
+                buffer.extend_from_slice(&data);
+                let bodies: Vec<Bytes> = std::iter::from_fn(|| take_frame(buffer)).collect();
+                if bodies.is_empty() {
+                    self.give_input(name, Input::Receiving { connection });
+                }
+                for body in bodies {
+                    let node = self.get_node(name);
+                    match node.machine.as_ref().map(|machine| Inbound::decode(machine.store(), body.clone())) {
+                        Some(inbound) => self.give_input(name, Input::Received { connection, inbound }),
+                        None => node.inbox.push(Message::decode(&body).expect("nodes send valid frames")),
+                    }
+                }
+            }
+        }
+    }
+
+    fn run_node(&mut self, name: &str) {
+        let now = self.now;
+        let node = self.get_node(name);
+        let Some(machine) = node.machine.as_mut().filter(|_| !node.is_paused) else { return };
+        for (_, job) in node.jobs.extract_if(.., |(time, _)| *time <= now) {
+            machine.handle_input(now, Input::JobFinished(job.run()));
+            node.needs_poll = true;
+        }
+        let mut actions = Vec::new();
+        if std::mem::take(&mut node.needs_poll) || machine.get_next_timeout() <= now {
+            machine.poll_actions(now, &mut actions);
+        }
+        actions.into_iter().for_each(|action| self.perform(name, action));
+    }
+
+    fn perform(&mut self, name: &str, action: Action) {
+        let now = self.now;
+        let node = self.get_node(name);
+        match action {
+            Action::Connect { connection, endpoint } => {
+                let target = match endpoint {
+                    Endpoint::Hub(hub) => hub.name,
+                    Endpoint::Relay => node.relay.clone().expect("the leaf has a relay"),
+                };
+                self.connect((name.to_owned(), connection), &target, name.starts_with("hub").then(|| name.to_owned()));
+            }
+            Action::Send { connection, frames } => self.send(&(name.to_owned(), connection), frames),
+            Action::Close { connection } => self.close(&(name.to_owned(), connection)),
+            Action::RunJob(job) => node.jobs.push((now + JOB_TIME, job)),
+            Action::Reply { request_id, result } => {
+                assert!(node.replies.insert(request_id, result).is_none(), "request {request_id} has two replies");
+            }
+            Action::RecordPosition(position) => node.recorded_position = Some(position),
+            Action::Log { message, .. } => println!("{now:>12.3?} {name}: {message}"),
+            Action::Stop { .. } => self.kill(name),
+            Action::Visible(_) | Action::HubsChanged(_) => {}
+        }
+    }
+}
+
+fn take_frame(buffer: &mut BytesMut) -> Option<Bytes> {
+    let length = parse_frame_header(*buffer.first_chunk()?, usize::MAX).expect("there is no limit");
+    (buffer.len() >= FRAME_HEADER_BYTES + length).then(|| {
+        buffer.advance(FRAME_HEADER_BYTES);
+        buffer.split_to(length).freeze()
+    })
+}
