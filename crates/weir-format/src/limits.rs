@@ -108,3 +108,5 @@ pub const MAX_PENDING_FETCH_COUNT: usize = 16;
 pub const MAX_DEFERRED_COUNT_PER_TOKEN: usize = 4_000_000;
 /// The longest command line in a git fast-import stream: two of the longest paths with every byte escaped.
 pub const MAX_GIT_STREAM_LINE_BYTES: usize = 64 << 10;
+/// The most branch patterns in the scope of one leaf.
+pub const MAX_BRANCH_PATTERN_COUNT: usize = 1024;

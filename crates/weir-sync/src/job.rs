@@ -10,7 +10,7 @@ use weir_store::{FlushResult, JobResult, StoreError, VerifiedRecords};
 use crate::hub::Ticket;
 use crate::inbound::{PreparedPush, WirePush};
 use crate::replica::{AbsentReferences, FetchRequest, HealingTarget};
-use crate::{ConnectionId, Message};
+use crate::{ConnectionId, Listing, Message};
 
 /// Work that blocks on the disk.
 pub struct Job {
@@ -58,6 +58,12 @@ pub(crate) enum Output {
         ticket: Ticket,
         push: WirePush,
         result: Result<PreparedPush, StoreError>,
+    },
+    /// A hub's answer to a scoped leaf.
+    Listed {
+        connection: ConnectionId,
+        request_id: u64,
+        result: Result<Listing, StoreError>,
     },
     /// The tokens that are past their quota on a hub.
     QuotasCounted(BTreeSet<String>),

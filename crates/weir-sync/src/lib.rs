@@ -25,6 +25,6 @@ pub use leaf::Leaf;
 pub use options::{HubOptions, LeafOptions, Scope, Tuning};
 pub use status::{Counters, FetchAttempts, PeerStatus, SharedState, Status};
 pub use wire::{
-    Condition, Digest, FRAME_HEADER_BYTES, Hello, Message, NodeState, PROTOCOL_VERSION, PeerState, Progress,
-    parse_frame_header,
+    BranchRule, Condition, Digest, FRAME_HEADER_BYTES, Hello, Listing, ListingQuery, Message, NodeState,
+    PROTOCOL_VERSION, PeerState, Progress, parse_frame_header,
 };

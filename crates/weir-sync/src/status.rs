@@ -32,7 +32,7 @@ pub struct Status {
     pub subscriber_count: u64,
     /// A hub's pending pushes, or the writes in a leaf's outbox.
     pub unacknowledged_count: u64,
-    /// Batches that another node is known to have and this one lacks.
+    /// Batches that another node is known to have and this one lacks. A scoped leaf counts artifacts.
     pub backlog_batch_count: u64,
     /// Whether another node has the same vector and a different visible set. A reconciliation is then running.
     pub digest_alarm: bool,
@@ -74,6 +74,8 @@ pub struct Counters {
     /// References that this node requested by id.
     pub requested_reference_count: u64,
     pub fetched_artifact_count: u64,
+    /// Damaged artifacts that were replaced with a good copy.
+    pub repaired_artifact_count: u64,
     pub failover_count: u64,
 }
 

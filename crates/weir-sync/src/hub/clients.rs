@@ -87,7 +87,7 @@ impl Hub {
             Role::Client { token_hash: Some(hash), .. } => {
                 let error = state_error
                     .clone()
-                    .filter(|_| !is_recovering || self.replica.feed.has_subscription(id))
+                    .filter(|_| !is_recovering || connection.is_following)
                     .or_else(|| membership.check_token(hash, self.replica.unix_time).err());
                 error.map(|error| (id, error))
             }

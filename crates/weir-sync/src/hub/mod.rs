@@ -2,6 +2,8 @@
 
 mod clients;
 mod conditions;
+mod lag;
+mod listings;
 mod membership;
 mod peers;
 mod pushes;
@@ -36,6 +38,7 @@ pub struct Hub {
     pushes: pushes::Pushes,
     /// The conditions of this hub's pushes and of its peers' that do not hold here yet.
     conditions: conditions::Conditions,
+    listings: listings::Listings,
     quotas: clients::Quotas,
     recovery: recovery::Recovery,
 }
@@ -64,6 +67,7 @@ impl Hub {
             sources: sources::Sources::default(),
             pushes: pushes::Pushes::default(),
             conditions: conditions::Conditions::default(),
+            listings: listings::Listings::default(),
             quotas: clients::Quotas::default(),
         };
         hub.apply_admin_records(&hub.replica.store.list_admin_ids()?);
@@ -79,6 +83,7 @@ impl Hub {
                 Event::Push(id, push, prepared) => self.handle_wire_push(id, push, prepared),
                 Event::Closed(id, reason) => {
                     self.forget_pushes(id);
+                    self.forget_listings(id);
                     self.handle_peer_closed(id, &reason);
                 }
                 Event::Published(published) => self.handle_published(&published),
@@ -86,7 +91,12 @@ impl Hub {
                     self.finish_push_verification(ticket, push, result);
                 }
                 Event::JobFinished(Output::QuotasCounted(tokens)) => self.quotas.finish_count(tokens),
-                Event::JobFinished(output) => unreachable!("a hub starts no job that returns {output:?}"),
+                Event::JobFinished(Output::Listed { connection, request_id, result }) => {
+                    self.finish_listing(connection, request_id, result)
+                }
+                event @ (Event::JobFinished(_) | Event::Fetched(_)) => {
+                    unreachable!("only a leaf causes {event:?}")
+                }
                 Event::Request(request_id, request) => self.handle_request(request_id, request),
                 Event::RequestCancelled(request_id) => self.cancel_local_push(request_id),
             }
@@ -111,11 +121,13 @@ impl Hub {
                 let vector = self.replica.storage.staged.clone();
                 self.replica.send(id, &Message::Position { request_id, vector });
             }
+            Message::List { request_id, query } => self.handle_listing_query(id, request_id, query),
             _ if !is_peer => self.replica.refuse_message(id),
             Message::Synchronize(state) => self.handle_synchronize(&name, state),
             Message::Progress(progress) => self.handle_peer_progress(id, &name, &progress),
             Message::SubscribeOrigin { origin, after } => self.replica.mesh.add_origin(id, origin, after),
             Message::UnsubscribeOrigin { origin } => self.replica.mesh.remove_origin(id, origin),
+            Message::Position { vector, .. } => self.handle_probe_reply(&name, &vector),
             Message::Confirm(conditions) => self.handle_confirm(id, conditions),
             Message::Confirmed(numbers) => self.handle_confirmed(&name, &numbers),
             _ => self.replica.refuse_message(id),
@@ -139,6 +151,9 @@ impl Hub {
         self.apply_published_admin_records(published);
         self.wake_conditions(published);
         self.announce_durable_batches(&published.batches);
+        if !published.visible.is_empty() {
+            self.wake_listings();
+        }
     }
 
     fn update_state(&mut self) {
@@ -205,6 +220,7 @@ impl StateMachine for Hub {
             self.dial_peers();
             self.tick_pushes();
             self.tick_clients();
+            self.measure_lag();
             self.conditions.remove_expired(self.replica.now);
         }
         if is_tick || self.recovery.is_stopping {
@@ -215,6 +231,7 @@ impl StateMachine for Hub {
         self.replica.begin_output(true);
         self.send_confirmations();
         self.send_announcements();
+        self.send_listings();
         self.replica.take_actions(actions);
     }
 
@@ -225,7 +242,7 @@ impl StateMachine for Hub {
     fn get_status(&self, now: Time) -> Status {
         let is_recovering = self.replica.get_state() == NodeState::Recovering;
         Status {
-            detail: self.describe_state(),
+            detail: self.describe_state().or_else(|| self.describe_lag()),
             waiting_for: if is_recovering { self.list_awaited_peers() } else { Vec::new() },
             peers: self.peers.values().map(|peer| peer.get_status(&self.replica, now)).collect(),
             unacknowledged_count: self.pushes.count_pending() as u64,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use weir_format::{Lane, Origin, VersionVector};
 
 use super::Hub;
+use super::lag::Probe;
 use crate::replica::{Replica, compute_backoff};
 use crate::{
     ConnectionId, Endpoint, HubAddress, Message, NodeState, PeerState, PeerStatus, Progress, SyncError, Time,
@@ -31,6 +32,11 @@ pub(super) struct Peer {
     failure_count: u32,
     last_heard_time: Time,
     needs_announcement: bool,
+    /// Whether the peer reports that it is lagging.
+    pub is_lagging: bool,
+    /// Whether the latest probe of the peer took too long.
+    pub is_late: bool,
+    pub probe: Option<Probe>,
 }
 
 impl Peer {
@@ -48,6 +54,9 @@ impl Peer {
             failure_count: 0,
             last_heard_time: now,
             needs_announcement: false,
+            is_lagging: false,
+            is_late: false,
+            probe: None,
         }
     }
 
@@ -108,7 +117,7 @@ impl Hub {
             peer.connections[lane as usize].replace(id).filter(|&replaced_id| replaced_id != id);
         peer.failure_count = 0;
         if lane == Lane::Small {
-            peer.state = None;
+            (peer.state, peer.probe) = (None, None);
             peer.synchronize_count += 1;
             peer.remembered.merge(&peer.durable);
             let durable = self.replica.storage.durable.clone();
@@ -163,6 +172,7 @@ impl Hub {
         let Some(peer) = self.peers.get_mut(name) else { return };
         if peer.connections[Lane::Small as usize] == Some(id) && peer.state.is_some() {
             peer.durable.merge(&progress.durable_changes);
+            peer.is_lagging = progress.is_lagging;
             self.set_peer_state(name, progress.state);
             progress.durable_changes.iter().for_each(|(origin, _)| self.update_feed_limit(origin));
         }

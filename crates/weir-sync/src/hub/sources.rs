@@ -135,7 +135,7 @@ impl Hub {
             {
                 self.set_source(origin, Some(next), highest, switch_count + 1);
             }
-        } else if is_settled && is_current {
+        } else if is_current && (is_settled || (switch_count == 0 && preferred.is_some())) {
             match preferred {
                 Some(id) if id == current => {
                     (source.switch_count, source.start_time) = (switch_count / 2, now)

@@ -50,6 +50,7 @@ struct Link {
     connections: [Option<ConnectionId>; 2],
     /// `None` until the hub's welcome.
     state: Option<NodeState>,
+    is_lagging: bool,
     start_time: Time,
 }
 
@@ -106,10 +107,10 @@ impl HubLinks {
         self.get_connections()[0].filter(|_| self.is_serving() || self.failure_count + 1 >= self.order.len())
     }
 
-    pub fn set_state(&mut self, id: ConnectionId, state: NodeState) {
+    pub fn set_state(&mut self, id: ConnectionId, state: NodeState, is_lagging: bool) {
         let mut links = self.current.iter_mut().chain(&mut self.candidates);
         if let Some(link) = links.find(|link| link.connections[0] == Some(id)) {
-            link.state = Some(state);
+            (link.state, link.is_lagging) = (Some(state), is_lagging);
         }
     }
 
@@ -144,7 +145,7 @@ impl Leaf {
         let is_suspect = is_slow || !self.is_hub_healthy();
         for candidate in self.hubs.candidates.extract_if(.., |link| link.state.is_some()).collect::<Vec<_>>()
         {
-            let is_serving = candidate.state == Some(NodeState::Serving);
+            let is_serving = candidate.state == Some(NodeState::Serving) && !candidate.is_lagging;
             // Moving sends the unacknowledged writes again, so a return waits until there are none.
             let is_return =
                 self.hubs.order.first() == Some(&candidate.hub) && self.outbox.count_unacknowledged() == 0;
@@ -198,6 +199,7 @@ impl Leaf {
     fn is_hub_healthy(&self) -> bool {
         self.hubs.current.as_ref().is_some_and(|link| {
             link.state == Some(NodeState::Serving)
+                && !link.is_lagging
                 && self.hubs.order.contains(&link.hub)
                 && link.connections[0].is_some_and(|id| !self.is_feed_silent(id))
         })
@@ -223,7 +225,13 @@ impl Leaf {
 
     fn dial_hub(&mut self, hub: HubAddress) {
         let id = self.replica.connect(Endpoint::Hub(hub.clone()), Lane::Small);
-        let link = Link { hub, connections: [Some(id), None], state: None, start_time: self.replica.now };
+        let link = Link {
+            hub,
+            connections: [Some(id), None],
+            state: None,
+            is_lagging: false,
+            start_time: self.replica.now,
+        };
         self.hubs.candidates.push(link);
     }
 

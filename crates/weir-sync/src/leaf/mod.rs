@@ -3,6 +3,7 @@
 mod failover;
 mod outbox;
 mod relay;
+mod scope;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,6 +25,8 @@ pub struct Leaf {
     hubs: failover::HubLinks,
     relay: relay::RelayLink,
     outbox: outbox::Outbox,
+    /// `None` for a full replica.
+    scope: Option<scope::ScopedSync>,
     pulls: BTreeMap<u64, Pull>,
     /// The connection of each lane on which the leaf is subscribed to the feed.
     feed_connections: [Option<ConnectionId>; 2],
@@ -56,11 +59,13 @@ impl Leaf {
             .staged
             .iter()
             .for_each(|(origin, sequence)| replica.feed.raise_limit(origin, sequence));
+        let scope = scope::ScopedSync::load(&mut replica, options.scope.clone())?;
         Ok(Self {
             hubs: failover::HubLinks::new(&mut replica, &options),
-            relay: relay::RelayLink::new(options.use_relay && !options.hubs.is_empty()),
+            relay: relay::RelayLink::new(options.use_relay && !options.hubs.is_empty() && scope.is_none()),
             outbox: outbox::Outbox::load(&mut replica),
             replica,
+            scope,
             token: options.token,
             pulls: BTreeMap::new(),
             feed_connections: [None; 2],
@@ -80,7 +85,14 @@ impl Leaf {
                     self.handle_hub_closed(id, &reason);
                     self.handle_relay_closed(id);
                 }
-                Event::Published(_) => {}
+                Event::Published(published) => {
+                    self.scope.iter_mut().for_each(|scope| scope.handle_published(&self.replica, &published))
+                }
+                Event::Fetched(reply) => {
+                    if let Some(scope) = &mut self.scope {
+                        scope.handle_fetched(&mut self.replica, reply);
+                    }
+                }
                 Event::JobFinished(Output::OutboxRead { lane, sequence, result }) => {
                     self.finish_outbox_read(lane, sequence, result)
                 }
@@ -88,6 +100,7 @@ impl Leaf {
                 Event::Request(request_id, request) => self.handle_request(request_id, request),
                 Event::RequestCancelled(request_id) => {
                     self.pulls.remove(&request_id);
+                    self.scope.iter_mut().for_each(|scope| scope.cancel_request(request_id));
                     self.outbox.cancel_wait(request_id);
                 }
             }
@@ -103,13 +116,13 @@ impl Leaf {
                     self.replica.refuse(id, error);
                 }
             }
-            Message::Welcome { state, .. } => {
+            Message::Welcome { state, is_lagging, .. } => {
                 if self.replica.accept_welcome(id, Role::Upstream) {
-                    self.set_upstream_state(id, state);
+                    self.set_upstream_state(id, state, is_lagging);
                 }
             }
             _ if !is_upstream => self.replica.refuse_message(id),
-            Message::Progress(progress) => self.set_upstream_state(id, progress.state),
+            Message::Progress(progress) => self.set_upstream_state(id, progress.state, progress.is_lagging),
             _ if self.relay.has_connection(id) => self.replica.refuse_message(id),
             Message::Acknowledged { request_id, hubs } => self.handle_acknowledged(request_id, hubs),
             Message::Rejected { request_id, error } => self.handle_rejected(request_id, error),
@@ -118,24 +131,37 @@ impl Leaf {
                     *pull = Pull::Waiting(vector);
                 }
             }
+            Message::Listing { request_id, listing } => match &mut self.scope {
+                Some(scope) => scope.handle_listing(&mut self.replica, request_id, listing),
+                None => self.replica.refuse_message(id),
+            },
             Message::HubChanges(changes) => self.apply_hub_changes(changes),
             _ => self.replica.refuse_message(id),
         }
     }
 
-    fn set_upstream_state(&mut self, id: ConnectionId, state: NodeState) {
-        self.hubs.set_state(id, state);
+    fn set_upstream_state(&mut self, id: ConnectionId, state: NodeState, is_lagging: bool) {
+        self.hubs.set_state(id, state, is_lagging);
         self.relay.set_state(id, state, self.replica.now);
     }
 
     fn handle_request(&mut self, request_id: u64, request: Request) {
-        match request {
-            Request::Write { records } => self.write_to_outbox(request_id, records),
-            Request::WaitUntilAcknowledged => self.wait_until_acknowledged(request_id),
-            Request::Pull => drop(self.pulls.insert(request_id, Pull::Unsent)),
-            Request::WaitUntilVisible { id } => drop(self.replica.wait_until_visible(request_id, id)),
-            _ => {
-                let error = SyncError::new(ErrorCode::InvalidInput, "this leaf does not take the request");
+        match (request, &mut self.scope) {
+            (Request::Write { records }, _) => self.write_to_outbox(request_id, records),
+            (Request::WaitUntilAcknowledged, _) => self.wait_until_acknowledged(request_id),
+            (Request::Pull, None) => drop(self.pulls.insert(request_id, Pull::Unsent)),
+            (Request::Pull, Some(scope)) => scope.begin_pull(request_id),
+            (Request::WaitUntilVisible { id }, scope) => {
+                if self.replica.wait_until_visible(request_id, id) {
+                    scope.iter_mut().for_each(|scope| scope.fetch_manifest(id));
+                }
+            }
+            (Request::WidenScope { scope: addition }, Some(scope)) => {
+                scope.widen(&mut self.replica, request_id, addition)
+            }
+            (Request::WidenScope { .. } | Request::Flush, _) => self.replica.request_flush(request_id),
+            (Request::Push { .. }, _) => {
+                let error = SyncError::new(ErrorCode::InvalidInput, "only a hub takes a push");
                 self.replica.reply(request_id, Err(error));
             }
         }
@@ -144,12 +170,14 @@ impl Leaf {
     /// Starts again, at the next hub, everything that the previous one had not finished.
     fn reset_hub_requests(&mut self) {
         self.outbox.requeue_sent();
+        self.scope.iter_mut().for_each(scope::ScopedSync::reset_hub);
         self.pulls.values_mut().for_each(|pull| *pull = Pull::Unsent);
     }
 
     /// Fails every request that needs a hub.
     fn fail_hub_requests(&mut self, error: &SyncError) {
         self.fail_acknowledgement_waiters(0, error);
+        self.scope.iter_mut().for_each(|scope| scope.fail_requests(&mut self.replica, error));
         for request_id in std::mem::take(&mut self.pulls).into_keys() {
             self.replica.reply(request_id, Err(error.clone()));
         }
@@ -192,8 +220,10 @@ impl Leaf {
             if *current != next {
                 current.iter().for_each(|&id| self.replica.send(id, &Message::Unsubscribe));
                 if let Some(id) = next {
-                    self.replica
-                        .send(id, &Message::Subscribe { vector: self.replica.storage.staged.clone() });
+                    if self.scope.is_none() {
+                        self.replica
+                            .send(id, &Message::Subscribe { vector: self.replica.storage.staged.clone() });
+                    }
                     // The heartbeats that show a live feed start only now.
                     self.replica.record_activity(id);
                 }
@@ -224,8 +254,14 @@ impl StateMachine for Leaf {
         self.replica.set_state(if self.has_live_feed() { NodeState::Serving } else { NodeState::Isolated });
         self.send_outbox();
         self.advance_pulls();
-        self.replica.suspend_digests(self.outbox.count_unacknowledged() > 0);
-        self.replica.begin_output(!self.pulls.is_empty());
+        if let Some(scope) = &mut self.scope {
+            scope.advance(&mut self.replica, [self.hubs.get_readable_connection(), self.feed_connections[1]]);
+            self.replica.healer.is_suspended = scope.is_fetching();
+        }
+        self.replica.suspend_digests(self.scope.is_some() || self.outbox.count_unacknowledged() > 0);
+        self.replica.begin_output(
+            !self.pulls.is_empty() || self.scope.as_ref().is_some_and(scope::ScopedSync::has_barriers),
+        );
         self.replica.take_actions(actions);
     }
 
@@ -257,7 +293,9 @@ impl StateMachine for Leaf {
             hub: self.hubs.get_current_name().map(str::to_owned),
             uses_relay: self.feed_connections[0].is_some_and(|id| self.relay.has_connection(id)),
             unacknowledged_count: self.outbox.count_unacknowledged() as u64,
-            backlog_batch_count: awaited.fold(self.replica.count_queued_batches() as u64, u64::max),
+            backlog_batch_count: awaited.fold(self.replica.count_queued_batches() as u64, u64::max)
+                + self.scope.as_ref().map_or(0, |scope| scope.count_backlog() as u64),
+            scope: self.scope.as_ref().map(scope::ScopedSync::summarize),
             ..status
         }
     }

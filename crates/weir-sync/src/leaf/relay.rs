@@ -97,8 +97,11 @@ impl Leaf {
     pub(super) fn accept_relay_client(&mut self, id: ConnectionId, hello: Hello) -> Result<(), SyncError> {
         self.replica.check_hello(id, &hello)?;
         // Without this rule, relays could feed each other in a cycle that never reaches a hub.
-        if self.relay.is_enabled {
-            return Err(SyncError::new(ErrorCode::Unavailable, "a leaf that uses a relay cannot be one"));
+        if self.relay.is_enabled || self.scope.is_some() {
+            return Err(SyncError::new(
+                ErrorCode::Unavailable,
+                "a leaf that is scoped or uses a relay cannot be one",
+            ));
         }
         let role = Role::Client { access: Access::Read, token_hash: None };
         self.replica.welcome(id, role, hello.name.into(), hello.lane);

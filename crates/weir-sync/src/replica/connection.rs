@@ -38,6 +38,8 @@ pub(crate) struct Connection {
     /// The other side's name. A client's is `TOKEN/LABEL`.
     pub name: Arc<str>,
     pub lane: Lane,
+    /// Whether the client follows the feed or the timeline, and so needs frequent heartbeats.
+    pub is_following: bool,
     pub last_receive_time: Time,
     /// When records last arrived, or received batches were last consumed.
     pub last_data_time: Time,
@@ -64,6 +66,7 @@ impl Connection {
             role,
             name: Arc::default(),
             lane: Lane::Small,
+            is_following: false,
             last_receive_time: now,
             last_data_time: now,
             announced: VersionVector::default(),
@@ -124,7 +127,14 @@ impl Replica {
     pub fn welcome(&mut self, id: ConnectionId, role: Role, name: Arc<str>, lane: Lane) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         (connection.role, connection.name, connection.lane) = (role, name, lane);
-        self.send(id, &Message::Welcome { name: self.name.to_string(), state: self.state });
+        self.send(
+            id,
+            &Message::Welcome {
+                name: self.name.to_string(),
+                state: self.state,
+                is_lagging: self.lag_reports.1,
+            },
+        );
     }
 
     /// Completes the handshake of a connection that this node made. Returns false if there is none in progress.
@@ -152,6 +162,8 @@ impl Replica {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         let mut progress =
             Progress { state: self.state, consumed_bytes: connection.consumed_bytes, ..Progress::default() };
+        progress.is_lagging =
+            if connection.role == Role::Peer { self.lag_reports.0 } else { self.lag_reports.1 };
         if connection.role == Role::Peer && connection.lane == Lane::Small {
             progress.durable_changes = self.storage.durable.get_changes_since(&connection.announced);
             connection.announced.merge(&progress.durable_changes);
@@ -248,7 +260,7 @@ impl Replica {
             };
             if self.get_age(connection.last_receive_time) >= timeout {
                 expired.push((id, timeout));
-            } else if self.is_heartbeat_due(id, connection) {
+            } else if self.is_heartbeat_due(connection) {
                 idle_ids.push(id);
             }
         }
@@ -261,14 +273,14 @@ impl Replica {
         }
     }
 
-    fn is_heartbeat_due(&self, id: ConnectionId, connection: &Connection) -> bool {
+    fn is_heartbeat_due(&self, connection: &Connection) -> bool {
         // Ticks are half a heartbeat interval apart, so three quarters of it selects every second tick.
         let short_interval = self.tuning.heartbeat_interval * 3 / 4;
         let is_small = connection.lane == Lane::Small;
         let (last_time, interval): (Time, Duration) = match connection.role {
             Role::Accepted { .. } | Role::Dialing => return false,
             Role::Peer if is_small => (connection.last_progress_time, short_interval),
-            Role::Client { .. } if is_small && self.feed.has_subscription(id) => {
+            Role::Client { .. } if is_small && connection.is_following => {
                 (connection.last_send_time, short_interval)
             }
             Role::Peer => (connection.last_progress_time, self.tuning.connection_timeout / 5),

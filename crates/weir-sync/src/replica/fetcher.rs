@@ -8,7 +8,7 @@ use weir_format::limits::{MAX_DECODED_BATCH_BYTES, MAX_FETCH_REFERENCE_COUNT, MA
 use weir_format::{FormatError, Lane, Origin, Record, Reference, encode_records};
 use weir_store::{Presence, Store, StoreError, VerifiedRecords};
 
-use super::Replica;
+use super::{Event, Replica};
 use crate::job::Output;
 use crate::{ConnectionId, ErrorCode, Message, SyncError};
 
@@ -28,6 +28,17 @@ pub(crate) enum FetchPurpose {
     Healing { deferred: Arc<[Reference]>, sweep_cursor: Option<u64> },
     /// Manifests from the page of another node's visible set that ends at `next_cursor`.
     Reconciliation { next_cursor: u64 },
+    /// Part of a scoped leaf's closure, under the leaf's own number.
+    Scope { number: u64 },
+}
+
+/// A verified reply that a scoped leaf must admit before it is stored.
+#[derive(Debug)]
+pub(crate) struct FetchReply {
+    pub connection: ConnectionId,
+    pub purpose: FetchPurpose,
+    pub searched_count: usize,
+    pub records: VerifiedRecords,
 }
 
 /// Reads `references` in order until the reply has `budget_bytes`. A damaged artifact counts as not found.
@@ -75,22 +86,35 @@ impl Replica {
     }
 
     /// Sends the message that `read` makes off this thread.
-    pub fn spawn_reply(&mut self, id: ConnectionId, read: impl FnOnce(&Store) -> Message + Send + 'static) {
-        let Some(connection) = self.connections.get_mut(&id) else { return };
+    pub(super) fn spawn_reply(
+        &mut self,
+        id: ConnectionId,
+        read: impl FnOnce(&Store) -> Message + Send + 'static,
+    ) {
+        if self.begin_reply(id) {
+            self.spawn_job(move |store| Output::ReplyRead { connection: id, message: read(store) });
+        }
+    }
+
+    /// Counts a request that will be answered later. Returns false, and closes the connection, if it has too many.
+    pub fn begin_reply(&mut self, id: ConnectionId) -> bool {
+        let Some(connection) = self.connections.get_mut(&id) else { return false };
         connection.pending_reply_count += 1;
         // Listings need room beside the fetches.
         if connection.pending_reply_count > 2 * MAX_PENDING_FETCH_COUNT {
             let message = format!("more than {MAX_PENDING_FETCH_COUNT} fetches are unanswered");
-            return self.refuse(id, SyncError::new(ErrorCode::Overloaded, message));
+            self.refuse(id, SyncError::new(ErrorCode::Overloaded, message));
         }
-        self.spawn_job(move |store| Output::ReplyRead { connection: id, message: read(store) });
+        self.connections.contains_key(&id)
     }
 
-    pub(super) fn finish_reply(&mut self, id: ConnectionId, message: &Message) {
-        if let Some(connection) = self.connections.get_mut(&id) {
-            connection.pending_reply_count -= 1;
-            self.send(id, message);
-        }
+    pub fn cancel_reply(&mut self, id: ConnectionId) {
+        self.connections.entry(id).and_modify(|connection| connection.pending_reply_count -= 1);
+    }
+
+    pub fn finish_reply(&mut self, id: ConnectionId, message: &Message) {
+        self.cancel_reply(id);
+        self.send(id, message);
     }
 
     /// Whether the connection has room for another fetch that is made on a timer. The low limit keeps a slow or
@@ -150,6 +174,10 @@ impl Replica {
             Ok(records) => records,
             Err(error) => return self.refuse(id, error.into()),
         };
+        if self.is_scoped {
+            let reply = FetchReply { connection: id, purpose: request.purpose, searched_count, records };
+            return self.events.push_back(Event::Fetched(reply));
+        }
         let has_progress = self.store_fetched(id, records);
         let mut remaining = request.references.split_off(searched_count);
         remaining.retain(|&reference| self.needs_artifact(reference));
@@ -159,7 +187,7 @@ impl Replica {
         }
         match request.purpose {
             FetchPurpose::Repair if has_progress => self.restart_repair(),
-            FetchPurpose::Repair => {}
+            FetchPurpose::Repair | FetchPurpose::Scope { .. } => {}
             FetchPurpose::Healing { deferred, sweep_cursor } => {
                 self.continue_healing(id, &deferred, sweep_cursor, has_progress);
             }
@@ -176,7 +204,7 @@ impl Replica {
     ///
     /// A hub appends new artifacts to its own stream, or they could outlive every stream that holds them. A repair
     /// stays local, because its artifact is already in a stream.
-    fn store_fetched(&mut self, id: ConnectionId, records: VerifiedRecords) -> bool {
+    pub fn store_fetched(&mut self, id: ConnectionId, records: VerifiedRecords) -> bool {
         let sender =
             self.connections.get(&id).map_or_else(Arc::default, |connection| connection.name.clone());
         let lane =
@@ -189,6 +217,12 @@ impl Replica {
             let record_count = records.records().len() as u64;
             if record_count > 0 && self.append(origin, records, sender.clone()).is_ok() {
                 self.counters.fetched_artifact_count += record_count;
+                if presence == Presence::Damaged {
+                    self.counters.repaired_artifact_count += record_count;
+                    self.log_info(format!(
+                        "repaired {record_count} damaged artifacts with copies from {sender:?}"
+                    ));
+                }
                 has_progress = true;
             }
         }

@@ -43,6 +43,8 @@ pub(crate) struct Healer {
     /// Rotates the nodes that are asked.
     rotation: usize,
     repair: Repair,
+    /// Whether a scoped leaf is fetching a closure, which includes what its deferred artifacts lack.
+    pub is_suspended: bool,
 }
 
 /// The schedule of requests for damaged artifacts and overdue delta bases.
@@ -110,7 +112,9 @@ impl Replica {
         self.healer.last_tick_time = self.now;
         if self.storage.get_fault().is_none() {
             self.run_repair();
-            self.begin_round();
+            if !self.healer.is_suspended {
+                self.begin_round();
+            }
         }
     }
 
@@ -297,7 +301,7 @@ impl Replica {
         self.queue_new_deferred();
         let Some(connection) = self.connections.get(&id) else { return };
         match self.healer.sender_ranges.get(&connection.name) {
-            _ if self.state == NodeState::Recovering => {}
+            _ if self.state == NodeState::Recovering || self.is_scoped => {}
             // A hub sends its streams next, so only a client is asked for everything that it left incomplete.
             Some(&(first, _)) if connection.is_small_client() => self.sweep_page(id, first - 1),
             _ if self.healer.budget > 0.0 => self.sweep_page(id, 0),

@@ -20,7 +20,7 @@ use weir_format::{Id, Origin};
 use weir_store::{Published, Store, StoreError, StoreWriter};
 
 pub(crate) use self::connection::{Connection, Role};
-pub(crate) use self::fetcher::{FetchPurpose, FetchRequest};
+pub(crate) use self::fetcher::{FetchPurpose, FetchReply, FetchRequest};
 pub(crate) use self::healer::{AbsentReferences, HealingTarget};
 pub(crate) use self::receiver::{find_absent_bases, has_base};
 use crate::inbound::{Content, PreparedPush, WirePush};
@@ -39,6 +39,7 @@ pub(crate) enum Event {
     /// The connection has been removed, for the given reason.
     Closed(ConnectionId, SyncError),
     Published(Published),
+    Fetched(FetchReply),
     JobFinished(Output),
     Request(u64, Request),
     RequestCancelled(u64),
@@ -64,6 +65,10 @@ pub(crate) struct Replica {
     pub events: VecDeque<Event>,
     /// The streams that a hub writes, indexed by lane. A leaf has none.
     pub origins: Option<[Origin; 2]>,
+    /// Whether this is a scoped leaf, whose owner admits everything that is fetched.
+    pub is_scoped: bool,
+    /// Whether this hub tells its peers, and whether it tells its clients, that it is lagging.
+    pub lag_reports: (bool, bool),
     pub storage: storage::Storage,
     /// Sends staged batches to peers.
     pub mesh: publisher::Publisher,
@@ -107,6 +112,8 @@ impl Replica {
             connections: BTreeMap::new(),
             events: VecDeque::new(),
             origins: None,
+            is_scoped: false,
+            lag_reports: (false, false),
             mesh: publisher::Publisher::new(writer.get_staged_vector()),
             feed: publisher::Publisher::default(),
             storage: storage::Storage::new(writer, now + tuning.scrub_interval),
@@ -208,7 +215,7 @@ impl Replica {
                 }
             }
             Content::Other(Message::Subscribe { vector }) if is_client => self.subscribe_to_feed(id, vector),
-            Content::Other(Message::Unsubscribe) if is_client => self.feed.remove_subscription(id),
+            Content::Other(Message::Unsubscribe) if is_client => self.unsubscribe_from_feed(id),
             Content::Other(Message::Fetch { request_id, references }) => {
                 self.serve_fetch(id, request_id, references);
             }
@@ -344,7 +351,7 @@ impl Replica {
         self.actions.push(Action::RunJob(Job::new(false, move || work(&store))));
     }
 
-    fn allocate_number(&mut self) -> u64 {
+    pub fn allocate_number(&mut self) -> u64 {
         self.last_number += 1;
         self.last_number
     }
@@ -388,7 +395,7 @@ impl Replica {
             state_age_seconds: now.saturating_sub(self.state_time).as_secs_f64(),
             detail: self.storage.describe_fault(),
             client_count: clients.clone().count() as u64,
-            subscriber_count: clients.filter(|(id, _)| self.feed.has_subscription(**id)).count() as u64,
+            subscriber_count: clients.filter(|(_, connection)| connection.is_following).count() as u64,
             digest_alarm: self.has_digest_alarm(),
             counters: self.counters,
             ..Status::default()

@@ -98,8 +98,8 @@ impl Publisher {
         !self.subscriptions.is_empty()
     }
 
-    pub fn has_subscription(&self, id: ConnectionId) -> bool {
-        self.subscriptions.contains_key(&id)
+    pub fn limit(&self) -> &VersionVector {
+        &self.limit
     }
 
     pub fn remove_subscription(&mut self, id: ConnectionId) {
@@ -243,13 +243,20 @@ impl Replica {
     }
 
     pub(super) fn subscribe_to_feed(&mut self, id: ConnectionId, vector: VersionVector) {
-        let lane = self.connections[&id].lane;
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        connection.is_following = true;
+        let lane = connection.lane;
         let origins = self.feed.limit.iter().map(|(origin, _)| origin);
         let subscription = self.feed.subscriptions.entry(id).or_default();
         subscription.whole_lane = Some(lane);
         subscription.sent = vector.iter().collect();
         subscription.behind_origins = origins.filter(|origin| origin.lane() == lane).collect();
         self.feed.ready_ids.insert(id);
+    }
+
+    pub(super) fn unsubscribe_from_feed(&mut self, id: ConnectionId) {
+        self.connections.entry(id).and_modify(|connection| connection.is_following = false);
+        self.feed.remove_subscription(id);
     }
 
     fn get_publisher(&mut self, id: ConnectionId) -> &mut Publisher {

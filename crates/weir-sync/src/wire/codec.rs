@@ -5,7 +5,10 @@ use weir_format::codec::{Reader, write_bytes, write_reference, write_varint};
 use weir_format::limits::{MAX_ERROR_BYTES, MAX_MESSAGE_REFERENCE_COUNT, MAX_NAME_BYTES};
 use weir_format::{Batch, FormatError, Id, Lane, Origin, Reference, VersionVector};
 
-use super::{Condition, Digest, Hello, Message, NodeState, PROTOCOL_VERSION, PeerState, Progress};
+use super::{
+    Condition, Digest, Hello, Listing, ListingQuery, Message, NodeState, PROTOCOL_VERSION, PeerState,
+    Progress,
+};
 use crate::{AdminChange, ErrorCode, SyncError};
 
 /// The size of the length that precedes each frame body.
@@ -71,8 +74,8 @@ impl Message {
                 output.extend_from_slice(&[hello.lane as u8, hello.token.is_some().into()]);
                 hello.token.iter().for_each(|token| write_bytes(output, token.as_bytes()));
             }
-            Self::Welcome { name, state } => {
-                output.extend_from_slice(&[1, *state as u8]);
+            Self::Welcome { name, state, is_lagging } => {
+                output.extend_from_slice(&[1, *state as u8, (*is_lagging).into()]);
                 write_bytes(output, name.as_bytes());
             }
             Self::Refused(error) => {
@@ -80,7 +83,7 @@ impl Message {
                 write_error(output, error);
             }
             Self::Progress(progress) => {
-                output.extend_from_slice(&[3, progress.state as u8]);
+                output.extend_from_slice(&[3, progress.state as u8, progress.is_lagging.into()]);
                 write_varint(output, progress.consumed_bytes);
                 progress.durable_changes.write_to(output);
             }
@@ -169,6 +172,16 @@ impl Message {
                 output.push(22);
                 write_list(output, changes, |output, change| change.write_to(output));
             }
+            Self::List { request_id, query } => {
+                output.push(23);
+                write_varint(output, *request_id);
+                query.write_to(output);
+            }
+            Self::Listing { request_id, listing } => {
+                output.push(24);
+                write_varint(output, *request_id);
+                listing.write_to(output);
+            }
         }
     }
 
@@ -185,10 +198,15 @@ impl Message {
         };
         let message = match reader.read_byte("message tag")? {
             0 => Self::Hello(read_hello(reader)?),
-            1 => Self::Welcome { state: read_state(reader)?, name: read_name(reader, "node name")? },
+            1 => Self::Welcome {
+                state: read_state(reader)?,
+                is_lagging: read_flag(reader)?,
+                name: read_name(reader, "node name")?,
+            },
             2 => Self::Refused(read_error(reader)?),
             3 => Self::Progress(Progress {
                 state: read_state(reader)?,
+                is_lagging: read_flag(reader)?,
                 consumed_bytes: reader.read_varint("consumed bytes")?,
                 durable_changes: read_vector(reader)?,
             }),
@@ -236,6 +254,12 @@ impl Message {
             20 => Self::VisibleList { next_cursor: reader.read_varint("cursor")?, ids: read_ids(reader)? },
             21 => Self::Unsubscribe,
             22 => Self::HubChanges(read_list(reader, AdminChange::read_from)?),
+            23 => {
+                Self::List { request_id: read_request_id(reader)?, query: ListingQuery::read_from(reader)? }
+            }
+            24 => {
+                Self::Listing { request_id: read_request_id(reader)?, listing: Listing::read_from(reader)? }
+            }
             tag => return Err(FormatError::malformed("message tag", format!("unknown tag {tag}")).into()),
         };
         reader.finish("message")?;
@@ -243,7 +267,7 @@ impl Message {
     }
 }
 
-type ReadResult<T> = Result<T, FormatError>;
+pub(super) type ReadResult<T> = Result<T, FormatError>;
 
 fn read_hello(reader: &mut Reader<'_>) -> Result<Hello, SyncError> {
     if reader.read_array("magic number")? != MAGIC {
@@ -269,7 +293,7 @@ fn read_choice<T: Copy>(reader: &mut Reader<'_>, field: &'static str, choices: &
     choice.ok_or_else(|| FormatError::malformed(field, format!("unknown tag {tag}")))
 }
 
-fn read_flag(reader: &mut Reader<'_>) -> ReadResult<bool> {
+pub(super) fn read_flag(reader: &mut Reader<'_>) -> ReadResult<bool> {
     read_choice(reader, "flag", &[false, true])
 }
 
@@ -329,12 +353,12 @@ fn read_error(reader: &mut Reader<'_>) -> ReadResult<SyncError> {
     Ok(SyncError::new(code, reader.read_text("error message", MAX_ERROR_BYTES)?))
 }
 
-fn write_list<T>(output: &mut Vec<u8>, items: &[T], write_item: impl Fn(&mut Vec<u8>, &T)) {
+pub(super) fn write_list<T>(output: &mut Vec<u8>, items: &[T], write_item: impl Fn(&mut Vec<u8>, &T)) {
     write_varint(output, items.len() as u64);
     items.iter().for_each(|item| write_item(output, item));
 }
 
-fn read_list<T>(
+pub(super) fn read_list<T>(
     reader: &mut Reader<'_>,
     read_item: impl Fn(&mut Reader<'_>) -> ReadResult<T>,
 ) -> ReadResult<Vec<T>> {

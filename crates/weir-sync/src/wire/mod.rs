@@ -5,6 +5,7 @@
 //! something, such as an empty [`Message::Progress`], at least every 30 seconds.
 
 mod codec;
+mod listing;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,9 @@ use weir_format::{Batch, Id, Lane, Origin, Reference, VersionVector};
 
 pub(crate) use codec::write_batch_header;
 pub use codec::{FRAME_HEADER_BYTES, parse_frame_header};
+
+pub(crate) use listing::find_depth;
+pub use listing::{BranchRule, Listing, ListingQuery};
 
 use crate::{AdminChange, SyncError};
 
@@ -23,8 +27,8 @@ pub const PROTOCOL_VERSION: u64 = 1;
 pub enum Message {
     /// The first message from the side that connects.
     Hello(Hello),
-    /// Accepts a connection.
-    Welcome { name: String, state: NodeState },
+    /// Accepts a connection. Its last two fields are those of [`Progress`].
+    Welcome { name: String, state: NodeState, is_lagging: bool },
     /// Refuses a connection or ends it. The sender then closes it.
     Refused(SyncError),
     /// A heartbeat that also returns credit and reports new durable batches.
@@ -69,6 +73,10 @@ pub enum Message {
     Unsubscribe,
     /// From a hub to a client: the changes to the configured list of hubs.
     HubChanges(Vec<AdminChange>),
+    /// From a scoped leaf: asks which manifests are in its scope.
+    List { request_id: u64, query: ListingQuery },
+    /// Answers a [`Message::List`], once the manifests in it are durable on two hubs.
+    Listing { request_id: u64, listing: Listing },
 }
 
 /// The introduction of the side that connects.
@@ -109,6 +117,8 @@ pub enum NodeState {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
     pub state: NodeState,
+    /// Whether the sending hub gets most of its peers' batches late. A leaf then looks for a better one.
+    pub is_lagging: bool,
     /// The total body length of the batches from this connection that the sender has made durable or discarded.
     pub consumed_bytes: u64,
     /// Between hubs: the entries of the sender's durable vector that changed since it last reported.

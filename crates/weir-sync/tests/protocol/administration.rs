@@ -9,7 +9,12 @@ use weir_sync::{
 use crate::support::*;
 
 fn make_token(secret: &str, expiry_time: Option<u64>) -> AdminChange {
-    AdminChange::AddToken(Token { name: secret.to_owned(), hash: hash_token(secret), access: Access::Write, expiry_time })
+    AdminChange::AddToken(Token {
+        name: secret.to_owned(),
+        hash: hash_token(secret),
+        access: Access::Write,
+        expiry_time,
+    })
 }
 
 fn make_removal(name: &str) -> AdminChange {
@@ -36,7 +41,10 @@ fn removal_wins_in_every_order() {
         let mut membership = Membership::default();
         changes.iter().for_each(|change| membership.apply_change(change.clone()));
         assert_eq!(membership.list_hubs(), [make_address("hub-y")]);
-        assert!(membership.authenticate_token("kept", 0).is_ok() && membership.authenticate_token("revoked", 0).is_err());
+        assert!(
+            membership.authenticate_token("kept", 0).is_ok()
+                && membership.authenticate_token("revoked", 0).is_err()
+        );
     }
 }
 
@@ -58,7 +66,11 @@ fn revocation_and_expiry_end_open_connections_and_survive_a_restart() {
     apply_change(&mut cluster, "hub-a", &AdminChange::RevokeToken { hash: hash_token("first") });
     cluster.network.give_input("hub-b", Input::WallClock { unix_time: 100 });
     for (client, expected) in [("first", "revoked"), ("second", "expired")] {
-        let error = cluster.receive(client, |message| if let Message::Refused(error) = message { Some(error) } else { None });
+        let error =
+            cluster.receive(
+                client,
+                |message| if let Message::Refused(error) = message { Some(error) } else { None },
+            );
         assert!(error.message.contains(expected), "{error}");
     }
     cluster.network.kill("hub-b");
@@ -76,7 +88,11 @@ fn every_hub_can_be_replaced_while_a_leaf_learns_the_list() {
     cluster.push("writer");
     for (new_hub, old_hub) in [("hub-c", "hub-a"), ("hub-d", "hub-b")] {
         cluster.network.add_node(new_hub);
-        apply_change(&mut cluster, old_hub, &AdminChange::AddHub { hub: make_address(new_hub), generation: 1 });
+        apply_change(
+            &mut cluster,
+            old_hub,
+            &AdminChange::AddHub { hub: make_address(new_hub), generation: 1 },
+        );
         cluster.hubs.push(make_address(new_hub));
         cluster.start_hub(new_hub);
         cluster.wait_for_state(new_hub, NodeState::Serving);

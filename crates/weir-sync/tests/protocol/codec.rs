@@ -4,8 +4,8 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use weir_format::{Batch, Id, Lane, Origin, VersionVector, encode_records};
 use weir_sync::{
-    AdminChange, Condition, Digest, ErrorCode, FRAME_HEADER_BYTES, Message, NodeState, PeerState, Progress, SyncError,
-    parse_frame_header,
+    AdminChange, BranchRule, Condition, Digest, ErrorCode, FRAME_HEADER_BYTES, Listing, ListingQuery,
+    Message, NodeState, PeerState, Progress, SyncError, parse_frame_header,
 };
 
 use crate::support::*;
@@ -14,14 +14,28 @@ fn list_examples() -> Vec<Message> {
     let (origin, blob) = (Origin::from_random(5, Lane::Bulk), make_blob(1, 10));
     let vector: VersionVector = [(origin, 300)].into_iter().collect();
     let (records, error) = (encode_records([&blob]), SyncError::new(ErrorCode::QuotaExceeded, "cause"));
-    let condition = Condition { position: Some((origin, 3)), durable: vec![blob.reference()], visible: vec![Id([1; 32])] };
+    let condition = Condition {
+        position: Some((origin, 3)),
+        durable: vec![blob.reference()],
+        visible: vec![Id([1; 32])],
+    };
     let (state, request_id) = (NodeState::Draining, 200);
     vec![
         Message::Hello(make_hello("leaf", Some("secret"))),
-        Message::Welcome { name: "hub".to_owned(), state },
+        Message::Welcome { name: "hub".to_owned(), state, is_lagging: true },
         Message::Refused(error.clone()),
-        Message::Progress(Progress { state, consumed_bytes: 9, durable_changes: vector.clone() }),
-        Message::Synchronize(PeerState { state, origins: [origin; 2], durable: vector.clone(), remembered: vector.clone() }),
+        Message::Progress(Progress {
+            state,
+            is_lagging: true,
+            consumed_bytes: 9,
+            durable_changes: vector.clone(),
+        }),
+        Message::Synchronize(PeerState {
+            state,
+            origins: [origin; 2],
+            durable: vector.clone(),
+            remembered: vector.clone(),
+        }),
         Message::Subscribe { vector: vector.clone() },
         Message::SubscribeOrigin { origin, after: 4 },
         Message::UnsubscribeOrigin { origin },
@@ -40,6 +54,17 @@ fn list_examples() -> Vec<Message> {
         Message::VisibleList { next_cursor: 8, ids: vec![blob.id] },
         Message::Unsubscribe,
         Message::HubChanges(vec![AdminChange::AddHub { hub: make_address("hub"), generation: 1 }]),
+        Message::List {
+            request_id,
+            query: ListingQuery::Heads {
+                rules: vec![BranchRule { pattern: "a*".to_owned(), depth: 3 }],
+                after: Some(blob.id),
+            },
+        },
+        Message::Listing {
+            request_id,
+            listing: Listing { entries: vec![(blob.id, u32::MAX)], cursor: 4, last_id: None },
+        },
     ]
 }
 

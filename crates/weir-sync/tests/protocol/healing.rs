@@ -13,7 +13,8 @@ fn supply(cluster: &mut Cluster, client: &str, record: &Record) {
         }
         _ => None,
     });
-    cluster.send(client, &Message::Artifacts { request_id, searched_count, records: encode_records([record]) });
+    cluster
+        .send(client, &Message::Artifacts { request_id, searched_count, records: encode_records([record]) });
 }
 
 fn make_unresolvable_manifests(count: u64) -> Vec<Record> {
@@ -66,7 +67,10 @@ fn a_push_that_must_become_visible_is_completed_from_its_sender_or_rejected() {
     let error = cluster.push_from_client("sender", &make_unresolvable_manifests(1), true).unwrap_err();
     assert_eq!(error.code, ErrorCode::Incomplete);
     let orphan = make_delta(&make_blob(3, 1000), "edit");
-    assert_eq!(cluster.push_from_client("sender", &[orphan], false).unwrap_err().code, ErrorCode::MissingBase);
+    assert_eq!(
+        cluster.push_from_client("sender", &[orphan], false).unwrap_err().code,
+        ErrorCode::MissingBase
+    );
 }
 
 #[test]
@@ -106,29 +110,37 @@ fn measure_request_traffic(manifest_count: u64, leaf_count: usize) -> [f64; 3] {
     cluster.network.traffic.clear();
     cluster.run_for(seconds(DURATION_SECONDS));
     let after = count_requests(&cluster);
-    [after[0] - before[0], after[1] - before[1], cluster.count_traffic("leaf", "hub-a") as f64].map(|total| total / DURATION_SECONDS)
+    [after[0] - before[0], after[1] - before[1], cluster.count_traffic("leaf", "hub-a") as f64]
+        .map(|total| total / DURATION_SECONDS)
 }
 
 #[test]
 fn unresolvable_manifests_cause_bounded_traffic() {
     let [hub_rate, leaf_rate, _] = measure_request_traffic(30_000, 3);
-    assert!((500.0..=2100.0).contains(&hub_rate) && (1.0..=11.0).contains(&leaf_rate), "{hub_rate}, {leaf_rate}");
+    assert!(
+        (500.0..=2100.0).contains(&hub_rate) && (1.0..=11.0).contains(&leaf_rate),
+        "{hub_rate}, {leaf_rate}"
+    );
 }
 
 #[test]
 #[ignore = "a measurement that takes minutes and several GB: see docs/performance/replication.md"]
 fn measure_traffic_of_200000_unresolvable_manifests() {
     let [hub_rate, leaf_rate, hub_bytes] = measure_request_traffic(200_000, 100);
-    println!("references a second: hub {hub_rate:.0}, leaf {leaf_rate:.1}; bytes a second from leaves to a hub: {hub_bytes:.0}");
+    println!(
+        "references a second: hub {hub_rate:.0}, leaf {leaf_rate:.1}; bytes a second from leaves to a hub: {hub_bytes:.0}"
+    );
     assert!(hub_rate <= 2100.0 && leaf_rate <= 11.0);
 }
 
 #[test]
 fn a_token_past_its_quota_can_push_only_blobs() {
-    let mut cluster = Cluster::start_with(2, Tuning { max_deferred_count_per_token: 10, ..Tuning::default() });
+    let mut cluster =
+        Cluster::start_with(2, Tuning { max_deferred_count_per_token: 10, ..Tuning::default() });
     cluster.connect_client("sender", "hub-a", WRITE_TOKEN);
     let blob = make_blob(1, 100);
-    let manifests: Vec<Record> = (0..11).map(|index| make_manifest(&format!("b{index}"), &[], None, &[blob.reference()])).collect();
+    let manifests: Vec<Record> =
+        (0..11).map(|index| make_manifest(&format!("b{index}"), &[], None, &[blob.reference()])).collect();
     cluster.push_from_client("sender", &manifests, false).unwrap();
     cluster.run_for(seconds(2.0));
     let next = [make_manifest("main", &[], None, &[])];

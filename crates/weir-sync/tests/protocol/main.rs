@@ -8,4 +8,5 @@ mod healing;
 mod recovery;
 mod refusal;
 mod replication;
+mod scope;
 mod support;

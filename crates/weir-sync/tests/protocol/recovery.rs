@@ -116,5 +116,7 @@ fn reconciliation_restores_from_a_leaf_what_every_hub_lost() {
     }
     cluster.wait_until(|cluster| cluster.get_status("writer").digest_alarm);
     cluster.wait_until_visible("hub-b", second);
-    cluster.wait_until(|cluster| ["writer", "hub-a", "hub-b"].iter().all(|name| !cluster.get_status(name).digest_alarm));
+    cluster.wait_until(|cluster| {
+        ["writer", "hub-a", "hub-b"].iter().all(|name| !cluster.get_status(name).digest_alarm)
+    });
 }

@@ -20,7 +20,10 @@ fn a_bad_hello_is_refused_with_its_cause() {
         (make_hello("client", Some("wrong")), ErrorCode::Unauthenticated),
         (make_hello("hub-b", None), ErrorCode::Unauthenticated),
     ] {
-        assert_eq!(get_refusal_code(cluster.connect_client_with("client", "hub-a", hello)), Some(expected_code));
+        assert_eq!(
+            get_refusal_code(cluster.connect_client_with("client", "hub-a", hello)),
+            Some(expected_code)
+        );
     }
     assert_eq!(cluster.get_status("hub-a").state, NodeState::Serving);
 }
@@ -30,7 +33,12 @@ fn a_client_cannot_act_as_a_hub() {
     let mut cluster = Cluster::start(2);
     let (origin, blob) = (Origin::from_random(1, Lane::Small), make_blob(1, 100));
     let empty = VersionVector::default();
-    let state = PeerState { state: NodeState::Serving, origins: [origin; 2], durable: empty.clone(), remembered: empty };
+    let state = PeerState {
+        state: NodeState::Serving,
+        origins: [origin; 2],
+        durable: empty.clone(),
+        remembered: empty,
+    };
     for message in [
         Message::Batch(Batch::from_records(origin, 1, std::slice::from_ref(&blob))),
         Message::Artifacts { request_id: 1, searched_count: 1, records: encode_records([&blob]) },
@@ -39,7 +47,7 @@ fn a_client_cannot_act_as_a_hub() {
         Message::Synchronize(state),
         Message::SubscribeOrigin { origin, after: 0 },
         Message::VisibleList { next_cursor: 0, ids: vec![blob.id] },
-        Message::Welcome { name: "hub-b".to_owned(), state: NodeState::Serving },
+        Message::Welcome { name: "hub-b".to_owned(), state: NodeState::Serving, is_lagging: false },
     ] {
         cluster.connect_client_with("client", "hub-a", make_hello("hub-b", Some(WRITE_TOKEN)));
         cluster.send("client", &message);
@@ -60,7 +68,10 @@ fn a_read_token_cannot_write() {
     });
     let error = cluster.push_from_client("client", std::slice::from_ref(&extra), false).unwrap_err();
     assert_eq!(error.code, ErrorCode::PermissionDenied);
-    cluster.send("client", &Message::Artifacts { request_id, searched_count: 1, records: encode_records([&extra]) });
+    cluster.send(
+        "client",
+        &Message::Artifacts { request_id, searched_count: 1, records: encode_records([&extra]) },
+    );
     assert_eq!(cluster.receive("client", get_refusal_code), ErrorCode::InvalidInput);
     assert_eq!(cluster.get_store("hub-a").get_presence(extra.reference()), Ok(Presence::Absent));
 }

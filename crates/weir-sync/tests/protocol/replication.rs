@@ -77,7 +77,8 @@ fn partial_and_one_way_partitions_heal_through_other_hubs() {
 
 #[test]
 fn a_new_leaf_catches_up_through_a_small_window_with_deltas_across_origins() {
-    let mut cluster = Cluster::start_with(3, Tuning { window_bytes: [8 << 10, 64 << 10], ..Tuning::default() });
+    let mut cluster =
+        Cluster::start_with(3, Tuning { window_bytes: [8 << 10, 64 << 10], ..Tuning::default() });
     let mut parents = Vec::new();
     for index in 0..60 {
         let base = make_blob(index, 2000);
@@ -114,7 +115,10 @@ fn a_large_file_leaves_its_hub_once_and_delays_no_small_push() {
     cluster.push("writer");
     cluster.wait_until_visible("reader", large.id);
     for (sender, receiver) in [("writer", "hub"), ("hub-a", "hub"), ("hub", "hub-c"), ("hub", "reader")] {
-        assert!(cluster.count_traffic(sender, receiver) < 8 * CHUNK_BYTES + 200_000, "{sender} to {receiver}");
+        assert!(
+            cluster.count_traffic(sender, receiver) < 8 * CHUNK_BYTES + 200_000,
+            "{sender} to {receiver}"
+        );
     }
 }
 

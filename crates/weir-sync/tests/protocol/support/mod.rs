@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use rand::{RngCore, SeedableRng};
 use weir_format::{
-    Artifact, Entry, FileState, Id, Kind, Lane, Manifest, ManifestHeader, Mode, Record, Reference, encode_records,
+    Artifact, Entry, FileState, Id, Kind, Lane, Manifest, ManifestHeader, Mode, Record, Reference,
+    encode_records,
 };
 use weir_store::{Store, StoreOptions, StoreWriter};
 use weir_sync::{
-    Access, AdminKey, ConnectionId, Hello, Hub, HubAddress, HubOptions, Input, Leaf, LeafOptions, Message, NodeState,
-    Request, Response, Status, SyncError, Token, Tuning, hash_token,
+    Access, AdminKey, ConnectionId, Hello, Hub, HubAddress, HubOptions, Input, Leaf, LeafOptions, Message,
+    NodeState, Request, Response, Status, SyncError, Token, Tuning, hash_token,
 };
 
 pub use self::network::Network;
@@ -48,7 +49,12 @@ pub fn make_delta(base: &Record, suffix: &str) -> Record {
 
 /// Returns a manifest that has one file for each of `files`.
 pub fn make_manifest(branch: &str, parents: &[Id], baseline: Option<Id>, files: &[Reference]) -> Record {
-    let header = ManifestHeader { parents: parents.to_vec(), baseline, branch: branch.to_owned(), ..Default::default() };
+    let header = ManifestHeader {
+        parents: parents.to_vec(),
+        baseline,
+        branch: branch.to_owned(),
+        ..Default::default()
+    };
     let paths: Vec<String> = files.iter().map(|file| format!("{:.16}", file.id)).collect();
     let entries = paths.iter().zip(files).map(|(path, &content)| Entry {
         path: path.as_bytes(),
@@ -74,7 +80,8 @@ impl Cluster {
     }
 
     pub fn start_with(hub_count: u8, tuning: Tuning) -> Self {
-        let names: Vec<String> = (b'a'..b'a' + hub_count).map(|letter| format!("hub-{}", letter as char)).collect();
+        let names: Vec<String> =
+            (b'a'..b'a' + hub_count).map(|letter| format!("hub-{}", letter as char)).collect();
         let hubs = names.iter().map(|name| make_address(name)).collect();
         let mut cluster = Self { network: Network::default(), hubs, tuning };
         names.iter().for_each(|name| cluster.start_hub(name));
@@ -89,8 +96,14 @@ impl Cluster {
 
     pub fn start_hub(&mut self, name: &str) {
         let (writer, report) = self.open_store(name);
-        let tokens = [("writer", WRITE_TOKEN, Access::Write), ("reader", READ_TOKEN, Access::Read)]
-            .map(|(name, secret, access)| Token { name: name.to_owned(), hash: hash_token(secret), access, expiry_time: None });
+        let tokens = [("writer", WRITE_TOKEN, Access::Write), ("reader", READ_TOKEN, Access::Read)].map(
+            |(name, secret, access)| Token {
+                name: name.to_owned(),
+                hash: hash_token(secret),
+                access,
+                expiry_time: None,
+            },
+        );
         let options = HubOptions {
             repository: REPOSITORY.to_owned(),
             name: name.to_owned(),
@@ -140,7 +153,9 @@ impl Cluster {
     /// Blocks both directions between `name` and each of `others`.
     pub fn partition(&mut self, name: &str, others: &[&str]) {
         for other in others {
-            self.network.blocked.extend([(name.to_owned(), other.to_string()), (other.to_string(), name.to_owned())]);
+            self.network
+                .blocked
+                .extend([(name.to_owned(), other.to_string()), (other.to_string(), name.to_owned())]);
         }
     }
 
@@ -156,7 +171,10 @@ impl Cluster {
     pub fn wait_until(&mut self, mut predicate: impl FnMut(&mut Self) -> bool) -> Duration {
         let start_time = self.network.now;
         while !predicate(self) {
-            assert!(self.network.now < start_time + seconds(60.0), "the condition did not hold within 60 seconds");
+            assert!(
+                self.network.now < start_time + seconds(60.0),
+                "the condition did not hold within 60 seconds"
+            );
             self.network.step(self.network.now + seconds(0.005));
         }
         self.network.now - start_time
@@ -195,7 +213,10 @@ impl Cluster {
     /// Returns the bytes that were sent between the nodes whose names start with `sender` and `receiver`.
     pub fn count_traffic(&self, sender: &str, receiver: &str) -> usize {
         let traffic = self.network.traffic.iter();
-        traffic.filter(|((from, to), _)| from.starts_with(sender) && to.starts_with(receiver)).map(|(_, bytes)| bytes).sum()
+        traffic
+            .filter(|((from, to), _)| from.starts_with(sender) && to.starts_with(receiver))
+            .map(|(_, bytes)| bytes)
+            .sum()
     }
 
     pub fn begin_request(&mut self, name: &str, request: Request) -> u64 {
@@ -223,7 +244,10 @@ impl Cluster {
     /// Starts a push from a hub's own process, as the HTTP API does.
     pub fn begin_hub_push(&mut self, hub: &str, records: &[Record]) -> u64 {
         let records = self.get_store(hub).verify_records(records).unwrap();
-        self.begin_request(hub, Request::Push { records, require_visible: false, sender: "writer".to_owned() })
+        self.begin_request(
+            hub,
+            Request::Push { records, require_visible: false, sender: "writer".to_owned() },
+        )
     }
 
     #[track_caller]
@@ -292,8 +316,16 @@ impl Cluster {
 
     /// Pushes from a raw client, and returns the hub's answer.
     #[track_caller]
-    pub fn push_from_client(&mut self, client: &str, records: &[Record], require_visible: bool) -> Result<[String; 2], SyncError> {
-        self.send(client, &Message::Push { request_id: 1, require_visible, records: encode_records(records) });
+    pub fn push_from_client(
+        &mut self,
+        client: &str,
+        records: &[Record],
+        require_visible: bool,
+    ) -> Result<[String; 2], SyncError> {
+        self.send(
+            client,
+            &Message::Push { request_id: 1, require_visible, records: encode_records(records) },
+        );
         self.receive(client, |message| match message {
             Message::Acknowledged { hubs, .. } => Some(Ok(hubs)),
             Message::Rejected { error, .. } | Message::Refused(error) => Some(Err(error)),
@@ -303,5 +335,10 @@ impl Cluster {
 }
 
 pub fn make_hello(name: &str, token: Option<&str>) -> Hello {
-    Hello { repository: REPOSITORY.to_owned(), name: name.to_owned(), lane: Lane::Small, token: token.map(str::to_owned) }
+    Hello {
+        repository: REPOSITORY.to_owned(),
+        name: name.to_owned(),
+        lane: Lane::Small,
+        token: token.map(str::to_owned),
+    }
 }

@@ -155,9 +155,13 @@ impl Network {
         let pipes = self.pipes.iter().filter(|(key, _)| self.can_deliver(key));
         let packet_times = pipes.filter_map(|(_, pipe)| pipe.packets.front().map(|(time, _)| *time));
         let node_times = self.nodes.values().filter(|node| !node.is_paused).flat_map(|node| {
-            node.jobs.iter().map(|(time, _)| *time).chain(node.machine.as_ref().map(|machine| machine.get_next_timeout()))
+            node.jobs
+                .iter()
+                .map(|(time, _)| *time)
+                .chain(node.machine.as_ref().map(|machine| machine.get_next_timeout()))
         });
-        self.now = packet_times.chain(node_times).fold(deadline, Time::min).max(now + Duration::from_micros(10));
+        self.now =
+            packet_times.chain(node_times).fold(deadline, Time::min).max(now + Duration::from_micros(10));
     }
 
     fn deliver(&mut self, key: &(Socket, String), packet: Packet) {
@@ -173,7 +177,10 @@ impl Network {
             Packet::Opened => self.give_input(name, Input::Connected { connection }),
             Packet::Closed => {
                 self.peers.remove(socket);
-                self.give_input(name, Input::Disconnected { connection, reason: "connection reset".to_owned() });
+                self.give_input(
+                    name,
+                    Input::Disconnected { connection, reason: "connection reset".to_owned() },
+                );
             }
             Packet::Data(data) => {
                 let buffer = &mut self.pipes.get_mut(key).expect("the pipe exists").buffer;
@@ -184,7 +191,8 @@ impl Network {
                 }
                 for body in bodies {
                     let node = self.get_node(name);
-                    match node.machine.as_ref().map(|machine| Inbound::decode(machine.store(), body.clone())) {
+                    match node.machine.as_ref().map(|machine| Inbound::decode(machine.store(), body.clone()))
+                    {
                         Some(inbound) => self.give_input(name, Input::Received { connection, inbound }),
                         None => node.inbox.push(Message::decode(&body).expect("nodes send valid frames")),
                     }
@@ -217,13 +225,20 @@ impl Network {
                     Endpoint::Hub(hub) => hub.name,
                     Endpoint::Relay => node.relay.clone().expect("the leaf has a relay"),
                 };
-                self.connect((name.to_owned(), connection), &target, name.starts_with("hub").then(|| name.to_owned()));
+                self.connect(
+                    (name.to_owned(), connection),
+                    &target,
+                    name.starts_with("hub").then(|| name.to_owned()),
+                );
             }
             Action::Send { connection, frames } => self.send(&(name.to_owned(), connection), frames),
             Action::Close { connection } => self.close(&(name.to_owned(), connection)),
             Action::RunJob(job) => node.jobs.push((now + JOB_TIME, job)),
             Action::Reply { request_id, result } => {
-                assert!(node.replies.insert(request_id, result).is_none(), "request {request_id} has two replies");
+                assert!(
+                    node.replies.insert(request_id, result).is_none(),
+                    "request {request_id} has two replies"
+                );
             }
             Action::RecordPosition(position) => node.recorded_position = Some(position),
             Action::Log { message, .. } => println!("{now:>12.3?} {name}: {message}"),

@@ -1,0 +1,376 @@
+//! Fetching the closure of manifests, up to a horizon.
+//!
+//! Each manifest is admitted as it arrives: permanent log records, written before it, exempt its parents past the
+//! horizon and keep it from being taken for a head. Its blobs and its baseline are never exempt, so P2 holds in full.
+
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+
+use weir_format::{Artifact, Id, Kind, Lane, Manifest, Reference};
+use weir_store::{HeadQuery, ScopeRecord, Store};
+
+use crate::replica::{FetchPurpose, FetchReply, Replica, compute_backoff};
+use crate::{BranchRule, ConnectionId, Listing, ListingQuery, Message, Time};
+
+/// The references in one fetch. At a few KB each they fill about one reply.
+const FETCH_SIZE: usize = 256;
+/// The fetches in flight in each lane. The hub reads their replies, and the leaf verifies them, in parallel.
+const MAX_FETCH_COUNT: usize = 12;
+/// The targets that one poll examines.
+const STEP_SIZE: usize = 4096;
+/// The most manifests whose depth is remembered. Forgetting costs one more walk of the local history.
+const MAX_REMEMBERED_COUNT: usize = 1 << 17;
+/// The smallest number of ancestors to ask for at once.
+const MIN_ANCESTOR_COUNT: u32 = 32;
+/// How many requests for a manifest must find nothing before it is reported as absent.
+const ABSENCE_ATTEMPT_COUNT: u32 = 8;
+
+/// Why and how far a manifest is needed.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Target {
+    /// The generations to hold, the manifest itself included.
+    pub depth: u32,
+    /// Whether it is a head unless the leaf holds a child. Otherwise it is held only as history or as a baseline.
+    pub is_head: bool,
+    /// Whether pulls wait for it.
+    pub is_required: bool,
+}
+
+impl Target {
+    /// The target of a manifest that was fetched only because a deferred one needs it.
+    const REFERENCED: Self = Self { depth: 1, is_head: false, is_required: false };
+
+    fn get_parent_target(self) -> Option<Self> {
+        BranchRule::get_parent_depth(self.depth).map(|depth| Self { depth, is_head: false, ..self })
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Closure {
+    /// The targets that have not been examined.
+    queue: VecDeque<(Id, Target)>,
+    /// The depth to which each recently examined manifest is being held.
+    depths: HashMap<Id, u32>,
+    /// The targets that are absent.
+    absent: BTreeMap<Id, Target>,
+    /// The targets that are not visible, each with whether it is required.
+    incomplete: BTreeMap<Id, bool>,
+    /// For each lane, the references to request.
+    unsent: [VecDeque<Reference>; 2],
+    /// The fetches in flight, by number.
+    sent: BTreeMap<u64, (Lane, Vec<Reference>)>,
+    /// Everything in `unsent` and `sent`, with the number of manifests among it.
+    requested: HashSet<Reference>,
+    requested_manifest_count: usize,
+    /// What the hub did not have: the number of attempts and the time of the next.
+    retries: BTreeMap<Reference, (u32, Option<Time>)>,
+    /// Absent parents whose ancestors are needed too. Asking for a list of those saves a round trip a generation.
+    ancestor_roots: Vec<(Id, u32)>,
+    ancestor_request_id: Option<u64>,
+    ancestor_limit: u32,
+}
+
+/// Whether the visible manifest `id` is a head on this node.
+pub(super) fn is_local_head(store: &Store, id: Id) -> bool {
+    let Ok(Some(info)) = store.get_manifest_info(id) else { return false };
+    let heads =
+        store.list_heads(HeadQuery { branch: Some(&info.branch), ..HeadQuery::default() }, usize::MAX);
+    heads.is_ok_and(|heads| heads.iter().any(|head| head.id == id))
+}
+
+fn write_record(replica: &mut Replica, record: ScopeRecord) -> bool {
+    replica.write_entry(|writer| writer.append_scope_record(record)).is_ok()
+}
+
+impl Closure {
+    /// Resumes the fetches that the previous process left incomplete.
+    pub fn load(replica: &Replica) -> Self {
+        let mut closure = Self { ancestor_limit: MIN_ANCESTOR_COUNT, ..Self::default() };
+        for deferred in replica.store.list_deferred(0, usize::MAX) {
+            if deferred.reference.kind == Kind::Manifest {
+                closure.incomplete.insert(deferred.reference.id, false);
+            }
+            closure.request_references(
+                deferred.reference.kind,
+                deferred.find_absent(&replica.store),
+                Target::REFERENCED,
+            );
+        }
+        closure
+    }
+
+    pub fn add_target(&mut self, id: Id, target: Target) {
+        self.queue.push_back((id, target));
+    }
+
+    pub fn abandon_target(&mut self, id: Id) {
+        self.absent.remove(&id);
+        self.handle_visible(id);
+        self.retries.remove(&Reference::manifest(id));
+    }
+
+    pub fn handle_visible(&mut self, id: Id) {
+        self.incomplete.remove(&id);
+    }
+
+    pub fn list_incomplete(&self) -> impl Iterator<Item = Id> + '_ {
+        self.incomplete.keys().copied()
+    }
+
+    pub fn list_required(&self) -> impl Iterator<Item = Id> + '_ {
+        self.list_incomplete().filter(|&id| self.is_required(id))
+    }
+
+    /// Whether pulls wait for `id`, and it is not visible yet.
+    pub fn is_required(&self, id: Id) -> bool {
+        self.incomplete.get(&id) == Some(&true)
+    }
+
+    /// Whether more manifests may turn out to be needed.
+    pub fn is_planning(&self) -> bool {
+        !self.queue.is_empty() || self.requested_manifest_count > 0 || self.ancestor_request_id.is_some()
+    }
+
+    pub fn is_fetching(&self) -> bool {
+        !self.requested.is_empty()
+    }
+
+    pub fn count_requested(&self) -> usize {
+        self.requested.len() + self.retries.len()
+    }
+
+    /// Makes everything that is needed due to be requested, from a new hub.
+    pub fn requeue_requests(&mut self) {
+        for (lane, references) in std::mem::take(&mut self.sent).into_values() {
+            self.unsent[lane as usize].extend(references);
+        }
+        self.retries.values_mut().for_each(|retry| *retry = (0, Some(Time::ZERO)));
+        self.ancestor_request_id = None;
+    }
+
+    fn request(&mut self, lane: Lane, reference: Reference) {
+        if self.requested.insert(reference) {
+            self.requested_manifest_count += usize::from(reference.kind == Kind::Manifest);
+            self.unsent[lane as usize].push_back(reference);
+        }
+    }
+
+    /// Requests the absent `references` of an artifact of `kind`. The manifests among them get `target`.
+    fn request_references(&mut self, kind: Kind, references: Vec<Reference>, target: Target) {
+        let lane =
+            if kind == Kind::ChunkList || references.len() > FETCH_SIZE { Lane::Bulk } else { Lane::Small };
+        for reference in references {
+            match reference.kind {
+                Kind::Manifest => self.add_target(reference.id, target),
+                _ => self.request(lane, reference),
+            }
+        }
+    }
+
+    pub fn advance(&mut self, replica: &mut Replica, connections: [Option<ConnectionId>; 2]) {
+        if replica.storage.get_fault().is_some() {
+            return;
+        }
+        for _ in 0..STEP_SIZE {
+            let Some((id, target)) = self.queue.pop_front() else { break };
+            self.examine_target(replica, id, target);
+        }
+        if !self.queue.is_empty() {
+            return replica.wake_at(replica.now);
+        }
+        self.retry_absent(replica);
+        let Some(small_id) = connections[0] else { return };
+        if self.ancestor_request_id.is_none() && !self.ancestor_roots.is_empty() {
+            let (request_id, mut roots) =
+                (replica.allocate_number(), std::mem::take(&mut self.ancestor_roots));
+            roots.truncate(STEP_SIZE);
+            self.ancestor_request_id = Some(request_id);
+            let query = ListingQuery::Ancestors { roots, limit: self.ancestor_limit };
+            replica.send(small_id, &Message::List { request_id, query });
+        }
+        for (lane, id) in [Lane::Small, Lane::Bulk].into_iter().zip(connections) {
+            id.into_iter().for_each(|id| self.send_fetches(replica, lane, id));
+        }
+    }
+
+    fn examine_target(&mut self, replica: &mut Replica, id: Id, target: Target) {
+        let reference = Reference::manifest(id);
+        let info = replica.store.get_manifest_info(id).ok().flatten();
+        if info.is_none() {
+            *self.incomplete.entry(id).or_default() |= target.is_required;
+            if replica.needs_artifact(reference) {
+                let planned = self.absent.entry(id).or_insert(target);
+                planned.depth = planned.depth.max(target.depth);
+                planned.is_head |= target.is_head;
+                planned.is_required |= target.is_required;
+                return self.request(Lane::Small, reference);
+            }
+        }
+        if target.is_head && (info.is_none() || !is_local_head(&replica.store, id)) {
+            write_record(replica, ScopeRecord::RestoreHead(id));
+        }
+        let parents = match info {
+            _ if target.depth <= self.depths.get(&id).copied().unwrap_or(1) => return,
+            Some(info) if info.has_complete_history => return,
+            Some(info) => info.parents,
+            None => match replica.store.read_artifact(reference) {
+                Ok(Some(Artifact::Manifest(manifest))) => manifest.header().parents.clone(),
+                _ => return,
+            },
+        };
+        self.add_parents(replica, id, &parents, target);
+    }
+
+    fn add_parents(&mut self, replica: &Replica, id: Id, parents: &[Id], target: Target) {
+        let Some(parent_target) = target.get_parent_target() else { return };
+        if self.depths.len() >= MAX_REMEMBERED_COUNT && self.queue.is_empty() {
+            self.depths = HashMap::new();
+        }
+        self.depths.insert(id, target.depth);
+        for &parent in parents {
+            if parent_target.depth > 1
+                && !self.absent.contains_key(&parent)
+                && replica.needs_artifact(Reference::manifest(parent))
+            {
+                self.ancestor_roots.push((parent, parent_target.depth));
+            }
+            self.add_target(parent, parent_target);
+        }
+    }
+
+    pub fn handle_ancestors(&mut self, replica: &Replica, request_id: u64, mut listing: Listing) {
+        if self.ancestor_request_id.take_if(|pending_id| *pending_id == request_id).is_some() {
+            listing.entries.retain(|&(id, _)| replica.needs_artifact(Reference::manifest(id)));
+            let is_useful = listing.entries.len() > self.ancestor_limit as usize / 2;
+            self.ancestor_limit =
+                if is_useful { (self.ancestor_limit * 4).min(STEP_SIZE as u32) } else { MIN_ANCESTOR_COUNT };
+            for (id, depth) in listing.entries {
+                self.add_target(id, Target { depth, ..Target::REFERENCED });
+            }
+        }
+    }
+
+    /// Requests again what the hub did not have. A manifest that nothing needs any more is dropped.
+    fn retry_absent(&mut self, replica: &mut Replica) {
+        let mut due = Vec::new();
+        for (&reference, (_, retry_time)) in &mut self.retries {
+            match retry_time.take_if(|time| *time <= replica.now) {
+                Some(_) => due.push(reference),
+                None => retry_time.iter().for_each(|&time| replica.wake_at(time)),
+            }
+        }
+        for reference @ Reference { id, kind } in due {
+            let is_awaited =
+                self.is_required(id) || replica.list_awaited_manifests().any(|awaited| awaited == id);
+            if !replica.needs_artifact(reference) {
+                self.retries.remove(&reference);
+            } else if kind == Kind::Manifest && !is_awaited {
+                // If a deferred manifest needs it, healing goes on asking.
+                self.abandon_target(id);
+            } else {
+                self.request(Lane::Small, reference);
+            }
+        }
+    }
+
+    fn send_fetches(&mut self, replica: &mut Replica, lane: Lane, id: ConnectionId) {
+        let unsent = &mut self.unsent[lane as usize];
+        let mut fetch_count = self.sent.values().filter(|(sent_lane, _)| *sent_lane == lane).count();
+        let has_room =
+            replica.storage.get_staged_bytes() < 2 * replica.tuning.window_bytes[Lane::Bulk as usize];
+        while has_room && fetch_count < MAX_FETCH_COUNT && !unsent.is_empty() {
+            let references: Vec<Reference> = unsent.iter().take(FETCH_SIZE).copied().collect();
+            let number = replica.allocate_number();
+            if !replica.fetch(id, references.clone(), FetchPurpose::Scope { number }) {
+                return;
+            }
+            unsent.drain(..references.len());
+            self.sent.insert(number, (lane, references));
+            fetch_count += 1;
+        }
+    }
+
+    /// Stores a reply, and returns the manifests that many requests have not found.
+    pub fn handle_fetched(&mut self, replica: &mut Replica, reply: FetchReply) -> Vec<Id> {
+        let mut artifacts = reply.records.artifacts().to_vec();
+        artifacts.retain(|artifact| replica.needs_artifact(artifact.reference()));
+        let is_admitted = artifacts.iter().all(|artifact| match artifact {
+            Artifact::Manifest(manifest) => self.admit_manifest(replica, manifest, &artifacts),
+            _ => true,
+        });
+        if is_admitted && replica.store_fetched(reply.connection, reply.records) {
+            artifacts.iter().for_each(|artifact| self.expand_artifact(replica, artifact));
+        }
+        let FetchPurpose::Scope { number } = reply.purpose else { return Vec::new() };
+        let Some((lane, mut references)) = self.sent.remove(&number) else { return Vec::new() };
+        let unsearched = references.split_off(reply.searched_count.min(references.len()));
+        unsearched.into_iter().rev().for_each(|reference| self.unsent[lane as usize].push_front(reference));
+        let mut absent_ids = Vec::new();
+        for reference in references {
+            self.requested.remove(&reference);
+            self.requested_manifest_count -= usize::from(reference.kind == Kind::Manifest);
+            if !replica.needs_artifact(reference) {
+                self.retries.remove(&reference);
+                continue;
+            }
+            let (attempt_count, retry_time) = self.retries.entry(reference).or_default();
+            let tuning = &replica.tuning;
+            let limit = if reference.kind == Kind::Manifest {
+                tuning.failover_timeout
+            } else {
+                tuning.max_fetch_interval
+            };
+            *retry_time =
+                Some(replica.now + compute_backoff(tuning.heartbeat_interval / 16, *attempt_count, limit));
+            *attempt_count = attempt_count.saturating_add(1);
+            if reference.kind == Kind::Manifest && *attempt_count >= ABSENCE_ATTEMPT_COUNT && is_admitted {
+                absent_ids.push(reference.id);
+            }
+        }
+        absent_ids
+    }
+
+    /// Writes the scope records of a manifest that is about to be appended, together with `siblings`.
+    fn admit_manifest(&self, replica: &mut Replica, manifest: &Manifest, siblings: &[Artifact]) -> bool {
+        let (id, header) = (manifest.id(), manifest.header());
+        let target = self.absent.get(&id).copied().unwrap_or(Target::REFERENCED);
+        // A child ends its parent's time as a head, so it must take over even if the hub has newer ones.
+        let succeeds_head = |&parent: &Id| {
+            matches!(replica.store.get_manifest_info(parent), Ok(Some(info)) if info.branch == header.branch)
+                && is_local_head(&replica.store, parent)
+        };
+        let is_head = target.is_head || header.parents.iter().any(succeeds_head);
+        let mut records =
+            vec![if is_head { ScopeRecord::RestoreHead(id) } else { ScopeRecord::SuppressHead(id) }];
+        let is_past_horizon = |&&parent: &&Id| {
+            let reference = Reference::manifest(parent);
+            target.get_parent_target().is_none()
+                && Some(parent) != header.baseline
+                && !self.is_required(parent)
+                && replica.needs_artifact(reference)
+                && !siblings.iter().any(|sibling| sibling.reference() == reference)
+        };
+        let exempt_parents = header.parents.iter().filter(is_past_horizon);
+        records.extend(exempt_parents.map(|&parent| ScopeRecord::ExemptParent { manifest: id, parent }));
+        records.into_iter().all(|record| write_record(replica, record))
+    }
+
+    /// Requests what an artifact that was just appended references.
+    fn expand_artifact(&mut self, replica: &Replica, artifact: &Artifact) {
+        let Reference { id, kind } = artifact.reference();
+        let mut baseline_target = Target::REFERENCED;
+        let mut references: Vec<Reference> = artifact.references().collect();
+        if let Artifact::Manifest(manifest) = artifact {
+            let (target, header) = (self.absent.remove(&id).unwrap_or(Target::REFERENCED), manifest.header());
+            self.add_parents(replica, id, &header.parents, target);
+            references.retain(|reference| {
+                reference.kind != Kind::Manifest || Some(reference.id) == header.baseline
+            });
+            baseline_target.is_required = target.is_required;
+            if target.depth == BranchRule::UNLIMITED_DEPTH {
+                baseline_target.depth = target.depth;
+            }
+        }
+        references.retain(|&reference| replica.needs_artifact(reference));
+        self.request_references(kind, references, baseline_target);
+    }
+}

@@ -1,0 +1,161 @@
+//! The queries with which a scoped leaf finds the manifests in its scope.
+
+use weir_format::codec::{Reader, write_bytes, write_varint};
+use weir_format::limits::{MAX_BRANCH_BYTES, MAX_BRANCH_PATTERN_COUNT};
+use weir_format::{FormatError, Id};
+use wildmatch::WildMatch;
+
+use super::codec::{ReadResult, read_flag, read_list, write_list};
+
+/// Selects the branches that match a glob, and how much of their history.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BranchRule {
+    /// `*` matches any characters, and `?` matches one.
+    pub pattern: String,
+    /// The number of generations to hold, the manifest itself included, or [`BranchRule::UNLIMITED_DEPTH`].
+    pub depth: u32,
+}
+
+impl BranchRule {
+    /// The depth that stands for the whole history.
+    pub const UNLIMITED_DEPTH: u32 = u32::MAX;
+
+    /// Returns the depth at the parents of a manifest that is held to `depth`, unless they are past the horizon.
+    pub(crate) fn get_parent_depth(depth: u32) -> Option<u32> {
+        (depth > 1).then(|| depth - u32::from(depth != Self::UNLIMITED_DEPTH))
+    }
+}
+
+/// Returns the greatest depth among the `rules` that match `branch`.
+pub(crate) fn find_depth(rules: &[BranchRule], branch: &str) -> Option<u32> {
+    let is_match = |rule: &&BranchRule| match rule.pattern.as_str() {
+        "*" => true,
+        pattern if pattern.contains(['*', '?']) => WildMatch::new(pattern).matches(branch),
+        name => name == branch,
+    };
+    rules.iter().filter(is_match).map(|rule| rule.depth).max()
+}
+
+/// The body of [`super::Message::List`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ListingQuery {
+    /// The heads of the matching branches, from after the head `after`.
+    Heads { rules: Vec<BranchRule>, after: Option<Id> },
+    /// The matching manifests that became visible after the hub's ordinal `cursor`. With `should_wait`, the hub
+    /// answers once there is one. A later timeline query replaces one that is waiting.
+    Timeline { rules: Vec<BranchRule>, cursor: u64, should_wait: bool },
+    /// The manifests that descend from `id` on its branch, if that matches.
+    Descendants { rules: Vec<BranchRule>, id: Id },
+    /// The `limit` nearest ancestors of `roots`, within the depth of each.
+    Ancestors { roots: Vec<(Id, u32)>, limit: u32 },
+}
+
+/// The body of [`super::Message::Listing`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Listing {
+    /// Visible manifests, each with the depth to which to hold it.
+    pub entries: Vec<(Id, u32)>,
+    /// For heads and the timeline: the ordinal from which to follow the timeline.
+    pub cursor: u64,
+    /// The last manifest that the hub examined, if the page ended before the list did.
+    pub last_id: Option<Id>,
+}
+
+impl ListingQuery {
+    pub(super) fn write_to(&self, output: &mut Vec<u8>) {
+        match self {
+            Self::Heads { rules, after } => {
+                output.push(0);
+                write_rules(output, rules);
+                write_optional_id(output, *after);
+            }
+            Self::Timeline { rules, cursor, should_wait } => {
+                output.push(1);
+                write_rules(output, rules);
+                write_varint(output, *cursor);
+                output.push((*should_wait).into());
+            }
+            Self::Descendants { rules, id } => {
+                output.push(2);
+                write_rules(output, rules);
+                output.extend_from_slice(&id.0);
+            }
+            Self::Ancestors { roots, limit } => {
+                output.push(3);
+                write_entries(output, roots);
+                write_varint(output, (*limit).into());
+            }
+        }
+    }
+
+    pub(super) fn read_from(reader: &mut Reader<'_>) -> ReadResult<Self> {
+        Ok(match reader.read_byte("query tag")? {
+            0 => Self::Heads { rules: read_rules(reader)?, after: read_optional_id(reader)? },
+            1 => Self::Timeline {
+                rules: read_rules(reader)?,
+                cursor: reader.read_varint("cursor")?,
+                should_wait: read_flag(reader)?,
+            },
+            2 => Self::Descendants { rules: read_rules(reader)?, id: reader.read_id("manifest id")? },
+            3 => Self::Ancestors { roots: read_entries(reader)?, limit: read_u32(reader, "ancestor count")? },
+            tag => return Err(FormatError::malformed("query tag", format!("unknown tag {tag}"))),
+        })
+    }
+}
+
+impl Listing {
+    pub(super) fn write_to(&self, output: &mut Vec<u8>) {
+        write_entries(output, &self.entries);
+        write_varint(output, self.cursor);
+        write_optional_id(output, self.last_id);
+    }
+
+    pub(super) fn read_from(reader: &mut Reader<'_>) -> ReadResult<Self> {
+        Ok(Self {
+            entries: read_entries(reader)?,
+            cursor: reader.read_varint("cursor")?,
+            last_id: read_optional_id(reader)?,
+        })
+    }
+}
+
+fn read_u32(reader: &mut Reader<'_>, field: &'static str) -> ReadResult<u32> {
+    FormatError::check_limit(field, reader.read_varint(field)?, u32::MAX as usize).map(|value| value as u32)
+}
+
+fn write_optional_id(output: &mut Vec<u8>, id: Option<Id>) {
+    output.push(id.is_some().into());
+    output.extend(id.iter().flat_map(|id| id.0));
+}
+
+fn read_optional_id(reader: &mut Reader<'_>) -> ReadResult<Option<Id>> {
+    read_flag(reader)?.then(|| reader.read_id("manifest id")).transpose()
+}
+
+fn write_rules(output: &mut Vec<u8>, rules: &[BranchRule]) {
+    write_list(output, rules, |output, rule| {
+        write_bytes(output, rule.pattern.as_bytes());
+        write_varint(output, rule.depth.into());
+    });
+}
+
+fn read_rules(reader: &mut Reader<'_>) -> ReadResult<Vec<BranchRule>> {
+    let read_rule = |reader: &mut Reader<'_>| {
+        let pattern = reader.read_text("branch pattern", MAX_BRANCH_BYTES)?.to_owned();
+        Ok(BranchRule { pattern, depth: read_u32(reader, "depth")? })
+    };
+    (0..reader.read_count("branch pattern count", MAX_BRANCH_PATTERN_COUNT)?)
+        .map(|_| read_rule(reader))
+        .collect()
+}
+
+fn write_entries(output: &mut Vec<u8>, entries: &[(Id, u32)]) {
+    write_list(output, entries, |output, &(id, depth)| {
+        output.extend_from_slice(&id.0);
+        write_varint(output, depth.into());
+    });
+}
+
+fn read_entries(reader: &mut Reader<'_>) -> ReadResult<Vec<(Id, u32)>> {
+    read_list(reader, |reader| Ok((reader.read_id("manifest id")?, read_u32(reader, "depth")?)))
+}
