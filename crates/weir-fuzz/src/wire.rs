@@ -43,7 +43,7 @@ pub fn create_message_seeds() -> Vec<Vec<u8>> {
             lane: Lane::Small,
             token: Some("token".to_owned()),
         }),
-        Message::Welcome { name: name.clone(), state: NodeState::Recovering },
+        Message::Welcome { name: name.clone(), state: NodeState::Recovering, is_lagging: false },
         Message::Progress(Progress { durable_changes: vector.clone(), ..Progress::default() }),
         Message::Synchronize(PeerState {
             state: NodeState::Serving,
