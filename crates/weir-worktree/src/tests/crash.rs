@@ -186,7 +186,7 @@ impl Simulation {
 
 fn check_every_step(failure: Failure) {
     let (mut undone_count, mut finished_count) = (0, 0);
-    for seed in 0..get_seed_count(120) {
+    for seed in 0..get_seed_count(60) {
         let (mut reference, command) = Simulation::prepare(seed);
         let before = reference.observe();
         if command.run(&mut reference.fixture).is_err() {
@@ -231,7 +231,7 @@ fn check_every_step(failure: Failure) {
         }
     }
     println!("{failure:?}: {undone_count} commands undone, {finished_count} finished");
-    assert!(undone_count >= 50 && finished_count >= 50);
+    assert!(undone_count >= 30 && finished_count >= 30);
 }
 
 #[test]

@@ -17,3 +17,4 @@ mod snapshots;
 mod support;
 mod usage;
 mod workflow;
+mod working_tree;

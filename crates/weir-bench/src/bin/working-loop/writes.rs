@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -43,10 +44,36 @@ const WRITE_METHODS: [(&str, WriteMethod); 5] = [
     }),
 ];
 
-const SYNC_METHODS: [(&str, SyncMethod); 2] = [
+const SYNC_METHODS: [(&str, SyncMethod); 4] = [
+    ("no sync, 200 ms", |_| {
+        std::thread::sleep(Duration::from_millis(200));
+        Ok(())
+    }),
     ("syncfs", |paths| Ok(rustix::fs::syncfs(File::open(&paths[0])?)?)),
-    ("fsync each", |paths| paths.iter().try_for_each(|path| File::open(path)?.sync_all())),
+    ("fsync each", sync_each_file),
+    ("write back each, fsync each", |paths| {
+        paths.iter().try_for_each(|path| write_back_file(&File::open(path)?))?;
+        sync_each_file(paths)
+    }),
 ];
+
+fn sync_each_file(paths: &[PathBuf]) -> io::Result<()> {
+    paths.iter().try_for_each(|path| File::open(path)?.sync_all())
+}
+
+/// Writes the data, without a journal commit or a flush of the disk's cache.
+fn write_back_file(file: &File) -> io::Result<()> {
+    // SAFETY: the descriptor is open for the duration of the call, and no memory is passed.
+    let status = unsafe {
+        libc::sync_file_range(
+            file.as_raw_fd(),
+            0,
+            0,
+            libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER,
+        )
+    };
+    if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
 
 fn overwrite_file(path: &Path, content: &[u8]) -> io::Result<()> {
     let mut file = File::options().write(true).open(path)?;
