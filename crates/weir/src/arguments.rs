@@ -264,7 +264,7 @@ pub struct LandArguments {
 /// Arguments of `revert`.
 #[derive(Debug, Args)]
 pub struct RevertArguments {
-    /// The revision whose changes to undo, relative to its first parent
+    /// The revision whose changes to undo; for a merge, what it took from other branches
     #[arg(value_name = "REV")]
     pub revision: String,
     /// The commit message

@@ -1,24 +1,36 @@
-//! Returning freed memory to the system. The allocator keeps what a large clone or commit used, and a machine may
-//! run a hundred daemons. journal/command-line.md has the figures.
+//! Returning freed memory to the system. glibc keeps what a large clone or commit used, and a machine may run a
+//! hundred daemons. journal/command-line.md has the figures.
 
 use std::time::{Duration, Instant};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// Less growth than this is not worth the page faults that follow a trim.
 const MIN_GROWTH_PAGE_COUNT: u64 = 256;
+/// Worker threads and pending syncs release their memory some seconds after the work, so one trim is not enough.
+const TRIM_COUNT: u32 = 4;
 
 /// Trims the heap of an idle daemon once it has grown.
 pub struct HeapTrimmer {
     next_check_time: Instant,
     trimmed_page_count: u64,
+    remaining_trim_count: u32,
 }
 
 impl HeapTrimmer {
-    /// Starts from the current size.
-    pub fn new() -> Self {
+    /// Also configures the allocator, so call it before the leaf is opened.
+    pub fn start() -> Self {
+        // `malloc_trim` does not release the top of a thread's arena. `free` does, above a threshold that glibc
+        // raises to 64 MiB unless it is set. Setting it freezes the mmap threshold, which must then exceed a chunk.
+        // SAFETY: `mallopt` has no preconditions.
+        #[cfg(target_env = "gnu")]
+        unsafe {
+            libc::mallopt(libc::M_TRIM_THRESHOLD, 1 << 20);
+            libc::mallopt(libc::M_MMAP_THRESHOLD, 16 << 20);
+        }
         HeapTrimmer {
             next_check_time: Instant::now() + CHECK_INTERVAL,
-            trimmed_page_count: read_anonymous_page_count().unwrap_or(0),
+            trimmed_page_count: 0,
+            remaining_trim_count: 0,
         }
     }
 
@@ -29,12 +41,16 @@ impl HeapTrimmer {
         }
         self.next_check_time = Instant::now() + CHECK_INTERVAL;
         if read_anonymous_page_count() > Some(self.trimmed_page_count + MIN_GROWTH_PAGE_COUNT) {
+            self.remaining_trim_count = TRIM_COUNT;
+        }
+        if self.remaining_trim_count > 0 {
             // SAFETY: `malloc_trim` has no preconditions, and releases only memory that is free.
             #[cfg(target_env = "gnu")]
             unsafe {
                 libc::malloc_trim(0);
             }
-            *self = HeapTrimmer::new();
+            self.remaining_trim_count -= 1;
+            self.trimmed_page_count = read_anonymous_page_count().unwrap_or(0);
         }
     }
 }

@@ -37,6 +37,7 @@ pub fn run_daemon(location: &Location, lock: &LeafLock, context: &Context) -> Ap
     let (socket_path, pid_path) = (location.get_socket_path(), location.get_pid_path());
     let mut is_first_start = true;
     loop {
+        let heap_trimmer = HeapTrimmer::start();
         let leaf = Arc::new(Leaf::open(lock, Connectivity::Daemon, context)?);
         fs::write(&pid_path, format!("{}\n", std::process::id())).with_path(&pid_path)?;
         let listener = bind_unix_socket(&socket_path).with_path(&socket_path)?;
@@ -45,7 +46,7 @@ pub fn run_daemon(location: &Location, lock: &LeafLock, context: &Context) -> Ap
             // The process that started the daemon may have been killed.
             let _ = print_running(context);
         }
-        let mut server = Server { leaf, connections: Vec::new() };
+        let mut server = Server { leaf, connections: Vec::new(), heap_trimmer };
         let cause = server.accept_until_stopped(&listener, &stop_receiver, lock);
         tracing::info!(?cause, "closing the leaf");
         if cause == StopCause::LeafRemoved {
@@ -84,6 +85,7 @@ fn print_running(context: &Context) -> ApiResult<()> {
 struct Server {
     leaf: Arc<Leaf>,
     connections: Vec<Weak<Connection>>,
+    heap_trimmer: HeapTrimmer,
 }
 
 impl Server {
@@ -95,7 +97,6 @@ impl Server {
     ) -> StopCause {
         let poll_timeout = Timespec::try_from(HEARTBEAT_INTERVAL).expect("the interval is small");
         let mut last_heartbeat_time = Instant::now();
-        let mut heap_trimmer = HeapTrimmer::new();
         loop {
             let mut descriptors =
                 [PollFd::new(listener, PollFlags::IN), PollFd::new(stop_receiver, PollFlags::IN)];
@@ -118,7 +119,7 @@ impl Server {
                 self.send_heartbeats();
                 self.leaf.trees.release_deleted();
                 if self.connections.is_empty() {
-                    heap_trimmer.trim_if_grown();
+                    self.heap_trimmer.trim_if_grown();
                 }
             }
         }
