@@ -142,7 +142,7 @@ pub fn list_crash_scenarios(seed: u64) -> Vec<Scenario> {
 fn draw_leaf_kind(random: &mut ChaCha8Rng) -> LeafKind {
     match random.random_range(0..4) {
         0 => LeafKind::Relayed,
-        9 => {
+        1 => {
             let (branches, depth) = choose(
                 random,
                 &[(&[][..], Some(1)), (&[], Some(3)), (&["main"], None), (&["topic-*"], Some(2))],

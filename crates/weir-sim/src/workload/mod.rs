@@ -3,6 +3,8 @@
 mod agents;
 mod clients;
 mod commit;
+#[cfg(test)]
+mod delivery_tests;
 
 use std::time::Duration;
 

@@ -21,7 +21,7 @@ use self::base_cache::BaseCache;
 use self::batches::BatchCache;
 use crate::checkpoint::{CHECKPOINT_NAME, Ledger};
 use crate::gate::Gate;
-use crate::index::{IndexDamage, Layers, Memtable, Table};
+use crate::index::{Layers, Memtable, Table};
 use crate::log::Segments;
 use crate::{StoreError, StoreOptions, StoreStatus};
 
@@ -157,7 +157,7 @@ impl Store {
     }
 
     /// Fails the store, so that the next open rebuilds the index from the log.
-    pub(crate) fn discard_index(&self, damage: IndexDamage) -> StoreError {
+    pub(crate) fn discard_index(&self, damage: impl fmt::Display) -> StoreError {
         // If the removal fails, the next process finds the same damage and tries again.
         let _ = self.shared.segments.disk.remove(CHECKPOINT_NAME);
         self.set_failure(damage.to_string())

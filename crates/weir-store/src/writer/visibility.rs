@@ -36,11 +36,16 @@ pub(super) fn promote(
             Some(&manifest) => Some(manifest.clone()),
             None => store.read_manifest(id).ok().flatten(),
         };
-        if manifest.map_or(Ok(false), |manifest| publish_manifest(store, id, manifest.header()))? {
-            visible.push(id);
-        } else {
+        match manifest {
+            Some(manifest) if publish_manifest(store, id, manifest.header())? => visible.push(id),
+            // Adding it again would close it again, forever.
+            Some(manifest) if !manifest.references().any(|needed| gate.is_deferred(needed)) => {
+                return Err(
+                    store.discard_index(format!("the deferred set and the index disagree on {reference}"))
+                );
+            }
             // It became unreadable while it was deferred, or descends from one that did. It waits for the repair.
-            gate.add(reference, Arrival::default(), None);
+            _ => gate.add(reference, Arrival::default(), None),
         }
     }
     store.check_failure()?;

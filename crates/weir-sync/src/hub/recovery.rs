@@ -98,8 +98,10 @@ impl Hub {
         let is_caught_up = target.is_some_and(|target| self.replica.storage.durable.includes(target));
         // A peer that is connected but briefly silent is still alive: only the connection timeout gives it up.
         let is_alive = peer.get_connection(&self.replica, weir_format::Lane::Small).is_some();
-        // A removed peer that is still connected is draining, and may hold what no member has yet.
-        !is_caught_up && (is_alive || (peer.is_member && (self.recovery.loss.is_some() || is_early)))
+        // A removed peer that still has both connections is draining, and may hold what no member has yet.
+        let is_draining = is_alive && peer.get_connection(&self.replica, weir_format::Lane::Bulk).is_some();
+        !is_caught_up
+            && (is_draining || (peer.is_member && (self.recovery.loss.is_some() || is_early || is_alive)))
     }
 
     pub(super) fn list_awaited_peers(&self) -> Vec<String> {

@@ -116,6 +116,13 @@ impl Closure {
         self.incomplete.keys().copied()
     }
 
+    /// Drops the unexamined heads of an earlier listing, which may be stale, and returns every manifest that may
+    /// still become visible.
+    pub fn forget_queued_heads(&mut self) -> impl Iterator<Item = Id> + '_ {
+        self.queue.retain(|(_, target)| !target.is_head);
+        self.list_incomplete().chain(self.queue.iter().map(|&(id, _)| id))
+    }
+
     pub fn list_required(&self) -> impl Iterator<Item = Id> + '_ {
         self.list_incomplete().filter(|&id| self.is_required(id))
     }

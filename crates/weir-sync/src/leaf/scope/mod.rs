@@ -101,7 +101,7 @@ impl ScopedSync {
 
     fn restart(&mut self) {
         (self.stage, self.query) = (Stage::Heads { after: None, seen: HashSet::new() }, None);
-        self.late_ids = self.closure.list_incomplete().collect();
+        self.late_ids = self.closure.forget_queued_heads().collect();
         self.barriers.values_mut().for_each(|barrier| *barrier = Barrier::Unsent);
         self.add_revisions();
     }
