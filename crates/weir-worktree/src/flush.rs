@@ -12,41 +12,47 @@ use crate::Result;
 use crate::disk::DirectoryCursor;
 use crate::error::IoContext;
 use crate::index::IndexWrite;
-use crate::journal::Journal;
+
 use crate::open_tree::OpenTree;
 use crate::path::{iterate_ancestors, split_path};
 
-/// Up to this many files and directories are fsynced one by one, which leaves other processes' writes alone. For
-/// more, one `syncfs` is cheaper.
-const MAX_FSYNC_COUNT: usize = 64;
+/// A job that is awaited syncs the whole file system instead of more than this many paths.
+const MAX_AWAITED_FSYNC_COUNT: usize = 64;
+/// Beyond this many unsynced paths, they are no longer listed.
+const MAX_LISTED_PATH_COUNT: usize = 1 << 20;
 
 /// What must be synced before the journal's transitions can be dropped.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub enum UnsyncedPaths {
-    #[default]
-    None,
-    /// Files and all the directories above them.
-    Few(BTreeSet<Vec<u8>>),
-    Many,
+    /// Each path, and whether its directory entry changed.
+    Listed(Vec<(Box<[u8]>, bool)>),
+    /// Any path may be unsynced.
+    Unknown,
     /// A sync failed. The kernel reports that once, so another sync would prove nothing.
     Failed,
 }
 
+impl Default for UnsyncedPaths {
+    fn default() -> Self {
+        Self::Listed(Vec::new())
+    }
+}
+
 impl UnsyncedPaths {
-    pub fn new(journal: &Journal) -> Self {
-        if journal.transitions.is_empty() { Self::None } else { Self::Many }
+    /// Adds paths, each with whether it was created, replaced or deleted.
+    pub fn extend<'a>(&mut self, new_paths: impl Iterator<Item = (&'a [u8], bool)>) {
+        if let Self::Listed(paths) = self {
+            paths.extend(new_paths.map(|(path, is_entry_changed)| (path.into(), is_entry_changed)));
+            if paths.len() > MAX_LISTED_PATH_COUNT {
+                *self = Self::Unknown;
+            }
+        }
     }
 
-    pub fn extend<'a>(&mut self, new_paths: impl IntoIterator<Item = &'a [u8]>) {
-        if let Self::None = self {
-            *self = Self::Few([Vec::new()].into());
-        }
-        for path in new_paths {
-            let Self::Few(paths) = self else { return };
-            paths.extend(iterate_ancestors(path).chain([path]).map(<[u8]>::to_vec));
-            if paths.len() > MAX_FSYNC_COUNT {
-                *self = Self::Many;
-            }
+    /// Records that the transitions include paths that were not added.
+    pub fn invalidate(&mut self) {
+        if let Self::Listed(_) = self {
+            *self = Self::Unknown;
         }
     }
 }
@@ -66,7 +72,7 @@ impl OpenTree {
             return None;
         }
         let (paths, transition_count) = match self.unsynced_paths {
-            UnsyncedPaths::Failed => (UnsyncedPaths::None, 0),
+            UnsyncedPaths::Failed => (UnsyncedPaths::default(), 0),
             _ => (std::mem::take(&mut self.unsynced_paths), self.journal.transitions.len()),
         };
         let index_write = self.index_file.prepare_write(&mut self.index);
@@ -88,37 +94,48 @@ impl OpenTree {
 }
 
 impl FlushJob {
-    pub fn run(&self) -> Result<()> {
+    /// Syncs one path at a time, so that the log's fsync never queues behind more than one file, and other
+    /// processes' unsynced data stays unsynced (journal/working-tree-durability.md). Once `is_awaited`, speed matters more.
+    pub fn run(&self, is_awaited: impl Fn() -> bool) -> Result<()> {
         self.index_write.iter().for_each(IndexWrite::run);
         #[cfg(test)]
         if crate::tests::faults::is_simulating() {
             return Ok(());
         }
-        match &self.paths {
-            UnsyncedPaths::None | UnsyncedPaths::Failed => Ok(()),
-            UnsyncedPaths::Many => self.sync_file_system(),
-            UnsyncedPaths::Few(paths) => {
-                let mut cursor = DirectoryCursor::new(self.root.as_fd());
-                paths.iter().try_for_each(|path| self.sync_path(&mut cursor, path))
+        let UnsyncedPaths::Listed(files) = &self.paths else { return self.sync_file_system() };
+        let mut paths = BTreeSet::new();
+        for (path, is_entry_changed) in files {
+            paths.insert(&**path);
+            if *is_entry_changed {
+                paths.extend(iterate_ancestors(path).chain([&b""[..]]));
             }
         }
-    }
-
-    fn sync_path(&self, cursor: &mut DirectoryCursor<'_>, path: &[u8]) -> Result<()> {
-        let (prefix, name) = split_path(path);
-        let Some(directory) = cursor.find(prefix)? else { return Ok(()) };
-        let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
-        let name = if name.is_empty() { b"." } else { name };
-        match rustix::fs::openat(directory, name, flags, Mode::empty()).map(rustix::fs::fsync) {
-            // A removal is synced with its directory, and a special file has nothing to sync.
-            Err(Errno::NOENT) | Ok(Err(Errno::INVAL)) => Ok(()),
-            // A symlink or an unreadable file cannot be opened for an fsync.
-            Err(_) => self.sync_file_system(),
-            Ok(result) => result.in_operation("fsync", path),
+        let mut cursor = DirectoryCursor::new(self.root.as_fd());
+        // A directory comes after its files: a later command may have replaced one of them before it was synced.
+        for (remaining_count, path) in paths.into_iter().enumerate().rev() {
+            if (remaining_count > MAX_AWAITED_FSYNC_COUNT && is_awaited()) || !sync_path(&mut cursor, path)? {
+                return self.sync_file_system();
+            }
         }
+        Ok(())
     }
 
     fn sync_file_system(&self) -> Result<()> {
         rustix::fs::syncfs(&*self.root).in_operation("sync the file system of", b"")
+    }
+}
+
+/// Returns false if `path` cannot be opened for an fsync.
+fn sync_path(cursor: &mut DirectoryCursor<'_>, path: &[u8]) -> Result<bool> {
+    let (prefix, name) = split_path(path);
+    let Some(directory) = cursor.find(prefix)? else { return Ok(true) };
+    let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
+    let name = if name.is_empty() { b"." } else { name };
+    match rustix::fs::openat(directory, name, flags, Mode::empty()).map(rustix::fs::fsync) {
+        // A removal is synced with its directory, and a special file has nothing to sync.
+        Err(Errno::NOENT) | Ok(Err(Errno::INVAL)) => Ok(true),
+        // A symlink or an unreadable file.
+        Err(_) => Ok(false),
+        Ok(result) => result.map(|()| true).in_operation("fsync", path),
     }
 }

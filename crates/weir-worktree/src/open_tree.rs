@@ -85,7 +85,7 @@ impl OpenTree {
             root_path: root_path.to_owned(),
             root: Arc::new(File::open(root_path).in_operation("open", root_path.as_os_str().as_bytes())?),
             state_directory,
-            unsynced_paths: UnsyncedPaths::new(&journal),
+            unsynced_paths: UnsyncedPaths::default(),
             journal,
             journal_file,
             index,

@@ -24,7 +24,7 @@ use crate::{
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
     /// Whether the handle serves many commands, as in a daemon. It then watches the tree with inotify, and has a
-    /// thread that syncs files a few seconds after a command. Otherwise each command scans, and files are synced
+    /// thread that syncs files some seconds after a command. Otherwise each command scans, and files are synced
     /// when the handle is dropped.
     pub background: bool,
 }
@@ -44,14 +44,13 @@ pub(crate) struct Shared {
     pub waiting_count: AtomicUsize,
     pub schedule: Mutex<Schedule>,
     pub schedule_changed: Condvar,
-    flush_lock: Mutex<()>,
 }
 
 impl Shared {
+    /// Syncs the files of all earlier commands, and saves the stat cache. Calls must not overlap.
     pub fn flush(&self) -> Result<()> {
-        let _flush_guard = self.flush_lock.lock();
         let Some(job) = self.tree.lock().begin_flush() else { return Ok(()) };
-        let result = job.run();
+        let result = job.run(|| self.schedule.lock().is_stopping);
         self.tree.lock().finish_flush(job, result)
     }
 }
@@ -75,7 +74,6 @@ impl WorkingTree {
             waiting_count: AtomicUsize::new(0),
             schedule: Mutex::default(),
             schedule_changed: Condvar::new(),
-            flush_lock: Mutex::new(()),
         });
         let maintenance_thread = options.background.then(|| {
             let shared = Arc::clone(&shared);
@@ -157,11 +155,6 @@ impl WorkingTree {
         self.run_command(context, |tree| tree.restore(context, paths, source))
     }
 
-    /// Syncs the files of all earlier commands, and saves the stat cache. Dropping the handle does the same.
-    pub fn flush(&self) -> Result<()> {
-        self.shared.flush()
-    }
-
     fn run_command<T>(
         &self,
         context: Context<'_>,
@@ -177,7 +170,7 @@ impl WorkingTree {
             .and_then(|()| tree.recover(context))
             .and_then(|()| command(tree));
         if is_background {
-            self.shared.schedule.lock().handle_command_finished();
+            self.shared.schedule.lock().handle_command_finished(tree.journal.transitions.len());
             self.shared.schedule_changed.notify_one();
         }
         result
@@ -186,14 +179,14 @@ impl WorkingTree {
 
 impl Drop for WorkingTree {
     fn drop(&mut self) {
+        self.shared.schedule.lock().is_stopping = true;
         if let Some(thread) = self.maintenance_thread.take() {
             self.shared.waiting_count.fetch_add(1, Ordering::Relaxed);
-            self.shared.schedule.lock().is_stopping = true;
             self.shared.schedule_changed.notify_one();
             // The panic hook has already reported a panic of the thread.
             let _ = thread.join();
         }
-        if let Err(error) = self.flush() {
+        if let Err(error) = self.shared.flush() {
             tracing::warn!(%error, "cannot sync the working tree");
         }
     }

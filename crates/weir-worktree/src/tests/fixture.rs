@@ -100,7 +100,7 @@ impl Fixture {
     pub fn flush(&mut self) {
         self.get_state();
         let job = self.tree.begin_flush().unwrap();
-        let result = job.run();
+        let result = job.run(|| true);
         self.tree.finish_flush(job, result).unwrap();
     }
 

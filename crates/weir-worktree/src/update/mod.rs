@@ -21,7 +21,7 @@ use weir_history::Change;
 
 pub use self::plan::Overwrite;
 use self::plan::{Found, Plan, Step};
-use self::write::{Prefetched, execute_plan, prefetch_content};
+use self::write::{Outcome, Prefetched, execute_plan, prefetch_content};
 use crate::disk::Fingerprint;
 use crate::journal::{Phase, Transition, TreeState};
 use crate::open_tree::OpenTree;
@@ -71,15 +71,17 @@ impl OpenTree {
             prefetched = prefetch_content(context, &plan)?;
         }
         let transition = self.describe_transition(&update, &plan);
-        self.unsynced_paths.extend(plan.actions.iter().map(|action| &*action.path));
+
         self.begin_transition(update.state.clone(), transition, |previous| Phase::Updating { previous })?;
         update.new_manifest.into_iter().try_for_each(|manifest| store_manifest(context, manifest))?;
 
-        let fingerprints = match execute_plan(context, self.root.as_fd(), &plan, &prefetched) {
-            Ok(fingerprints) => fingerprints,
+        let outcomes = match execute_plan(context, self.root.as_fd(), &plan, &prefetched) {
+            Ok(outcomes) => outcomes,
             Err(error) => return Err(self.undo_failed_update(context, error)),
         };
-        self.update_index(&update, &plan, &fingerprints);
+        let paths = plan.actions.iter().map(|action| &*action.path);
+        self.unsynced_paths.extend(paths.zip(outcomes.iter().map(|outcome| !outcome.was_overwritten)));
+        self.update_index(&update, &plan, &outcomes);
         self.finish_transition()?;
         Ok(plan.count_changed_files())
     }
@@ -100,7 +102,8 @@ impl OpenTree {
             .filter(|&path| changes.binary_search_by(|change| change.path.cmp(path)).is_err())
             .map(|path| Change { path: path.clone(), old: None, new: self.index.get_file(path) })
             .collect();
-        self.unsynced_paths.extend(changes.iter().chain(&overrides).map(|change| change.path.as_slice()));
+        self.unsynced_paths
+            .extend(changes.iter().chain(&overrides).map(|change| (change.path.as_slice(), true)));
         let transition = Transition { from: self.state().id, to: id, overrides, discarded: Vec::new() };
         self.begin_transition(state, transition, |previous| Phase::Committing { previous })?;
         store_manifest(context, manifest)?;
@@ -165,20 +168,20 @@ impl OpenTree {
         }
     }
 
-    /// `fingerprints` has one element for each action of `plan`.
-    fn update_index(&mut self, update: &Update<'_>, plan: &Plan<'_>, fingerprints: &[Option<Fingerprint>]) {
-        let mut results = plan.actions.iter().zip(fingerprints);
+    /// `outcomes` has one element for each action of `plan`.
+    fn update_index(&mut self, update: &Update<'_>, plan: &Plan<'_>, outcomes: &[Outcome]) {
+        let mut results = plan.actions.iter().zip(outcomes);
         let changes = update.changes.iter().map(|change| {
             let result = results.find(|(action, _)| *action.path == *change.path);
             (
                 change,
-                result.and_then(|(action, fingerprint)| fingerprint.filter(|_| action.new == change.new)),
+                result.and_then(|(action, outcome)| outcome.fingerprint.filter(|_| action.new == change.new)),
             )
         });
         self.move_index(update.state.id, changes);
-        for (action, &fingerprint) in plan.actions.iter().zip(fingerprints) {
+        for (action, outcome) in plan.actions.iter().zip(outcomes) {
             if let Some(file) = action.new.filter(|_| update.overrides.contains_key(&*action.path)) {
-                self.index.confirm(&action.path, file, fingerprint);
+                self.index.confirm(&action.path, file, outcome.fingerprint);
             }
         }
     }

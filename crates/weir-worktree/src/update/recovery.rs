@@ -39,6 +39,9 @@ impl OpenTree {
             self.sync_opened_journal()?;
         }
         self.drop_unstored_transition(context)?;
+        if !self.journal.transitions.is_empty() {
+            self.unsynced_paths.invalidate();
+        }
         let mut undo_cause = None;
         let mut result = self.repair_files(context, was_cache_lost);
         if matches!(self.journal.phase, Phase::Updating { .. }) && result.is_err() {
@@ -100,11 +103,14 @@ impl OpenTree {
         {
             return Err(Error::UncommittedChanges(edited_paths));
         }
-        let fingerprints = execute_plan(context, self.root.as_fd(), &plan, &[])?;
+        let outcomes = execute_plan(context, self.root.as_fd(), &plan, &[])?;
         tracing::info!(file_count = plan.count_changed_files(), was_cache_lost, "repaired the working tree");
         self.catch_up_index(context)?;
-        for (action, fingerprint) in plan.actions.iter().zip(fingerprints) {
-            action.new.into_iter().for_each(|file| self.index.confirm(&action.path, file, fingerprint));
+        for (action, outcome) in plan.actions.iter().zip(outcomes) {
+            action
+                .new
+                .into_iter()
+                .for_each(|file| self.index.confirm(&action.path, file, outcome.fingerprint));
         }
         Ok(())
     }

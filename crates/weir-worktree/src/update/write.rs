@@ -35,13 +35,28 @@ pub fn prefetch_content(context: Context<'_>, plan: &Plan<'_>) -> Result<Prefetc
     actions.iter().map(read_action_blob).collect()
 }
 
-/// Returns the fingerprint of each action's file afterwards, where that proves its content.
+/// What an action left on disk.
+#[derive(Default)]
+pub struct Outcome {
+    /// The file's fingerprint, if that proves its content.
+    pub fingerprint: Option<Fingerprint>,
+    /// Whether the file was written in place, so that its directory did not change.
+    pub was_overwritten: bool,
+}
+
+impl Outcome {
+    fn new(fingerprint: Option<Fingerprint>) -> Self {
+        Self { fingerprint, was_overwritten: false }
+    }
+}
+
+/// Returns the outcome of each action.
 pub fn execute_plan(
     context: Context<'_>,
     root: BorrowedFd<'_>,
     plan: &Plan<'_>,
     prefetched: &[Option<Bytes>],
-) -> Result<Vec<Option<Fingerprint>>> {
+) -> Result<Vec<Outcome>> {
     let create_cursor = || DirectoryCursor::new(root);
     let deletions: Vec<&Action<'_>> = plan.actions.iter().filter(|action| action.new.is_none()).collect();
     map_parallel(&deletions, FILES_PER_THREAD, create_cursor, |cursor, action| {
@@ -57,8 +72,10 @@ pub fn execute_plan(
     map_parallel(&indexed_actions, FILES_PER_THREAD, create_cursor, |cursor, &(index, action)| {
         report_progress();
         match (action.new, action.found) {
-            (None, _) => Ok(None),
-            (Some(_), Found::File { fingerprint, .. }) if !action.is_needed() => Ok(fingerprint),
+            (None, _) => Ok(Outcome::default()),
+            (Some(_), Found::File { fingerprint, .. }) if !action.is_needed() => {
+                Ok(Outcome::new(fingerprint))
+            }
             (Some(file), _) => {
                 write_file(context, cursor, action, file, prefetched.get(index).cloned().flatten())
             }
@@ -104,7 +121,7 @@ fn write_file(
     action: &Action<'_>,
     file: FileState,
     prefetched_blob: Option<Bytes>,
-) -> Result<Option<Fingerprint>> {
+) -> Result<Outcome> {
     let path: &[u8] = &action.path;
     let blob = match prefetched_blob {
         None if file.content.kind == Kind::Blob => Some(read_blob(context, path, file)?),
@@ -121,13 +138,16 @@ fn write_file(
             blob.as_ref().filter(|_| is_plain && found_file.is_some() && found_file == action.old)
             && let Ok(output) = open_for_writing(directory, path, OFlags::NONBLOCK, 0)
         {
-            return overwrite_file(output, path, &stat, blob);
+            return Ok(Outcome {
+                fingerprint: overwrite_file(output, path, &stat, blob)?,
+                was_overwritten: true,
+            });
         }
         unlink_file(directory, path, &stat)?;
     }
     reach_fault_point(path)?;
     if let (Mode::Symlink, Some(target)) = (file.mode, &blob) {
-        return create_symlink(directory, path, target);
+        return create_symlink(directory, path, target).map(Outcome::new);
     }
     let permissions = if file.mode == Mode::Executable { 0o777 } else { 0o666 };
     let mut output = match open_for_writing(directory, path, OFlags::CREATE | OFlags::EXCL, permissions) {
@@ -143,7 +163,7 @@ fn write_file(
             }
         }
     }
-    finish_file(&output, path)
+    finish_file(&output, path).map(Outcome::new)
 }
 
 fn read_blob(context: Context<'_>, path: &[u8], file: FileState) -> Result<Bytes> {
