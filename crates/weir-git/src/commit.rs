@@ -97,6 +97,17 @@ impl CommitText {
     }
 }
 
+/// Returns the tree of a commit object.
+pub fn get_tree_id(object: &[u8]) -> String {
+    object
+        .lines()
+        .next()
+        .and_then(|line| line.strip_prefix(b"tree "))
+        .unwrap_or_default()
+        .to_str_lossy()
+        .into()
+}
+
 /// Returns the seconds of `NAME <EMAIL> SECONDS ZONE`, if `identity` has exactly the form that fast-import takes.
 pub fn parse_identity_time(identity: &[u8]) -> Option<u64> {
     let (name, rest) = identity.split_once_str(" <")?;

@@ -6,6 +6,7 @@ mod export;
 mod import;
 mod process;
 mod stream;
+mod trees;
 mod warning;
 
 use weir_format::Id;

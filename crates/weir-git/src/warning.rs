@@ -21,7 +21,7 @@ pub enum WarningKind {
     Ref,
     Branch,
     Submodule,
-    /// A signature or another commit header that a fast-import stream cannot carry.
+    /// A signed commit, which a fast-import stream cannot carry.
     Signature,
     Commit,
 }

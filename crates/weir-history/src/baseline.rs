@@ -18,7 +18,9 @@ const TARGET_CHAIN_LENGTH: usize = 60;
 /// A full manifest is due when the deltas of a chain have this many times the entries of its full manifest.
 const FULL_MANIFEST_RATIO: usize = 2;
 /// A due collapse of `n` entries happens with probability `BUDGET_SCALE * changed entries / n`.
-const BUDGET_SCALE: u64 = 8;
+const BUDGET_SCALE: usize = 16;
+/// A collapse is not due while its largest link has over this many times the entries of its mean link.
+const MAX_IMBALANCE: usize = 8;
 
 impl History {
     /// Builds the manifest whose tree is that of `base` with `changes` applied, and stores nothing.
@@ -96,13 +98,14 @@ pub(crate) fn find_skip_target(manifest: &Manifest) -> Option<Id> {
 /// Returns how many of the newest links become one. `entry_counts` lists the chain newest first, starting with the
 /// new delta, and `hash` is uniformly distributed.
 ///
-/// A collapse is due when it joins enough links of similar size. The hash draws a budget with a heavy tail, and the
+/// A collapse is due when it joins links of similar size that fill two thirds of the room above the links that stay.
+/// The hash draws a budget with a heavy tail, and the
 /// longest due collapse within it wins. So of many commits on one parent, only a few write a large delta.
 fn choose_collapse_length(entry_counts: &[usize], hash: u64) -> usize {
     let costs = entry_counts.iter().map(|count| count + 1);
-    let budget =
-        ((entry_counts[0] as u64 + 1) * BUDGET_SCALE).saturating_mul(u64::MAX / hash.max(1)) as usize;
     let forced_length = (entry_counts.len() + 1).saturating_sub(MAX_BASELINE_CHAIN_LENGTH).max(1);
+    let forced_cost: usize = costs.clone().take(forced_length).sum();
+    let budget = (forced_cost * BUDGET_SCALE).saturating_mul((u64::MAX / hash.max(1)) as usize);
     let (mut chosen_length, mut total_cost, mut largest_cost) = (forced_length, 0, 0);
     for (length, cost) in (1..).zip(costs) {
         total_cost += cost;
@@ -111,8 +114,9 @@ fn choose_collapse_length(entry_counts: &[usize], hash: u64) -> usize {
         let is_due = if kept_count == 0 {
             length >= TARGET_CHAIN_LENGTH / 4 && total_cost > (FULL_MANIFEST_RATIO + 1) * cost
         } else {
-            let headroom = TARGET_CHAIN_LENGTH.saturating_sub(kept_count);
-            length * 3 >= headroom * 2 && total_cost * 4 >= largest_cost * length
+            // A chain at the limit must get shorter even if its links are of very different sizes.
+            let is_balanced = forced_length > 1 || largest_cost * length <= MAX_IMBALANCE * total_cost;
+            is_balanced && length * 3 >= TARGET_CHAIN_LENGTH.saturating_sub(kept_count) * 2
         };
         if is_due && total_cost <= budget {
             chosen_length = chosen_length.max(length);

@@ -11,8 +11,9 @@ use weir_format::Id;
 
 use super::writer::{StreamWriter, WrittenCommit};
 use super::{ExportReport, refs};
-use crate::commit::{CommitText, ID_EXTENSION, list_git_parents};
+use crate::commit::{CommitText, ID_EXTENSION, get_tree_id, list_git_parents};
 use crate::process::GitRepository;
+use crate::trees::{TREES_EXTENSION, restore_tree};
 use crate::{Bridge, GitError, Result, Warning, WarningKind};
 
 impl Bridge<'_> {
@@ -71,8 +72,11 @@ impl Bridge<'_> {
                 |imported_id, imported_object| {
                     let Some(commit) = remaining_commits.next() else { return Ok(()) };
                     let manifest = self.history.read_manifest(commit.id)?;
-                    let mut object =
-                        imported_object.lines_with_terminator().next().unwrap_or_default().to_vec();
+                    let mut tree_id = get_tree_id(&imported_object);
+                    if let Some(trees) = manifest.header().extensions.get(TREES_EXTENSION) {
+                        tree_id = restore_tree(repository, trees, &tree_id)?.unwrap_or(tree_id);
+                    }
+                    let mut object = format!("tree {tree_id}\n").into_bytes();
                     for parent in list_git_parents(self.history, manifest.header())? {
                         writeln!(object, "parent {}", git_ids[&parent])?;
                     }

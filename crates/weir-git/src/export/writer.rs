@@ -13,6 +13,7 @@ use crate::commit::{
     CommitText, ID_EXTENSION, Submodules, find_submodules, format_identity, list_git_parents,
     parse_identity_time,
 };
+use crate::trees::TREES_EXTENSION;
 use crate::{Bridge, Result, Warning, WarningKind};
 
 /// Every commit is made on this ref. The stream resets it at its end, so git never creates it.
@@ -133,10 +134,11 @@ impl<'a> StreamWriter<'a> {
         writeln!(self.output)?;
         self.submodules.insert(id, submodules);
 
-        let loss = (carried.headers != text.headers).then(|| {
+        let loss = (carried.headers != text.headers || header.extensions.contains_key(TREES_EXTENSION)).then(|| {
             let name = header.extensions.get(ID_EXTENSION).map_or(id.to_string(), |git_id| git_id.to_str_lossy().into());
-            let message = "a stream cannot carry all its headers, so its id changes; an export to a repository keeps them";
-            Warning::new(WarningKind::Signature, name, message)
+            let message = "a stream cannot carry it exactly, so its id and its descendants' change; export to a repository";
+            let is_signed = ["gpgsig", "gpgsig-sha256", "mergetag"].iter().any(|name| text.find_header(name).is_some());
+            Warning::new(if is_signed { WarningKind::Signature } else { WarningKind::Commit }, name, message)
         });
         Ok(WrittenCommit { id, mark, loss })
     }

@@ -8,6 +8,7 @@ use std::collections::{HashMap, HashSet};
 use weir_format::Id;
 
 use crate::commit::{CommitText, ID_EXTENSION, REF_EXTENSION};
+use crate::trees::TREES_EXTENSION;
 use crate::{Bridge, PAGE_SIZE, Result};
 
 #[derive(Clone, Default)]
@@ -15,6 +16,7 @@ pub struct ExistingCommits {
     ids_by_git_id: HashMap<Vec<u8>, Id>,
     /// Sorted, so that the choice among them does not depend on the order of arrival.
     ids_by_text: HashMap<CommitText, Vec<Id>>,
+    pub has_irregular_trees: bool,
 }
 
 impl ExistingCommits {
@@ -48,6 +50,7 @@ impl ExistingCommits {
             if let Some(git_id) = header.extensions.get(ID_EXTENSION) {
                 existing.ids_by_git_id.entry(git_id.clone()).or_insert(id);
             }
+            existing.has_irregular_trees |= header.extensions.contains_key(TREES_EXTENSION);
             if !header.extensions.contains_key(REF_EXTENSION) {
                 existing.ids_by_text.entry(CommitText::from_header(header)).or_default().push(id);
             }

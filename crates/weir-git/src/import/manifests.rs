@@ -10,6 +10,7 @@ use super::draft::{Draft, Snapshot};
 use super::existing::ExistingCommits;
 use super::{Commit, ParsedStream, Revision};
 use crate::commit::{ID_EXTENSION, find_submodules, list_git_parents};
+use crate::trees::TREES_EXTENSION;
 use crate::{Bridge, GitError, Result, Warning, WarningKind};
 
 #[derive(Default)]
@@ -26,7 +27,6 @@ pub fn build_manifests(
     stream: &mut ParsedStream,
     branches: &[String],
     existing: &ExistingCommits,
-    has_trusted_ids: bool,
 ) -> Result<BuiltManifests> {
     let commits = std::mem::take(&mut stream.commits);
     let mut builder = Builder {
@@ -37,8 +37,7 @@ pub fn build_manifests(
         built: BuiltManifests::default(),
         warnings: &mut stream.warnings,
     };
-    for (mut commit, branch) in commits.into_iter().zip(branches) {
-        commit.git_id = commit.git_id.filter(|_| has_trusted_ids);
+    for (commit, branch) in commits.into_iter().zip(branches) {
         let (line_number, git_id) = (commit.line_number, commit.git_id.clone());
         builder.add_commit(commit, branch).map_err(|error| match (error, git_id) {
             (GitError::History(HistoryError::Format(error)), None) => GitError::at_line(line_number, error),
@@ -93,6 +92,7 @@ impl Builder<'_> {
             let header = stored_tree.layers()[0].header();
             if list_git_parents(self.bridge.history, header).is_ok_and(|stored| stored == parents)
                 && *find_submodules(header).as_ref().unwrap_or(&base.submodules) == *submodules
+                && header.extensions.get(TREES_EXTENSION) == commit.irregular_trees.as_ref()
                 && stored_tree.diff(&tree).is_empty()
             {
                 self.built.ids.push(id);
@@ -104,6 +104,7 @@ impl Builder<'_> {
         let mut header =
             ManifestHeader { parents, branch: branch.to_owned(), ..commit.text.to_header(&submodules) };
         header.extensions.extend(commit.git_id.map(|git_id| (ID_EXTENSION.to_owned(), git_id.into())));
+        header.extensions.extend(commit.irregular_trees.map(|trees| (TREES_EXTENSION.to_owned(), trees)));
         let parent_trees: Vec<Tree> = parent_snapshots.into_iter().map(|snapshot| snapshot.tree).collect();
         let manifest = tree.build_manifest(header, &parent_trees)?;
         let tree =

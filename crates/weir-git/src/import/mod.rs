@@ -58,8 +58,9 @@ struct ParsedStream {
 
 struct Commit {
     line_number: u64,
-    /// The id that the stream claims. It is trusted only if git wrote the stream for this import.
+    /// Known only if git wrote the stream for this import: a filtered stream keeps ids that are no longer true.
     git_id: Option<String>,
+    irregular_trees: Option<Vec<u8>>,
     ref_name: String,
     text: CommitText,
     parents: Vec<Revision>,
@@ -99,20 +100,18 @@ impl Bridge<'_> {
         let stream = Parser::new(*self, input, sink, None).parse_stream()?;
         let existing =
             ExistingCommits::load_matching(self, stream.commits.iter().map(|commit| &commit.text))?;
-        self.store_stream(stream, &existing, false, options, sink)
+        self.store_stream(stream, &existing, options, sink)
     }
 
     fn store_stream(
         &self,
         mut stream: ParsedStream,
         existing: &ExistingCommits,
-        has_trusted_ids: bool,
         options: &ImportOptions,
         sink: &dyn RecordSink,
     ) -> Result<ImportReport> {
         let plan = branches::assign_branches(&mut stream, options)?;
-        let built =
-            manifests::build_manifests(self, &mut stream, &plan.commit_branches, existing, has_trusted_ids)?;
+        let built = manifests::build_manifests(self, &mut stream, &plan.commit_branches, existing)?;
         built.new_manifests.iter().try_for_each(|manifest| sink.write_manifest(manifest))?;
         sink.flush()?;
 

@@ -32,7 +32,7 @@ pub struct Parser<'a> {
     /// Given by the caller, or loaded when the stream first names a commit by its git id.
     existing: Option<ExistingCommits>,
     stream: ParsedStream,
-    /// The `original-oid` of the commit that is being parsed.
+    /// The `original-oid` of the commit that is being parsed, in an internal stream.
     current_git_id: Option<String>,
     /// Whether git wrote the stream for this import, so that its line numbers mean nothing to the user.
     is_internal: bool,
@@ -61,9 +61,7 @@ impl<'a> Parser<'a> {
     pub fn parse_stream(mut self) -> Result<ParsedStream> {
         match (self.parse_commands(), self.current_git_id) {
             (Ok(()), _) => Ok(self.stream),
-            (Err(GitError::Stream { reason, .. }), Some(git_id)) if self.is_internal => {
-                Err(GitError::Commit { git_id, reason })
-            }
+            (Err(GitError::Stream { reason, .. }), Some(git_id)) => Err(GitError::Commit { git_id, reason }),
             (Err(error), _) => Err(error),
         }
     }
@@ -130,7 +128,8 @@ impl<'a> Parser<'a> {
     fn parse_commit(&mut self, ref_name: String) -> Result<()> {
         let line_number = self.reader.get_line_number();
         let mark = self.parse_optional_mark()?;
-        self.current_git_id = self.reader.read_prefixed("original-oid ")?.map(|id| id.to_str_lossy().into());
+        let claimed_id = self.reader.read_prefixed("original-oid ")?;
+        self.current_git_id = claimed_id.filter(|_| self.is_internal).map(|id| id.to_str_lossy().into());
         let text = self.parse_commit_text()?;
         let first_parent = match self.parse_from()? {
             Some(object) => object,
@@ -152,7 +151,15 @@ impl<'a> Parser<'a> {
             let parents =
                 parents.ok_or_else(|| GitError::at_line(line_number, "a parent is not a commit"))?;
             let (git_id, ref_name) = (self.current_git_id.clone(), ref_name.clone());
-            self.stream.commits.push(Commit { line_number, git_id, ref_name, text, parents, operations });
+            self.stream.commits.push(Commit {
+                line_number,
+                git_id,
+                irregular_trees: None,
+                ref_name,
+                text,
+                parents,
+                operations,
+            });
             Object::Commit(Revision::Parsed(self.stream.commits.len() - 1))
         };
         self.current_git_id = None;

@@ -36,7 +36,7 @@ fn signed_and_malformed_commits_keep_their_ids_in_a_repository() {
         format!("author A <a> 2 +0000\ncommitter A <a> 2 +0000\n{signature}"),
         "author no address\ncommitter A <a> 3 +051800\n".to_owned(),
     ];
-    let mut special_ids = headers.map(|headers| {
+    let [signed_id, malformed_id] = headers.map(|headers| {
         let object =
             format!("tree {tree}\nparent {}\n{headers}\nMessage\n", git.run(&["rev-parse", "main"], ""));
         let id = git.run(&["hash-object", "-w", "-t", "commit", "--literally", "--stdin"], object);
@@ -51,9 +51,43 @@ fn signed_and_malformed_commits_keep_their_ids_in_a_repository() {
     let (exported, report) = leaf.export_stream();
     assert_eq!(
         list_names(&report.warnings),
-        special_ids.each_mut().map(|id| (WarningKind::Signature, id.as_str()))
+        [(WarningKind::Signature, &*signed_id), (WarningKind::Commit, &*malformed_id)]
     );
     assert_eq!(exported.run(&["rev-parse", "main^{tree}"], ""), git.run(&["rev-parse", "main^{tree}"], ""));
+}
+
+#[test]
+fn irregular_tree_objects_keep_their_ids_in_a_repository() {
+    let (git, leaf) = (Git::from_stream(format_commit("main", 1, "")), Leaf::new());
+    let write_tree = |entries: &[(&str, &str)]| {
+        let to_bytes =
+            |id: &str| (0..20).map(|index| u8::from_str_radix(&id[2 * index..][..2], 16).unwrap()).collect();
+        let object: Vec<u8> = entries
+            .iter()
+            .flat_map(|(label, id)| [format!("{label}\0").into_bytes(), to_bytes(id)])
+            .flatten()
+            .collect();
+        git.run(&["hash-object", "-w", "-t", "tree", "--literally", "--stdin"], object)
+    };
+    let [blob, regular] = ["main:file1", "main^{tree}"].map(|name| git.run(&["rev-parse", name], ""));
+    let irregular_trees = [
+        write_tree(&[("040000 padded", &regular)]),
+        write_tree(&[("100664 group-writable", &blob)]),
+        write_tree(&[("40000 empty", &write_tree(&[])), ("100644 file", &blob)]),
+    ];
+    // The second commit of each keeps a directory that the previous import saw.
+    for (irregular, name) in
+        irregular_trees.iter().flat_map(|tree| [(tree, "40000 first"), (tree, "40000 second")])
+    {
+        let root = write_tree(&[(name, &write_tree(&[("40000 inner", irregular)]))]);
+        let id = git
+            .run(&["-c", "user.name=A", "-c", "user.email=a", "commit-tree", &root, "-p", "main"], "Message");
+        git.run(&["update-ref", "refs/heads/main", &id], "");
+        leaf.import_repository(&git);
+    }
+    let (exported, report) = leaf.export_repository();
+    assert_eq!((exported.list_branches(), report.warnings), (git.list_branches(), vec![]));
+    assert_eq!(leaf.export_stream().1.warnings.len(), 6);
 }
 
 #[test]
