@@ -1,7 +1,10 @@
 //! What every command borrows from its caller.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use weir_history::{History, RecordSink};
 
 /// How many files are processed between two progress reports.
@@ -15,9 +18,31 @@ pub struct Context<'a> {
     pub sink: &'a dyn RecordSink,
     /// Called from any thread with the finished and the total file count of a long step.
     pub progress: Option<&'a (dyn Fn(u64, u64) + Sync)>,
+    pub timings: Option<&'a StageTimings>,
+}
+
+/// The time that commands spent in each of their stages. docs/working-tree.md lists the stages.
+#[derive(Debug, Default)]
+pub struct StageTimings(Mutex<BTreeMap<&'static str, Duration>>);
+
+impl StageTimings {
+    /// Returns each stage that ran, with its total duration.
+    pub fn list_stages(&self) -> BTreeMap<&'static str, Duration> {
+        self.0.lock().clone()
+    }
 }
 
 impl Context<'_> {
+    /// Runs `operation`, and adds its duration to `stage`.
+    pub(crate) fn measure<T>(&self, stage: &'static str, operation: impl FnOnce() -> T) -> T {
+        let start_time = Instant::now();
+        let result = operation();
+        if let Some(timings) = self.timings {
+            *timings.0.lock().entry(stage).or_default() += start_time.elapsed();
+        }
+        result
+    }
+
     /// Returns a function to call once for each of `total_count` files.
     pub(crate) fn start_progress(&self, total_count: usize) -> impl Fn() + Sync {
         let (finished_count, progress) = (AtomicU64::new(0), self.progress);

@@ -5,7 +5,7 @@
 //! use weir_worktree::{CheckoutRequest, CommitRequest, Context, Description, Options, WorkingTree};
 //!
 //! let (repository, history) = MemoryRepository::create_with_history();
-//! let context = Context { history: &history, sink: &*repository, progress: None };
+//! let context = Context { history: &history, sink: &*repository, progress: None, timings: None };
 //! let (first_root, second_root) = (tempfile::tempdir()?, tempfile::tempdir()?);
 //!
 //! let first_tree = WorkingTree::create(first_root.path(), "main", Options::default())?;
@@ -41,7 +41,7 @@ pub use commands::{
     ChangeKind, CheckoutRequest, Commit, CommitRequest, Description, MergeCommit, MergeOutcome, MergeRequest,
     PathChange, Status,
 };
-pub use context::Context;
+pub use context::{Context, StageTimings};
 pub use error::{Error, Result};
 pub use journal::{PendingMerge, TreeState};
 pub use working_tree::{Options, WorkingTree};

@@ -128,7 +128,13 @@ impl OpenTree {
 
     /// Returns after the journal is fsynced.
     pub fn save_journal_durably(&mut self) -> Result<()> {
-        let result = self.journal_file.write_durably(&self.journal);
+        self.save_journal()?;
+        self.sync_saved_journal()
+    }
+
+    /// Fsyncs what [`Self::save_journal`] has just written.
+    pub fn sync_saved_journal(&mut self) -> Result<()> {
+        let result = self.journal_file.sync_written();
         self.check_journal_write(result)
     }
 

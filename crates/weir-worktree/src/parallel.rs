@@ -7,6 +7,7 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 
+use parking_lot::Mutex;
 use weir_format::limits::MAX_WORKING_TREE_THREAD_COUNT;
 
 use crate::Result;
@@ -60,4 +61,21 @@ pub fn map_parallel<'a, Item: Sync, State, Output: Send>(
     let mut outputs = Vec::with_capacity(items.len());
     outputs.extend(finished_runs.into_iter().flat_map(|(_, run_outputs)| run_outputs));
     Ok(outputs)
+}
+
+/// Runs `foreground` on this thread while `background` runs on another, and returns the results of both.
+pub fn run_concurrently<Foreground, Background: Send>(
+    foreground: impl FnOnce() -> Foreground,
+    background: impl FnOnce() -> Background + Send,
+) -> (Foreground, Background) {
+    #[cfg(test)]
+    if crate::tests::faults::is_simulating() {
+        return (foreground(), background());
+    }
+    let background = Mutex::new(Some(background));
+    let run_background = || background.lock().take().expect("it runs once")();
+    thread::scope(|scope| match thread::Builder::new().spawn_scoped(scope, run_background) {
+        Ok(thread) => (foreground(), thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))),
+        Err(_) => (foreground(), run_background()),
+    })
 }

@@ -161,7 +161,7 @@ impl WorkingTree {
         command: impl FnOnce(&mut OpenTree) -> Result<T>,
     ) -> Result<T> {
         self.shared.waiting_count.fetch_add(1, Ordering::Relaxed);
-        let mut guard = CommandGuard(self.shared.tree.lock());
+        let mut guard = CommandGuard(context.measure("lock", || self.shared.tree.lock()));
         self.shared.waiting_count.fetch_sub(1, Ordering::Relaxed);
         let tree = &mut *guard.0;
         let is_background = self.maintenance_thread.is_some();

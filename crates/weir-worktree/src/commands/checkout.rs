@@ -28,11 +28,13 @@ impl OpenTree {
         let manifest = context.history.read_manifest(request.id)?;
         let branch = request.branch.unwrap_or(&manifest.header().branch);
         validate_branch(branch)?;
-        let tree = context.history.load_tree(request.id)?;
+
         let mut update =
             Update::new(TreeState { id: Some(request.id), branch: branch.to_owned(), merge: None });
-        update.changes = context.history.load_tree(self.state().id)?.diff(&tree);
+        update.changes =
+            context.measure("diff", || context.history.diff(self.state().id, Some(request.id)))?;
         if request.force {
+            let tree = context.history.load_tree(request.id)?;
             update.overwrite = Overwrite::Anything;
             for path in self.list_modified_paths(&[])? {
                 update.overrides.insert(path.clone(), (tree.find_file(&path), Overwrite::Anything));

@@ -69,8 +69,9 @@ impl OpenTree {
         let (changes, fingerprints) = self.collect_changes(context, request.paths, |tree, candidates| {
             tree.store_candidates(context, candidates).map(|stored| (stored.0.len(), stored))
         })?;
-        let manifest =
-            context.history.build_manifest(header, self.state().id, changes.iter().map(Change::to_entry))?;
+        let entries = changes.iter().map(Change::to_entry);
+        let manifest = context
+            .measure("manifest", || context.history.build_manifest(header, self.state().id, entries))?;
         self.apply_commit(context, &manifest, &changes, &fingerprints)?;
         let changes = changes.into_iter().map(PathChange::from).collect();
         Ok(Commit { id: manifest.id(), branch: self.state().branch.clone(), changes })
@@ -98,9 +99,9 @@ impl OpenTree {
         }
         let mut may_rescan = is_whole_tree && self.watcher.is_enabled();
         loop {
-            let candidates = self.find_candidates(paths)?;
+            let candidates = context.measure("detect", || self.find_candidates(paths))?;
             self.check_paths(paths, &candidates)?;
-            let (change_count, output) = process(self, candidates)?;
+            let (change_count, output) = context.measure("read", || process(self, candidates))?;
             if change_count > 0 || self.state().merge.is_some() {
                 return Ok(output);
             }

@@ -51,8 +51,8 @@ impl OpenTree {
         let Some(ours) = self.state().id else { return self.merge_into_empty_tree(context, request) };
         let MergeRequest { others, keep_all_parents, .. } = request;
         let history = context.history;
-        let merge =
-            history.merge(weir_history::MergeRequest { ours, others, keep_all_parents }, context.sink)?;
+        let heads = weir_history::MergeRequest { ours, others, keep_all_parents };
+        let merge = context.measure("merge", || history.merge(heads, context.sink))?;
         let is_fast_forward = match merge.parents[..] {
             [parent] if parent == ours && request.branch.is_none() => true,
             [parent] => history.read_manifest(parent)?.header().branch == branch,
@@ -61,7 +61,9 @@ impl OpenTree {
         let manifest = match request.commit {
             _ if is_fast_forward => Some(history.read_manifest(merge.parents[0])?),
             _ if !merge.tree.conflicts.is_empty() => None,
-            MergeCommit::Deterministic => Some(history.build_merge_manifest(&merge, &branch)?),
+            MergeCommit::Deterministic => {
+                Some(context.measure("manifest", || history.build_merge_manifest(&merge, &branch))?)
+            }
             MergeCommit::Described(description) => {
                 let header = description.to_header(merge.parents.clone(), &branch)?;
                 Some(history.build_manifest(

@@ -74,9 +74,8 @@ impl JournalFile {
         self.files[1 - self.retained_index].write_all_at(&encode_journal(journal, self.generation), 0)
     }
 
-    /// Returns after `journal` is fsynced.
-    pub fn write_durably(&mut self, journal: &Journal) -> io::Result<()> {
-        self.write(journal)?;
+    /// Makes the journal of the last [`Self::write`] durable.
+    pub fn sync_written(&mut self) -> io::Result<()> {
         self.sync_file(1 - self.retained_index)?;
         self.retained_index = 1 - self.retained_index;
         Ok(())

@@ -90,7 +90,7 @@ fn any_name_mode_and_size_survives_a_handoff_between_background_trees() {
     files.iter().for_each(|(path, content)| source.put(path, content));
 
     let (repository, history) = MemoryRepository::create_with_history();
-    let context = Context { history: &history, sink: &*repository, progress: None };
+    let context = Context { history: &history, sink: &*repository, progress: None, timings: None };
     let options = Options { background: true };
     let request = CommitRequest { description: DESCRIPTION, branch: None, paths: &[] };
     let id = WorkingTree::open(&source.root, options).unwrap().commit(context, request).unwrap().id;

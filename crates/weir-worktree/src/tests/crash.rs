@@ -64,7 +64,7 @@ impl Simulation {
         edit.apply(&self.fixture);
     }
 
-    /// Runs `function`, and records what it wrote. A committed file counts as unsynced too.
+    /// Runs `function`, and records what it wrote. The files of a finished commit count as unsynced too.
     fn track_writes(&mut self, function: impl FnOnce(&mut Fixture)) {
         let read_trees = |fixture: &Fixture| {
             let id = fixture
@@ -82,7 +82,7 @@ impl Simulation {
         function(&mut self.fixture);
         let (new_disk, new_tracked, new_manifests) = read_trees(&self.fixture);
         let mut pairs = vec![(old_disk.clone(), new_disk.clone())];
-        if old_disk == new_disk && old_manifests != new_manifests {
+        if self.fixture.tree.is_recovered && old_disk == new_disk && old_manifests != new_manifests {
             pairs.extend(old_tracked.zip(new_tracked));
         }
         for (old_files, new_files) in pairs {

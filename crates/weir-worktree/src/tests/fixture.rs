@@ -69,7 +69,8 @@ impl Fixture {
     }
 
     pub fn run<T>(&mut self, command: impl FnOnce(&mut OpenTree, Context<'_>) -> Result<T>) -> Result<T> {
-        let context = Context { history: &self.history, sink: &*self.repository, progress: None };
+        let context =
+            Context { history: &self.history, sink: &*self.repository, progress: None, timings: None };
         self.tree.reopen_if_needed(self.should_watch)?;
         self.tree.recover(context)?;
         command(&mut self.tree, context)

@@ -15,6 +15,7 @@ mod write;
 
 use std::collections::BTreeMap;
 use std::os::fd::AsFd;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use weir_format::{FileState, Manifest};
 use weir_history::Change;
@@ -25,7 +26,12 @@ use self::write::{Outcome, Prefetched, execute_plan, prefetch_content};
 use crate::disk::Fingerprint;
 use crate::journal::{Phase, Transition, TreeState};
 use crate::open_tree::OpenTree;
+use crate::parallel::run_concurrently;
 use crate::{Context, Error, Result};
+
+/// An update of at most this many files reads all their blobs first, so that a damaged one changes not even a
+/// timestamp. A larger one reads most blobs as it writes them, and relies on the undo.
+const MAX_SMALL_UPDATE_FILE_COUNT: usize = 24;
 
 /// A change of the working tree.
 pub struct Update<'a> {
@@ -64,24 +70,31 @@ impl OpenTree {
         if update.state == *self.state() && update.overrides.is_empty() {
             return Ok(0);
         }
-        let plan = self.plan_update(context, &update.list_steps())?;
-        let mut prefetched = Prefetched::new();
-        if update.new_manifest.is_none() {
+        let (plan, mut prefetched) = context.measure("plan", || -> Result<_> {
+            let plan = self.plan_update(context, &update.list_steps())?;
+            if update.new_manifest.is_some() {
+                return Ok((plan, Prefetched::new()));
+            }
             plan.check_content_is_stored(context)?;
-            prefetched = prefetch_content(context, &plan)?;
-        }
+            let is_small = plan.actions.len() <= MAX_SMALL_UPDATE_FILE_COUNT;
+            let prefetched =
+                if is_small { prefetch_content(context, &plan, || false)? } else { Prefetched::new() };
+            Ok((plan, prefetched))
+        })?;
         let transition = self.describe_transition(&update, &plan);
-
         self.begin_transition(update.state.clone(), transition, |previous| Phase::Updating { previous })?;
-        update.new_manifest.into_iter().try_for_each(|manifest| store_manifest(context, manifest))?;
+        context.measure("sync", || match update.new_manifest {
+            Some(manifest) => self.sync_journal_and_store(context, manifest),
+            None if prefetched.len() == plan.actions.len() => self.sync_saved_journal(),
+            None => self.sync_journal_and_prefetch(context, &plan).map(|blobs| prefetched = blobs),
+        })?;
 
-        let outcomes = match execute_plan(context, self.root.as_fd(), &plan, &prefetched) {
-            Ok(outcomes) => outcomes,
-            Err(error) => return Err(self.undo_failed_update(context, error)),
-        };
+        let outcomes =
+            context.measure("files", || execute_plan(context, self.root.as_fd(), &plan, &prefetched));
+        let outcomes = outcomes.map_err(|error| self.undo_failed_update(context, error))?;
         let paths = plan.actions.iter().map(|action| &*action.path);
         self.unsynced_paths.extend(paths.zip(outcomes.iter().map(|outcome| !outcome.was_overwritten)));
-        self.update_index(&update, &plan, &outcomes);
+        context.measure("index", || self.update_index(&update, &plan, &outcomes));
         self.finish_transition()?;
         Ok(plan.count_changed_files())
     }
@@ -106,7 +119,7 @@ impl OpenTree {
             .extend(changes.iter().chain(&overrides).map(|change| (change.path.as_slice(), true)));
         let transition = Transition { from: self.state().id, to: id, overrides, discarded: Vec::new() };
         self.begin_transition(state, transition, |previous| Phase::Committing { previous })?;
-        store_manifest(context, manifest)?;
+        context.measure("sync", || self.sync_journal_and_store(context, manifest))?;
         self.move_index(id, changes.iter().zip(fingerprints.iter().copied()));
         self.finish_transition()
     }
@@ -141,6 +154,7 @@ impl OpenTree {
         transition
     }
 
+    /// Writes the journal, which must be fsynced before any file changes.
     /// From here until [`Self::finish_transition`], an early return leaves the rest to the next command's recovery.
     fn begin_transition(
         &mut self,
@@ -151,7 +165,28 @@ impl OpenTree {
         self.is_recovered = false;
         self.journal.transitions.push(transition);
         self.journal.phase = make_phase(std::mem::replace(&mut self.journal.state, state));
-        self.save_journal_durably()
+        self.save_journal()
+    }
+
+    /// The journal is written first, so a kill cannot separate the two. A power loss can keep only the manifest. The
+    /// tree is then as it was, and the command has not reported success.
+    fn sync_journal_and_store(&mut self, context: Context<'_>, manifest: &Manifest) -> Result<()> {
+        let store_manifest = || context.sink.write_manifest(manifest).and_then(|()| context.sink.flush());
+        let (stored, synced) = run_concurrently(store_manifest, || self.sync_saved_journal());
+        synced.and(Ok(stored?))
+    }
+
+    /// Reads blobs for as long as the fsync takes. If one is unreadable, writing its file reports that.
+    fn sync_journal_and_prefetch(&mut self, context: Context<'_>, plan: &Plan<'_>) -> Result<Prefetched> {
+        let is_synced = AtomicBool::new(false);
+        let sync_journal = || {
+            let result = self.sync_saved_journal();
+            is_synced.store(true, Ordering::Relaxed);
+            result
+        };
+        let prefetch = || prefetch_content(context, plan, || is_synced.load(Ordering::Relaxed));
+        let (synced, prefetched) = run_concurrently(sync_journal, prefetch);
+        synced.map(|()| prefetched.unwrap_or_default())
     }
 
     fn finish_transition(&mut self) -> Result<()> {
@@ -185,9 +220,4 @@ impl OpenTree {
             }
         }
     }
-}
-
-fn store_manifest(context: Context<'_>, manifest: &Manifest) -> Result<()> {
-    context.sink.write_manifest(manifest)?;
-    Ok(context.sink.flush()?)
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Write;
 use std::os::fd::BorrowedFd;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use rustix::fs::{AtFlags, OFlags, Timespec, Timestamps, UTIME_OMIT};
@@ -18,21 +19,29 @@ use crate::parallel::map_parallel;
 use crate::path::{iterate_ancestors, split_path, to_prefix};
 use crate::{Context, Error, Result};
 
-const FILES_PER_THREAD: usize = 12;
-/// An update of at most this many files reads their blobs first, so that a damaged one leaves even the timestamps
-/// alone. A larger one reads each blob as it writes it, which keeps it in the CPU cache, and relies on the undo.
-const MAX_PREFETCH_COUNT: usize = 2 * FILES_PER_THREAD;
+const FILES_PER_THREAD: usize = 8;
+const MAX_PREFETCH_BYTES: usize = 32 << 20;
 
 /// The blob that each action of a plan writes, if it was read ahead.
 pub type Prefetched = Vec<Option<Bytes>>;
 
-pub fn prefetch_content(context: Context<'_>, plan: &Plan<'_>) -> Result<Prefetched> {
-    let actions = if plan.actions.len() <= MAX_PREFETCH_COUNT { &plan.actions[..] } else { &[] };
-    let read_action_blob = |action: &Action<'_>| {
+/// Reads the blobs of `plan` until `should_stop`, in bounded memory.
+pub fn prefetch_content(
+    context: Context<'_>,
+    plan: &Plan<'_>,
+    should_stop: impl Fn() -> bool + Sync,
+) -> Result<Prefetched> {
+    let byte_count = AtomicUsize::new(0);
+    let read_action_blob = |(): &mut (), action: &Action<'_>| {
+        if should_stop() || byte_count.load(Ordering::Relaxed) > MAX_PREFETCH_BYTES {
+            return Ok(None);
+        }
         let file = action.new.filter(|file| file.content.kind == Kind::Blob && action.is_needed());
-        file.map(|file| read_blob(context, &action.path, file)).transpose()
+        let blob = file.map(|file| read_blob(context, &action.path, file)).transpose()?;
+        byte_count.fetch_add(blob.as_ref().map_or(0, Bytes::len), Ordering::Relaxed);
+        Ok(blob)
     };
-    actions.iter().map(read_action_blob).collect()
+    map_parallel(&plan.actions, FILES_PER_THREAD, || (), read_action_blob)
 }
 
 /// What an action left on disk.

@@ -33,9 +33,10 @@ pub fn run_checkout(arguments: &CheckoutArguments, session: &Session, context: &
     document["branch"] = json!(branch);
     document["changed_file_count"] = json!(file_count);
     document["timings"] = json!({
-        "wait": to_microseconds(wait_duration),
-        "write": to_microseconds(start_time.elapsed() - wait_duration),
+            "wait": to_microseconds(wait_duration),
+            "write": to_microseconds(start_time.elapsed() - wait_duration),
     });
+    session.add_tree_timings(&mut document["timings"]);
     context.print_result(&document, || {
         let files = format_count(file_count, "file");
         format!("Checked out {:.12} on {}: {files} updated.", revision.id, escape_text(&branch))

@@ -39,6 +39,7 @@ impl CommitOutcome {
                 "durable": to_microseconds(flush_duration),
             },
         });
+        session.add_tree_timings(&mut document["timings"]);
         let files = format_count(changed_file_count, "file");
         let mut text = format!("{verb} {id} on {}: {files} changed.\n", escape_text(&branch));
         if push {

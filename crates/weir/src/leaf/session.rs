@@ -6,11 +6,12 @@ use std::path::{Component, Path, PathBuf};
 use weir_api::{ApiError, ApiResult, ErrorCode, Queries};
 use weir_format::{Id, validate_path};
 use weir_history::RecordSink;
-use weir_worktree::{TreeState, WorkingTree};
+use weir_worktree::{StageTimings, TreeState, WorkingTree};
 
 use super::{Leaf, OutboxSink};
 use crate::arguments::HubOption;
 use crate::context::Context;
+use crate::output::to_microseconds;
 use crate::progress::Progress;
 
 /// An open leaf, and the working tree that a command runs in.
@@ -20,12 +21,13 @@ pub struct Session<'a> {
     pub tree_root: &'a Path,
     /// Receives the command's new artifacts.
     pub sink: OutboxSink<'a>,
+    tree_timings: StageTimings,
 }
 
 impl<'a> Session<'a> {
     /// Starts a command in the tree at `tree_root`. The tree is opened only if the command uses it.
     pub fn new(leaf: &'a Leaf, tree_root: &'a Path) -> Self {
-        Session { leaf, tree_root, sink: OutboxSink::new(leaf) }
+        Session { leaf, tree_root, sink: OutboxSink::new(leaf), tree_timings: StageTimings::default() }
     }
 
     /// Runs `operation` on the working tree, with a progress line that says `progress_label`.
@@ -42,8 +44,16 @@ impl<'a> Session<'a> {
             history: self.leaf.queries.history(),
             sink: &self.sink,
             progress: Some(&update_progress),
+            timings: Some(&self.tree_timings),
         };
         Ok(operation(&tree, tree_context)?)
+    }
+
+    /// Adds the working tree's stages so far to the JSON object `timings`.
+    pub fn add_tree_timings(&self, timings: &mut serde_json::Value) {
+        for (stage, duration) in self.tree_timings.list_stages() {
+            timings[format!("tree_{stage}")] = to_microseconds(duration).into();
+        }
     }
 
     /// Returns what is checked out, without scanning the files.

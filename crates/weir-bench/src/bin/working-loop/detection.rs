@@ -32,7 +32,7 @@ pub fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> Result<R
         fs::write(path, index.to_string())?;
     }
     let (repository, history) = MemoryRepository::create_with_history();
-    let context = Context { history: &history, sink: &*repository, progress: None };
+    let context = Context { history: &history, sink: &*repository, progress: None, timings: None };
     let description = Description { author: "benchmark", message: "Edit", time_microseconds: 0 };
     let request = CommitRequest { description, branch: None, paths: &[] };
     WorkingTree::create(directory, "main", Default::default())?.commit(context, request)?;
