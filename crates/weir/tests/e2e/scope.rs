@@ -39,6 +39,7 @@ fn s14_shallow_leaf_fetches_the_merge_base_or_says_that_history_is_missing() {
 
     let merge_id = get_string(&online.run_json(&["merge", &right_id]), "id");
     assert_eq!(online.read_file("shared"), "left\n2\n3\n4\n5\n6\n7\nright\n");
+    author.run_json(&["checkout", &right_id, "--new-branch", "left"]);
     assert_eq!(author.run_json(&["merge", &left_id])["id"], merge_id.as_str(), "a full leaf merges alike");
 
     offline.run_json(&["daemon", "stop"]);
