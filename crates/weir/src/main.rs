@@ -15,6 +15,7 @@ mod location;
 mod output;
 mod process;
 mod progress;
+mod usage;
 
 use std::ffi::OsString;
 use std::process::ExitCode;
@@ -22,7 +23,7 @@ use std::sync::Arc;
 
 use clap::{CommandFactory, Parser};
 use serde_json::json;
-use weir_api::{ApiError, ApiResult, ErrorCode};
+use weir_api::ApiResult;
 
 use crate::arguments::{Arguments, Command};
 use crate::context::{Context, Environment, ProcessConsole};
@@ -33,7 +34,7 @@ fn main() -> ExitCode {
     let command_line: Vec<OsString> = std::env::args_os().collect();
     let Arguments { global, command } = match Arguments::try_parse_from(&command_line) {
         Ok(arguments) => arguments,
-        Err(error) => return report_usage(&error, &command_line).into(),
+        Err(error) => return usage::report_usage(&error, &command_line).into(),
     };
     let exit_status = match Environment::capture(&global) {
         Ok(environment) => {
@@ -71,19 +72,4 @@ fn print_completions(shell: clap_complete::Shell, context: &Context) -> ApiResul
     clap_complete::generate(shell, &mut Arguments::command(), "weir", &mut script);
     let script = String::from_utf8_lossy(&script);
     context.print_result(&json!({ "script": script }), || script.to_string())
-}
-
-/// Prints help, the version or a usage error. A usage error is a JSON document if `--json` was given.
-fn report_usage(error: &clap::Error, command_line: &[OsString]) -> u8 {
-    if !(error.use_stderr() && ErrorFormat::from_command_line(command_line) == ErrorFormat::Json) {
-        let _ = error.print();
-        return if error.use_stderr() { ErrorCode::Usage.get_exit_status() } else { 0 };
-    }
-    let text = error.render().to_string();
-    let message = match text.strip_prefix("error: ").and_then(|text| text.split("\n\n").next()) {
-        Some(summary) => summary.split_whitespace().collect::<Vec<_>>().join(" "),
-        None => "a subcommand is required".to_owned(),
-    };
-    let error = ApiError::new(ErrorCode::Usage, message).with_hint("run `weir help COMMAND` for its options");
-    report_error(&error, ErrorFormat::Json, &ProcessConsole)
 }

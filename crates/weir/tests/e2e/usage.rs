@@ -23,3 +23,10 @@ fn completions_name_the_commands() {
         assert!(build_command(["completions", shell]).run().expect_success().contains("checkout"));
     }
 }
+
+#[test]
+fn git_command_gets_its_equivalent_instead_of_a_similar_spelling() {
+    let outcome = build_command(["add", "."]).run();
+    assert_eq!(outcome.exit_status, Some(2));
+    assert!(outcome.stderr.contains("weir commit") && !outcome.stderr.contains("land"), "{outcome:?}");
+}

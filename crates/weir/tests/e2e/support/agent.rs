@@ -7,7 +7,7 @@ use std::process::Command;
 use serde_json::Value;
 
 use super::{CommandExt, Outcome, Signal};
-use super::{build_command, get_string, is_process_running, send_signal, wait_until};
+use super::{build_command, get_string, is_process_in, is_process_running, send_signal, wait_until};
 
 /// Runs commands in one working tree. Dropping it kills the leaf's daemon, if this directory has one.
 pub struct Agent {
@@ -66,7 +66,7 @@ impl Agent {
     /// Returns the process id of the leaf's daemon, if one is running.
     pub fn get_daemon_pid(&self) -> Option<u32> {
         let pid = fs::read_to_string(self.directory.join(".weir/daemon.pid")).ok()?.trim().parse().ok()?;
-        is_process_running(pid).then_some(pid)
+        is_process_in(pid, &self.directory).then_some(pid)
     }
 
     /// Kills the leaf's daemon with SIGKILL, if one is running, and returns when it has exited.

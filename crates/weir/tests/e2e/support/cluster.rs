@@ -7,7 +7,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use super::{Agent, CommandExt, Outcome, Signal};
-use super::{build_command, get_string, is_process_running, send_signal, wait_until};
+use super::{build_command, get_string, is_process_in, is_process_running, send_signal, wait_until};
 
 /// One hub, as `cluster status` describes it.
 #[derive(Clone, Debug)]
@@ -110,7 +110,8 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        let pids: Vec<u32> = self.hubs.get_mut().iter().filter_map(|hub| hub.pid).collect();
+        let mut pids: Vec<u32> = self.hubs.get_mut().iter().filter_map(|hub| hub.pid).collect();
+        pids.retain(|pid| is_process_in(*pid, self.get_root()));
         pids.iter().for_each(|pid| send_signal(*pid, Signal::KILL));
         wait_until("the hubs have exited", || !pids.iter().any(|pid| is_process_running(*pid)));
     }

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 pub use agent::Agent;
 pub use cluster::{Cluster, Hub};
-pub use process::{CommandExt, Outcome, build_command, is_process_running, send_signal};
+pub use process::{CommandExt, Outcome, build_command, is_process_in, is_process_running, send_signal};
 pub use rustix::process::Signal;
 pub use terminal::run_on_terminal;
 

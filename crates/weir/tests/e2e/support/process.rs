@@ -2,6 +2,8 @@
 
 use std::ffi::OsStr;
 use std::io::Write;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 use std::process::{Command, Output, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -112,6 +114,17 @@ impl std::fmt::Debug for Outcome {
 /// Sends `signal` to a process that a fixture started. A process that has exited is ignored.
 pub fn send_signal(pid: u32, signal: Signal) {
     let _ = kill_process(Pid::from_raw(pid as i32).expect("pid is positive"), signal);
+}
+
+/// Returns whether an argument of the process `pid` starts with the path `directory`. A recorded process id may
+/// have been reused, so a fixture checks this before it kills one.
+pub fn is_process_in(pid: u32, directory: &Path) -> bool {
+    let directory = directory.canonicalize().unwrap_or_else(|_| directory.to_owned());
+    let command_line = std::fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+    command_line.split(|byte| *byte == 0).any(|argument| {
+        let path = Path::new(OsStr::from_bytes(argument));
+        path.is_absolute() && path.canonicalize().as_deref().unwrap_or(path).starts_with(&directory)
+    })
 }
 
 /// Returns whether any thread of `pid` still runs. A zombie holds no lock or port, so it counts as exited.

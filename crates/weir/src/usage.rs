@@ -1,0 +1,49 @@
+//! Help and usage errors.
+
+use std::ffi::OsString;
+
+use clap::error::{ContextKind, ErrorKind};
+use weir_api::{ApiError, ErrorCode};
+
+use crate::context::ProcessConsole;
+use crate::output::{ErrorFormat, report_error};
+
+/// Prints help, the version or a usage error, and returns the exit status. A usage error is a JSON document if
+/// `--json` was given.
+pub fn report_usage(error: &clap::Error, command_line: &[OsString]) -> u8 {
+    let format = ErrorFormat::from_command_line(command_line);
+    let subcommand =
+        error.get(ContextKind::InvalidSubcommand).filter(|_| error.kind() == ErrorKind::InvalidSubcommand);
+    let git_hint = subcommand.and_then(|name| find_git_hint(&name.to_string()));
+    if !error.use_stderr() || (format == ErrorFormat::Text && git_hint.is_none()) {
+        let _ = error.print();
+        return if error.use_stderr() { ErrorCode::Usage.get_exit_status() } else { 0 };
+    }
+    let text = error.render().to_string();
+    let message = match text.strip_prefix("error: ").and_then(|text| text.split("\n\n").next()) {
+        Some(summary) => summary.split_whitespace().collect::<Vec<_>>().join(" "),
+        None => "a subcommand is required".to_owned(),
+    };
+    let hint = git_hint.unwrap_or("run `weir help COMMAND` for its options");
+    report_error(&ApiError::new(ErrorCode::Usage, message).with_hint(hint), format, &ProcessConsole)
+}
+
+/// Agents type git's commands out of habit. The parser would suggest by spelling, such as `land` for `add`.
+fn find_git_hint(git_command: &str) -> Option<&'static str> {
+    Some(match git_command {
+        "add" | "rm" | "mv" => {
+            "there is no staging area: change the files, then run `weir commit -m MESSAGE`"
+        }
+        "branch" => {
+            "`weir leaves --open` lists the branches, and `weir checkout --new-branch NAME` starts one"
+        }
+        "switch" => "run `weir checkout REV`",
+        "fetch" => "run `weir pull`, which leaves the working tree alone",
+        "rebase" | "cherry-pick" => "history is never rewritten: run `weir merge REV`",
+        "reset" => "`weir restore PATH` discards uncommitted changes, and `weir revert REV` undoes a commit",
+        "show" => "run `weir log REV --limit 1`, `weir diff REV REV` or `weir cat REV PATH`",
+        "stash" => "run `weir commit -m MESSAGE --branch NAME`, or `weir worktree add DIR`",
+        "init" => "run `weir cluster up --directory DIR`, then `weir clone DIR/client.toml TREE`",
+        _ => return None,
+    })
+}
