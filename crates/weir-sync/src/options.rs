@@ -82,9 +82,11 @@ pub struct Tuning {
     pub fetch_rate: usize,
     /// How long a leaf may delay the fsync of its feed while nothing waits for it, to share one among batches.
     pub feed_flush_delay: Duration,
+    /// How long a leaf lets its feed hold batches while nothing waits for them, to take many in one wake-up.
+    pub idle_feed_interval: Duration,
     /// The unconfirmed bytes that may be in flight on one connection, indexed by lane.
     pub window_bytes: [usize; 2],
-    /// A write to the outbox of more than this travels in the bulk lane.
+    /// A push of more than this travels in the bulk lane, and so does the rest of a burst of large writes on a leaf.
     pub bulk_threshold_bytes: usize,
     /// The size up to which a hub coalesces pushes into a batch, and at which it splits replies.
     pub batch_bytes: usize,
@@ -109,6 +111,7 @@ impl Default for Tuning {
             max_fetch_interval: Duration::from_secs(20),
             fetch_rate: 2000,
             feed_flush_delay: Duration::from_millis(20),
+            idle_feed_interval: Duration::from_millis(50),
             window_bytes: [4 << 20, 24 << 20],
             bulk_threshold_bytes: 1 << 20,
             batch_bytes: 256 << 10,

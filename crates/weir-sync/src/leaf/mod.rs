@@ -30,6 +30,8 @@ pub struct Leaf {
     pulls: BTreeMap<u64, Pull>,
     /// The connection of each lane on which the leaf is subscribed to the feed.
     feed_connections: [Option<ConnectionId>; 2],
+    /// The connection on which the leaf last let the feed hold batches, unless it has asked for them since.
+    paced_connection: Option<ConnectionId>,
 }
 
 /// How far a [`Request::Pull`] has come.
@@ -69,6 +71,7 @@ impl Leaf {
             token: options.token,
             pulls: BTreeMap::new(),
             feed_connections: [None; 2],
+            paced_connection: None,
         })
     }
 
@@ -232,6 +235,26 @@ impl Leaf {
         }
     }
 
+    /// Lets the feed hold batches while nothing waits for them. Most leaves are idle most of the time, and their
+    /// wake-ups and fsyncs would otherwise take the processor and the disk from those that are not.
+    fn update_pace(&mut self) {
+        let is_waiting = !self.pulls.is_empty()
+            || self.replica.list_awaited_manifests().len() > 0
+            || self.replica.feed.has_subscriptions();
+        let connection = self.feed_connections[0].filter(|_| !is_waiting && self.scope.is_none());
+        let previous = std::mem::replace(&mut self.paced_connection, connection);
+        if previous != connection {
+            let interval_milliseconds =
+                self.replica.tuning.idle_feed_interval.as_millis().try_into().unwrap_or(u8::MAX);
+            previous
+                .into_iter()
+                .for_each(|id| self.replica.send(id, &Message::Pace { interval_milliseconds: 0 }));
+            connection
+                .into_iter()
+                .for_each(|id| self.replica.send(id, &Message::Pace { interval_milliseconds }));
+        }
+    }
+
     fn has_live_feed(&self) -> bool {
         self.feed_connections[0].is_some_and(|id| {
             self.replica.is_responsive(id) && (self.relay.has_connection(id) || self.hubs.is_serving())
@@ -251,6 +274,7 @@ impl StateMachine for Leaf {
         self.update_hub_links();
         self.update_relay_link();
         self.update_feed();
+        self.update_pace();
         self.replica.set_state(if self.has_live_feed() { NodeState::Serving } else { NodeState::Isolated });
         self.send_outbox();
         self.advance_pulls();

@@ -36,6 +36,8 @@ pub(super) struct Outbox {
     bulk_ids: HashSet<Id>,
     /// The last write from before this start, whose artifacts are not in `bulk_ids`, if those are in the bulk lane.
     last_recovered_bulk_sequence: u64,
+    /// The bytes of recent writes, and when that was computed. It decays by the bulk threshold each second.
+    burst: (usize, Time),
     /// Requests, each with the last write that it waits for.
     waiters: Vec<(u64, u64)>,
     last_hubs: Vec<String>,
@@ -143,6 +145,16 @@ impl Outbox {
         Some(send_time)
     }
 
+    /// Whether a write of `byte_count` is large, or is a sizable part of a large burst. A commit of many files, or an
+    /// import, comes as a long series of writes that are each below `threshold_bytes`.
+    fn is_bulk_write(&mut self, now: Time, byte_count: usize, threshold_bytes: usize) -> bool {
+        let (recent_bytes, time) = self.burst;
+        let decayed_bytes = (threshold_bytes as f64 * (now - time).as_secs_f64()) as usize;
+        let total_bytes = recent_bytes.saturating_sub(decayed_bytes) + byte_count;
+        self.burst = (total_bytes.min(threshold_bytes), now);
+        total_bytes > threshold_bytes && byte_count > threshold_bytes / 8
+    }
+
     /// Whether `records` may need a write in the bulk lane. Overtaking it would leave a manifest deferred on every
     /// node, and its push unanswered, for as long as the bulk transfer takes.
     fn depends_on_bulk(&self, records: &VerifiedRecords) -> bool {
@@ -168,7 +180,9 @@ impl Leaf {
     fn append_write(&mut self, records: VerifiedRecords) -> Result<(), SyncError> {
         check_push_size(&records)?;
         let (outbox, tuning) = (&mut self.outbox, &self.replica.tuning);
-        let is_bulk = records.body().len() > tuning.bulk_threshold_bytes || outbox.depends_on_bulk(&records);
+        let is_bulk =
+            outbox.is_bulk_write(self.replica.now, records.body().len(), tuning.bulk_threshold_bytes)
+                || outbox.depends_on_bulk(&records);
         if is_bulk {
             outbox.bulk_ids.extend(records.records().iter().map(|record| record.id));
         }

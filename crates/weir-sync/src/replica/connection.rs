@@ -165,7 +165,7 @@ impl Replica {
         progress.is_lagging =
             if connection.role == Role::Peer { self.lag_reports.0 } else { self.lag_reports.1 };
         if connection.role == Role::Peer && connection.lane == Lane::Small {
-            progress.durable_changes = self.storage.durable.get_changes_since(&connection.announced);
+            progress.durable_changes = self.storage.raised.get_changes_since(&connection.announced);
             connection.announced.merge(&progress.durable_changes);
         }
         connection.reported_consumed_bytes = connection.consumed_bytes;
@@ -264,6 +264,8 @@ impl Replica {
                 idle_ids.push(id);
             }
         }
+        // Batches that are being held for a subscriber serve as its heartbeat.
+        idle_ids.retain(|&id| !self.feed.release_batches(id));
         idle_ids.into_iter().for_each(|id| self.send_progress(id));
         for (id, timeout) in expired {
             self.close(

@@ -215,6 +215,9 @@ impl Replica {
                 }
             }
             Content::Other(Message::Subscribe { vector }) if is_client => self.subscribe_to_feed(id, vector),
+            Content::Other(Message::Pace { interval_milliseconds }) if is_client => {
+                self.feed.set_interval(id, Duration::from_millis(interval_milliseconds.into()));
+            }
             Content::Other(Message::Unsubscribe) if is_client => self.unsubscribe_from_feed(id),
             Content::Other(Message::Fetch { request_id, references }) => {
                 self.serve_fetch(id, request_id, references);

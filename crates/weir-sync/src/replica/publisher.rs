@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use rand::Rng;
 use weir_format::{Batch, Lane, Origin, VersionVector};
 use weir_store::{LogPosition, Store, StoreError};
 
@@ -19,6 +20,9 @@ use crate::{ConnectionId, Time};
 /// it, so the feed takes at most about half a core, and a round carries more batches as the load rises.
 const FEED_INTERVAL_PER_SUBSCRIPTION: Duration = Duration::from_micros(12);
 
+/// Paced subscriptions that are due within this much of each other are served in one poll.
+const SCHEDULE_RESOLUTION: Duration = Duration::from_millis(2);
+
 /// The subscriptions that share one limit on what may be sent.
 #[derive(Default)]
 pub(crate) struct Publisher {
@@ -29,6 +33,8 @@ pub(crate) struct Publisher {
     subscriptions: BTreeMap<ConnectionId, Subscription>,
     /// The subscriptions to serve in the next poll, whether or not a round is due.
     ready_ids: BTreeSet<ConnectionId>,
+    /// The paced subscriptions that have batches to send, by when to serve them.
+    schedule: BTreeSet<(Time, ConnectionId)>,
     next_round_time: Time,
 }
 
@@ -41,6 +47,9 @@ struct Subscription {
     /// The origins that may have batches to send.
     behind_origins: BTreeSet<Origin>,
     is_reading: bool,
+    /// How long new batches may be held, and the earliest time of the next write.
+    interval: Duration,
+    next_send_time: Time,
 }
 
 impl Subscription {
@@ -127,13 +136,32 @@ impl Publisher {
             .is_some_and(|subscription| subscription.get_next_sequence(origin) > sequence)
     }
 
-    fn begin_round(&mut self) {
+    pub(super) fn set_interval(&mut self, id: ConnectionId, interval: Duration) {
+        self.release_batches(id);
+        self.subscriptions.entry(id).and_modify(|subscription| subscription.interval = interval);
+    }
+
+    /// Sends a paced subscriber the batches that are being held for it. Returns whether there are any.
+    pub(super) fn release_batches(&mut self, id: ConnectionId) -> bool {
+        let Some(subscription) = self.subscriptions.get_mut(&id) else { return false };
+        let is_holding = self.schedule.remove(&(std::mem::take(&mut subscription.next_send_time), id));
+        self.ready_ids.extend(is_holding.then_some(id));
+        is_holding
+    }
+
+    fn begin_round(&mut self, now: Time) {
         for (&id, subscription) in &mut self.subscriptions {
+            let mut is_changed = false;
             for &origin in &self.changed_origins {
                 if subscription.includes(origin) {
                     subscription.behind_origins.insert(origin);
-                    self.ready_ids.insert(id);
+                    is_changed = true;
                 }
+            }
+            if is_changed && subscription.next_send_time > now {
+                self.schedule.insert((subscription.next_send_time, id));
+            } else if is_changed {
+                self.ready_ids.insert(id);
             }
         }
         self.changed_origins.clear();
@@ -277,16 +305,24 @@ impl Replica {
     /// Sends every subscriber what it lacks and has credit for.
     pub(super) fn publish_batches(&mut self) {
         if !self.mesh.changed_origins.is_empty() {
-            self.mesh.begin_round();
+            self.mesh.begin_round(self.now);
         }
         if !self.feed.changed_origins.is_empty() {
             if self.now >= self.feed.next_round_time {
-                self.feed.begin_round();
+                self.feed.begin_round(self.now);
                 let interval = FEED_INTERVAL_PER_SUBSCRIPTION * self.feed.ready_ids.len() as u32;
                 self.feed.next_round_time = self.now + interval;
             } else {
                 self.wake_at(self.feed.next_round_time);
             }
+        }
+        let due = self
+            .feed
+            .schedule
+            .extract_if(..(self.now + SCHEDULE_RESOLUTION, ConnectionId::Outbound(0)), |_| true);
+        self.feed.ready_ids.extend(due.map(|(_, id)| id));
+        if let Some(&(time, _)) = self.feed.schedule.first() {
+            self.wake_at(time);
         }
         let mut encoded = EncodedBatches::default();
         for id in std::mem::take(&mut self.mesh.ready_ids)
@@ -308,6 +344,12 @@ impl Replica {
             return;
         }
         let (batches, is_cache_miss) = subscription.take_cached(&publisher.limit, &self.cache, credit);
+        if !subscription.interval.is_zero() && !batches.is_empty() {
+            publisher.schedule.remove(&(subscription.next_send_time, id));
+            // The jitter keeps the leaves of one machine from all waking and fsyncing together.
+            subscription.next_send_time =
+                self.now + subscription.interval.mul_f64(self.random.random_range(0.7..1.0));
+        }
         if is_cache_miss {
             subscription.is_reading = true;
             let origins = subscription.behind_origins.iter();
@@ -362,7 +404,9 @@ impl Replica {
     pub(super) fn tick_publishers(&mut self) {
         for publisher in [&mut self.mesh, &mut self.feed] {
             let subscriptions = publisher.subscriptions.iter();
-            let behind = subscriptions.filter(|(_, subscription)| !subscription.behind_origins.is_empty());
+            let behind = subscriptions.filter(|(_, subscription)| {
+                !subscription.behind_origins.is_empty() && subscription.next_send_time <= self.now
+            });
             publisher.ready_ids.extend(behind.map(|(&id, _)| id));
         }
     }

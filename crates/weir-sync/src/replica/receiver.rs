@@ -5,23 +5,20 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use weir_format::{Batch, Id, Origin, Reference, parse_records};
+use weir_format::{Batch, Id, Lane, Origin, Reference, parse_records};
 use weir_store::{Presence, Store, StoreError, VerifiedRecords};
 
 use super::Replica;
 use crate::job::Output;
-use crate::{ConnectionId, Time};
+use crate::{ConnectionId, NodeState, Time};
 
 #[derive(Default)]
 pub(super) struct Receiver {
     queues: BTreeMap<Origin, BTreeMap<u64, QueuedBatch>>,
     /// Whether something happened that may unblock a queue.
     pub has_new_artifacts: bool,
-    /// When a received batch was last appended.
-    last_append_time: Time,
 }
 
 struct QueuedBatch {
@@ -137,7 +134,6 @@ impl Replica {
                         return;
                     }
                     self.receiver.queues.get_mut(&origin).map(|queue| queue.remove(&sequence));
-                    self.receiver.last_append_time = self.now;
                     self.hold_credit(id, byte_count);
                 }
                 BatchState::MissingBase(base) if has_base(&self.store, base) => {
@@ -190,12 +186,14 @@ impl Replica {
 
     /// Returns the delta bases that other streams did not bring in time, to be fetched by id.
     pub(super) fn list_overdue_bases(&self) -> Vec<Reference> {
-        // While other streams advance, one of them will probably bring the base.
-        let is_advancing = self.get_age(self.receiver.last_append_time) < self.tuning.failover_timeout;
-        let delay: Duration = self.tuning.failover_timeout * if is_advancing { 2 } else { 1 };
+        // Every later push of its origin waits behind a small batch, so that is worth a duplicate of the base.
+        let get_delay = |origin: Origin| match origin.lane() {
+            Lane::Small if self.state != NodeState::Recovering => self.tuning.heartbeat_interval,
+            _ => self.tuning.failover_timeout * 2,
+        };
         self.list_queue_heads()
             .filter(|(.., queued)| matches!(queued.state, BatchState::MissingBase(_)))
-            .filter(|(.., queued)| self.get_age(queued.receive_time) >= delay)
+            .filter(|(origin, _, queued)| self.get_age(queued.receive_time) >= get_delay(*origin))
             .flat_map(|(.., queued)| find_absent_bases(&self.store, &queued.body))
             .collect()
     }

@@ -17,6 +17,9 @@ pub(crate) struct Storage {
     /// The prefix of each replicated origin that has been appended.
     pub staged: VersionVector,
     pub durable: VersionVector,
+    /// The entries of `durable` that this process has raised. Every restart of a hub adds origins for good, so
+    /// comparing only these keeps the cost of an announcement from growing with the age of the cluster.
+    pub raised: VersionVector,
     staged_position: LogPosition,
     durable_position: LogPosition,
     /// The bulk bytes that wait for the next flush.
@@ -38,6 +41,7 @@ impl Storage {
         Self {
             staged: writer.get_staged_vector(),
             durable: writer.store().get_vector(),
+            raised: VersionVector::default(),
             writer,
             staged_position: 0,
             durable_position: 0,
@@ -247,6 +251,7 @@ impl Replica {
         self.storage.durable_position = self.storage.durable_position.max(published.durable_position);
         for &(origin, sequence) in published.batches.iter().filter(|(origin, _)| origin.is_replicated()) {
             self.storage.durable.advance(origin, sequence);
+            self.storage.raised.advance(origin, sequence);
         }
         let durable_position = self.storage.durable_position;
         while let Some((_, id, byte_count)) =

@@ -182,6 +182,7 @@ impl Message {
                 write_varint(output, *request_id);
                 listing.write_to(output);
             }
+            Self::Pace { interval_milliseconds } => output.extend_from_slice(&[25, *interval_milliseconds]),
         }
     }
 
@@ -260,6 +261,7 @@ impl Message {
             24 => {
                 Self::Listing { request_id: read_request_id(reader)?, listing: Listing::read_from(reader)? }
             }
+            25 => Self::Pace { interval_milliseconds: reader.read_byte("feed interval")? },
             tag => return Err(FormatError::malformed("message tag", format!("unknown tag {tag}")).into()),
         };
         reader.finish("message")?;

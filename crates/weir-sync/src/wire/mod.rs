@@ -77,6 +77,9 @@ pub enum Message {
     List { request_id: u64, query: ListingQuery },
     /// Answers a [`Message::List`], once the manifests in it are durable on two hubs.
     Listing { request_id: u64, listing: Listing },
+    /// After a [`Message::Subscribe`]: lets the feed hold new batches for up to this long, to send many in one write.
+    /// 0, which is the default, also releases those that it holds.
+    Pace { interval_milliseconds: u8 },
 }
 
 /// The introduction of the side that connects.

@@ -65,6 +65,7 @@ fn list_examples() -> Vec<Message> {
             request_id,
             listing: Listing { entries: vec![(blob.id, u32::MAX)], cursor: 4, last_id: None },
         },
+        Message::Pace { interval_milliseconds: 100 },
     ]
 }
 

@@ -1,6 +1,8 @@
 //! Pushes, acknowledgements, the mesh and the feed.
 
-use weir_format::{Artifact, ChunkList, Record};
+use std::collections::BTreeMap;
+
+use weir_format::{Artifact, ChunkList, Lane, Record};
 use weir_store::Presence;
 use weir_sync::{ErrorCode, NodeState, Request, Response, Tuning};
 
@@ -177,4 +179,51 @@ fn a_small_commit_costs_few_bytes_beyond_its_records() {
     cluster.write("writer", &[blob, manifest]);
     cluster.push("writer");
     assert_eq!(cluster.count_traffic("writer", "hub"), record_bytes + 7);
+}
+
+#[test]
+fn an_idle_leaf_takes_many_batches_at_once_and_a_waiting_one_is_not_delayed() {
+    let mut cluster = Cluster::start(3);
+    cluster.start_leaf("reader", "hub-c");
+    cluster.run_for(seconds(0.1));
+    let manifests: Vec<Record> =
+        (0..110).map(|index| make_manifest(&format!("b{index}"), &[], None, &[])).collect();
+    for manifest in manifests[..100].chunks(1) {
+        cluster.begin_hub_push("hub-a", manifest);
+        cluster.run_for(seconds(0.01));
+    }
+    assert!(cluster.wait_until_visible("reader", manifests[99].id) < seconds(0.06));
+    assert!(cluster.get_status("reader").counters.flush_count <= 30);
+    for manifest in manifests[100..].chunks(1) {
+        cluster.push_to_hub("hub-a", manifest).unwrap();
+        let start_time = cluster.network.now;
+        cluster.request("reader", Request::WaitUntilVisible { id: manifest[0].id }).unwrap();
+        assert!(cluster.network.now - start_time < seconds(0.005));
+    }
+}
+
+#[test]
+fn a_commit_of_many_medium_writes_moves_to_the_bulk_lane() {
+    let mut cluster = Cluster::start(2);
+    cluster.start_leaf("writer", "hub-a");
+    for seed in 0..10 {
+        cluster.write("writer", &[make_blob(seed, 400_000)]);
+        cluster.push("writer");
+    }
+    let vector = cluster.get_store("hub-a").get_vector();
+    let counts: BTreeMap<Lane, u64> = vector.iter().map(|(origin, count)| (origin.lane(), count)).collect();
+    assert_eq!(counts, BTreeMap::from([(Lane::Small, 2), (Lane::Bulk, 8)]));
+}
+
+#[test]
+fn a_small_batch_does_not_wait_for_a_delta_base_behind_bulk_data() {
+    let mut cluster = Cluster::start(2);
+    cluster.start_leaf("reader", "hub-a");
+    cluster.network.bandwidths.insert(("hub-a".into(), "reader".into()), 200_000.0);
+    let base = make_blob(1, 1000);
+    let delta = make_delta(&base, "edit");
+    let manifest = make_manifest("main", &[], None, &[delta.reference()]);
+    cluster.push_to_hub("hub-a", &[make_blob(2, 2_000_000), base]).unwrap();
+    cluster.push_to_hub("hub-a", &[delta, manifest.clone()]).unwrap();
+    assert!(cluster.wait_until_visible("reader", manifest.id) < seconds(0.3));
 }
