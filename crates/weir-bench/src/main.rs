@@ -5,11 +5,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::{Parser, Subcommand};
-use rustix::thread::{CpuSet, sched_setaffinity};
+use rustix::thread::CpuSet;
 use weir_bench::handoff::fleet::{Fleet, FleetOptions, TreeOptions, push_initial_tree};
 use weir_bench::handoff::report::{MachineRecord, build_report};
 use weir_bench::handoff::run::{LoadOptions, run_load};
-use weir_bench::process::{LocalCluster, Weir};
+use weir_bench::process::{LocalCluster, Weir, confine_to_cores};
 use weir_bench::small_push::{SmallPushOptions, run_small_pushes};
 use weir_node::ClientConfig;
 
@@ -147,9 +147,3 @@ fn print_small_pushes(client_config: &Path, load: &SmallPushOptions) -> Result<(
     Ok(())
 }
 
-/// Confines the calling thread, and the threads and processes that it starts from now on.
-fn confine_to_cores(cores: std::ops::Range<usize>) -> Result<()> {
-    let mut set = CpuSet::new();
-    cores.for_each(|core| set.set(core));
-    Ok(sched_setaffinity(None, &set)?)
-}

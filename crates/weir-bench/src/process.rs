@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
+use rustix::thread::{CpuSet, sched_setaffinity};
 use serde_json::Value;
 
 /// The path of a `weir` binary.
@@ -46,6 +47,13 @@ impl Weir {
 /// Returns the string at `key` of a command's output.
 pub fn get_text<'a>(document: &'a Value, key: &str) -> Result<&'a str> {
     document[key].as_str().with_context(|| format!("the output has no string {key:?}: {document}"))
+}
+
+/// Confines the calling thread, and the threads and processes that it starts from now on.
+pub fn confine_to_cores(cores: std::ops::Range<usize>) -> Result<()> {
+    let mut set = CpuSet::new();
+    cores.for_each(|core| set.set(core));
+    Ok(sched_setaffinity(None, &set)?)
 }
 
 /// A loopback cluster that is stopped when dropped.

@@ -39,7 +39,7 @@ pub fn measure_feed(directory: &Path, batch_count: u64, base_cache_bytes: Option
     }
     writer.flush()?;
     let (distribution, mut tip) = (Zipf::new(FILE_COUNT as f64, 1.0)?, None);
-    let old_written_bytes = read_process_counter("io", "write_bytes")?;
+    let old_written_bytes = read_process_counter("self/io", "write_bytes")?;
     let mut cpu_times = [Duration::ZERO; 3];
     for batch_index in 0..batch_count {
         let (mut records, mut states) = (Vec::new(), BTreeMap::new());
@@ -80,7 +80,7 @@ pub fn measure_feed(directory: &Path, batch_count: u64, base_cache_bytes: Option
         cpu_times[2] += get_cpu_time() - flushed_time;
     }
     let [verify, flush, jobs] = cpu_times.map(|time| time.as_micros() as u64 / batch_count);
-    let written_bytes = (read_process_counter("io", "write_bytes")? - old_written_bytes) / batch_count;
+    let written_bytes = (read_process_counter("self/io", "write_bytes")? - old_written_bytes) / batch_count;
     Ok(
         json!({ "cpu_us_per_batch": { "verify": verify, "flush": flush, "jobs": jobs }, "written_bytes_per_batch": written_bytes }),
     )

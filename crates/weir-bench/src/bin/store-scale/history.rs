@@ -202,7 +202,7 @@ pub fn build_store(directory: &Path, manifest_count: u64) -> Result<Value> {
         "log_bytes": status.log_bytes,
         "index_bytes": status.index_bytes,
         "run_count": status.index_run_count,
-        "written_bytes": read_process_counter("io", "write_bytes")?,
+        "written_bytes": read_process_counter("self/io", "write_bytes")?,
     });
     Ok(report)
 }

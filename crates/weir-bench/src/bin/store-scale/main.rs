@@ -2,6 +2,7 @@
 
 mod feed;
 mod history;
+mod hubs;
 mod pipeline;
 mod queries;
 mod writes;
@@ -13,6 +14,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
 use rustix::time::{ClockId, clock_gettime};
+use weir_bench::small_push::SmallPushOptions;
 use weir_store::disk::FileDisk;
 use weir_store::{RecoveryReport, StoreOptions, StoreWriter};
 
@@ -37,6 +39,14 @@ enum Command {
         /// Evict the store's files from the page cache first
         #[arg(long)]
         cold: bool,
+    },
+    /// Start three hubs on links to a store (or on an empty directory), push to them, and kill and restart them
+    Hubs {
+        /// Confine the hubs to this many cores, and the agents to the others
+        #[arg(long, default_value_t = 12)]
+        hub_cores: usize,
+        #[command(flatten)]
+        load: SmallPushOptions,
     },
     /// Time the write path with new random blobs
     Ingest {
@@ -66,6 +76,7 @@ fn main() -> Result<()> {
     let report = match command {
         Command::Build { manifests } => history::build_store(&directory, manifests)?,
         Command::Query { cold } => queries::measure_queries(&directory, cold)?,
+        Command::Hubs { hub_cores, load } => hubs::measure_hubs(&directory.canonicalize()?, hub_cores, &load)?,
         Command::Ingest { blobs, blob_bytes } => writes::measure_ingest(&directory, blobs, blob_bytes)?,
         Command::Flush { pushes, no_prewrite } => writes::measure_flushes(&directory, pushes, !no_prewrite)?,
         Command::Feed { batches, base_cache_bytes } => {
@@ -86,9 +97,9 @@ fn get_cpu_time() -> Duration {
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
-/// Returns a counter of `/proc/self/FILE_NAME`.
+/// Returns a counter of `/proc/FILE_NAME`.
 fn read_process_counter(file_name: &str, key: &str) -> Result<u64> {
-    let text = std::fs::read_to_string(Path::new("/proc/self").join(file_name))?;
+    let text = std::fs::read_to_string(Path::new("/proc").join(file_name))?;
     let line = text.lines().find_map(|line| line.strip_prefix(key)?.strip_prefix(':'));
     Ok(line.and_then(|line| line.split_whitespace().next()).with_context(|| format!("no {key}"))?.parse()?)
 }

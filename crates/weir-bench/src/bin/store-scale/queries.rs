@@ -19,7 +19,7 @@ const PAGE_SIZE: usize = 100;
 /// The files of a checkout.
 const BLOB_READ_COUNT: usize = 60_000;
 
-fn evict_files(directory: &Path) -> Result<()> {
+pub fn evict_files(directory: &Path) -> Result<()> {
     for entry in fs::read_dir(directory)? {
         let file = File::open(entry?.path())?;
         file.sync_data()?;
@@ -48,7 +48,7 @@ pub fn measure_queries(directory: &Path, is_cold: bool) -> Result<Value> {
     let mut report = json!({
         "open_ms": start_time.elapsed().as_millis(),
         "open_cpu_ms": get_cpu_time().as_millis(),
-        "open_read_mb": read_process_counter("io", "read_bytes")? / 1_000_000,
+        "open_read_mb": read_process_counter("self/io", "read_bytes")? / 1_000_000,
         "replayed_entry_count": recovery.replayed_entry_count,
         "is_index_rebuilt": recovery.is_index_rebuilt,
     });
@@ -56,8 +56,8 @@ pub fn measure_queries(directory: &Path, is_cold: bool) -> Result<Value> {
     measure_visible_index(store, &mut report)?;
     measure_history(store, &mut report)?;
     measure_blobs(store, &mut report)?;
-    report["anonymous_rss_mb"] = json!(read_process_counter("status", "RssAnon")? * 1024 / 1_000_000);
-    report["read_mb"] = json!(read_process_counter("io", "read_bytes")? / 1_000_000);
+    report["anonymous_rss_mb"] = json!(read_process_counter("self/status", "RssAnon")? * 1024 / 1_000_000);
+    report["read_mb"] = json!(read_process_counter("self/io", "read_bytes")? / 1_000_000);
     Ok(report)
 }
 
@@ -126,5 +126,10 @@ fn measure_blobs(store: &Store, report: &mut Value) -> Result<()> {
         Ok(())
     })?;
     report["blob_reads_ms"] = json!(start_time.elapsed().as_millis());
+    report["present_lookup"] = time_calls(BLOB_READ_COUNT / 10, || {
+        let id = Id::compute(Kind::Blob, make_blob_content(random.random_range(0..blob_count)).as_bytes());
+        ensure!(store.get_presence(Reference::blob(id))? == Presence::Durable);
+        Ok(())
+    })?;
     Ok(())
 }

@@ -57,7 +57,7 @@ pub fn measure_ingest(directory: &Path, blob_count: u64, blob_bytes: usize) -> R
     let rate = blob_count as f64 / elapsed.as_secs_f64();
     report["blobs_per_second"] = json!(rate.round());
     report["mb_per_second"] = json!((rate * blob_bytes as f64 / 1e6).round());
-    report["anonymous_rss_mb"] = json!(read_process_counter("status", "RssAnon")? * 1024 / 1_000_000);
+    report["anonymous_rss_mb"] = json!(read_process_counter("self/status", "RssAnon")? * 1024 / 1_000_000);
     Ok(report)
 }
 
@@ -83,6 +83,6 @@ pub fn measure_flushes(directory: &Path, push_count: u64, is_prewritten: bool) -
     }
     drop(sender);
     results.iter().try_for_each(|result| writer.finish_job(result))?;
-    let written_bytes = read_process_counter("io", "write_bytes")?;
+    let written_bytes = read_process_counter("self/io", "write_bytes")?;
     Ok(json!({ "flush_us": list_percentiles(samples), "written_bytes_per_push": written_bytes / push_count }))
 }
