@@ -3,16 +3,20 @@
 use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::num::NonZeroU64;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::{Disk, DiskFile};
+use super::{Access, Disk, DiskFile};
 
 /// Alignment of cache evictions. The kernel evicts only whole folios, which are at most this big.
 const EVICTION_ALIGNMENT_BYTES: u64 = 2 << 20;
+
+/// The kernel truncates one prefetch to the device's readahead, whose default is this.
+const PREFETCH_STEP_BYTES: u64 = 128 << 10;
 
 /// A directory of the operating system.
 #[derive(Debug)]
@@ -123,9 +127,24 @@ impl DiskFile for OpenFile {
         self.0.set_len(size_bytes)
     }
 
-    fn map(&self) -> io::Result<Bytes> {
+    fn map(&self, access: Access) -> io::Result<Bytes> {
         // SAFETY: `DiskFile::map` forbids later modification, and `create` replaces a file by
         // unlinking it, so the mapped bytes never change.
-        Ok(Bytes::from_owner(unsafe { memmap2::Mmap::map(&self.0)? }))
+        let map = unsafe { memmap2::Mmap::map(&self.0)? };
+        if !map.is_empty() {
+            map.advise(match access {
+                Access::Random => memmap2::Advice::Random,
+                Access::Sequential => memmap2::Advice::Sequential,
+            })?;
+        }
+        Ok(Bytes::from_owner(map))
+    }
+
+    fn prefetch(&self, range: Range<u64>) {
+        for start in range.clone().step_by(PREFETCH_STEP_BYTES as usize) {
+            let length = NonZeroU64::new((range.end - start).min(PREFETCH_STEP_BYTES));
+            // A failed hint changes no result.
+            let _ = rustix::fs::fadvise(&self.0, start, length, rustix::fs::Advice::WillNeed);
+        }
     }
 }

@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use rustix::io::Errno;
 
 use super::memory_file::Content;
-use super::{Disk, DiskFile};
+use super::{Access, Disk, DiskFile};
 
 /// A class of operations that [`MemoryDisk::fail_next`] can fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -327,7 +327,7 @@ impl DiskFile for MemoryFile {
         Ok(())
     }
 
-    fn map(&self) -> io::Result<Bytes> {
+    fn map(&self, _access: Access) -> io::Result<Bytes> {
         self.lock_disk()?.begin_operation(DiskOperation::Read)?;
         Ok(Bytes::copy_from_slice(&self.content.lock().cached))
     }

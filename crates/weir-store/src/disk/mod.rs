@@ -11,6 +11,7 @@ mod tests;
 
 use std::fmt::Debug;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -44,6 +45,15 @@ pub trait Disk: Debug + Send + Sync {
     fn get_available_bytes(&self) -> io::Result<u64>;
 }
 
+/// How a memory map will be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// A page fault reads that page alone.
+    Random,
+    /// A page fault reads ahead.
+    Sequential,
+}
+
 /// An open file of a [`Disk`].
 pub trait DiskFile: Debug + Send + Sync {
     /// Fills `buffer` from `offset`, or fails with `UnexpectedEof`.
@@ -73,5 +83,8 @@ pub trait DiskFile: Debug + Send + Sync {
     fn set_size(&self, size_bytes: u64) -> io::Result<()>;
 
     /// Maps the whole file into memory. The caller must never modify the file afterwards.
-    fn map(&self) -> io::Result<Bytes>;
+    fn map(&self, access: Access) -> io::Result<Bytes>;
+
+    /// Starts to read `range` into the page cache, and returns at once. It is only a hint.
+    fn prefetch(&self, _range: Range<u64>) {}
 }

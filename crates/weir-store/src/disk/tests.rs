@@ -14,12 +14,12 @@ fn check_contract(disk: &dyn Disk) {
     assert_eq!(&buffer, b"\0\0abc");
     assert_eq!(file.read_exact_at(&mut buffer, 1).unwrap_err().kind(), ErrorKind::UnexpectedEof);
     file.set_size(4).unwrap();
-    let map = file.map().unwrap();
+    let map = file.map(super::Access::Random).unwrap();
 
     disk.rename("b", "a").unwrap();
     assert_eq!(disk.open("b").unwrap_err().kind(), ErrorKind::NotFound);
     assert_eq!(disk.open("a").unwrap().get_size().unwrap(), 4);
-    assert!(disk.create("a").unwrap().map().unwrap().is_empty());
+    assert!(disk.create("a").unwrap().map(super::Access::Random).unwrap().is_empty());
     assert_eq!(&map[..], b"\0\0ab");
     disk.create("c").unwrap();
     assert_eq!(disk.list().unwrap(), ["a", "c"]);

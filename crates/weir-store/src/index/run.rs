@@ -19,7 +19,7 @@ use super::page::{
     get_key_prefix,
 };
 use super::{IndexDamage, Table, bloom};
-use crate::disk::Disk;
+use crate::disk::{Access, Disk};
 
 /// The pages of one table in a run.
 #[derive(Clone, Copy, Debug, Default)]
@@ -75,8 +75,9 @@ impl Run {
     }
 
     /// Maps the run `number`. A damaged last page is an `InvalidData` error.
-    pub fn open(disk: &dyn Disk, number: u64) -> io::Result<Self> {
-        let bytes = disk.open(&Self::format_name(number))?.map()?;
+    pub fn open(disk: &dyn Disk, number: u64, access: Access) -> io::Result<Self> {
+        let file = disk.open(&Self::format_name(number))?;
+        let bytes = file.map(access)?;
         let page_count = (bytes.len() / PAGE_BYTES).max(1);
         let verified_pages = (0..page_count.div_ceil(64)).map(|_| AtomicU64::new(0)).collect();
         let mut run = Self { number, bytes, verified_pages, sections: Default::default() };
@@ -93,6 +94,11 @@ impl Run {
             *section = Section::read_from(&mut reader).map_err(io::Error::other)?;
         }
         run.sections = sections;
+        // Every lookup reads fences and filters, which are 3% of a run. Data pages are read on demand.
+        for section in &sections {
+            let end_page = section.get_first_bloom_page() + section.bloom_block_count.div_ceil(bloom::BLOCKS_PER_PAGE);
+            file.prefetch((section.get_first_fence_page() * PAGE_BYTES) as u64..(end_page * PAGE_BYTES) as u64);
+        }
         Ok(run)
     }
 

@@ -10,7 +10,7 @@ use super::page::{DataPageBuilder, FENCES_PER_PAGE, PAYLOAD_BYTES, compute_check
 use super::run::Section;
 use super::{END_KEY, IndexDamage, Layers, Run, RunError, Table, bloom};
 use crate::StoreError;
-use crate::disk::{Disk, DiskFile};
+use crate::disk::{Access, Disk, DiskFile};
 
 /// A run is synced in pieces of this size, so that the log's fsync never queues behind a long writeback.
 const SYNC_INTERVAL_BYTES: usize = 1 << 20;
@@ -32,7 +32,7 @@ pub(crate) fn write_run(disk: &dyn Disk, number: u64, layers: &Layers) -> Result
     let name = Run::format_name(number);
     let writer =
         RunWriter { file: disk.create(&name)?, number, buffer: Vec::new(), offset: 0, page_count: 0 };
-    let result = writer.write_tables(layers).and_then(|()| Ok(Run::open(disk, number)?));
+    let result = writer.write_tables(layers).and_then(|()| Ok(Run::open(disk, number, Access::Random)?));
     if result.is_err() {
         // If the removal fails too, the next open removes the file.
         let _ = disk.remove(&name);

@@ -4,7 +4,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
-use crate::disk::MemoryDisk;
+use crate::disk::{Access, MemoryDisk};
 
 fn make_key(table: Table, number: u32) -> Key {
     match table {
@@ -70,7 +70,7 @@ fn a_flipped_bit_in_any_page_is_an_error_and_never_a_wrong_answer() {
         .get_size();
     for offset in (5..size).step_by(1021) {
         disk.flip_bit(&Run::format_name(1), offset, 3).unwrap();
-        if let Ok(run) = Run::open(&disk, 1) {
+        if let Ok(run) = Run::open(&disk, 1, Access::Random) {
             let results: Vec<_> = keys.iter().map(|key| run.get(Table::Artifacts, key)).collect();
             assert!(results.iter().any(Result::is_err), "offset {offset}");
             for (key, result) in keys.iter().zip(results) {

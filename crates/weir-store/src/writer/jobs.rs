@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use super::scrub::{ScrubPosition, scrub_step};
 use crate::checkpoint::Checkpoint;
+use crate::disk::{Access, DiskFile};
 use crate::gate::GateSnapshot;
 use crate::index::{Layers, Memtable, Run, RunError, write_run};
 use crate::log::{Part, PrewriteJob};
@@ -26,7 +27,7 @@ pub(super) enum Task {
     Checkpoint(Box<CheckpointTask>),
     Merge {
         run_number: u64,
-        runs: Vec<Arc<Run>>,
+        input_numbers: Vec<u64>,
     },
     Prewrite(PrewriteJob),
     Scrub(ScrubPosition),
@@ -73,10 +74,9 @@ impl BackgroundJob {
         let store = &self.store;
         JobResult(match self.task {
             Task::Checkpoint(task) => task.run(store),
-            Task::Merge { run_number, runs } => Outcome::Merge {
-                run_numbers: runs.iter().map(|run| run.number()).collect(),
-                result: write_layers(store, run_number, &Layers { runs, frozen: Vec::new() }),
-            },
+            Task::Merge { run_number, input_numbers } => {
+                Outcome::Merge { result: merge_runs(store, run_number, &input_numbers), run_numbers: input_numbers }
+            }
             Task::Prewrite(job) => {
                 let result = job.run();
                 Outcome::Prewrite(job, result)
@@ -123,8 +123,18 @@ impl CheckpointTask {
 }
 
 /// Syncs a summary file. A failure fails the store, as that of the log's own fsync does.
-pub(super) fn sync_summary(store: &Store, file: &dyn crate::disk::DiskFile) -> Result<(), StoreError> {
+pub(super) fn sync_summary(store: &Store, file: &dyn DiskFile) -> Result<(), StoreError> {
     file.sync_data().map_err(|error| store.set_failure(format!("cannot fsync a segment summary: {error}")))
+}
+
+/// Maps the inputs again, so that the merge reads ahead and leaves their pages out of the long-lived maps.
+fn merge_runs(store: &Store, run_number: u64, input_numbers: &[u64]) -> Result<Run, StoreError> {
+    let open_input = |&number: &u64| match Run::open(&*store.shared.segments.disk, number, Access::Sequential) {
+        Ok(run) => Ok(Arc::new(run)),
+        Err(error) => Err(StoreError::from_io("open an index run", &error)),
+    };
+    let runs = input_numbers.iter().map(open_input).collect::<Result<_, _>>()?;
+    write_layers(store, run_number, &Layers { runs, frozen: Vec::new() })
 }
 
 fn write_layers(store: &Store, run_number: u64, layers: &Layers) -> Result<Run, StoreError> {

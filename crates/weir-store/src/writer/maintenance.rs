@@ -1,6 +1,5 @@
 //! Decides which background job is due, and applies its result.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::jobs::{BackgroundJob, CheckpointTask, JobResult, Outcome, Task};
@@ -32,7 +31,7 @@ pub(super) struct Maintenance {
     /// While a checkpoint runs: the replaced runs that it does not refer to.
     running_checkpoint: Option<Vec<Arc<Run>>>,
     /// The input runs of each running merge.
-    running_merges: Vec<BTreeSet<u64>>,
+    running_merges: Vec<Vec<u64>>,
     /// Merged runs that the checkpoint file may still refer to.
     replaced_runs: Vec<Arc<Run>>,
     removable_runs: Vec<Arc<Run>>,
@@ -219,8 +218,9 @@ impl Maintenance {
         let is_available =
             |run: &Run| !self.running_merges.iter().any(|inputs| inputs.contains(&run.number()));
         let runs = store.shared.state.read().layers.select_merge(is_available)?;
-        self.running_merges.push(runs.iter().map(|run| run.number()).collect());
-        Some(Task::Merge { run_number: self.allocate_run_number(), runs })
+        let input_numbers: Vec<_> = runs.iter().map(|run| run.number()).collect();
+        self.running_merges.push(input_numbers.clone());
+        Some(Task::Merge { run_number: self.allocate_run_number(), input_numbers })
     }
 
     fn replace_runs(&mut self, store: &Store, run_numbers: &[u64], merged_run: Run) {

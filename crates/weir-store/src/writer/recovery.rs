@@ -7,7 +7,7 @@ use std::sync::Arc;
 use super::maintenance::Maintenance;
 use super::{StoreWriter, publish, visibility};
 use crate::checkpoint::{CHECKPOINT_NAME, Checkpoint, TEMPORARY_CHECKPOINT_NAME};
-use crate::disk::Disk;
+use crate::disk::{Access, Disk};
 use crate::format_file::{check_format, write_format};
 use crate::gate::Gate;
 use crate::index::{Layers, Run};
@@ -113,7 +113,7 @@ fn load_checkpoint(
         return None;
     }
     let runs =
-        checkpoint.run_numbers.iter().map(|&number| Run::open(&*segments.disk, number).ok().map(Arc::new));
+        checkpoint.run_numbers.iter().map(|&number| Run::open(&*segments.disk, number, Access::Random).ok().map(Arc::new));
     let layers = Arc::new(Layers { runs: runs.collect::<Option<_>>()?, frozen: Vec::new() });
     let gate = Gate::restore(&checkpoint.gate_snapshot).ok()?;
     let state = State { layers, ledger: checkpoint.ledger, ..State::default() };
