@@ -146,4 +146,3 @@ fn print_small_pushes(client_config: &Path, load: &SmallPushOptions) -> Result<(
     }
     Ok(())
 }
-

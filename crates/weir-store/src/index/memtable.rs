@@ -10,6 +10,9 @@ use super::merge::Source;
 use super::page::get_key_prefix;
 use super::{Key, Table, Value};
 
+/// A smaller table rehashes in under a millisecond, so it starts empty and an idle leaf stays small.
+const MIN_RESERVED_ENTRY_COUNT: usize = 32 << 10;
+
 /// The entries of one table. Lookups by hash dominate the write path, and cost a tree several cache misses.
 #[derive(Debug)]
 enum Entries {
@@ -35,11 +38,13 @@ impl Default for Memtable {
 }
 
 impl Memtable {
-    /// Returns an empty memtable with room for as many entries as this one, so that filling it never rehashes.
+    /// Returns an empty memtable with room for the large tables of this one, so that no rehash stalls a flush.
     pub fn create_successor(&self) -> Self {
         let mut successor = Self::default();
         for (entries, table) in successor.tables.iter_mut().zip(Table::ALL) {
-            if let Entries::Hashed(map) = entries {
+            if let Entries::Hashed(map) = entries
+                && self.get_entry_count(table) >= MIN_RESERVED_ENTRY_COUNT
+            {
                 map.reserve(self.get_entry_count(table));
             }
         }

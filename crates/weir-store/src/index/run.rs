@@ -96,8 +96,11 @@ impl Run {
         run.sections = sections;
         // Every lookup reads fences and filters, which are 3% of a run. Data pages are read on demand.
         for section in &sections {
-            let end_page = section.get_first_bloom_page() + section.bloom_block_count.div_ceil(bloom::BLOCKS_PER_PAGE);
-            file.prefetch((section.get_first_fence_page() * PAGE_BYTES) as u64..(end_page * PAGE_BYTES) as u64);
+            let end_page =
+                section.get_first_bloom_page() + section.bloom_block_count.div_ceil(bloom::BLOCKS_PER_PAGE);
+            file.prefetch(
+                (section.get_first_fence_page() * PAGE_BYTES) as u64..(end_page * PAGE_BYTES) as u64,
+            );
         }
         Ok(run)
     }

@@ -74,9 +74,10 @@ impl BackgroundJob {
         let store = &self.store;
         JobResult(match self.task {
             Task::Checkpoint(task) => task.run(store),
-            Task::Merge { run_number, input_numbers } => {
-                Outcome::Merge { result: merge_runs(store, run_number, &input_numbers), run_numbers: input_numbers }
-            }
+            Task::Merge { run_number, input_numbers } => Outcome::Merge {
+                result: merge_runs(store, run_number, &input_numbers),
+                run_numbers: input_numbers,
+            },
             Task::Prewrite(job) => {
                 let result = job.run();
                 Outcome::Prewrite(job, result)
@@ -129,7 +130,8 @@ pub(super) fn sync_summary(store: &Store, file: &dyn DiskFile) -> Result<(), Sto
 
 /// Maps the inputs again, so that the merge reads ahead and leaves their pages out of the long-lived maps.
 fn merge_runs(store: &Store, run_number: u64, input_numbers: &[u64]) -> Result<Run, StoreError> {
-    let open_input = |&number: &u64| match Run::open(&*store.shared.segments.disk, number, Access::Sequential) {
+    let open_input = |&number: &u64| match Run::open(&*store.shared.segments.disk, number, Access::Sequential)
+    {
         Ok(run) => Ok(Arc::new(run)),
         Err(error) => Err(StoreError::from_io("open an index run", &error)),
     };

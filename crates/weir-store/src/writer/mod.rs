@@ -29,6 +29,7 @@ use crate::{
 /// A flush takes entries until it has this many bytes or records, which bounds the time that publishing it takes.
 const MAX_FLUSH_BYTES: usize = 16 << 20;
 const MAX_FLUSH_RECORD_COUNT: usize = 16 << 10;
+const IDLE_STAGED_RECORD_CAPACITY: usize = 896;
 
 /// The single writer of a store. Only `open`, `flush` and `run_jobs` wait for a write or an fsync.
 #[derive(Debug)]
@@ -287,7 +288,7 @@ impl StoreWriter {
         let mut staged_records = self.store.shared.staged_records.write();
         references.for_each(|reference| drop(staged_records.remove(&reference)));
         if staged_records.is_empty() {
-            staged_records.shrink_to(MAX_FLUSH_RECORD_COUNT / 4);
+            staged_records.shrink_to(IDLE_STAGED_RECORD_CAPACITY);
         }
     }
 }

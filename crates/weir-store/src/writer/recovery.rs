@@ -112,8 +112,10 @@ fn load_checkpoint(
     if !Part::ALL.into_iter().any(reaches_cursor) {
         return None;
     }
-    let runs =
-        checkpoint.run_numbers.iter().map(|&number| Run::open(&*segments.disk, number, Access::Random).ok().map(Arc::new));
+    let runs = checkpoint
+        .run_numbers
+        .iter()
+        .map(|&number| Run::open(&*segments.disk, number, Access::Random).ok().map(Arc::new));
     let layers = Arc::new(Layers { runs: runs.collect::<Option<_>>()?, frozen: Vec::new() });
     let gate = Gate::restore(&checkpoint.gate_snapshot).ok()?;
     let state = State { layers, ledger: checkpoint.ledger, ..State::default() };

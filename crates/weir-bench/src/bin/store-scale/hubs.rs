@@ -24,7 +24,8 @@ fn link_store(source: &Path, destination: &Path) -> Result<()> {
     let mut remaining_copy_count = 4;
     for path in paths.iter().rev() {
         let target = destination.join(path.file_name().context("a directory entry has a name")?);
-        if remaining_copy_count > 0 && path.extension().is_some_and(|text| text == "log" || text == "summary") {
+        if remaining_copy_count > 0 && path.extension().is_some_and(|text| text == "log" || text == "summary")
+        {
             remaining_copy_count -= 1;
             fs::copy(path, target)?;
         } else {
@@ -36,7 +37,8 @@ fn link_store(source: &Path, destination: &Path) -> Result<()> {
 
 /// `directory` holds a store, or is empty. It is left unchanged.
 pub fn measure_hubs(directory: &Path, hub_core_count: usize, load: &SmallPushOptions) -> Result<Value> {
-    let cluster_directory = tempfile::tempdir_in(directory.parent().context("the store has no parent directory")?)?;
+    let cluster_directory =
+        tempfile::tempdir_in(directory.parent().context("the store has no parent directory")?)?;
     for number in 1..=HUB_COUNT {
         link_store(directory, &cluster_directory.path().join(format!("hub-{number}.data")))?;
     }
@@ -47,7 +49,13 @@ pub fn measure_hubs(directory: &Path, hub_core_count: usize, load: &SmallPushOpt
     let reports = run_small_pushes(&ClientConfig::load(&cluster.get_client_config())?, load)?;
     let to_row = |report: &weir_bench::small_push::SmallPushReport| {
         let latency = &report.acknowledgement_ms;
-        json!([report.offered_per_second, report.acknowledged_per_second, latency.p50, latency.p99, latency.max])
+        json!([
+            report.offered_per_second,
+            report.acknowledged_per_second,
+            latency.p50,
+            latency.p99,
+            latency.max
+        ])
     };
     ensure!(reports.iter().all(|report| report.failure_count == 0), "a push failed");
     let loaded_rss_mb = read_anonymous_megabytes(&get_first_hub(&cluster)?)?;
@@ -73,7 +81,8 @@ fn measure_restart(cluster: &LocalCluster, is_cold: bool) -> Result<Value> {
     let status = cluster.run_command(&["status"])?;
     for index in 0..if is_cold { HUB_COUNT } else { 1 } {
         let hub = &status["hubs"][index];
-        let pid = hub["pid"].as_i64().and_then(|pid| Pid::from_raw(pid as i32)).context("the hub has no pid")?;
+        let pid =
+            hub["pid"].as_i64().and_then(|pid| Pid::from_raw(pid as i32)).context("the hub has no pid")?;
         kill_process(pid, Signal::KILL)?;
         let deadline = Instant::now() + std::time::Duration::from_secs(30);
         while cluster.run_command(&["status"])?["hubs"][index]["state"] != "stopped" {

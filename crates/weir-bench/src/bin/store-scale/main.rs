@@ -76,7 +76,9 @@ fn main() -> Result<()> {
     let report = match command {
         Command::Build { manifests } => history::build_store(&directory, manifests)?,
         Command::Query { cold } => queries::measure_queries(&directory, cold)?,
-        Command::Hubs { hub_cores, load } => hubs::measure_hubs(&directory.canonicalize()?, hub_cores, &load)?,
+        Command::Hubs { hub_cores, load } => {
+            hubs::measure_hubs(&directory.canonicalize()?, hub_cores, &load)?
+        }
         Command::Ingest { blobs, blob_bytes } => writes::measure_ingest(&directory, blobs, blob_bytes)?,
         Command::Flush { pushes, no_prewrite } => writes::measure_flushes(&directory, pushes, !no_prewrite)?,
         Command::Feed { batches, base_cache_bytes } => {
