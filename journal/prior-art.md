@@ -40,7 +40,7 @@ data is ready. Its repair gives up after a fixed number of attempts, and its che
 | Fossil | Wake waiters by the id that arrived | The deferred set is indexed by missing reference |
 | git | Completeness by induction | A manifest is visible when its direct references are closed, so nothing is walked |
 | git | Generation numbers; recursive merge bases | Merges |
-| Mercurial | Bounded chains | 64 baselines, 32 blob deltas |
+| Mercurial | Bounded chains | 64 baselines, 8 blob deltas |
 | Mononoke | Acknowledge at a quorum, repair the rest | Two hubs, then catch-up by version vector |
 
 ## What we rejected

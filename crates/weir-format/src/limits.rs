@@ -35,7 +35,7 @@ pub const MAX_TIME_MICROSECONDS: i64 = 253_370_764_800_000_000;
 /// The longest baseline chain that a writer makes. Readers take any length.
 pub const MAX_BASELINE_CHAIN_LENGTH: usize = 64;
 /// The longest chain of blob deltas that a store reads through.
-pub const MAX_DELTA_CHAIN_LENGTH: usize = 32;
+pub const MAX_DELTA_CHAIN_LENGTH: usize = 8;
 /// The number of records in a page of a list, unless the request sets `limit`.
 pub const DEFAULT_PAGE_SIZE: usize = 1000;
 /// The most records in a page of a list. A larger `limit` means this one.

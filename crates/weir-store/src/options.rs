@@ -11,7 +11,7 @@ pub struct StoreOptions {
     pub max_segment_bytes: u32,
     /// Recent batches kept in memory, so that forwarding them reads no file.
     pub batch_cache_bytes: usize,
-    /// The content of recent delta results and bases, so that verifying the next delta reads no chain.
+    /// The decompressed blobs at which popular delta chains start.
     pub base_cache_bytes: usize,
     /// References that the gate checks in one [`crate::StoreWriter::promote`] call.
     pub promotion_step_size: usize,
@@ -39,7 +39,7 @@ impl StoreOptions {
             checkpoint_entry_count: 16 << 10,
             max_prewritten_bytes: 4 << 20,
             batch_cache_bytes: 256 << 10,
-            base_cache_bytes: 4 << 20,
+            base_cache_bytes: 6 << 20,
             scrub_step_bytes: 1 << 20,
             ..Self::for_hub()
         }

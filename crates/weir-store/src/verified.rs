@@ -123,26 +123,23 @@ impl Verifier<'_> {
             self.add_earlier_record(record);
             return Ok(artifact);
         };
-        let (base_content, base_depth) = self.load_base(base_id)?;
-        let artifact = record.decode(&base_content)?;
+        // The hash of the result covers the whole chain, so the base needs no hash of its own.
+        let (artifact, depth) = match self.reconstruct(record.clone()) {
+            Err(StoreError::Damaged(_)) => return Err(self.explain_failure(record, base_id)),
+            result => result?,
+        };
         let presence = self.store.get_presence(record.reference())?;
         // The index ignores a delta for an artifact that it has.
         let is_new = presence == Presence::Absent && !self.earlier_records.contains_key(&record.id);
-        let needs_whole_copy =
-            presence == Presence::Damaged || (is_new && base_depth >= MAX_DELTA_CHAIN_LENGTH);
-        let depth = if needs_whole_copy && self.whole_copy_bytes < MAX_WHOLE_COPY_BYTES {
+        let needs_whole_copy = presence == Presence::Damaged || (is_new && depth > MAX_DELTA_CHAIN_LENGTH);
+        if needs_whole_copy && self.whole_copy_bytes < MAX_WHOLE_COPY_BYTES {
             let copy = Record::from_artifact(&artifact);
             self.add_earlier_record(&copy);
             self.whole_copy_bytes += copy.get_encoded_length();
             self.whole_copies.push(copy);
-            0
         } else if is_new {
             self.add_earlier_record(record);
-            base_depth + 1
-        } else {
-            return Ok(artifact);
-        };
-        self.store.shared.base_cache.lock().insert(record.id, artifact.content().clone(), depth);
+        }
         Ok(artifact)
     }
 
@@ -152,40 +149,31 @@ impl Verifier<'_> {
         }
     }
 
-    /// Returns the content of a base, and the length of its delta chain.
-    fn load_base(&self, id: Id) -> Result<(Bytes, usize), StoreError> {
-        let cache = &self.store.shared.base_cache;
-        let cached = cache.lock().get(id);
-        // The cache also holds blobs that were verified and never appended.
-        if let Some(cached) = cached
-            && (self.earlier_records.contains_key(&id)
-                || matches!(
-                    self.store.get_presence(Reference::blob(id))?,
-                    Presence::Staged | Presence::Durable
-                ))
-        {
-            return Ok(cached);
-        }
-        let load_record = |reference: Reference| match self.earlier_records.get(&reference.id) {
+    fn load_record(&self, reference: Reference) -> Result<Option<Record>, StoreError> {
+        match self.earlier_records.get(&reference.id) {
             Some(record) => Ok(Some(record.clone())),
             None => self.store.load_record(reference),
-        };
-        let result = load_record(Reference::blob(id))
-            .and_then(|record| reconstruct_artifact(record.ok_or(StoreError::MissingBase(id))?, load_record));
-        match result {
-            Ok((artifact, depth)) => {
-                // A raw record's content is a slice of its batch, which the cache must not keep alive.
-                let content = artifact.content();
-                let content = if depth == 0 { Bytes::copy_from_slice(content) } else { content.clone() };
-                cache.lock().insert(id, content.clone(), depth);
-                Ok((content, depth))
+        }
+    }
+
+    fn reconstruct(&self, record: Record) -> Result<(Artifact, usize), StoreError> {
+        reconstruct_artifact(record, Some(&self.store.shared.base_cache), |base| self.load_record(base))
+    }
+
+    /// Tells an invalid `delta` from a base that is absent or damaged here.
+    fn explain_failure(&self, delta: &Record, base_id: Id) -> StoreError {
+        let base = self.load_record(Reference::blob(base_id));
+        match base.and_then(|base| self.reconstruct(base.ok_or(StoreError::MissingBase(base_id))?)) {
+            // The delta is valid if its base arrived or was repaired since the failure, and the caller tries again.
+            Ok((base, _)) => {
+                delta.decode(base.content()).map_or_else(Into::into, |_| StoreError::MissingBase(base_id))
             }
             Err(StoreError::Damaged(damaged_link)) => {
                 // This read records the damage, so that it is repaired.
                 let _ = self.store.read_artifact(damaged_link);
-                Err(StoreError::MissingBase(id))
+                StoreError::MissingBase(base_id)
             }
-            Err(error) => Err(error),
+            Err(error) => error,
         }
     }
 }

@@ -93,7 +93,7 @@ impl LogVerifier {
             segments.read_record(reference, Part::Log, *extent)
         };
         let result = load_record(reference)
-            .and_then(|record| reconstruct_artifact(record, |base| load_record(base).map(Some)));
+            .and_then(|record| reconstruct_artifact(record, None, |base| load_record(base).map(Some)));
         match result {
             Err(StoreError::Damaged(_)) => Ok(false),
             result => result.map(|_| true),

@@ -1,6 +1,6 @@
 //! Measures the CPU time that a leaf spends on its feed, by replaying a stopped node's log into a new store.
 //!
-//! The small lane's batches are timed. The bulk lane, which holds the initial tree, is loaded first.
+//! The batches before the first blob delta, which hold the initial tree, are not timed.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::Parser;
 use rustix::time::{ClockId, clock_gettime};
-use weir_format::{Batch, Kind, Lane};
+use weir_format::{Batch, Kind};
 use weir_store::disk::FileDisk;
 use weir_store::{Arrival, Store, StoreOptions, StoreWriter};
 
@@ -28,26 +28,31 @@ struct Arguments {
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let source = open_store(&arguments.store_directory, StoreOptions::for_hub())?;
-    let (bulk, small): (Vec<Batch>, Vec<Batch>) =
-        read_batches(source.store())?.into_iter().partition(|batch| batch.origin.lane() == Lane::Bulk);
+    let batches = read_batches(source.store())?;
+    let has_delta = |batch: &Batch| {
+        batch.parse_records().is_ok_and(|records| records.iter().any(|record| record.base().is_some()))
+    };
+    let (initial, pushes) =
+        batches.split_at(batches.iter().position(has_delta).context("the store has no blob delta")?);
     let mut options = StoreOptions::for_leaf();
     options.base_cache_bytes = arguments.base_cache_bytes.unwrap_or(options.base_cache_bytes);
     let directory = tempfile::tempdir()?;
     let open_leaf = |index: usize| open_store(&directory.path().join(index.to_string()), options.clone());
     let mut leaves: Vec<StoreWriter> = (0..arguments.leaves).map(open_leaf).collect::<Result<_>>()?;
-    replay_batches(&mut leaves, &bulk)?;
-    let [verify, store] = replay_batches(&mut leaves, &small)?;
+    replay_batches(&mut leaves, initial)?;
+    let [verify, store] = replay_batches(&mut leaves, pushes)?;
 
-    let records: Vec<_> = small.iter().map(Batch::parse_records).collect::<Result<Vec<_>, _>>()?.concat();
+    let records: Vec<_> = pushes.iter().map(Batch::parse_records).collect::<Result<Vec<_>, _>>()?.concat();
     let push_count = records.iter().filter(|record| record.kind == Kind::Manifest).count() as f64;
     let blobs = || records.iter().filter(|record| record.kind == Kind::Blob);
-    let to_microseconds = |total: Duration| (total.as_secs_f64() * 1e6 / push_count / leaves.len() as f64).round();
+    let to_microseconds =
+        |total: Duration| (total.as_secs_f64() * 1e6 / push_count / leaves.len() as f64).round();
     let report = serde_json::json!({
         "push_count": push_count,
         "per_push": {
             "blob_count": blobs().count() as f64 / push_count,
             "blob_content_bytes": blobs().map(|record| f64::from(record.content_length)).sum::<f64>() / push_count,
-            "feed_bytes": small.iter().map(|batch| batch.body.len() as f64).sum::<f64>() / push_count,
+            "feed_bytes": pushes.iter().map(|batch| batch.body.len() as f64).sum::<f64>() / push_count,
             "verify_microseconds": to_microseconds(verify),
             "store_microseconds": to_microseconds(store),
         },

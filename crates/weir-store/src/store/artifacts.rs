@@ -136,7 +136,10 @@ impl Store {
 
     fn reconstruct(&self, record: Option<Record>) -> Result<Option<LoadedArtifact>, StoreError> {
         let Some(record) = record else { return Ok(None) };
-        let (artifact, depth) = reconstruct_artifact(record.clone(), |base| self.load_record(base))?;
+        let (artifact, depth) =
+            reconstruct_artifact(record.clone(), Some(&self.shared.base_cache), |base| {
+                self.load_record(base)
+            })?;
         Ok(Some(LoadedArtifact { artifact, record, depth }))
     }
 }

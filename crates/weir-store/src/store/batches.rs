@@ -102,12 +102,13 @@ impl Store {
     /// Keeps the intact records, and replaces each other one with a whole record of its artifact.
     fn rebuild_body(&self, summaries: &[RecordSummary]) -> Result<Bytes, StoreError> {
         let load_record = |summary: &RecordSummary| -> Result<Record, StoreError> {
-            let original =
-                self.shared.segments.read_record(summary.reference, Part::Log, summary.extent).and_then(
-                    |record| {
-                        reconstruct_artifact(record.clone(), |base| self.load_record(base)).map(|_| record)
-                    },
-                );
+            let original = self
+                .shared
+                .segments
+                .read_record(summary.reference, Part::Log, summary.extent)
+                .and_then(|record| {
+                    reconstruct_artifact(record.clone(), None, |base| self.load_record(base)).map(|_| record)
+                });
             original.or_else(|_| {
                 self.read_whole_record(summary.reference)?.ok_or(StoreError::Damaged(summary.reference))
             })

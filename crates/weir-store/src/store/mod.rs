@@ -1,7 +1,6 @@
 //! The read handle, and the state that it shares with the writer.
 
 mod artifacts;
-mod base_cache;
 mod batches;
 mod deferred;
 mod visible;
@@ -17,8 +16,8 @@ use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
 use weir_format::{Origin, Record, Reference, VersionVector};
 
-use self::base_cache::BaseCache;
 use self::batches::BatchCache;
+use crate::chain::BaseCache;
 use crate::checkpoint::{CHECKPOINT_NAME, Ledger};
 use crate::gate::Gate;
 use crate::index::{Layers, Memtable, Table};
@@ -45,7 +44,7 @@ pub(crate) struct Shared {
     /// The records that are appended and not yet published. A whole record replaces a delta.
     pub staged_records: RwLock<HashMap<Reference, Record>>,
     pub batch_cache: RwLock<BatchCache>,
-    pub base_cache: Mutex<BaseCache>,
+    pub base_cache: BaseCache,
     pub is_disk_full: AtomicBool,
     failure: OnceLock<String>,
 }
@@ -67,7 +66,7 @@ impl Store {
             state: RwLock::new(state),
             staged_records: RwLock::default(),
             batch_cache: RwLock::new(BatchCache::new(options.batch_cache_bytes)),
-            base_cache: Mutex::new(BaseCache::new(options.base_cache_bytes)),
+            base_cache: BaseCache::new(options.base_cache_bytes),
             is_disk_full: AtomicBool::new(false),
             failure: OnceLock::new(),
             options,
