@@ -13,6 +13,8 @@ use crate::{Change, History, Result, Tree};
 const SKIP_EXTENSION: &str = "skip";
 /// How many parents of a merge are tried as its baseline. Each costs a diff.
 const MAX_CANDIDATE_PARENT_COUNT: usize = 16;
+/// The length at which the first attempt at each parent's diff gives up.
+const INITIAL_DIFF_LIMIT: usize = 64;
 /// The chain length that collapses aim to stay below. The rest of the limit is slack for the random draw.
 const TARGET_CHAIN_LENGTH: usize = 60;
 /// A full manifest is due when the deltas of a chain have this many times the entries of its full manifest.
@@ -52,19 +54,31 @@ impl Tree {
     /// Builds a manifest that has this tree's files, as a delta on a link of one of `parent_trees`.
     pub fn build_manifest(&self, mut header: ManifestHeader, parent_trees: &[Tree]) -> Result<Manifest> {
         header.extensions.remove(SKIP_EXTENSION);
-        let deltas = parent_trees.iter().map(|parent| (parent, parent.diff(self)));
-        let Some((parent, changes)) = deltas.min_by_key(|(_, changes)| changes.len()) else {
+        let Some((parent, changes)) = self.find_closest_tree(parent_trees) else {
             return self.build_full_manifest(header);
         };
         header.baseline = parent.id();
         let delta = Manifest::build(&header, changes.iter().map(Change::to_entry))?;
         let chain = parent.derive_tree(&delta).expect("the baseline is the parent");
-        let entry_counts: Vec<usize> = chain.layers().iter().map(Manifest::entry_count).collect();
+        let entry_counts: Vec<usize> = chain.layers().iter().map(|layer| layer.entry_count()).collect();
         match choose_collapse_length(&entry_counts, delta.id().get_prefix()) {
             1 => Ok(delta),
             length if length == entry_counts.len() => self.build_full_manifest(header),
             length => chain.collapse_layers(header, length),
         }
+    }
+
+    /// Returns the first of `trees` with the fewest changes to this tree, without computing the longer diffs in full.
+    fn find_closest_tree<'a>(&self, trees: &'a [Tree]) -> Option<(&'a Tree, Vec<Change>)> {
+        let first_limit = if trees.len() > 1 { INITIAL_DIFF_LIMIT } else { usize::MAX };
+        std::iter::successors(Some(first_limit), |limit| limit.checked_mul(8)).find_map(|mut limit| {
+            let deltas = trees.iter().filter_map(|tree| {
+                let changes = tree.diff_within(self, limit)?;
+                limit = changes.len();
+                Some((tree, changes))
+            });
+            deltas.min_by_key(|(_, changes)| changes.len())
+        })
     }
 
     fn build_full_manifest(&self, header: ManifestHeader) -> Result<Manifest> {

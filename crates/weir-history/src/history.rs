@@ -6,7 +6,7 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use weir_format::{Artifact, Id, Manifest, Reference};
 
-use crate::{Change, GraphNode, HistoryError, Repository, Result, Tree};
+use crate::{Change, GraphNode, HistoryError, Layer, Repository, Result, Tree};
 
 /// Holds the chains of a few trees of 600,000 files. Memory is used only as manifests are read.
 const DEFAULT_CACHE_BYTES: usize = 256 << 20;
@@ -39,6 +39,10 @@ impl History {
 
     /// Returns the manifest `id`, or fails with `NotVisible`.
     pub fn read_manifest(&self, id: Id) -> Result<Manifest> {
+        Ok(Manifest::clone(&*self.read_layer(id)?))
+    }
+
+    fn read_layer(&self, id: Id) -> Result<Layer> {
         // Only visible manifests are cached, and a visible manifest stays visible (P3).
         if let Some(manifest) = self.cache.lock().manifests.get(&id) {
             return Ok(manifest.clone());
@@ -47,8 +51,9 @@ impl History {
         let Artifact::Manifest(manifest) = self.repository.read_artifact(Reference::manifest(id))? else {
             return Err(HistoryError::Missing(Reference::manifest(id)));
         };
-        self.cache.lock().insert(manifest.clone());
-        Ok(manifest)
+        let layer = Layer::from(manifest);
+        self.cache.lock().insert(layer.clone());
+        Ok(layer)
     }
 
     /// Returns the tree of the visible manifest `id`, or the empty tree for `None`.
@@ -56,7 +61,7 @@ impl History {
         let mut layers = Vec::new();
         let mut next_id = id.into();
         while let Some(id) = next_id {
-            let manifest = self.read_manifest(id)?;
+            let manifest = self.read_layer(id)?;
             next_id = manifest.header().baseline;
             layers.push(manifest);
         }
@@ -74,13 +79,13 @@ impl History {
 }
 
 struct ManifestCache {
-    manifests: LruCache<Id, Manifest>,
+    manifests: LruCache<Id, Layer>,
     used_bytes: usize,
     capacity_bytes: usize,
 }
 
 impl ManifestCache {
-    fn insert(&mut self, manifest: Manifest) {
+    fn insert(&mut self, manifest: Layer) {
         let get_weight = |manifest: &Manifest| manifest.bytes().len() + CACHE_ENTRY_BYTES;
         let weight = get_weight(&manifest);
         if self.manifests.put(manifest.id(), manifest).is_none() {

@@ -41,4 +41,4 @@ pub use patch::{get_git_mode, quote_path, write_patch};
 pub use repository::{GraphNode, RecordSink, Repository};
 pub use store::StoreSink;
 pub use text::has_conflict_markers;
-pub use tree::{Change, Tree, iterate_ancestors};
+pub use tree::{Change, Layer, Tree, iterate_ancestors};

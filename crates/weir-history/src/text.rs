@@ -44,6 +44,8 @@ pub(crate) fn diff_lines(old: &[&[u8]], new: &[&[u8]]) -> Vec<Hunk> {
 pub(crate) struct MergedText {
     pub content: Vec<u8>,
     pub has_conflicts: bool,
+    /// The lines that each side removed or added.
+    pub changed_line_counts: [usize; 2],
 }
 
 /// Merges the changes from `base` to each of `sides`. Different changes that overlap or touch are a conflict.
@@ -51,7 +53,11 @@ pub(crate) fn merge_text(base: &[u8], sides: [&[u8]; 2]) -> MergedText {
     let base_lines = split_lines(base);
     let side_lines = sides.map(split_lines);
     let mut hunks = side_lines.each_ref().map(|lines| diff_lines(&base_lines, lines).into_iter().peekable());
-    let mut merged = MergedText { content: Vec::with_capacity(base.len()), has_conflicts: false };
+    let mut merged = MergedText {
+        content: Vec::with_capacity(base.len()),
+        has_conflicts: false,
+        changed_line_counts: [0; 2],
+    };
     let mut base_position = 0;
     while let Some(start) = hunks.iter_mut().filter_map(|hunks| Some(hunks.peek()?.old.start)).min() {
         // Grow a region of the base until no hunk touches its end. Each side's hunks in it become one.
@@ -61,6 +67,7 @@ pub(crate) fn merge_text(base: &[u8], sides: [&[u8]; 2]) -> MergedText {
             (0..2).find_map(|side| Some((side, hunks[side].next_if(|hunk| hunk.old.start <= end)?)))
         {
             end = end.max(hunk.old.end);
+            merged.changed_line_counts[side] += hunk.old.len() + hunk.new.len();
             joined[side] = Some(match joined[side].take() {
                 Some(first) => {
                     Hunk { old: first.old.start..hunk.old.end, new: first.new.start..hunk.new.end }

@@ -105,7 +105,7 @@ impl Manifest {
 
     /// Returns the index of the first entry whose path is not less than `path`.
     pub fn find_lower_bound(&self, path: &[u8]) -> usize {
-        self.0.entry_offsets.partition_point(|&offset| self.read_entry(offset).path < path)
+        self.0.entry_offsets.partition_point(|&offset| self.read_path(offset) < path)
     }
 
     /// Returns this manifest's own entry for `path`. The baseline is not consulted.
@@ -120,6 +120,15 @@ impl Manifest {
         let baseline = baseline.filter(|baseline| !parents.contains(baseline));
         let manifests = parents.iter().copied().chain(baseline).map(Reference::manifest);
         manifests.chain(self.entries().filter_map(|entry| Some(entry.file?.content)))
+    }
+
+    /// Reads the path of an entry, without the rest of it if its length is one byte. Searches spend their time here.
+    #[inline]
+    fn read_path(&self, offset: u32) -> &[u8] {
+        match &self.0.bytes[offset as usize..] {
+            [length @ ..0x80, rest @ ..] => &rest[..usize::from(*length)],
+            _ => self.read_entry(offset).path,
+        }
     }
 
     #[inline]

@@ -1,14 +1,10 @@
 //! The three-way merge of one file's presence, mode and content.
 
-use std::collections::HashMap;
-
-use bytes::Bytes;
-use weir_format::limits::MAX_TEXT_MERGE_BYTES;
-use weir_format::{FileState, Mode, Reference};
+use weir_format::{FileState, Mode};
 
 use super::ConflictKind;
-use crate::text::{is_binary, merge_text};
-use crate::{History, Result, hash_file};
+use super::content::{ContentInputs, ContentOutput};
+use crate::Result;
 
 /// What a merged tree holds at one path. A conflict always comes with a file.
 ///
@@ -32,87 +28,53 @@ impl Value {
     }
 }
 
-/// Merges files, and holds the merged content, most of which is never stored.
-pub(super) struct FileMerger<'a> {
-    history: &'a History,
-    merged_contents: HashMap<Reference, Bytes>,
+/// Merges two values. `merge_content` is called if both sides changed a file's content.
+pub(super) fn merge_values(
+    base: Value,
+    [left, right]: [Value; 2],
+    merge_content: impl FnOnce(ContentInputs) -> Result<Option<ContentOutput>>,
+) -> Result<Value> {
+    let merged = match (left.file, right.file) {
+        _ if left.file == right.file => left,
+        _ if left == base => return Ok(right),
+        _ if right == base => return Ok(left),
+        (Some(left), Some(right)) => merge_files(base, [left, right], merge_content)?,
+        (left, right) => Value { file: left.or(right), conflict: Some(ConflictKind::EditDelete) },
+    };
+    Ok(merged.inherit_conflict(left).inherit_conflict(right))
 }
 
-impl<'a> FileMerger<'a> {
-    pub fn new(history: &'a History) -> Self {
-        Self { history, merged_contents: HashMap::new() }
+fn merge_files(
+    base: Value,
+    [left, right]: [FileState; 2],
+    merge_content: impl FnOnce(ContentInputs) -> Result<Option<ContentOutput>>,
+) -> Result<Value> {
+    let keep_left = |kind| Ok(Value { file: Some(left), conflict: Some(kind) });
+    let is_symlink = left.mode == Mode::Symlink;
+    if is_symlink != (right.mode == Mode::Symlink) {
+        return keep_left(ConflictKind::Mode);
     }
-
-    /// Returns `content` if a merge of this `FileMerger` produced it.
-    pub fn get_merged_content(&self, content: Reference) -> Option<Bytes> {
-        self.merged_contents.get(&content).cloned()
-    }
-
-    /// Returns merged or stored content, unless it is over [`MAX_TEXT_MERGE_BYTES`].
-    pub fn read_content(&self, content: Reference) -> Result<Option<Bytes>> {
-        match self.get_merged_content(content) {
-            Some(bytes) => Ok(Some(bytes).filter(|bytes| bytes.len() <= MAX_TEXT_MERGE_BYTES)),
-            None => self.history.read_content(content, MAX_TEXT_MERGE_BYTES),
-        }
-    }
-
-    pub fn merge_values(&mut self, base: Value, [left, right]: [Value; 2]) -> Result<Value> {
-        let merged = match (left.file, right.file) {
-            _ if left.file == right.file => left,
-            _ if left == base => return Ok(right),
-            _ if right == base => return Ok(left),
-            (Some(left), Some(right)) => self.merge_files(base, [left, right])?,
-            (left, right) => Value { file: left.or(right), conflict: Some(ConflictKind::EditDelete) },
-        };
-        Ok(merged.inherit_conflict(left).inherit_conflict(right))
-    }
-
-    fn merge_files(&mut self, base: Value, [left, right]: [FileState; 2]) -> Result<Value> {
-        let keep_left = |kind| Ok(Value { file: Some(left), conflict: Some(kind) });
-        let is_symlink = left.mode == Mode::Symlink;
-        if is_symlink != (right.mode == Mode::Symlink) {
-            return keep_left(ConflictKind::Mode);
-        }
-        // A base of another type, or one that stands for two unmerged values, says nothing about either side.
-        let base_file = base.file.filter(|file| (file.mode == Mode::Symlink) == is_symlink);
-        let base_file = base_file.filter(|_| base.conflict != Some(ConflictKind::Mode));
-        let mode = merge_scalars(base_file.map(|file| file.mode), [left.mode, right.mode]);
-        let mut conflict = mode.is_none().then_some(ConflictKind::Mode);
-        let is_base_merged = !matches!(base.conflict, Some(ConflictKind::Symlink | ConflictKind::Binary));
-        let base_content = base_file.filter(|_| is_base_merged).map(|file| file.content);
-        let content = match merge_scalars(base_content, [left.content, right.content]) {
-            Some(content) => content,
-            None if is_symlink => return keep_left(ConflictKind::Symlink),
-            None => {
-                let Some([base_text, left_text, right_text]) =
-                    self.read_texts([base_content, Some(left.content), Some(right.content)])?
-                else {
-                    return keep_left(ConflictKind::Binary);
-                };
-                let merged = merge_text(&base_text, [&left_text, &right_text]);
-                if merged.has_conflicts {
-                    conflict =
-                        Some(if base.file.is_some() { ConflictKind::Content } else { ConflictKind::AddAdd });
-                }
-                let content = hash_file(merged.content.as_slice())?;
-                self.merged_contents.insert(content, merged.content.into());
-                content
+    // A base of another type, or one that stands for two unmerged values, says nothing about either side.
+    let base_file = base.file.filter(|file| (file.mode == Mode::Symlink) == is_symlink);
+    let base_file = base_file.filter(|_| base.conflict != Some(ConflictKind::Mode));
+    let mode = merge_scalars(base_file.map(|file| file.mode), [left.mode, right.mode]);
+    let mut conflict = mode.is_none().then_some(ConflictKind::Mode);
+    let is_base_merged = !matches!(base.conflict, Some(ConflictKind::Symlink | ConflictKind::Binary));
+    let base_content = base_file.filter(|_| is_base_merged).map(|file| file.content);
+    let inputs = ContentInputs { base: base_content, sides: [left.content, right.content] };
+    let content = match merge_scalars(inputs.base, inputs.sides) {
+        Some(content) => content,
+        None if is_symlink => return keep_left(ConflictKind::Symlink),
+        None => {
+            let Some(output) = merge_content(inputs)? else { return keep_left(ConflictKind::Binary) };
+            if output.has_conflicts {
+                conflict =
+                    Some(if base.file.is_some() { ConflictKind::Content } else { ConflictKind::AddAdd });
             }
-        };
-        Ok(Value { file: Some(FileState { mode: mode.unwrap_or(left.mode), content }), conflict })
-    }
-
-    /// Returns the texts, with an empty one for `None`, unless one is binary or too large.
-    fn read_texts(&self, contents: [Option<Reference>; 3]) -> Result<Option<[Bytes; 3]>> {
-        let mut texts = [const { Bytes::new() }; 3];
-        for (text, content) in texts.iter_mut().zip(contents) {
-            match content.map_or(Ok(Some(Bytes::new())), |content| self.read_content(content))? {
-                Some(bytes) if !is_binary(&bytes) => *text = bytes,
-                _ => return Ok(None),
-            }
+            output.content
         }
-        Ok(Some(texts))
-    }
+    };
+    Ok(Value { file: Some(FileState { mode: mode.unwrap_or(left.mode), content }), conflict })
 }
 
 /// Returns the merged value, unless both sides changed it differently.

@@ -2,6 +2,7 @@
 
 mod backoff;
 mod conflict;
+mod content;
 mod file;
 mod output;
 mod rename;
@@ -59,20 +60,8 @@ impl History {
         let MergeRequest { ours, others, keep_all_parents } = request;
         let mut merger = Merger::new(self);
         let heads = merger.ancestry.find_independent_heads(&[&[ours], others].concat())?;
-        let ours_node = merger.load_node(&[ours])?;
-        let root = merger.load_node(&heads)?;
-        let mut tree = merger.evaluate_changes(ours_node, root)?;
-        if !tree.conflicts.is_empty() && heads.contains(&ours) {
-            // The order by id decides whether the merge is clean. Conflicts must show `ours` as ours.
-            let their_heads: Vec<Id> = heads.iter().copied().filter(|&head| head != ours).collect();
-            let their_node = merger.load_node(&their_heads)?;
-            let root = merger.join_nodes([ours_node, their_node], None);
-            let reordered = merger.evaluate_changes(ours_node, root)?;
-            if !reordered.conflicts.is_empty() {
-                tree = reordered;
-            }
-        }
-        merger.write_contents(&tree, &heads, sink)?;
+        let tree = merge_heads(&mut merger, ours, &heads)?;
+        merger.write_contents(&tree, sink)?;
 
         let mut parents = BTreeSet::from_iter(heads);
         if keep_all_parents {
@@ -135,11 +124,33 @@ impl History {
         let parent_node = merger.load_node(&mainline)?;
         let root = merger.join_nodes([ours_node, parent_node], Some(base));
         let tree = merger.evaluate_changes(ours_node, root)?;
-        merger.write_contents(&tree, &[ours], sink)?;
+        merger.write_contents(&tree, sink)?;
         Ok(tree)
     }
 
     fn read_manifests<'a>(&self, ids: impl IntoIterator<Item = &'a Id>) -> Result<Vec<Manifest>> {
         ids.into_iter().map(|&id| self.read_manifest(id)).collect()
     }
+}
+
+/// Merges the independent `heads` into changes to `ours`.
+///
+/// The order by id decides whether a merge is clean, so that it is the same for everyone. Conflicts must show `ours`
+/// as ours, which takes a second evaluation, except for two heads: their merge is symmetric.
+fn merge_heads(merger: &mut Merger<'_>, ours: Id, heads: &[Id]) -> Result<TreeMerge> {
+    let ours_node = merger.load_node(&[ours])?;
+    let their_heads: Vec<Id> = heads.iter().copied().filter(|&head| head != ours).collect();
+    let mut sorted_merge = None;
+    if heads.len() != 2 || their_heads.len() == 2 {
+        let root = merger.load_node(heads)?;
+        let tree = merger.evaluate_changes(ours_node, root)?;
+        if tree.conflicts.is_empty() || their_heads.len() == heads.len() || heads[0] == ours {
+            return Ok(tree);
+        }
+        sorted_merge = Some(tree);
+    }
+    let their_node = merger.load_node(&their_heads)?;
+    let root = merger.join_nodes([ours_node, their_node], None);
+    let tree = merger.evaluate_changes(ours_node, root)?;
+    Ok(sorted_merge.filter(|_| tree.conflicts.is_empty()).unwrap_or(tree))
 }

@@ -2,25 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use weir_format::delta::encode_delta;
+use weir_format::FileState;
 use weir_format::limits::MAX_PATH_COMPONENT_BYTES;
-use weir_format::{FileState, Id, Kind};
 
 use super::virtual_tree::{Merger, NodeIndex};
 use super::{Conflict, ConflictKind, TreeMerge};
 use crate::tree::iterate_ancestors;
 use crate::{Change, RecordSink, Result, Tree};
 
-/// How many heads' versions of a merged file are tried as its delta base.
-const MAX_DELTA_CANDIDATE_COUNT: usize = 4;
-
 impl Merger<'_> {
     /// Evaluates `root` at every path where it can differ from the real tree `ours`.
     pub(super) fn evaluate_changes(&mut self, ours: NodeIndex, root: NodeIndex) -> Result<TreeMerge> {
         let mut draft = Draft { ours: self.get_first_tree(ours).clone(), changes: BTreeMap::new() };
+        self.prepare_contents(root)?;
         let mut conflicts = BTreeMap::new();
-        for path in self.list_differing_paths([ours, root]) {
-            let (old, value) = (self.resolve_path(ours, &path)?.file, self.resolve_path(root, &path)?);
+        for path in self.list_changeable_paths(ours, root).iter() {
+            let (old, value) = (self.resolve_path(ours, path)?.file, self.resolve_path(root, path)?);
             if old != value.file {
                 draft.changes.insert(path.to_vec(), (old, value.file));
             }
@@ -37,35 +34,9 @@ impl Merger<'_> {
         })
     }
 
-    /// Sends the content that the merge created to `sink`, each as a delta on the closest version among `heads`.
-    pub(super) fn write_contents(
-        &mut self,
-        tree: &TreeMerge,
-        heads: &[Id],
-        sink: &dyn RecordSink,
-    ) -> Result<()> {
-        for Change { path, new, .. } in &tree.changes {
-            let Some(content) = new.and_then(|file| self.files.get_merged_content(file.content)) else {
-                continue;
-            };
-            let mut candidates = Vec::new();
-            for &head in heads.iter().take(MAX_DELTA_CANDIDATE_COUNT) {
-                let node = self.load_node(&[head])?;
-                if let Some(FileState { content: version, .. }) = self.get_first_tree(node).find_file(path) {
-                    let delta_length = match version.kind {
-                        Kind::Blob => encode_delta(&self.history.read_blob(version.id)?, &content).len(),
-                        _ => content.len(),
-                    };
-                    candidates.push((delta_length, version));
-                }
-            }
-            self.history.write_content(
-                content,
-                candidates.into_iter().min().map(|(_, version)| version),
-                sink,
-            )?;
-        }
-        Ok(())
+    /// Sends the content that the merge created for `tree` to `sink`.
+    pub(super) fn write_contents(&self, tree: &TreeMerge, sink: &dyn RecordSink) -> Result<()> {
+        self.contents.write_contents(tree.changes.iter().filter_map(|change| Some(change.new?.content)), sink)
     }
 }
 

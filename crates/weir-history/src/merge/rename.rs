@@ -104,7 +104,7 @@ impl Merger<'_> {
         pairing.sources.retain(|path, file| changed_sources.contains(path) && is_comparable(file));
         pairing.targets.retain(|_, file| is_comparable(file));
         pairing.match_similar_files(|content| {
-            Ok(Signature::new(&self.files.read_content(content)?.unwrap_or_default()))
+            Ok(Signature::new(&self.contents.read_content(content)?.unwrap_or_default()))
         })?;
         pairing.renames.retain(|source, _| changed_sources.contains(source));
         Ok(pairing.renames)

@@ -9,7 +9,8 @@ use std::rc::Rc;
 
 use weir_format::Id;
 
-use super::file::{FileMerger, Value};
+use super::content::ContentMerger;
+use super::file::{Value, merge_values};
 use super::rename::RenameEffect;
 use crate::graph::Ancestry;
 use crate::{History, Result, Tree};
@@ -23,9 +24,9 @@ pub(super) type PathSet = BTreeSet<Rc<[u8]>>;
 
 /// The state of one merge.
 pub(super) struct Merger<'a> {
-    pub history: &'a History,
+    history: &'a History,
     pub ancestry: Ancestry<'a>,
-    pub files: FileMerger<'a>,
+    pub contents: ContentMerger<'a>,
     nodes: Vec<Node>,
     node_indexes: HashMap<Vec<Id>, NodeIndex>,
 }
@@ -46,8 +47,8 @@ struct Node {
 
 impl<'a> Merger<'a> {
     pub fn new(history: &'a History) -> Self {
-        let (ancestry, files) = (Ancestry::new(history), FileMerger::new(history));
-        Self { history, ancestry, files, nodes: Vec::new(), node_indexes: HashMap::new() }
+        let (ancestry, contents) = (Ancestry::new(history), ContentMerger::new(history));
+        Self { history, ancestry, contents, nodes: Vec::new(), node_indexes: HashMap::new() }
     }
 
     /// Returns the merge of the sorted, independent `heads`. It is a balanced tree of two-way merges.
@@ -82,6 +83,14 @@ impl<'a> Merger<'a> {
             ..Node::default()
         });
         self.nodes.len() - 1
+    }
+
+    /// Returns every path on which `root` can differ from the real tree `ours`.
+    pub fn list_changeable_paths(&mut self, ours: NodeIndex, root: NodeIndex) -> Rc<PathSet> {
+        match self.nodes[root].heads.contains(&self.nodes[ours].heads[0]) {
+            true => self.nodes[root].differing_paths.clone(),
+            false => Rc::new(self.list_differing_paths([ours, root])),
+        }
     }
 
     /// Returns every path on which the two nodes can differ.
@@ -141,6 +150,28 @@ impl<'a> Merger<'a> {
         Ok(is_present)
     }
 
+    /// Runs the line merges of the node's own sides in parallel, ahead of [`Merger::resolve_path`].
+    pub fn prepare_contents(&mut self, index: NodeIndex) -> Result<()> {
+        let Some(sides @ [left, right]) = self.nodes[index].sides else { return Ok(()) };
+        sides.into_iter().try_for_each(|side| self.prepare_contents(side))?;
+        let mut jobs = Vec::new();
+        for path in self.nodes[index].differing_paths.clone().iter() {
+            let values = [self.resolve_path(left, path)?, self.resolve_path(right, path)?];
+            if values[0].file != values[1].file {
+                let base = self.load_base(index, sides)?;
+                merge_values(self.resolve_path(base, path)?, values, |inputs| {
+                    jobs.push(inputs);
+                    Ok(None)
+                })?;
+            }
+        }
+        self.contents.merge_contents(jobs)
+    }
+
+    fn merge_values(&mut self, base: Value, sides: [Value; 2]) -> Result<Value> {
+        merge_values(base, sides, |inputs| self.contents.merge_content(inputs))
+    }
+
     fn find_differing_sides(&self, index: NodeIndex, path: &Rc<[u8]>) -> Option<[NodeIndex; 2]> {
         self.nodes[index].sides.filter(|_| self.nodes[index].differing_paths.contains(path))
     }
@@ -154,13 +185,13 @@ impl<'a> Merger<'a> {
         let base = self.resolve_path(base_index, path)?;
         let is_edit_delete = (left.file.is_none() || right.file.is_none()) && left != base && right != base;
         if base.file.is_some() && !is_edit_delete {
-            return self.files.merge_values(base, [left, right]);
+            return self.merge_values(base, [left, right]);
         }
         if self.nodes[index].renames.is_none() {
             self.nodes[index].renames = Some(self.detect_renames(base_index, sides)?);
         }
         match self.nodes[index].renames.as_ref().and_then(|renames| renames.get(path)).cloned() {
-            None => self.files.merge_values(base, [left, right]),
+            None => self.merge_values(base, [left, right]),
             Some(RenameEffect::Source) => Ok(Value::from(None)),
             Some(RenameEffect::Target { source }) => {
                 let mut values = [left, right];
@@ -168,10 +199,10 @@ impl<'a> Merger<'a> {
                     *value = self.resolve_path(side, &source)?;
                 }
                 let base = self.resolve_path(base_index, &source)?;
-                self.files.merge_values(base, values)
+                self.merge_values(base, values)
             }
             Some(RenameEffect::Conflict(kind)) => {
-                let value = self.files.merge_values(base, [left, right])?;
+                let value = self.merge_values(base, [left, right])?;
                 Ok(Value { conflict: value.conflict.or(Some(kind)), ..value })
             }
         }

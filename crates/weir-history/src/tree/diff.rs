@@ -28,13 +28,19 @@ impl Tree {
     ///
     /// The cost is proportional to the entries above the newest link that both chains share.
     pub fn diff(&self, new: &Tree) -> Vec<Change> {
+        self.diff_within(new, usize::MAX).expect("no diff is longer than the limit")
+    }
+
+    /// As [`Tree::diff`], but gives up as soon as there are more than `max_count` changes.
+    pub(crate) fn diff_within(&self, new: &Tree, max_count: usize) -> Option<Vec<Change>> {
         let pairs = self.layers.iter().rev().zip(new.layers.iter().rev());
-        let shared_count = pairs.take_while(|(old_layer, new_layer)| old_layer == new_layer).count();
+        let shared_count =
+            pairs.take_while(|(old_layer, new_layer)| old_layer.id() == new_layer.id()).count();
         let [mut old_entries, mut new_entries] = [self, new]
             .map(|tree| Overlay::new(&tree.layers[..tree.layers.len() - shared_count], b"").peekable());
         let mut changes = Vec::new();
         let mut replaced_paths = ReplacedPaths::default();
-        loop {
+        while changes.len() <= max_count {
             let (path, order) = match (old_entries.peek(), new_entries.peek()) {
                 (None, None) => break,
                 (Some(old), None) => (old.path, Ordering::Less),
@@ -68,7 +74,7 @@ impl Tree {
             changes.sort_by(|left, right| left.path.cmp(&right.path));
             changes.dedup();
         }
-        changes
+        Some(changes).filter(|changes| changes.len() <= max_count)
     }
 }
 

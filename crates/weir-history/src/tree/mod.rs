@@ -1,6 +1,7 @@
 //! Trees, read in place from their baseline chains.
 
 mod diff;
+mod layer;
 mod overlay;
 
 use std::sync::Arc;
@@ -8,17 +9,19 @@ use std::sync::Arc;
 use weir_format::{Entry, FileState, Id, Manifest};
 
 pub use self::diff::Change;
+pub use self::layer::Layer;
+use self::layer::PathKeys;
 pub(crate) use self::overlay::Overlay;
 
 /// The files of one manifest. It holds the baseline chain and never materializes the list. Cloning is cheap.
 #[derive(Clone, Debug, Default)]
 pub struct Tree {
     /// The manifest, then its baseline, and so on.
-    layers: Arc<[Manifest]>,
+    layers: Arc<[Layer]>,
 }
 
 impl Tree {
-    pub(crate) fn from_layers(layers: Vec<Manifest>) -> Self {
+    pub(crate) fn from_layers(layers: Vec<Layer>) -> Self {
         Self { layers: layers.into() }
     }
 
@@ -29,22 +32,25 @@ impl Tree {
             Some(baseline) => self.layers.iter().position(|layer| layer.id() == baseline)?,
             None => self.layers.len(),
         };
-        Some(Self { layers: [manifest].into_iter().chain(&self.layers[baseline_index..]).cloned().collect() })
+        let kept_layers = self.layers[baseline_index..].iter().cloned();
+        Some(Self { layers: [Layer::from(manifest.clone())].into_iter().chain(kept_layers).collect() })
     }
 
     /// The id of the tree's manifest, or `None` for the empty tree.
     pub fn id(&self) -> Option<Id> {
-        self.layers.first().map(Manifest::id)
+        self.layers.first().map(|layer| layer.id())
     }
 
     /// The baseline chain, from the tree's own manifest to a full one.
-    pub fn layers(&self) -> &[Manifest] {
+    pub fn layers(&self) -> &[Layer] {
         &self.layers
     }
 
     /// Returns the file at exactly `path`.
     pub fn find_file(&self, path: &[u8]) -> Option<FileState> {
-        for layer in self.layers.iter() {
+        let (full_layer, deltas) = self.layers.split_last()?;
+        let keys = PathKeys::new(path);
+        for layer in deltas.iter().filter(|layer| layer.may_touch(&keys)) {
             let index = layer.find_lower_bound(path);
             match layer.get_entry(index) {
                 Some(entry) if entry.path == path => return entry.file,
@@ -53,7 +59,7 @@ impl Tree {
                 _ => {}
             }
         }
-        None
+        full_layer.find_entry(path)?.file
     }
 
     /// Iterates over all files, in byte order of their paths.
@@ -72,7 +78,11 @@ impl Tree {
     /// Iterates over the files at any depth below `directory`, which has no trailing slash.
     pub fn iterate_directory(&self, directory: &[u8]) -> impl Iterator<Item = (&[u8], FileState)> + use<'_> {
         let prefix = [directory, b"/"].concat();
-        let has_entries = self.layers.iter().any(|layer| iterate_below(layer, &prefix).next().is_some());
+        let keys = PathKeys::new(directory);
+        let has_entries = self.layers.iter().any(|layer| {
+            (layer.header().baseline.is_none() || layer.may_touch(&keys))
+                && iterate_below(layer, &prefix).next().is_some()
+        });
         Overlay::new(if has_entries { &self.layers } else { &[] }, &prefix)
             .take_while(move |entry| entry.path.starts_with(&prefix))
             .filter_map(|entry| Some((entry.path, entry.file?)))

@@ -4,9 +4,9 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 
-use weir_format::{FileState, Manifest};
+use weir_format::FileState;
 
-use super::{sets_descendant, sets_path};
+use super::{Layer, sets_descendant, sets_path};
 
 /// The combined effect of some layers on one path.
 #[derive(Clone, Copy)]
@@ -21,7 +21,7 @@ pub(crate) struct OverlayEntry<'a> {
 /// Yields each path that has an entry in some layer once, in byte order.
 pub(crate) struct Overlay<'a> {
     /// Newest first.
-    layers: &'a [Manifest],
+    layers: &'a [Layer],
     cursors: BinaryHeap<Reverse<Cursor<'a>>>,
     /// The set paths that are byte prefixes of the current path: each one's length, and the newest layer that
     /// sets it.
@@ -38,14 +38,14 @@ struct Cursor<'a> {
 }
 
 impl<'a> Cursor<'a> {
-    fn open(layers: &'a [Manifest], layer_index: usize, entry_index: usize) -> Option<Reverse<Self>> {
+    fn open(layers: &'a [Layer], layer_index: usize, entry_index: usize) -> Option<Reverse<Self>> {
         let entry = layers[layer_index].get_entry(entry_index)?;
         Some(Reverse(Self { path: entry.path, layer_index, entry_index, file: entry.file }))
     }
 }
 
 impl<'a> Overlay<'a> {
-    pub fn new(layers: &'a [Manifest], start_path: &[u8]) -> Self {
+    pub fn new(layers: &'a [Layer], start_path: &[u8]) -> Self {
         let cursors = (0..layers.len())
             .filter_map(|index| Cursor::open(layers, index, layers[index].find_lower_bound(start_path)))
             .collect();

@@ -103,6 +103,12 @@ fn generate_history(fixture: &Fixture, seed: u64, cases: &mut Vec<Case>) {
         }
         let merge = fixture.merge(ours, &[theirs]).tree;
         files = fixture.apply_changes(ours, &merge.changes);
+        let reversed = fixture.merge(theirs, &[ours]).tree;
+        assert_eq!(reversed.conflicts, merge.conflicts, "seed {seed}");
+        assert!(
+            !merge.conflicts.is_empty() || fixture.apply_changes(theirs, &reversed.changes) == files,
+            "seed {seed}"
+        );
         let result = fixture.commit_files(&[], &files);
         files.retain(|path, _| !path.contains(&b'~'));
         for Conflict { path, .. } in &merge.conflicts {

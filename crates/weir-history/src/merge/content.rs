@@ -1,0 +1,133 @@
+//! The line merges of one tree merge, and the content that they produce, most of which is never stored.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use bytes::Bytes;
+use weir_format::Reference;
+use weir_format::limits::MAX_TEXT_MERGE_BYTES;
+
+use crate::text::{is_binary, merge_text};
+use crate::{History, RecordSink, Result, hash_file};
+
+/// Starting a thread costs about as much as one file, so each thread gets at least this many.
+const MIN_FILES_PER_THREAD: usize = 4;
+const MAX_THREAD_COUNT: usize = 8;
+
+/// The inputs of a line merge. Without a base, the base is empty.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct ContentInputs {
+    pub base: Option<Reference>,
+    pub sides: [Reference; 2],
+}
+
+/// The result of a line merge.
+#[derive(Clone, Copy)]
+pub(super) struct ContentOutput {
+    pub content: Reference,
+    pub has_conflicts: bool,
+}
+
+struct MergedContent {
+    bytes: Bytes,
+    /// The stored input that it differs from least.
+    delta_base: Reference,
+}
+
+pub(super) struct ContentMerger<'a> {
+    history: &'a History,
+    /// `None` if an input is binary or too large.
+    outputs: HashMap<ContentInputs, Option<ContentOutput>>,
+    merged_contents: HashMap<Reference, MergedContent>,
+}
+
+impl<'a> ContentMerger<'a> {
+    pub fn new(history: &'a History) -> Self {
+        Self { history, outputs: HashMap::new(), merged_contents: HashMap::new() }
+    }
+
+    /// Returns merged or stored content, unless it is over [`MAX_TEXT_MERGE_BYTES`].
+    pub fn read_content(&self, content: Reference) -> Result<Option<Bytes>> {
+        match self.merged_contents.get(&content) {
+            Some(merged) => {
+                Ok(Some(merged.bytes.clone()).filter(|bytes| bytes.len() <= MAX_TEXT_MERGE_BYTES))
+            }
+            None => self.history.read_content(content, MAX_TEXT_MERGE_BYTES),
+        }
+    }
+
+    /// Merges by line, unless an input is binary or too large.
+    pub fn merge_content(&mut self, inputs: ContentInputs) -> Result<Option<ContentOutput>> {
+        self.merge_contents(vec![inputs])?;
+        Ok(self.outputs[&inputs])
+    }
+
+    /// Runs the line merges that [`ContentMerger::merge_content`] will be asked for, in parallel.
+    pub fn merge_contents(&mut self, mut jobs: Vec<ContentInputs>) -> Result<()> {
+        jobs.retain(|inputs| !self.outputs.contains_key(inputs));
+        for (inputs, result) in map_in_parallel(&jobs, |&inputs| Ok((inputs, self.compute_merge(inputs)?)))? {
+            self.outputs.insert(inputs, result.as_ref().map(|(output, _)| *output));
+            self.merged_contents.extend(result.map(|(output, merged)| (output.content, merged)));
+        }
+        Ok(())
+    }
+
+    /// Sends those of `contents` that a merge produced to `sink`.
+    pub fn write_contents(
+        &self,
+        contents: impl Iterator<Item = Reference>,
+        sink: &dyn RecordSink,
+    ) -> Result<()> {
+        let jobs: Vec<_> = contents.filter_map(|content| self.merged_contents.get(&content)).collect();
+        map_in_parallel(&jobs, |merged| {
+            self.history.write_content(merged.bytes.clone(), Some(merged.delta_base), sink)
+        })?;
+        Ok(())
+    }
+
+    fn compute_merge(
+        &self,
+        ContentInputs { base, sides }: ContentInputs,
+    ) -> Result<Option<(ContentOutput, MergedContent)>> {
+        let mut texts = [const { Bytes::new() }; 3];
+        for (text, content) in texts.iter_mut().zip([base, Some(sides[0]), Some(sides[1])]) {
+            match content.map_or(Ok(Some(Bytes::new())), |content| self.read_content(content))? {
+                Some(bytes) if !is_binary(&bytes) => *text = bytes,
+                _ => return Ok(None),
+            }
+        }
+        let merged = merge_text(&texts[0], [&texts[1], &texts[2]]);
+        let closer_side = sides[usize::from(merged.changed_line_counts[1] > merged.changed_line_counts[0])];
+        let delta_base = self.merged_contents.get(&closer_side).map_or(closer_side, |side| side.delta_base);
+        let output = ContentOutput {
+            content: hash_file(merged.content.as_slice())?,
+            has_conflicts: merged.has_conflicts,
+        };
+        Ok(Some((output, MergedContent { bytes: merged.content.into(), delta_base })))
+    }
+}
+
+/// Returns the results in any order. The threads end with the call, since an idle leaf must stay small.
+fn map_in_parallel<T: Sync, U: Send>(
+    items: &[T],
+    function: impl Fn(&T) -> Result<U> + Sync,
+) -> Result<Vec<U>> {
+    let next_index = AtomicUsize::new(0);
+    let run_worker = || -> Result<Vec<U>> {
+        std::iter::from_fn(|| items.get(next_index.fetch_add(1, Ordering::Relaxed))).map(&function).collect()
+    };
+    let thread_count = match items.len() / MIN_FILES_PER_THREAD {
+        0 | 1 => return run_worker(),
+        count => count.min(MAX_THREAD_COUNT).min(std::thread::available_parallelism().map_or(1, usize::from)),
+    };
+    std::thread::scope(|scope| {
+        // If a thread cannot be started, the others do its share.
+        let spawn_worker = |_| std::thread::Builder::new().spawn_scoped(scope, run_worker).ok();
+        let workers: Vec<_> = (1..thread_count).filter_map(spawn_worker).collect();
+        let mut results = run_worker()?;
+        for worker in workers {
+            results.extend(worker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?);
+        }
+        Ok(results)
+    })
+}
