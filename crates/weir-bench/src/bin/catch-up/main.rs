@@ -23,7 +23,7 @@ use weir_sync::NodeState;
 use crate::history::{Agent, Shape, push_history};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(5);
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const BASELINE_DURATION: Duration = Duration::from_secs(2);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(300);
 /// Above the numbers of the agents that write the history.
@@ -83,6 +83,7 @@ fn main() -> Result<()> {
         push_count,
         benchmark.seed,
     ))?;
+    println!("{}", measure_clone(&benchmark.weir, &cluster.get_client_config(), directory.path())?);
     let pid = cluster.run_command(&["status"])?["hubs"][arguments.hubs - 1]["pid"].as_i64();
     let pid = pid.and_then(|pid| rustix::process::Pid::from_raw(pid as i32));
     pid.map(|pid| rustix::process::kill_process(pid, rustix::process::Signal::KILL)).transpose()?;
@@ -108,7 +109,7 @@ impl Benchmark {
             let start_time = Instant::now();
             let mut hub = self.spawn_hub()?;
             if is_interrupted {
-                self.wait_for_status(hub_index, |status| status.blob_count >= source.blob_count / 2)?;
+                self.wait_for_status(hub_index, |status| status.log_bytes >= source.log_bytes / 2)?;
                 drop(hub);
                 hub = self.spawn_hub()?;
             }
@@ -186,6 +187,18 @@ impl Benchmark {
             std::thread::sleep(POLL_INTERVAL);
         }
     }
+}
+
+/// Times a full clone, in which a leaf does the same work on one thread.
+fn measure_clone(weir: &Weir, client_config: &Path, directory: &Path) -> Result<Value> {
+    let start_time = Instant::now();
+    weir.run(
+        directory,
+        &["clone", &client_config.to_string_lossy(), "leaf", "--no-checkout", "--no-daemon"],
+    )?;
+    let seconds = start_time.elapsed().as_secs_f64();
+    remove_directory(&directory.join("leaf"))?;
+    Ok(json!({ "clone_seconds": (seconds * 100.0).round() / 100.0 }))
 }
 
 /// Removes `directory`, and waits until the file system has finished with it.
