@@ -1,31 +1,22 @@
 //! `commit` and `close`.
 
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 
 use serde_json::json;
 use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_format::{Id, ManifestHeader};
 use weir_history::RecordSink;
 use weir_store::HeadQuery;
-use weir_worktree::{CommitRequest, Description};
+use weir_worktree::CommitRequest;
 
 use super::diff::is_within;
+use super::intent::CommitIntent;
 use super::outcome::CommitOutcome;
 use super::revision::wait_for_revision;
 use super::status::{build_change_records, format_changes};
 use crate::arguments::{CloseArguments, CommitArguments};
 use crate::context::Context;
 use crate::leaf::Session;
-
-/// Returns the wall clock as a manifest's time.
-pub fn get_time_microseconds() -> i64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64
-}
-
-/// Describes a commit that the caller makes now.
-pub fn build_description<'a>(message: &'a str, context: &'a Context) -> Description<'a> {
-    Description { author: &context.environment.author, message, time_microseconds: get_time_microseconds() }
-}
 
 /// Runs `commit`.
 pub fn run_commit(arguments: &CommitArguments, session: &Session, context: &Context) -> ApiResult<()> {
@@ -40,8 +31,12 @@ pub fn run_commit(arguments: &CommitArguments, session: &Session, context: &Cont
         });
     }
     let result = select_message(arguments, session, context).and_then(|message| {
-        let description = build_description(&message, context);
-        let request = CommitRequest { description, branch: arguments.branch.as_deref(), paths: &paths };
+        let intent = CommitIntent::record(&message, session, context)?;
+        let request = CommitRequest {
+            description: intent.description,
+            branch: arguments.branch.as_deref(),
+            paths: &paths,
+        };
         session.use_tree(context, "Reading files", |tree, tree_context| tree.commit(tree_context, request))
     });
     let (id, changed_file_count) = match result {
@@ -163,13 +158,15 @@ fn write_closing_manifest(
     session: &Session,
     context: &Context,
 ) -> ApiResult<Id> {
+    let message = format!("Close {head_id:.12}");
+    let intent = CommitIntent::record(&message, session, context)?;
     let header = ManifestHeader {
         parents: vec![head_id],
         closed: true,
         branch,
         author: context.environment.author.clone(),
-        time_microseconds: get_time_microseconds(),
-        message: format!("Close {head_id:.12}"),
+        time_microseconds: intent.description.time_microseconds,
+        message: message.clone(),
         ..ManifestHeader::default()
     };
     let manifest = session.leaf.queries.history().build_manifest(header, Some(head_id), [])?;

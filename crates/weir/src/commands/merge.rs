@@ -10,7 +10,7 @@ use weir_store::HeadQuery;
 use weir_sync::Scope;
 use weir_worktree::{MergeCommit, MergeOutcome, MergeRequest, WorkingTree};
 
-use super::commit::build_description;
+use super::intent::CommitIntent;
 use super::outcome::CommitOutcome;
 use super::revision::{require_current_id, wait_for_revision};
 use super::status::require_clean_tree;
@@ -36,9 +36,10 @@ pub fn run_merge(arguments: &MergeArguments, session: &Session, context: &Contex
     }
     let start_time = Instant::now();
     let previous_id = session.get_current_id(context)?;
+    let intent = record_intent(arguments.message.as_deref(), session, context)?;
     let commit = match arguments.no_commit {
         true => MergeCommit::Pending,
-        false => select_merge_commit(arguments.message.as_deref(), context),
+        false => select_merge_commit(intent.as_ref()),
     };
     let request =
         MergeRequest { others: &others, keep_all_parents: arguments.all_heads, branch: None, commit };
@@ -73,7 +74,8 @@ pub fn run_land(arguments: &LandArguments, session: &Session, context: &Context)
     }
     let heads = wait_for_stable_heads(branch, session, context)?;
     let start_time = Instant::now();
-    let commit = select_merge_commit(arguments.message.as_deref(), context);
+    let intent = record_intent(arguments.message.as_deref(), session, context)?;
+    let commit = select_merge_commit(intent.as_ref());
     let request = MergeRequest { others: &heads, keep_all_parents: true, branch: Some(branch), commit };
     let outcome = run_with_history(session, context, |tree, tree_context| tree.merge(tree_context, request))?;
     finish_merge(outcome, "Landed as", start_time, true, session, context)
@@ -86,9 +88,10 @@ pub fn run_revert(arguments: &RevertArguments, session: &Session, context: &Cont
     let target = session.leaf.queries.history().read_manifest(target_id)?;
     let subject = target.header().message.lines().next().unwrap_or_default();
     let default_message = format!("Revert \"{subject:.200}\"\n\nThis reverts {target_id}.");
-    let description = build_description(arguments.message.as_ref().unwrap_or(&default_message), context);
+    let intent =
+        CommitIntent::record(arguments.message.as_ref().unwrap_or(&default_message), session, context)?;
     let outcome = run_with_history(session, context, |tree, tree_context| {
-        tree.revert(tree_context, target_id, Some(description))
+        tree.revert(tree_context, target_id, Some(intent.description))
     });
     let outcome = outcome.map_err(|error| match error.code {
         ErrorCode::NothingToCommit => ApiError::new(
@@ -111,10 +114,17 @@ fn abort_merge(session: &Session, context: &Context) -> ApiResult<()> {
     })
 }
 
-fn select_merge_commit<'a>(message: Option<&'a str>, context: &'a Context) -> MergeCommit<'a> {
-    message.map_or(MergeCommit::Deterministic, |message| {
-        MergeCommit::Described(build_description(message, context))
-    })
+/// A merge without a message is deterministic, and has no time of its own.
+fn record_intent<'a>(
+    message: Option<&'a str>,
+    session: &Session,
+    context: &'a Context,
+) -> ApiResult<Option<CommitIntent<'a>>> {
+    message.map(|message| CommitIntent::record(message, session, context)).transpose()
+}
+
+fn select_merge_commit<'a>(intent: Option<&CommitIntent<'a>>) -> MergeCommit<'a> {
+    intent.map_or(MergeCommit::Deterministic, |intent| MergeCommit::Described(intent.description))
 }
 
 fn list_open_heads(branch: &str, session: &Session) -> ApiResult<Vec<Id>> {

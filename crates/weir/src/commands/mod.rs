@@ -4,6 +4,7 @@ mod checkout;
 pub mod clone;
 mod commit;
 mod diff;
+mod intent;
 mod listing;
 mod merge;
 mod new_directory;
@@ -20,7 +21,7 @@ use std::ffi::OsString;
 use weir_api::ApiResult;
 use weir_node::Connectivity;
 
-pub use self::commit::get_time_microseconds;
+pub use self::intent::get_time_microseconds;
 use crate::arguments::{BlobCommand, LeafCommand, ScopeCommand};
 use crate::context::Context;
 use crate::daemon::client::{Dispatch, forward_or_lock};

@@ -1,6 +1,7 @@
 //! Many agents at once.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use crate::support::{Agent, Cluster, collect_field, get_string};
@@ -100,4 +101,56 @@ fn s8_fifty_pushes_to_one_branch_fork_and_merge() {
     (0..AGENT_COUNT)
         .for_each(|index| assert_eq!(merger.read_file(format!("file-{index}")), format!("new {index}")));
     assert_eq!(collect_field(&merger.run_json(&["leaves"])["leaves"], "id"), [merge_id]);
+}
+
+#[test]
+fn retried_commits_arrive_while_the_daemon_is_stopped_killed_and_started() {
+    const AGENT_COUNT: usize = 4;
+    const RESTART_COUNT: usize = 12;
+    let cluster = Cluster::start(2);
+    let leaf = cluster.clone_agent("leaf", &[]);
+    let agents =
+        run_in_parallel(AGENT_COUNT, |index| add_worktree(&cluster, &leaf, &format!("agent-{index}")));
+    let is_finished = AtomicBool::new(false);
+    let commits = std::thread::scope(|scope| {
+        let workers =
+            scope.spawn(|| run_in_parallel(AGENT_COUNT, |index| commit_until(&agents[index], &is_finished)));
+        let mut outcomes = Vec::new();
+        for round in 0..RESTART_COUNT {
+            std::thread::sleep(Duration::from_millis(17 * round as u64));
+            match round % 3 {
+                0 => outcomes.push(leaf.try_json(&["daemon", "stop"])),
+                _ => leaf.kill_daemon(),
+            }
+            outcomes.push(leaf.try_json(&["daemon", "start"]));
+        }
+        is_finished.store(true, Ordering::Relaxed);
+        outcomes.iter().for_each(|outcome| drop(outcome.expect_success()));
+        workers.join().unwrap()
+    });
+    let observer = cluster.clone_agent("observer", &["--no-checkout"]);
+    for (id, content) in commits.iter().flatten() {
+        observer.run_json(&["wait", id]);
+        assert_eq!(&observer.run(&["cat", id, "file"]).expect_success(), content);
+    }
+    let visible_count = observer.run_json(&["status"])["visible_count"].clone();
+    assert_eq!(visible_count, commits.iter().flatten().count(), "no retry made a second commit");
+}
+
+/// Commits and pushes until `is_finished`, repeating a command while it ends with exit status 4. Returns each id with
+/// its content.
+fn commit_until(agent: &Agent, is_finished: &AtomicBool) -> Vec<(String, String)> {
+    let mut commits = Vec::new();
+    while !is_finished.load(Ordering::Relaxed) {
+        let content = format!("{} {}", agent.directory.display(), commits.len());
+        agent.write_file("file", &content);
+        crate::support::wait_until("the commit is acknowledged", || {
+            let outcome = agent.try_json(&["commit", "-m", &content, "--push"]);
+            if outcome.exit_status != Some(4) {
+                commits.push((get_string(&outcome.expect_json(), "id"), content.clone()));
+            }
+            outcome.exit_status != Some(4)
+        });
+    }
+    commits
 }
