@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{self, Cursor, Read};
 
-use rustix::fs::OFlags;
+use rustix::fs::{OFlags, SeekFrom};
 use rustix::io::Errno;
 use weir_format::{FileState, Mode, Reference};
 use weir_history::{HistoryError, hash_file};
@@ -23,6 +23,17 @@ pub struct OpenFile {
 enum Source {
     File(File),
     Symlink(Cursor<Vec<u8>>),
+}
+
+impl OpenFile {
+    /// A `write` that began before [`Self::stat`] was taken changes the content without changing the timestamps
+    /// again. It holds the inode's lock, which `SEEK_DATA` takes on local file systems and `read` on ext4 does not.
+    fn wait_for_running_write(&self) {
+        if let Source::File(file) = &self.source {
+            // No data lies at this offset, so the call fails and the position stays.
+            let _ = rustix::fs::seek(file, SeekFrom::Data(i64::MAX as u64));
+        }
+    }
 }
 
 impl Read for OpenFile {
@@ -72,6 +83,7 @@ pub fn read_path(
     compute_content: impl FnOnce(&mut OpenFile) -> Result<Reference, HistoryError>,
 ) -> Result<Option<(FileState, Option<Fingerprint>)>> {
     let Some(mut file) = open_file(cursor, path)? else { return Ok(None) };
+    file.wait_for_running_write();
     let content = compute_content(&mut file).map_err(|error| Error::from_file_read(path, error))?;
     Ok(Some((FileState { mode: file.mode, content }, file.stat.get_fingerprint_after_read(read_time))))
 }

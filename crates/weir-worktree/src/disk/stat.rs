@@ -11,10 +11,8 @@ use weir_format::Mode;
 pub type Timestamp = i128;
 
 const NANOSECONDS_PER_SECOND: Timestamp = 1_000_000_000;
-/// A `write` sets the timestamps before it copies its data. It is assumed to end within this time, plus
-/// [`WRITE_NANOSECONDS_PER_BYTE`] for each byte of the file.
+/// A `write` sets the timestamps before it copies its data. Where a reader cannot wait for it, it gets this long.
 const WRITE_MARGIN_NANOSECONDS: Timestamp = 20_000_000;
-const WRITE_NANOSECONDS_PER_BYTE: Timestamp = 10;
 /// The coarsest timestamp granularity of a Linux file system (FAT).
 const COARSEST_TICK_NANOSECONDS: Timestamp = 2 * NANOSECONDS_PER_SECOND;
 
@@ -83,9 +81,7 @@ impl FileStat {
     /// unless a later edit could fall in the tick of the last one and leave the fingerprint as it is.
     pub fn get_fingerprint_after_read(&self, read_time: Timestamp) -> Option<Fingerprint> {
         let tick = if self.changed % NANOSECONDS_PER_SECOND == 0 { COARSEST_TICK_NANOSECONDS } else { 0 };
-        let margin =
-            tick + WRITE_MARGIN_NANOSECONDS + Timestamp::from(self.size) * WRITE_NANOSECONDS_PER_BYTE;
-        (self.changed + margin < read_time).then(|| self.get_fingerprint())
+        (self.changed + tick + WRITE_MARGIN_NANOSECONDS < read_time).then(|| self.get_fingerprint())
     }
 
     /// Returns the fingerprint of a file that was just written and then given an explicit mtime. Any later write
