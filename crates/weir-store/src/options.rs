@@ -26,7 +26,7 @@ impl StoreOptions {
             checkpoint_entry_count: 256 << 10,
             max_prewritten_bytes: 32 << 20,
             max_segment_bytes: 256 << 20,
-            batch_cache_bytes: 32 << 20,
+            batch_cache_bytes: 8 << 20,
             base_cache_bytes: 64 << 20,
             promotion_step_size: 4096,
             scrub_step_bytes: 4 << 20,

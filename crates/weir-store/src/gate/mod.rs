@@ -27,6 +27,8 @@ use self::watchers::Watchers;
 
 /// The most references that one deferred artifact watches at a time.
 pub const WATCH_WINDOW_SIZE: usize = 64;
+/// The share of a work budget that one closed artifact takes, because the caller then reads and indexes it.
+pub const CLOSURE_WORK: usize = 48;
 /// The most references (33 bytes each) that queued scans keep in memory. Other scans load theirs again.
 const MAX_RETAINED_REFERENCE_COUNT: usize = 1 << 19;
 
@@ -259,6 +261,7 @@ impl Gate {
             self.unreadable_sequences.remove(&sequence);
             self.queue_notification(reference);
             step.closed.push(reference);
+            step.work_budget = step.work_budget.saturating_sub(CLOSURE_WORK);
         }
     }
 }

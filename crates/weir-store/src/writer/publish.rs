@@ -4,7 +4,7 @@ use foldhash::HashMap;
 use weir_format::{Artifact, Kind, Manifest, Origin, Reference, VersionVector};
 
 use super::visibility;
-use crate::gate::References;
+use crate::gate::{CLOSURE_WORK, References};
 use crate::index::{Table, Value};
 use crate::log::{BatchSummary, Entry, Frame, Part, RecordSummary};
 use crate::schema::{ArtifactLocation, BatchLocation, make_batch_key, make_reference_key};
@@ -33,7 +33,8 @@ pub(super) fn publish_frame(
     }
     let Publisher { manifests, streams, reference_count, mut published, .. } = publisher;
     let step_size = store.shared.options.promotion_step_size;
-    let work_budget = (step_size + 2 * reference_count).min(MAX_INLINE_STEP_COUNT * step_size);
+    let work_budget = (step_size + 2 * reference_count + CLOSURE_WORK * manifests.len())
+        .min(MAX_INLINE_STEP_COUNT * step_size);
     published.visible = visibility::promote(store, work_budget, &manifests)?;
     // The vector advances last, so that a reader who sees a batch also sees what it made visible.
     let ledger = &mut store.shared.state.write().ledger;

@@ -174,11 +174,18 @@ pub(super) struct BatchCache {
     entries: HashMap<(Origin, u64), (LogPosition, Batch)>,
     /// For each lane, the keys in order of insertion and the total size.
     lanes: [(VecDeque<(Origin, u64)>, usize); 2],
+    /// When a bulk batch was last inserted.
+    bulk_time: Time,
 }
 
 impl BatchCache {
     fn get(&self, origin: Origin, sequence: u64) -> Option<&(LogPosition, Batch)> {
         self.entries.get(&(origin, sequence))
+    }
+
+    fn clear_bulk_lane(&mut self) {
+        let (keys, _) = std::mem::take(&mut self.lanes[Lane::Bulk as usize]);
+        keys.iter().for_each(|key| drop(self.entries.remove(key)));
     }
 
     fn insert(&mut self, position: LogPosition, batch: Batch, capacity_bytes: usize) {
@@ -266,6 +273,9 @@ impl Replica {
         }
         if self.origins.is_some() || !self.feed.subscriptions.is_empty() {
             let capacity_bytes = 2 * self.tuning.window_bytes[batch.origin.lane() as usize];
+            if batch.origin.lane() == Lane::Bulk {
+                self.cache.bulk_time = self.now;
+            }
             self.cache.insert(position, batch, capacity_bytes);
         }
     }
@@ -402,6 +412,9 @@ impl Replica {
     }
 
     pub(super) fn tick_publishers(&mut self) {
+        if self.get_age(self.cache.bulk_time) >= self.tuning.connection_timeout {
+            self.cache.clear_bulk_lane();
+        }
         for publisher in [&mut self.mesh, &mut self.feed] {
             let subscriptions = publisher.subscriptions.iter();
             let behind = subscriptions.filter(|(_, subscription)| {

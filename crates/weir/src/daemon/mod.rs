@@ -2,7 +2,6 @@
 
 pub mod client;
 mod connection;
-mod memory;
 mod protocol;
 mod server;
 

@@ -14,13 +14,13 @@ use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_node::{Connectivity, bind_unix_socket};
 
 use super::connection::Connection;
-use super::memory::HeapTrimmer;
 use super::protocol::{self, HEARTBEAT_INTERVAL, Request, Tag};
 use crate::arguments::{Arguments, Command, DaemonCommand};
 use crate::commands;
 use crate::context::Context;
 use crate::leaf::{Leaf, Session};
 use crate::location::{LeafLock, Location};
+use crate::memory::HeapTrimmer;
 use crate::output::{ErrorFormat, PathContext, report_error};
 
 /// How long a stopping daemon lets running commands finish. Every command is safe to interrupt.

@@ -9,6 +9,19 @@ const MIN_GROWTH_PAGE_COUNT: u64 = 256;
 /// Worker threads and pending syncs release their memory some seconds after the work, so one trim is not enough.
 const TRIM_COUNT: u32 = 4;
 
+/// Makes a hub, which is never idle enough to trim, return large buffers as it frees them.
+/// journal/deferred-set.md has the figures.
+pub fn configure_hub_allocator() {
+    // SAFETY: `mallopt` has no preconditions.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 1 << 20);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 2 << 20);
+        // Fast bins are merged all at once, which stalls a thread for over 100 ms after a large promotion.
+        libc::mallopt(libc::M_MXFAST, 0);
+    }
+}
+
 /// Trims the heap of an idle daemon once it has grown.
 pub struct HeapTrimmer {
     next_check_time: Instant,
