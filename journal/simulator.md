@@ -1,0 +1,56 @@
+# The simulator
+
+## The problem
+
+The faults that break P1 to P5 need three or four rare events in one window of milliseconds. Tests with real processes
+reach a few of those windows a minute, cannot drop unsynced writes, and cannot repeat a failure.
+
+## Choices
+
+**Drive the state machines, not an asynchronous runtime.** A simulated tokio would also cover TLS and the driver, at the
+price of handshakes in every run and of finding every source of nondeterminism in the dependencies. We did not build it.
+The store and the state machines take no clock, thread or socket, so the simulator's driver is about 300 lines, and a run
+of about 6,600 events costs about 40 ms. The real driver is left to the end-to-end tests.
+
+**Shrink the sizes, not the timeouts.** Segments of 16 KB, checkpoints every 24 entries and credit windows of 512 bytes
+make 40 commits cross every boundary. The timeouts are the product's, so the 60 s of P5 means what it says.
+
+**A random subset of fault kinds for each seed.** With all 16 kinds in every run, crashes would reset the state that the
+slower faults need.
+
+**Check against the disk, not against the process.** A store that publishes before its fsync reports itself durable. So 2%
+of the checks recover a second store from the synced bytes alone. Doing it for every check would be most of a run's cost,
+and the planted bug fails 94% of seeds as it is.
+
+**Keep faults inside the promises.** The hard part was deciding which runs may fail. Two copies survive one loss, so a hub
+loses its disk or a bit only while no other hub lacks data, and "has recovered" is decided from the stores' content, not
+from the hub's own claim. A rollback that the position file cannot reveal waives P3 on that hub, as I9 says.
+
+## What it found
+
+The first 300 seeds had no failure outside membership changes, which made us doubt the checkers more than trust the code.
+The planted bugs settled that. These were real:
+
+| Fault | How often | Fix |
+|---|---|---|
+| A store failure replaced the recovering state, so a hub with an empty disk answered until it stopped | 10 in 10,000 | No fault ends that state |
+| A hub served before its "recovery complete" note was durable. After a crash it waited for a peer that had died since | 2 in 10,000 | Serve after the fsync |
+| A recovering hub stopped waiting for a peer when that was removed, although it was still draining the only other copy | 1 in 10,000 | Wait while it is connected |
+| That fix waited forever for a draining peer that had no bulk connection and could make none | 1 in 2,000 | Require both connections |
+| A restarted relay offered only origins that got a new batch | no violation, see below | Start from its vector |
+| A scoped leaf kept a stale head that was still queued when it changed hubs on a full disk | 2 in 15,000 | Drop queued heads |
+| A removed hub cannot reconnect, so after one lost connection it never reports that it has drained | most of the 23 failures in the first 300 | The operator also accepts equal vectors on the others |
+
+Reading the code for the first of these showed another: a transient read error during a replay left a manifest deferred,
+and the store opened without it. A planted bug showed one more, by hanging the simulator: when the gate and the index
+disagreed, a promotion looped forever.
+
+**A repair mechanism hides bugs from a convergence check.** The relay's fault broke no promise. The digest comparison
+noticed the difference and fetched the manifests by id, after 20 to 40 s. We saw it only because the slowest convergence
+was 42 s, a hundred times the median. Now the summary names the seeds at p99 and beyond, most runs without data loss
+turn the comparison off, and the check requires equal vectors.
+
+**Wrong guesses.** We first blamed the ten P3 failures on the read error, which was a bug but not their cause. Several
+failures were the simulator's own: its operator did not update the configuration files after a membership change, as
+the real command does, so a hub with an empty disk knew only removed peers. And it removed a hub while another lacked
+data, which gives up the second copy. It no longer does either.
