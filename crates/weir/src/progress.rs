@@ -36,7 +36,7 @@ impl Progress {
     }
 
     /// Reports `done_count` of `total_count` units; a `total_count` of 0 means unknown. Callable from any
-    /// thread, as often as wanted.
+    /// thread, at any rate.
     pub fn update(&self, done_count: u64, total_count: u64) {
         let Some(terminal) = &self.terminal else { return };
         let Some(mut state) = self.state.try_lock() else { return };

@@ -17,8 +17,9 @@ pub mod verify;
 mod worktree;
 
 use std::ffi::OsString;
+use std::time::Instant;
 
-use weir_api::ApiResult;
+use weir_api::{ApiResult, ErrorCode};
 use weir_node::Connectivity;
 
 pub use self::intent::get_time_microseconds;
@@ -63,28 +64,51 @@ pub fn select_connectivity(command: &LeafCommand) -> Connectivity {
 }
 
 /// Runs `command` and prints its result.
+///
+/// A command that reads a damaged artifact waits for the good copy, since without a daemon nothing would fetch it
+/// afterwards. It then runs again if a failed attempt prints and commits nothing.
 pub fn run_leaf_command(command: LeafCommand, session: &Session, context: &Context) -> ApiResult<()> {
+    use LeafCommand::{Checkout, Land, Merge, Restore, Worktree};
+    let is_repeatable = matches!(command, Checkout(_) | Restore(_) | Merge(_) | Land(_) | Worktree(_));
+    let deadline = Instant::now() + context.get_timeout();
+    loop {
+        let error = match dispatch_command(&command, session, context) {
+            Err(error) if error.code == ErrorCode::Damaged => error,
+            result => return result,
+        };
+        if session.leaf.connectivity == Connectivity::Offline {
+            return Err(
+                error.with_hint("run `weir daemon start`, so that a good copy can be fetched, and retry")
+            );
+        }
+        if !(session.leaf.wait_for_repairs(deadline, context) && is_repeatable) {
+            return Err(error);
+        }
+    }
+}
+
+fn dispatch_command(command: &LeafCommand, session: &Session, context: &Context) -> ApiResult<()> {
     match command {
-        LeafCommand::Status(hub) => status::run_status(&hub, session, context),
-        LeafCommand::Commit(arguments) => commit::run_commit(&arguments, session, context),
+        LeafCommand::Status(hub) => status::run_status(hub, session, context),
+        LeafCommand::Commit(arguments) => commit::run_commit(arguments, session, context),
         LeafCommand::Push => sync::run_push(session, context),
         LeafCommand::Pull => sync::run_pull(session, context),
-        LeafCommand::Wait { id } => sync::run_wait(&id, session, context),
-        LeafCommand::Checkout(arguments) => checkout::run_checkout(&arguments, session, context),
-        LeafCommand::Merge(arguments) => merge::run_merge(&arguments, session, context),
-        LeafCommand::Land(arguments) => merge::run_land(&arguments, session, context),
-        LeafCommand::Revert(arguments) => merge::run_revert(&arguments, session, context),
-        LeafCommand::Restore(arguments) => checkout::run_restore(&arguments, session, context),
-        LeafCommand::Close(arguments) => commit::run_close(&arguments, session, context),
-        LeafCommand::Log(arguments) => query::run_log(&arguments, session, context),
-        LeafCommand::Leaves(arguments) => query::run_leaves(&arguments, session, context),
-        LeafCommand::Files(arguments) => query::run_files(&arguments, session, context),
-        LeafCommand::Cat(arguments) => query::run_cat(&arguments, session, context),
-        LeafCommand::Diff(arguments) => diff::run_diff(&arguments, session, context),
-        LeafCommand::Deferred(arguments) => query::run_deferred(&arguments, session, context),
-        LeafCommand::Blob(BlobCommand::Put { files }) => sync::run_blob_put(&files, session, context),
-        LeafCommand::Worktree(command) => worktree::run_worktree(&command, session, context),
-        LeafCommand::Scope(ScopeCommand::Widen(options)) => sync::run_scope_widen(&options, session, context),
-        LeafCommand::Git(command) => crate::git::run_command(command, session, context),
+        LeafCommand::Wait { id } => sync::run_wait(id, session, context),
+        LeafCommand::Checkout(arguments) => checkout::run_checkout(arguments, session, context),
+        LeafCommand::Merge(arguments) => merge::run_merge(arguments, session, context),
+        LeafCommand::Land(arguments) => merge::run_land(arguments, session, context),
+        LeafCommand::Revert(arguments) => merge::run_revert(arguments, session, context),
+        LeafCommand::Restore(arguments) => checkout::run_restore(arguments, session, context),
+        LeafCommand::Close(arguments) => commit::run_close(arguments, session, context),
+        LeafCommand::Log(arguments) => query::run_log(arguments, session, context),
+        LeafCommand::Leaves(arguments) => query::run_leaves(arguments, session, context),
+        LeafCommand::Files(arguments) => query::run_files(arguments, session, context),
+        LeafCommand::Cat(arguments) => query::run_cat(arguments, session, context),
+        LeafCommand::Diff(arguments) => diff::run_diff(arguments, session, context),
+        LeafCommand::Deferred(arguments) => query::run_deferred(arguments, session, context),
+        LeafCommand::Blob(BlobCommand::Put { files }) => sync::run_blob_put(files, session, context),
+        LeafCommand::Worktree(command) => worktree::run_worktree(command, session, context),
+        LeafCommand::Scope(ScopeCommand::Widen(options)) => sync::run_scope_widen(options, session, context),
+        LeafCommand::Git(command) => crate::git::run_command(command.clone(), session, context),
     }
 }

@@ -2,6 +2,7 @@
 
 use weir_api::{ApiError, ApiResult, ErrorCode, Queries, Revision};
 use weir_format::Id;
+use weir_node::Connectivity;
 
 use crate::context::Context;
 use crate::leaf::Session;
@@ -37,7 +38,17 @@ pub fn resolve_revision(
 pub fn wait_for_revision(text: &str, session: &Session, context: &Context) -> ApiResult<Revision> {
     match text.parse() {
         Ok(id) => session.leaf.wait_until_visible(id, context).map(|()| Revision { id, head_count: None }),
-        Err(_) => resolve_revision(text, &session.leaf.queries, session, context),
+        Err(_) => resolve_revision(text, &session.leaf.queries, session, context).map_err(
+            |error| match error.code {
+                ErrorCode::NotFound if !session.leaf.node.get_config().scope.is_full() => error.with_hint(
+                    "if it is a branch outside this leaf's scope, run `weir scope widen --branch NAME`",
+                ),
+                ErrorCode::NotFound if session.leaf.connectivity != Connectivity::Daemon => error.with_hint(
+                    "no daemon is running, so run `weir pull` first; `weir leaves` lists the branches",
+                ),
+                _ => error,
+            },
+        ),
     }
 }
 

@@ -21,7 +21,7 @@ use crate::progress::Progress;
 const STREAM_BUFFER_BYTES: usize = 256 << 10;
 
 /// Subcommands of `git`.
-#[derive(Debug, Subcommand)]
+#[derive(Clone, Debug, Subcommand)]
 pub enum GitCommand {
     /// Import a git repository or a fast-import stream; commits that are already here are skipped
     Import(ImportArguments),
@@ -30,7 +30,7 @@ pub enum GitCommand {
 }
 
 /// Arguments of `git import`.
-#[derive(Debug, Args)]
+#[derive(Clone, Debug, Args)]
 pub struct ImportArguments {
     /// A git repository, a file with a fast-import stream, or `-` for a stream on stdin
     #[arg(value_name = "GIT_DIR")]
@@ -44,7 +44,7 @@ pub struct ImportArguments {
 }
 
 /// Arguments of `git export`.
-#[derive(Debug, Args)]
+#[derive(Clone, Debug, Args)]
 pub struct ExportArguments {
     /// The git repository to update or create. Unlike a stream, it keeps signatures
     #[arg(value_name = "GIT_DIR")]

@@ -13,6 +13,7 @@ use crate::progress::Progress;
 
 /// How often a wait checks for progress and for a caller that has gone. A result ends it at once.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The longest that progress can extend a wait that has no explicit `--timeout`.
 const MAX_EXTENDED_WAIT: Duration = Duration::from_secs(24 * 3600);
 
@@ -91,6 +92,18 @@ impl Leaf {
                 Err(error.with_context(format!("manifest {id:.12} has not arrived")).with_detail("id", id))
             }
             Ok(_) => Ok(()),
+        }
+    }
+
+    /// Waits until the store has no damaged artifact, and returns whether that happened before `deadline`.
+    pub fn wait_for_repairs(&self, deadline: Instant, context: &Context) -> bool {
+        loop {
+            std::thread::sleep(REPAIR_POLL_INTERVAL);
+            if Instant::now() >= deadline || self.is_stopping() || self.check_caller(context).is_err() {
+                return false;
+            } else if self.node.store().get_status().damaged_count == 0 {
+                return true;
+            }
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use crate::support::{Agent, Cluster, CommandExt, Outcome, Signal, get_string};
+use crate::support::{Agent, Cluster, CommandExt, Outcome, Signal, get_string, run_on_terminal};
 
 const UNKNOWN_ID: &str = "1111111111111111111111111111111111111111111111111111111111111111";
 
@@ -125,7 +125,7 @@ fn run_with_blocking_tools(agent: &Agent, command_line: &str, uses_terminal: boo
         let text = outcome.get_text() + &outcome.stderr;
         return (outcome, text);
     }
-    crate::support::run_on_terminal(command)
+    run_on_terminal(command)
 }
 
 #[test]

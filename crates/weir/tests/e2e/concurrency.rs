@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use crate::support::{Agent, Cluster, collect_field, get_string};
+use crate::support::{Agent, Cluster, collect_field, get_string, wait_until};
 
 fn run_in_parallel<T: Send>(count: usize, task: impl Fn(usize) -> T + Sync) -> Vec<T> {
     std::thread::scope(|scope| {
@@ -34,7 +34,7 @@ fn check_shared_leaf(clone_options: &[&str], worktree_count: usize, commit_count
     let observer = cluster.clone_agent("observer", &["--no-checkout"]);
     let expected_ids: BTreeSet<String> = ids.into_iter().flatten().collect();
     assert_eq!(expected_ids.len(), worktree_count * commit_count);
-    crate::support::wait_until("every commit has arrived", || {
+    wait_until("every commit has arrived", || {
         BTreeSet::from_iter(collect_field(&observer.run_json(&["log", "--all"])["manifests"], "id"))
             == expected_ids
     });
@@ -144,7 +144,7 @@ fn commit_until(agent: &Agent, is_finished: &AtomicBool) -> Vec<(String, String)
     while !is_finished.load(Ordering::Relaxed) {
         let content = format!("{} {}", agent.directory.display(), commits.len());
         agent.write_file("file", &content);
-        crate::support::wait_until("the commit is acknowledged", || {
+        wait_until("the commit is acknowledged", || {
             let outcome = agent.try_json(&["commit", "-m", &content, "--push"]);
             if outcome.exit_status != Some(4) {
                 commits.push((get_string(&outcome.expect_json(), "id"), content.clone()));

@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Stdio;
 
-use crate::support::{Cluster, Signal, get_string, is_process_running, send_signal, wait_until};
+use crate::support::{Agent, Cluster, Signal, get_string, is_process_running, send_signal, wait_until};
 
 const UNKNOWN_ID: &str = "1111111111111111111111111111111111111111111111111111111111111111";
 
@@ -34,7 +34,7 @@ fn daemon_exits_when_its_leaf_is_deleted_or_moved_and_on_sigterm() {
     let agents = ["deleted", "moved", "terminated"].map(|name| cluster.clone_agent(name, &[]));
     let pids = agents.each_ref().map(|agent| agent.get_daemon_pid().unwrap());
     wait_until("the leaf is deleted", || fs::remove_dir_all(&agents[0].directory).is_ok());
-    let moved = crate::support::Agent::new(cluster.get_root().join("destination"), "moved");
+    let moved = Agent::new(cluster.get_root().join("destination"), "moved");
     fs::rename(&agents[1].directory, &moved.directory).unwrap();
     moved.write_file("file", "content");
     moved.commit_and_push("Commit after the move");

@@ -1,23 +1,13 @@
 //! Manifests that arrive before what they reference.
 
 use serde_json::{Value, json};
-use weir_format::{Artifact, Entry, FileState, Id, Kind, Lane, Manifest, ManifestHeader, Mode, Record};
-use weir_node::{ClientConfig, WireClient};
+use weir_format::{Artifact, Entry, FileState, Id, Kind, Manifest, ManifestHeader, Mode, Record};
 
-use crate::support::{Agent, Cluster, TEST_TIMEOUT, collect_field, wait_until};
+use crate::support::{Agent, Cluster, collect_field, wait_until};
 
 /// Sends each record as a push of its own, as a client that then disconnects.
 fn push_records<'a>(cluster: &Cluster, hub_name: &str, records: impl IntoIterator<Item = &'a Record>) {
-    let config = ClientConfig::load(&cluster.get_client_config()).unwrap();
-    let push = async {
-        let hub = config.find_hub(hub_name).unwrap();
-        let (mut client, _) = WireClient::connect(&config, hub, "sender", Lane::Small).await.unwrap();
-        for record in records {
-            client.push(std::slice::from_ref(record), false).await.unwrap();
-        }
-    };
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    runtime.block_on(async { tokio::time::timeout(TEST_TIMEOUT, push).await }).unwrap();
+    records.into_iter().for_each(|record| drop(cluster.push(hub_name, std::slice::from_ref(record), false)));
 }
 
 /// Builds a chain of delta manifests, oldest first. Manifest `index` adds `file-INDEX` with blob `index`.

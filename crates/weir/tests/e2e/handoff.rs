@@ -5,7 +5,10 @@ use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{PermissionsExt, symlink};
 
-use crate::support::{Cluster, CommandExt, Signal, build_command, collect_field, get_string};
+use crate::support::hubs::damage_stored_blob;
+use crate::support::{
+    Agent, Cluster, CommandExt, Signal, build_command, collect_field, get_string, wait_until,
+};
 
 #[test]
 fn handoff_takes_one_command_on_each_side() {
@@ -138,9 +141,7 @@ fn leaf_follows_a_relay_and_outlives_it() {
     let alice = cluster.clone_agent("alice", &[]);
     let relay = cluster.clone_agent("relay", &["--no-checkout"]);
     let bob = cluster.clone_agent("bob", &["--relay", relay.directory.to_str().unwrap()]);
-    crate::support::wait_until("bob uses the relay", || {
-        bob.run_json(&["status"])["connection"]["uses_relay"] == true
-    });
+    wait_until("bob uses the relay", || bob.run_json(&["status"])["connection"]["uses_relay"] == true);
     for content in ["through the relay", "from a hub"] {
         alice.write_file("file", content);
         bob.run_json(&["checkout", &alice.commit_and_push(content)]);
@@ -154,7 +155,7 @@ fn pull_from_a_hub_without_peers_says_that_it_may_be_stale() {
     let cluster = Cluster::start(2);
     let agent = cluster.clone_agent("agent", &["--hub", "hub-1"]);
     cluster.kill_hub("hub-2");
-    crate::support::wait_until("the pull reports the isolation", || {
+    wait_until("the pull reports the isolation", || {
         let outcome = agent.try_json(&["pull"]);
         outcome.expect_json()["state"] == "isolated" && outcome.stderr.contains("may lack recent commits")
     });
@@ -167,13 +168,13 @@ fn killed_clone_is_resumed_by_the_same_command() {
     alice.write_file("file", "content");
     alice.commit_and_push("Add a file");
     ["hub-1", "hub-2"].iter().for_each(|name| cluster.signal_hub(name, Signal::STOP));
-    let interrupted = crate::support::Agent::new(cluster.get_root().join("bob"), "bob");
+    let interrupted = Agent::new(cluster.get_root().join("bob"), "bob");
     let mut clone = build_command(["clone"])
         .arg(cluster.get_client_config())
         .arg(&interrupted.directory)
         .spawn()
         .unwrap();
-    crate::support::wait_until("the clone has started its daemon", || interrupted.get_daemon_pid().is_some());
+    wait_until("the clone has started its daemon", || interrupted.get_daemon_pid().is_some());
     clone.kill().and_then(|()| clone.wait()).unwrap();
     ["hub-1", "hub-2"].iter().for_each(|name| cluster.signal_hub(name, Signal::CONT));
     assert_eq!(cluster.clone_agent("bob", &[]).read_file("file"), "content");
@@ -186,7 +187,7 @@ fn token_comes_from_the_environment_and_is_not_stored() {
     let config = fs::read_to_string(cluster.get_client_config()).unwrap();
     let lines: Vec<&str> = config.lines().filter(|line| !line.contains(&token)).collect();
     fs::write(cluster.get_root().join("public.toml"), lines.join("\n")).unwrap();
-    let agent = crate::support::Agent::new(cluster.get_root().join("agent"), "agent");
+    let agent = Agent::new(cluster.get_root().join("agent"), "agent");
     let mut clone = build_command(["--json", "clone", "public.toml", "agent"]);
     clone.current_dir(cluster.get_root()).run().expect_error(1, "invalid_config");
     clone.env("WEIR_TOKEN", &token).run().expect_success();
@@ -195,4 +196,28 @@ fn token_comes_from_the_environment_and_is_not_stored() {
     assert!(!agent.read_file(".weir/config.toml").contains(&token));
     let mut query = agent.build_command(&["--json", "status", "--hub", "hub-1"]);
     query.env("WEIR_TOKEN", "wrong").run().expect_error(1, "unauthenticated");
+}
+
+#[test]
+fn checkout_fetches_a_damaged_blob_again_with_or_without_a_daemon() {
+    // Too short to be compressed, so the log holds it verbatim.
+    const CONTENT: &str = "0123-marker-4567";
+    let cluster = Cluster::start(2);
+    let alice = cluster.clone_agent("alice", &[]);
+    alice.write_file("file", CONTENT);
+    let id = alice.commit_and_push("Add a file");
+    for (name, starts_daemon) in [("bob", true), ("carol", false)] {
+        let agent = cluster.clone_agent(name, &["--no-checkout", "--no-daemon"]);
+        // A later write, so that the damaged one cannot be a torn tail.
+        alice.write_file("other", name);
+        agent.run_json(&["wait", &alice.commit_and_push("Later")]);
+        damage_stored_blob(&agent.directory.join(".weir/store"), CONTENT.as_bytes(), |bytes| bytes[0] ^= 1);
+        agent.try_json(&["verify"]).expect_error(1, "verification_failed");
+        if starts_daemon {
+            agent.run_json(&["daemon", "start"]);
+        }
+        agent.run_json(&["checkout", &id]);
+        assert_eq!(agent.read_file("file"), CONTENT);
+        agent.run_json(&["verify"]);
+    }
 }

@@ -1,5 +1,4 @@
 //! Fixtures that start real hubs and leaves in temporary directories, and stop them when dropped.
-#![allow(dead_code, unused_imports)]
 
 mod agent;
 mod cluster;
@@ -11,7 +10,7 @@ mod terminal;
 use std::time::{Duration, Instant};
 
 pub use agent::Agent;
-pub use cluster::{Cluster, Hub};
+pub use cluster::Cluster;
 pub use process::{CommandExt, Outcome, build_command, is_process_in, is_process_running, send_signal};
 pub use rustix::process::Signal;
 pub use terminal::run_on_terminal;

@@ -1,0 +1,65 @@
+# Making exit status 4 safe to retry
+
+Agents run `weir` in loops with nobody watching. The interface promises that exit status 4 is always safe to retry, and
+that a repeated `commit --push` returns the commit that it made the first time. A command can end with 4 because a hub
+is slow, because the daemon stopped, or because the daemon was killed at any instruction.
+
+## Recognizing a repeated `commit --push`
+
+| Option | Result |
+|---|---|
+| "Nothing to commit, but the outbox is not empty: push that" | Rejected on paper. The daemon pushes by itself, so the outbox is often empty by the time of the retry, and in a shared leaf it holds other agents' commits |
+| Write a marker when the command fails with 4 | Rejected on paper. A killed process writes no marker |
+| **No state: if nothing has changed and the checked-out commit has this author and message, it is this command's commit** | Chosen. It costs nothing unless the commit has already failed with "nothing to commit" |
+
+Two cases needed more. A commit that concludes a merge has no `-m`, so its retry looked like a usage error; the default
+message is a function of the parents, so it is compared instead. `commit PATH` of a deleted file looked like a mistyped
+path on the retry; a path is now accepted if the checked-out commit deleted it.
+
+The cost is that a successful `commit -m M --push`, repeated, succeeds again instead of saying "nothing to commit".
+
+`revert` has no `--push` for this reason: `revert HEAD --push`, repeated, would revert the revert. `close BRANCH` refuses
+a branch with several open heads, since each retry would close another one.
+
+## The duplicate that the test found
+
+I believed that the rule above was enough, because the working tree journals a commit before it stores it. A test then
+ran four agents in a `commit --push` loop on one leaf while its daemon was stopped 4 times and killed 8 times, and
+compared the number of manifests with the number of successful commands. **4 of 10 runs had one or two manifests too
+many**, out of 245 to 483 commits. Nothing was lost.
+
+A leaf sends a commit to its hub while its own write and fsync run, which saves one fsync in every acknowledgement. A
+kill between the send and the write leaves the commit on the hubs and not on the leaf. The working tree correctly rolls
+back, and the retry has a new timestamp, so it is a second manifest with the same tree: a fork.
+
+| Option | Result |
+|---|---|
+| Send only after the local fsync | Not tried. It puts an fsync into every push to prevent a harmless, rare fork |
+| Send after `write`, before `fdatasync` | Not tried. It closes the window for a kill but not for a power loss, and splits the store's flush job in two |
+| **Record the timestamp before committing, and reuse it if the record is still there** | Chosen. **0 of 30 runs** have a duplicate |
+
+A manifest depends only on its header and its tree, so the same time gives the same id. The record is a symlink, made
+and removed with one system call each and never fsynced. After a power loss it may be gone, and the fork is then still
+possible; it merges cleanly.
+
+## Effects after the caller has gone
+
+With a daemon, the process that the agent kills is not the one that does the work. `checkout ID` can wait 30 s for ID,
+and would then rewrite the files of an agent that had moved on. Likewise a request can sit in the socket of a paused
+daemon, and run after the client has timed out. So the daemon's first act is a write to the client, which fails if it
+has gone, and every wait checks the socket for a hang-up before the command goes on. Work that has begun to write is
+finished, because that is the state that the next command would produce anyway.
+
+## Retries that could never succeed
+
+A damaged blob makes a read fail with status 4 while the node fetches it again. Without a daemon the process exited
+first and the knowledge went with it, so every retry would have failed in the same way. A command now waits for the
+repair before it exits, and `checkout`, `restore`, `merge`, `land` and `worktree` then run again by themselves.
+
+## Smaller findings
+
+- A clean merge is deterministic, so `merge --push` often yields a manifest that arrived from another agent and is not in
+  this leaf's outbox. `acknowledged_by` would have named the hubs of some earlier push. The manifest is now pushed anyway.
+- For the same reason `blob put` sends content that the leaf already holds.
+- The argument parser answered `weir add .` with "a similar subcommand exists: 'land'", which an agent might obey. git's
+  command names now get their real equivalents.
