@@ -8,6 +8,7 @@ mod deferral;
 mod documentation;
 mod git;
 mod handoff;
+mod history_check;
 mod http;
 mod partitions;
 mod protocol;

@@ -1,0 +1,170 @@
+//! P5: all nodes come to show the same manifests and heads in time. Also P4 on their final deferred lists.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+use super::history::{History, NodeHistory};
+use super::{CONVERGENCE_LIMIT, Report};
+use crate::record::{Event, Fault, Id, Missing, Role, Time};
+use crate::tree::STORM_PREFIX;
+
+type DeferredList = BTreeMap<Id, BTreeSet<Missing>>;
+
+/// The state that the history implies for every full replica.
+struct FinalState {
+    visible: HashSet<Id>,
+    heads: HashSet<Id>,
+}
+
+pub fn check_convergence(history: &History, report: &mut Report) {
+    let mut quiet_time = 0;
+    let mut snapshots: HashMap<&String, Vec<(Time, Id, &DeferredList)>> = HashMap::new();
+    for record in &history.records {
+        match &record.event {
+            Event::Snapshot { node, heads, deferred } => {
+                snapshots.entry(node).or_default().push((record.end, *heads, deferred));
+            }
+            Event::Fault { kind, .. } => {
+                quiet_time = record.end;
+                if *kind == Fault::Heal {
+                    report.heal_milliseconds.push(measure_heal(history, record.end));
+                }
+            }
+            Event::LoadStopped => quiet_time = record.end,
+            _ => {}
+        }
+    }
+    let state = compute_final_state(history);
+    let mut convergence_time = Some(quiet_time);
+    for (name, node) in history.nodes.iter().filter(|(_, node)| !node.is_removed) {
+        let snapshots = snapshots.get(name).map(Vec::as_slice).unwrap_or_default();
+        match find_convergence(history, &state, node, snapshots, quiet_time + CONVERGENCE_LIMIT) {
+            Ok(time) => convergence_time = convergence_time.map(|latest| latest.max(time)),
+            Err((check, description)) => {
+                report.add_violation(check, format!("{name} {description}"));
+                convergence_time = None;
+            }
+        }
+    }
+    report.convergence_milliseconds = convergence_time.map(|time| time - quiet_time);
+}
+
+fn compute_final_state(history: &History) -> FinalState {
+    let mut visible: HashSet<Id> = history.manifests.keys().copied().collect();
+    for (name, node) in &history.nodes {
+        // A removed hub hands over what it has, so it is not exempt.
+        visible
+            .extend(node.first_shown.keys().filter(|&&id| !history.is_lost_with_disk(name, id, Time::MAX)));
+    }
+    let mut supplied = HashSet::new();
+    for record in &history.records {
+        if let Event::Supplied { id, .. } = record.event {
+            supplied.insert(id);
+        }
+    }
+    let is_complete = |id: &&Id| {
+        history.withheld.get(id).into_iter().flatten().all(|missing| supplied.contains(&missing.id))
+    };
+    visible.extend(history.first_acknowledged.keys().filter(is_complete));
+    // A manifest that only a lost disk held is expected only if another node shows it.
+    visible.retain(|&id| {
+        let mut holders = history.nodes.iter().filter(|(_, node)| node.first_shown.contains_key(&id));
+        history.first_acknowledged.contains_key(&id)
+            || holders.any(|(name, _)| !history.is_lost_with_disk(name, id, Time::MAX))
+    });
+    let mut heads = visible.clone();
+    for manifest in visible.iter().filter_map(|id| history.manifests.get(id)) {
+        for parent in manifest.parents.iter().filter_map(|id| history.manifests.get(id)) {
+            if parent.branch == manifest.branch {
+                heads.remove(&parent.id);
+            }
+        }
+    }
+    FinalState { visible, heads }
+}
+
+/// Returns when the node showed its part of the final state, or the check that it fails.
+fn find_convergence(
+    history: &History,
+    state: &FinalState,
+    node: &NodeHistory,
+    snapshots: &[(Time, Id, &DeferredList)],
+    deadline: Time,
+) -> Result<Time, (&'static str, String)> {
+    let is_scoped = node.role.is_some_and(Role::is_scoped);
+    let is_in_scope = |id: &&Id| {
+        !is_scoped
+            || history.manifests.get(id).is_some_and(|manifest| manifest.branch.starts_with(STORM_PREFIX))
+    };
+    let required = if node.role == Some(Role::ShallowLeaf) { &state.heads } else { &state.visible };
+    let get_shown_time = |id: &Id| node.first_shown.get(id).copied().unwrap_or(Time::MAX);
+    let late: Vec<&Id> =
+        required.iter().filter(is_in_scope).filter(|id| get_shown_time(id) > deadline).collect();
+    if let Some(example) = late.first() {
+        return Err((
+            "P5.manifests",
+            format!("lacked {} manifests at {deadline}, such as {example}", late.len()),
+        ));
+    }
+    let expected_heads = Id::compute_digest(state.heads.iter().filter(is_in_scope).copied());
+    let Some(&(_, final_heads, final_deferred)) = snapshots.last() else {
+        return Err(("P5.no_answer", "gave no snapshot after the load".to_owned()));
+    };
+    if final_heads != expected_heads
+        || !snapshots.iter().any(|snapshot| snapshot.0 <= deadline && snapshot.1 == final_heads)
+    {
+        return Err((
+            "P5.heads",
+            format!("did not list the heads with digest {expected_heads} by {deadline}"),
+        ));
+    }
+    check_final_deferred(history, state, is_scoped, final_deferred)
+        .map_err(|text| ("P4.final_list", text))?;
+    Ok(required.iter().filter(is_in_scope).map(get_shown_time).max().unwrap_or_default())
+}
+
+/// Requires exact lists, and on a full replica an entry for each acknowledged manifest that is not visible.
+fn check_final_deferred(
+    history: &History,
+    state: &FinalState,
+    is_scoped: bool,
+    deferred: &DeferredList,
+) -> Result<(), String> {
+    for (id, missing) in deferred {
+        let expected = history.get_unsent(*id, Time::MAX);
+        // The load may have stopped while a reference was being sent, with an unknown outcome.
+        let is_possible = history.withheld.get(id).is_some_and(|withheld| missing.is_subset(withheld));
+        let is_supplied = |missing: &Missing| {
+            history
+                .records
+                .iter()
+                .any(|record| matches!(record.event, Event::Supplied { id, .. } if id == missing.id))
+        };
+        let is_exact =
+            is_possible && expected.is_subset(missing) && !missing.difference(&expected).any(is_supplied);
+        if !is_exact || missing.is_empty() || state.visible.contains(id) {
+            return Err(format!("lists {id} as lacking {missing:?}, not {expected:?}"));
+        }
+    }
+    let mut required =
+        history.first_acknowledged.keys().filter(|id| !is_scoped && !state.visible.contains(id));
+    required
+        .find(|id| !deferred.contains_key(id))
+        .map_or(Ok(()), |id| Err(format!("does not list {id} as deferred")))
+}
+
+/// Returns the time from a heal until every full replica showed all that any node had shown by then.
+fn measure_heal(history: &History, heal_time: Time) -> Option<Time> {
+    let shown = history.nodes.values().flat_map(|node| &node.first_shown);
+    let backlog: HashSet<Id> = shown.filter(|(_, time)| **time <= heal_time).map(|(id, _)| *id).collect();
+    let mut latest = heal_time;
+    for node in history.nodes.values() {
+        let is_running = node.listing_starts.first().is_some_and(|&start| start < heal_time)
+            && node.listing_starts.last().is_some_and(|&start| start > heal_time);
+        if is_running && !node.role.is_some_and(Role::is_scoped) {
+            for id in &backlog {
+                latest = latest.max(*node.first_shown.get(id)?);
+            }
+        }
+    }
+    Some(latest - heal_time)
+}

@@ -1,0 +1,105 @@
+//! The records in time order, with the indexes that several checks need.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use crate::record::{Event, Fault, Id, Manifest, Missing, Record, Role, Time};
+
+/// What is known of one node.
+#[derive(Default)]
+pub struct NodeHistory {
+    pub role: Option<Role>,
+    pub is_removed: bool,
+    /// When the node first said that it shows each manifest.
+    pub first_shown: HashMap<Id, Time>,
+    /// When its disk was emptied or rolled back.
+    pub disk_losses: Vec<Time>,
+    /// When it began each complete listing that it finished.
+    pub listing_starts: Vec<Time>,
+}
+
+pub struct History {
+    /// In order of their ends.
+    pub records: Vec<Record>,
+    pub nodes: BTreeMap<String, NodeHistory>,
+    pub manifests: HashMap<Id, Manifest>,
+    pub first_acknowledged: HashMap<Id, Time>,
+    /// The references that were withheld from each deliberately incomplete manifest.
+    pub withheld: HashMap<Id, BTreeSet<Missing>>,
+    /// When a client began to send each withheld artifact.
+    pub supply_starts: HashMap<Id, Time>,
+    clock_error: Time,
+}
+
+impl History {
+    pub fn new(mut records: Vec<Record>, clock_error: Time) -> Self {
+        records.sort_by_key(|record| record.end);
+        let mut nodes: BTreeMap<String, NodeHistory> = BTreeMap::new();
+        let (mut manifests, mut first_acknowledged) = (HashMap::new(), HashMap::new());
+        let (mut withheld, mut supply_starts) = (HashMap::new(), HashMap::new());
+        for record in &records {
+            let mut add_shown = |node: &String, ids: &[Id]| {
+                let first_shown = &mut nodes.entry(node.clone()).or_default().first_shown;
+                for id in ids {
+                    first_shown.entry(*id).or_insert(record.end);
+                }
+            };
+            match &record.event {
+                Event::Observer { node, role } => nodes.entry(node.clone()).or_default().role = Some(*role),
+                Event::Manifest(manifest) => drop(manifests.insert(manifest.id, manifest.clone())),
+                Event::Listing { node, added, is_complete, .. } => {
+                    add_shown(node, added);
+                    let listing_starts = &mut nodes.entry(node.clone()).or_default().listing_starts;
+                    listing_starts.extend(is_complete.then_some(record.start));
+                }
+                Event::Committed { node, id } | Event::Tree { node, id, .. } => add_shown(node, &[*id]),
+                Event::MissingList { node, id, missing: Some(missing) } if missing.is_empty() => {
+                    add_shown(node, &[*id]);
+                }
+                Event::Acknowledged { id, hubs, is_visible } => {
+                    first_acknowledged.entry(*id).or_insert(record.end);
+                    // With more than two names, the response does not say which two have the manifest.
+                    if *is_visible && hubs.len() == 2 {
+                        hubs.iter().for_each(|hub| add_shown(hub, &[*id]));
+                    }
+                }
+                Event::Withheld { id, missing } => drop(withheld.insert(*id, missing.clone())),
+                Event::Supplying { id } => drop(supply_starts.insert(*id, record.start)),
+                Event::Fault { kind: Fault::EmptyDisk | Fault::OldDisk, node: Some(node) } => {
+                    nodes.entry(node.clone()).or_default().disk_losses.push(record.end);
+                }
+                Event::Fault { kind: Fault::RemoveHub, node: Some(node) } => {
+                    nodes.entry(node.clone()).or_default().is_removed = true;
+                }
+                _ => {}
+            }
+        }
+        Self { records, nodes, manifests, first_acknowledged, withheld, supply_starts, clock_error }
+    }
+
+    /// Returns whether `earlier` certainly precedes `later`, although different clocks may have given them.
+    pub fn is_before(&self, earlier: Time, later: Time) -> bool {
+        earlier + self.clock_error < later
+    }
+
+    /// Returns whether `node` may have had the only copy of `id` on a disk that it lost before `time`. This is
+    /// the documented limit of P3: a node gets back only what another holds.
+    pub fn is_lost_with_disk(&self, node: &str, id: Id, time: Time) -> bool {
+        let Some(node_history) = self.nodes.get(node) else { return false };
+        let other_hubs =
+            self.nodes.iter().filter(|(name, other)| *name != node && other.role == Some(Role::Hub));
+        let copy_times = other_hubs.filter_map(|(_, other)| other.first_shown.get(&id));
+        let first_copy = copy_times.chain(self.first_acknowledged.get(&id)).min();
+        node_history.disk_losses.iter().any(|&loss| {
+            loss <= time
+                && node_history.first_shown.get(&id).is_some_and(|&shown| !self.is_before(loss, shown))
+                && first_copy.is_none_or(|&copy| copy > loss)
+        })
+    }
+
+    /// Returns the references of `id` that no client had begun to send by `time`.
+    pub fn get_unsent(&self, id: Id, time: Time) -> BTreeSet<Missing> {
+        let is_unsent =
+            |missing: &&Missing| self.supply_starts.get(&missing.id).is_none_or(|&start| start > time);
+        self.withheld.get(&id).into_iter().flatten().filter(is_unsent).cloned().collect()
+    }
+}

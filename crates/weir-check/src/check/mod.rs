@@ -1,0 +1,112 @@
+//! Checks a recorded history against each promise. Nothing here talks to weir.
+
+mod content;
+mod convergence;
+mod deferral;
+mod durability;
+mod history;
+#[cfg(test)]
+mod tests;
+mod visibility;
+
+use std::collections::{BTreeMap, HashSet};
+
+use history::History;
+use serde::Serialize;
+
+use crate::record::{Event, Fault, Record, Time};
+
+/// P5's limit, in milliseconds.
+pub const CONVERGENCE_LIMIT: Time = 60_000;
+const MAX_EXAMPLE_COUNT: usize = 6;
+
+/// The violations of one check.
+#[derive(Debug, Default, Serialize)]
+pub struct Violations {
+    pub count: usize,
+    pub examples: Vec<String>,
+}
+
+/// The result of checking a history.
+#[derive(Debug, Default, Serialize)]
+pub struct Report {
+    /// By the name of the check, which starts with its promise.
+    pub violations: BTreeMap<&'static str, Violations>,
+    /// Operations, faults, and the comparisons that the checks made.
+    pub counts: BTreeMap<String, u64>,
+    /// From the last write or fault until every node showed the final set, if they all did.
+    pub convergence_milliseconds: Option<Time>,
+    /// From each heal until every full replica showed all that any node showed at the heal.
+    pub heal_milliseconds: Vec<Option<Time>>,
+}
+
+impl Report {
+    fn add_violation(&mut self, check: &'static str, description: String) {
+        let violations = self.violations.entry(check).or_default();
+        violations.count += 1;
+        if violations.examples.len() < MAX_EXAMPLE_COUNT {
+            violations.examples.push(description);
+        }
+    }
+
+    fn add_count(&mut self, name: &str, count: usize) {
+        *self.counts.entry(name.to_owned()).or_default() += count as u64;
+    }
+}
+
+/// Runs every check. Events of different machines are ordered only if over `clock_error` milliseconds apart.
+pub fn check_records(records: Vec<Record>, clock_error: Time) -> Report {
+    let history = History::new(records, clock_error);
+    let mut report = Report::default();
+    check_failures(&history, &mut report);
+    durability::check_durability(&history, &mut report);
+    content::check_content(&history, &mut report);
+    visibility::check_visibility(&history, &mut report);
+    deferral::check_deferral(&history, &mut report);
+    convergence::check_convergence(&history, &mut report);
+    count_operations(&history, &mut report);
+    report
+}
+
+/// Requires that every failure is documented as retryable: faults may cost time, but need no repair.
+fn check_failures(history: &History, report: &mut Report) {
+    for record in &history.records {
+        if let Event::Failure { node, request, code, message, is_expected } = &record.event {
+            if *is_expected {
+                report.add_count(&format!("retryable_failures.{code}"), 1);
+            } else {
+                let description = format!("{node} at {}: {request}: {code}: {message}", record.end);
+                report.add_violation("interface.unexpected_failure", description);
+            }
+        }
+    }
+}
+
+fn count_operations(history: &History, report: &mut Report) {
+    let mut times = Vec::new();
+    let mut acknowledged = HashSet::new();
+    for record in &history.records {
+        match &record.event {
+            Event::Acknowledged { id, .. } => {
+                times.push(record.end);
+                acknowledged.insert(id);
+            }
+            Event::Verified { .. } => report.add_count("verified_stores", 1),
+            Event::Fault { kind: Fault::Heal | Fault::Recovery, .. } => {}
+            Event::Fault { kind, .. } => report.add_count(&format!("faults.{kind:?}"), 1),
+            _ => {}
+        }
+    }
+    let (Some(first), Some(last)) = (times.first(), times.last()) else {
+        return report.add_violation("history.empty", "no push was acknowledged".to_owned());
+    };
+    report.add_count("load_seconds", ((last - first) / 1000) as usize);
+    report.add_count("acknowledged_pushes", times.len());
+    report.add_count("acknowledged_manifests", acknowledged.len());
+    report.add_count("manifests", history.manifests.len());
+    report.add_count(
+        "merges",
+        history.manifests.values().filter(|manifest| manifest.parents.len() > 1).count(),
+    );
+    report.add_count("nodes", history.nodes.len());
+}

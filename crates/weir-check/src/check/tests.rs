@@ -1,0 +1,224 @@
+//! Each test alters a correct history in one way, and expects the check that covers it to fail.
+
+use std::collections::BTreeSet;
+
+use super::*;
+use crate::record::{Id, Manifest, Missing, Role};
+use crate::tree::{Tree, format_storm_message};
+
+const ROOT: Id = Id(0x01);
+const CHILD: Id = Id(0x02);
+const DEFERRED: Id = Id(0x04);
+const BLOB: Id = Id(0x08);
+const TREE: Id = Id(0x10);
+const OTHER: Id = Id(0x20);
+const NODES: [(&str, Role); 3] = [("hub-1", Role::Hub), ("hub-2", Role::Hub), ("leaf", Role::FullLeaf)];
+const QUIET_TIME: Time = 100;
+
+fn build_missing(ids: &[Id]) -> BTreeSet<Missing> {
+    ids.iter().map(|&id| Missing { id, kind: "blob".into(), path: Some("a".into()) }).collect()
+}
+
+fn build_manifest(id: Id, parents: &[Id], branch: &str, message: &str) -> Event {
+    let (branch, message) = (branch.into(), message.into());
+    Event::Manifest(Manifest { id, parents: parents.into(), baseline: None, branch, message })
+}
+
+fn build_listing(node: &str, added: &[Id], absent: &[Id]) -> Event {
+    Event::Listing { node: node.into(), is_complete: true, added: added.into(), absent: absent.into() }
+}
+
+fn build_acknowledgement(id: Id, hubs: &[&str], is_visible: bool) -> Event {
+    Event::Acknowledged { id, hubs: hubs.iter().map(|&hub| hub.into()).collect(), is_visible }
+}
+
+fn build_snapshot(node: &str, heads: Id, missing: &[Id]) -> Event {
+    let deferred = (!missing.is_empty()).then(|| (DEFERRED, build_missing(missing)));
+    Event::Snapshot { node: node.into(), heads, deferred: deferred.into_iter().collect() }
+}
+
+fn build_missing_list(missing: Option<&[Id]>) -> Event {
+    Event::MissingList { node: "hub-1".into(), id: DEFERRED, missing: missing.map(build_missing) }
+}
+
+/// Returns a correct history: two check-ins and one deferred manifest, on two hubs and a leaf.
+fn build_history() -> Vec<(Time, Event)> {
+    let mut events = vec![
+        (1, Event::Intent { message: "root".into(), tree: TREE }),
+        (1, Event::Intent { message: "child".into(), tree: TREE }),
+        (1, Event::Withheld { id: DEFERRED, missing: build_missing(&[BLOB]) }),
+        (10, build_acknowledgement(CHILD, &["hub-1", "hub-2"], true)),
+        (10, build_acknowledgement(DEFERRED, &["hub-1", "hub-2"], false)),
+        (20, build_manifest(ROOT, &[], "main", "root")),
+        (20, build_manifest(CHILD, &[ROOT], "main", "child")),
+        (30, Event::Tree { node: "leaf".into(), id: CHILD, tree: TREE }),
+        (30, build_missing_list(Some(&[BLOB]))),
+        (40, Event::Disk { node: "hub-1".into(), whole: vec![ROOT, CHILD], incomplete: vec![DEFERRED] }),
+        (QUIET_TIME, Event::LoadStopped),
+    ];
+    for (node, role) in NODES {
+        events.push((0, Event::Observer { node: node.into(), role }));
+        events.push((20, build_listing(node, &[CHILD, ROOT], &[])));
+        events.push((200, build_snapshot(node, CHILD, &[BLOB])));
+    }
+    events
+}
+
+fn check_with(additions: impl IntoIterator<Item = (Time, Event)>) -> Report {
+    let events = build_history().into_iter().chain(additions);
+    check_records(events.map(|(time, event)| Record { start: time, end: time, event }).collect(), 0)
+}
+
+#[track_caller]
+fn assert_violations(additions: impl IntoIterator<Item = (Time, Event)>, expected: &[&str]) {
+    let report = check_with(additions);
+    assert_eq!(report.violations.keys().copied().collect::<Vec<_>>(), expected, "{:#?}", report.violations);
+}
+
+/// Returns the events of a third check-in, which the nodes list at the given times.
+fn build_third_commit(times: [Time; 3]) -> Vec<(Time, Event)> {
+    let mut events = vec![
+        (50, Event::Intent { message: "other".into(), tree: TREE }),
+        (50, build_manifest(OTHER, &[CHILD], "main", "other")),
+    ];
+    for ((node, _), time) in NODES.into_iter().zip(times) {
+        events.push((time, build_listing(node, &[OTHER], &[])));
+        events.push((time.max(300), build_snapshot(node, OTHER, &[BLOB])));
+    }
+    events
+}
+
+#[test]
+fn correct_history_passes() {
+    assert_violations([], &[]);
+    assert_eq!(check_with([]).convergence_milliseconds, Some(0));
+}
+
+#[test]
+fn empty_history_fails() {
+    assert!(check_records(Vec::new(), 0).violations.contains_key("history.empty"));
+}
+
+#[test]
+fn p1_requires_two_distinct_hubs() {
+    assert_violations(
+        [(50, build_acknowledgement(CHILD, &["hub-1", "hub-1"], true))],
+        &["P1.fewer_than_two_hubs"],
+    );
+}
+
+#[test]
+fn p1_requires_the_whole_push_on_each_named_disk() {
+    let build_disk = |whole: &[Id], incomplete: &[Id]| {
+        [(15, Event::Disk { node: "hub-2".into(), whole: whole.into(), incomplete: incomplete.into() })]
+    };
+    assert_violations(build_disk(&[CHILD], &[DEFERRED]), &[]);
+    assert_violations(build_disk(&[CHILD], &[]), &["P1.not_on_disk"]);
+    assert_violations(build_disk(&[], &[CHILD, DEFERRED]), &["P1.not_on_disk", "P3.not_on_disk"]);
+}
+
+#[test]
+fn p1_requires_that_an_acknowledged_push_survives() {
+    let acknowledgement = build_acknowledgement(OTHER, &["hub-1", "hub-2"], true);
+    assert_violations([(50, acknowledgement)], &["P1.lost", "P5.heads", "P5.manifests"]);
+}
+
+#[test]
+fn p2_requires_the_committed_content() {
+    assert_violations(
+        [(50, Event::Tree { node: "hub-1".into(), id: CHILD, tree: OTHER })],
+        &["P2.wrong_content"],
+    );
+    assert_violations([(50, build_manifest(CHILD, &[ROOT], "main", "unknown"))], &["P2.never_committed"]);
+    assert_violations(
+        [(50, build_manifest(CHILD, &[ROOT], "main", "root"))],
+        &["interface.duplicate_commit"],
+    );
+}
+
+#[test]
+fn p2_requires_every_ancestors_change_in_a_merge() {
+    let has_wrong_content = |slots| {
+        let tree = Tree::build_storm("storm-1", slots).compute_digest();
+        let report = check_with([
+            (50, build_manifest(Id(0x100), &[ROOT], "storm-1", &format_storm_message(0))),
+            (50, build_manifest(Id(0x200), &[ROOT], "storm-1", &format_storm_message(2))),
+            (50, build_manifest(OTHER, &[Id(0x100), Id(0x200)], "storm-1", "Merge")),
+            (50, Event::Tree { node: "leaf".into(), id: OTHER, tree }),
+        ]);
+        report.violations.contains_key("P2.wrong_content")
+    };
+    assert_eq!([0b101, 0b100, 0b111].map(has_wrong_content), [false, true, true]);
+}
+
+#[test]
+fn p2_requires_references_before_visibility() {
+    let report = check_with([(50, build_listing("leaf", &[DEFERRED], &[]))]);
+    assert!(report.violations.contains_key("P2.visible_while_incomplete"));
+    assert_violations([(15, build_listing("leaf", &[CHILD], &[]))], &["P2.absent_reference"]);
+}
+
+#[test]
+fn p3_requires_every_later_answer_to_include_a_manifest() {
+    assert_violations([(50, build_listing("leaf", &[], &[CHILD]))], &["P3.disappeared"]);
+    assert_violations([(50, Event::NotShown { node: "leaf".into(), id: CHILD })], &["P3.refused"]);
+    assert_violations([(15, Event::NotShown { node: "leaf".into(), id: CHILD })], &[]);
+    assert_violations([(15, build_listing("hub-2", &[ROOT], &[]))], &["P3.disappeared"]);
+}
+
+#[test]
+fn p3_holds_across_an_observers_restart() {
+    let restart = (50, Event::Observer { node: "leaf".into(), role: Role::FullLeaf });
+    assert_violations([restart, (60, build_listing("leaf", &[ROOT], &[]))], &["P3.disappeared"]);
+}
+
+#[test]
+fn p3_exempts_only_the_sole_copy_on_a_lost_disk() {
+    let lose_disk = |id| {
+        let fault = Event::Fault { kind: Fault::EmptyDisk, node: Some("hub-1".into()) };
+        [(60, fault), (70, build_listing("hub-1", &[], &[id]))]
+    };
+    assert_violations(lose_disk(CHILD), &["P3.disappeared"]);
+    assert_violations([(50, build_listing("hub-1", &[OTHER], &[]))].into_iter().chain(lose_disk(OTHER)), &[]);
+}
+
+#[test]
+fn p4_requires_exact_missing_lists() {
+    assert_violations([(50, build_missing_list(None))], &["P4.not_listed"]);
+    assert_violations([(50, build_missing_list(Some(&[OTHER])))], &["P4.wrong_missing_list"]);
+    assert_violations([(50, build_missing_list(Some(&[BLOB, OTHER])))], &["P4.wrong_missing_list"]);
+    assert_violations([(300, build_snapshot("leaf", CHILD, &[]))], &["P4.final_list"]);
+    assert_violations([(300, build_snapshot("leaf", CHILD, &[BLOB, OTHER]))], &["P4.final_list"]);
+}
+
+#[test]
+fn p5_requires_every_manifest_within_the_limit() {
+    let deadline = QUIET_TIME + CONVERGENCE_LIMIT;
+    assert_violations(build_third_commit([50, 50, deadline]), &[]);
+    assert_violations(build_third_commit([50, 50, deadline + 1]), &["P5.manifests"]);
+    assert_violations(
+        [(50, Event::Committed { node: "leaf".into(), id: OTHER })],
+        &["P5.heads", "P5.manifests"],
+    );
+}
+
+#[test]
+fn p5_requires_every_nodes_heads() {
+    assert_violations([(300, build_snapshot("hub-2", ROOT, &[BLOB]))], &["P5.heads"]);
+    let observer = Event::Observer { node: "silent".into(), role: Role::ShallowLeaf };
+    assert_violations([(0, observer)], &["P5.no_answer"]);
+}
+
+#[test]
+fn heal_time_is_that_of_the_slowest_node() {
+    let heal = (60, Event::Fault { kind: Fault::Heal, node: None });
+    let report = check_with(build_third_commit([50, 70, 90]).into_iter().chain([heal]));
+    assert_eq!(report.heal_milliseconds, [Some(30)]);
+}
+
+#[test]
+fn a_failure_must_be_retryable() {
+    let [node, request, code, message] = ["leaf", "commit", "io", ""].map(String::from);
+    let failure = Event::Failure { node, request, code, message, is_expected: false };
+    assert_violations([(50, failure)], &["interface.unexpected_failure"]);
+}

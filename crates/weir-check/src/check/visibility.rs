@@ -1,0 +1,80 @@
+//! P3: what a node has shown, it keeps showing. Also P2 for parents and baselines.
+
+use std::collections::{HashMap, HashSet};
+
+use super::Report;
+use super::history::{History, NodeHistory};
+use crate::record::{Event, Id, Time};
+
+/// A node's listings, replayed.
+struct Replay {
+    listed: HashSet<Id>,
+    /// The manifests that the node shows at some time, apart from those in the last complete listing.
+    unconfirmed: HashMap<Id, Time>,
+}
+
+impl Replay {
+    fn new(node: &NodeHistory) -> Self {
+        Self { listed: HashSet::new(), unconfirmed: node.first_shown.clone() }
+    }
+}
+
+pub fn check_visibility(history: &History, report: &mut Report) {
+    let mut replays = HashMap::new();
+    for record in &history.records {
+        match &record.event {
+            Event::Observer { node, .. } => drop(replays.insert(node, Replay::new(&history.nodes[node]))),
+            Event::Listing { node, is_complete, added, absent } => {
+                let node_history = &history.nodes[node];
+                let Replay { listed, unconfirmed } =
+                    replays.entry(node).or_insert_with(|| Replay::new(node_history));
+                listed.extend(added);
+                if !is_complete {
+                    continue;
+                }
+                report.add_count("complete_listings", 1);
+                let mut disappeared = absent.clone();
+                absent.iter().for_each(|id| _ = listed.remove(id));
+                let is_scoped = node_history.role.is_some_and(|role| role.is_scoped());
+                unconfirmed.retain(|id, shown| {
+                    if listed.contains(id) {
+                        if !is_scoped {
+                            check_references(history, node, *id, listed, report);
+                        }
+                        return false;
+                    }
+                    let is_due = history.is_before(*shown, record.start);
+                    disappeared.extend((is_due && !absent.contains(id)).then_some(*id));
+                    !is_due
+                });
+                for id in
+                    disappeared.into_iter().filter(|&id| !history.is_lost_with_disk(node, id, record.end))
+                {
+                    let shown = node_history.first_shown.get(&id).copied().unwrap_or_default();
+                    let description = format!("{node} showed {id} at {shown}, but not at {}", record.start);
+                    report.add_violation("P3.disappeared", description);
+                }
+            }
+            Event::NotShown { node, id } => {
+                let shown = history.nodes.get(node).and_then(|node| node.first_shown.get(id));
+                if let Some(&shown) = shown
+                    && history.is_before(shown, record.start)
+                    && !history.is_lost_with_disk(node, *id, record.end)
+                {
+                    let description =
+                        format!("{node} showed {id} at {shown}, but refused it at {}", record.start);
+                    report.add_violation("P3.refused", description);
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+fn check_references(history: &History, node: &str, id: Id, listed: &HashSet<Id>, report: &mut Report) {
+    let Some(manifest) = history.manifests.get(&id) else { return };
+    if let Some(reference) = manifest.parents.iter().chain(&manifest.baseline).find(|id| !listed.contains(id))
+    {
+        report.add_violation("P2.absent_reference", format!("{node} listed {id} without {reference}"));
+    }
+}

@@ -1,0 +1,96 @@
+//! Runs the `weir` binary.
+
+use std::io::Read;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
+
+use serde_json::Value;
+
+use super::{Failure, List, Node, Response};
+use crate::record::{Event, Recorder};
+
+/// A command that outlasts its own `--timeout` by this much has an unbounded wait.
+const HANG_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// The command line in one directory.
+#[derive(Clone)]
+pub struct Cli {
+    pub binary: PathBuf,
+    pub directory: PathBuf,
+    /// The node that the commands act on.
+    pub node: String,
+}
+
+impl Cli {
+    pub fn new(binary: &Path, directory: &Path, node: &str) -> Self {
+        Self { binary: binary.to_owned(), directory: directory.to_owned(), node: node.to_owned() }
+    }
+
+    /// Builds a command without running it.
+    pub fn build_command(&self, arguments: &[&str]) -> Command {
+        let mut command = Command::new(&self.binary);
+        command.current_dir(&self.directory).args(arguments).env("WEIR_AUTHOR", &self.node);
+        command.env_remove("WEIR_TOKEN");
+        command
+    }
+
+    /// Runs a command with `--json`, and requires one document that agrees with the exit status.
+    pub fn run_command(&self, timeout_seconds: u64, arguments: &[&str]) -> Response {
+        let mut command = self.build_command(&["--json", "--timeout", &timeout_seconds.to_string()]);
+        command.args(arguments).stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::null());
+        let mut child = command.spawn().map_err(|error| Failure::new("spawn", error, false))?;
+        let mut stdout = child.stdout.take().expect("stdout is piped");
+        let (sender, receiver) = mpsc::channel();
+        thread::spawn(move || {
+            let mut output = Vec::new();
+            let _ = stdout.read_to_end(&mut output);
+            let _ = sender.send(output);
+        });
+        let output = receiver.recv_timeout(Duration::from_secs(timeout_seconds) + HANG_TIMEOUT);
+        if output.is_err() {
+            let _ = child.kill();
+        }
+        let status = child.wait().map_err(|error| Failure::new("spawn", error, false))?;
+        let output = output.map_err(|_| Failure::new("unbounded_wait", format!("{arguments:?}"), false))?;
+        let document: Value = serde_json::from_slice(&output)
+            .map_err(|error| Failure::from_malformed(format!("{status}; stdout is not JSON: {error}")))?;
+        if status.success() && document.get("error").is_none() {
+            return Ok(document);
+        }
+        let failure = Failure::from_document(document);
+        if status.success() || failure.is_retryable != (status.code() == Some(4)) {
+            return Err(Failure::from_malformed(format!("{status} with {}", failure.document)));
+        }
+        Err(failure)
+    }
+
+    /// Runs `weir verify` with `options`, and records the outcome.
+    pub fn verify_store(&self, recorder: &Recorder, options: &[&str]) {
+        let start = recorder.get_time();
+        match self.run_command(60, &[&["verify"], options].concat()) {
+            Ok(_) => recorder.record_since(start, Event::Verified { node: self.node.clone() }),
+            Err(failure) => failure.record_as(recorder, start, &self.node, "verify"),
+        }
+    }
+}
+
+impl Node for Cli {
+    fn get_name(&self) -> &str {
+        &self.node
+    }
+
+    fn get_page(&self, list: List, limit: usize, cursor: Option<&str>) -> Response {
+        let limit = limit.to_string();
+        let mut arguments = match list {
+            List::Timeline => vec!["log", "--all"],
+            List::Heads => vec!["leaves"],
+            List::Deferred => vec!["deferred"],
+        };
+        arguments.extend(["--limit", &limit]);
+        arguments.extend(cursor.into_iter().flat_map(|cursor| ["--cursor", cursor]));
+        self.run_command(10, &arguments)
+    }
+}

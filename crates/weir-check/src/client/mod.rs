@@ -1,0 +1,92 @@
+//! The two documented interfaces: the command line and the HTTP API.
+
+mod cli;
+mod http;
+
+pub use cli::Cli;
+pub use http::{Hub, load_hubs};
+use serde_json::Value;
+
+use crate::record::{Event, Recorder, Time};
+
+/// An error document of either interface, or a failure to get one.
+#[derive(Debug)]
+pub struct Failure {
+    pub code: String,
+    pub message: String,
+    pub is_retryable: bool,
+    /// The whole response, or null.
+    pub document: Value,
+}
+
+/// The outcome of a request.
+pub type Response<T = Value> = Result<T, Failure>;
+
+impl Failure {
+    fn new(code: &str, message: impl ToString, is_retryable: bool) -> Self {
+        Self { code: code.to_owned(), message: message.to_string(), is_retryable, document: Value::Null }
+    }
+
+    /// Reports a response that does not have the documented form.
+    pub fn from_malformed(error: impl ToString) -> Self {
+        Self::new("malformed_response", error, false)
+    }
+
+    fn from_document(document: Value) -> Self {
+        let error = &document["error"];
+        match (error["code"].as_str(), error["retryable"].as_bool()) {
+            (Some(code), Some(is_retryable)) => {
+                let failure = Self::new(code, error["message"].as_str().unwrap_or_default(), is_retryable);
+                Self { document, ..failure }
+            }
+            _ => Self::from_malformed(document),
+        }
+    }
+
+    /// Returns whether the node said that it does not show the requested manifest.
+    pub fn is_not_shown(&self) -> bool {
+        matches!(self.code.as_str(), "not_visible" | "unknown_id")
+    }
+
+    /// Records this failure. No injected fault alters stored bytes, so `damaged` is never expected.
+    pub fn record_as(&self, recorder: &Recorder, start: Time, node: &str, request: &str) {
+        let is_expected = self.is_retryable && self.code != "damaged";
+        let (node, request) = (node.to_owned(), request.to_owned());
+        let (code, message) = (self.code.clone(), self.message.clone());
+        recorder.record_since(start, Event::Failure { node, request, code, message, is_expected });
+    }
+}
+
+/// Extracts a typed field of a response.
+pub fn get_field<T: serde::de::DeserializeOwned>(document: &Value, field: &str) -> Response<T> {
+    T::deserialize(&document[field])
+        .map_err(|error| Failure::from_malformed(format!("field {field}: {error}")))
+}
+
+/// A list that hubs and leaves both serve.
+#[derive(Clone, Copy)]
+pub enum List {
+    Timeline,
+    Heads,
+    Deferred,
+}
+
+impl List {
+    /// Returns the name of the response's field that has the elements.
+    pub fn get_field_name(self) -> &'static str {
+        match self {
+            Self::Timeline => "manifests",
+            Self::Heads => "leaves",
+            Self::Deferred => "deferred",
+        }
+    }
+}
+
+/// A hub or a leaf.
+pub trait Node: Sync {
+    /// Returns the name under which the history knows the node.
+    fn get_name(&self) -> &str;
+
+    /// Requests one page of `list`.
+    fn get_page(&self, list: List, limit: usize, cursor: Option<&str>) -> Response;
+}

@@ -1,0 +1,16 @@
+//! A black-box history checker for weir's promises, written from the documentation alone.
+//!
+//! Clients ([`machine`]) drive the `weir` binary and the HTTP API while nodes fail, and append what they
+//! send and receive to files ([`record`]). A separate step ([`check`]) reads only those files.
+//! [`local`] runs all of it on one machine. docs/testing.md is the manual.
+
+pub mod check;
+mod client;
+pub mod disk;
+mod load;
+pub mod local;
+pub mod machine;
+mod observer;
+mod process;
+pub mod record;
+mod tree;

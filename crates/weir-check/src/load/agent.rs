@@ -1,0 +1,225 @@
+//! An agent: edits a real working tree, and commits, checks out and merges through the command line.
+
+use anyhow::Result;
+use rand::seq::IndexedRandom;
+use rand::{Rng, RngCore};
+use rand_chacha::ChaCha8Rng;
+use serde_json::Value;
+
+use super::Session;
+use super::api::Writer;
+use crate::client::{Cli, Hub, List, Node, Response, get_field};
+use crate::record::{Event, Id, Time};
+use crate::tree::{
+    Mode, SOURCE_FILE_COUNT, STORM_PREFIX, STORM_WIDTH, Tree, format_storm_message, generate_text,
+    get_source_path,
+};
+
+/// Short, so that an agent on an isolated leaf goes on committing.
+const COMMAND_TIMEOUT_SECONDS: u64 = 1;
+const STORM_INTERVAL_MILLISECONDS: Time = 4000;
+const STORM_MERGE_COUNT: usize = 3;
+const LARGE_FILE: &str = "data/large.bin";
+/// Over 4 MiB, so that it is stored as a chunk list.
+const LARGE_FILE_BYTES: usize = 5 << 20;
+
+/// An agent's position in the fleet, and its load.
+#[derive(Clone, Copy)]
+pub struct Schedule {
+    pub agent_index: u64,
+    pub agent_count: u64,
+    pub commit_interval: Time,
+    /// One commit in this many adds a large file.
+    pub large_file_interval: u32,
+}
+
+pub struct Agent<'a> {
+    session: &'a Session,
+    cli: Cli,
+    writer: Writer<'a>,
+    root: &'a str,
+    schedule: Schedule,
+    branch: String,
+    random: ChaCha8Rng,
+    /// The content of the working tree while it has no uncommitted change, and otherwise `None`.
+    tree: Option<Tree>,
+}
+
+impl<'a> Agent<'a> {
+    pub fn new(session: &'a Session, cli: Cli, hubs: &'a [Hub], root: &'a str, schedule: Schedule) -> Self {
+        let branch = format!("agent-{}", schedule.agent_index);
+        let (writer, random) = (Writer::new(session, hubs, &branch), session.create_random(&branch));
+        Self { session, cli, writer, root, schedule, branch, random, tree: None }
+    }
+
+    /// Works until the load stops.
+    pub fn run(&mut self) -> Result<()> {
+        let recorder = &self.session.recorder;
+        let Schedule { agent_index, agent_count, commit_interval, .. } = self.schedule;
+        let mut next_commit = recorder.get_time() + self.random.random_range(0..=commit_interval);
+        let mut storm_index = recorder.get_time() / STORM_INTERVAL_MILLISECONDS + 1;
+        while self.session.sleep_until(next_commit.min(storm_index * STORM_INTERVAL_MILLISECONDS)) {
+            if self.tree.is_none() {
+                self.reset_tree()?;
+            } else if recorder.get_time() >= storm_index * STORM_INTERVAL_MILLISECONDS {
+                storm_index = recorder.get_time() / STORM_INTERVAL_MILLISECONDS;
+                let slot = ((agent_index + storm_index * STORM_WIDTH as u64) % agent_count) as usize;
+                if slot < STORM_WIDTH {
+                    self.join_storm(&format!("{STORM_PREFIX}{storm_index}"), slot)?;
+                }
+                storm_index += 1;
+            } else {
+                if self.random.random_ratio(1, 3) {
+                    self.take_handoff()?;
+                }
+                next_commit += commit_interval;
+                self.commit_edit()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn run_command(&self, arguments: &[&str]) -> Response {
+        let start = self.session.recorder.get_time();
+        let response = self.cli.run_command(COMMAND_TIMEOUT_SECONDS, arguments);
+        response.inspect_err(|failure| {
+            failure.record_as(&self.session.recorder, start, &self.cli.node, arguments[0])
+        })
+    }
+
+    /// Records the working tree as the content of manifest `id`.
+    fn record_tree(&mut self, start: Time, id: Id) -> Result<()> {
+        let tree = Tree::read_directory(&self.cli.directory)?;
+        let event = Event::Tree { node: self.cli.node.clone(), id, tree: tree.compute_digest() };
+        self.session.recorder.record_since(start, event);
+        self.tree = Some(tree);
+        Ok(())
+    }
+
+    /// Recovers after a failure. If `status` reports no change, the files must be those of its manifest.
+    fn reset_tree(&mut self) -> Result<()> {
+        let start = self.session.recorder.get_time();
+        let Ok(status) = self.run_command(&["status"]) else {
+            self.session.sleep_until(start + 200);
+            return Ok(());
+        };
+        if !status["merge_parents"].is_null() {
+            let _ = self.run_command(&["merge", "--abort"]);
+        } else if status["changes"].as_array().is_some_and(Vec::is_empty)
+            && let Ok(id) = get_field(&status, "id")
+        {
+            return self.record_tree(start, id);
+        }
+        Tree::default().write_changes(&Tree::read_directory(&self.cli.directory)?, &self.cli.directory)?;
+        self.check_out(self.root, &["--force"])?;
+        self.session.sleep_until(start + 200);
+        Ok(())
+    }
+
+    fn check_out(&mut self, full_id: &str, options: &[&str]) -> Result<()> {
+        let (start, id) = (self.session.recorder.get_time(), Id::parse(full_id)?);
+        self.tree = None;
+        match self.run_command(&[&["checkout", full_id], options].concat()) {
+            Ok(_) => self.record_tree(start, id)?,
+            Err(failure) if failure.is_not_shown() => {
+                self.session
+                    .recorder
+                    .record_since(start, Event::NotShown { node: self.cli.node.clone(), id });
+            }
+            Err(_) => {}
+        }
+        Ok(())
+    }
+
+    /// Checks out one of the manifests that have just become visible on the leaf.
+    fn take_handoff(&mut self) -> Result<()> {
+        let page = self.cli.get_page(List::Timeline, 8, None).unwrap_or_default();
+        let manifest = page["manifests"].as_array().and_then(|manifests| manifests.choose(&mut self.random));
+        match manifest.and_then(|manifest| manifest["id"].as_str()) {
+            Some(id) => self.check_out(id, &[]),
+            None => Ok(()),
+        }
+    }
+
+    fn commit_edit(&mut self) -> Result<()> {
+        let Some(previous) = self.tree.take() else { return Ok(()) };
+        let tree = edit_tree(&previous, &mut self.random, self.schedule.large_file_interval);
+        tree.write_changes(&previous, &self.cli.directory)?;
+        let message = format!("{} {:x}", self.branch, self.random.random::<u64>());
+        self.session
+            .recorder
+            .record_event(Event::Intent { message: message.clone(), tree: tree.compute_digest() });
+        let branch = self.branch.clone();
+        self.push_change(&["commit", "-m", &message, "--branch", &branch, "--push"])
+    }
+
+    /// Runs a command that commits and pushes. As documented, it is repeated until there is an id.
+    fn push_change(&mut self, arguments: &[&str]) -> Result<()> {
+        let recorder = &self.session.recorder;
+        self.tree = None;
+        loop {
+            let start = recorder.get_time();
+            let response = self.run_command(arguments);
+            let document: &Value = response.as_ref().unwrap_or_else(|failure| &failure.document["error"]);
+            let has_committed = response.as_ref().err().is_none_or(|failure| failure.is_retryable);
+            if has_committed && let Ok(id) = get_field(document, "id") {
+                recorder.record_since(start, Event::Committed { node: self.cli.node.clone(), id });
+                if response.is_ok()
+                    && let Err(failure) = self.session.record_acknowledgement(start, id, document, true)
+                {
+                    failure.record_as(recorder, start, &self.cli.node, arguments[0]);
+                }
+                return self.record_tree(start, id);
+            }
+            if !response.is_err_and(|failure| failure.is_retryable) || !self.session.sleep_until(start + 200)
+            {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Forks from the storm's base at the same time as the other agents, and then merges all heads.
+    fn join_storm(&mut self, branch: &str, slot: usize) -> Result<()> {
+        let Some(base) = self.writer.push_storm_base(self.root, branch) else { return Ok(()) };
+        self.check_out(&base, &[])?;
+        let Some(previous) = &self.tree else { return Ok(()) };
+        Tree::build_storm(branch, 1 << slot).write_changes(previous, &self.cli.directory)?;
+        self.push_change(&["commit", "-m", &format_storm_message(slot), "--push"])?;
+        for _ in 0..STORM_MERGE_COUNT {
+            let next_merge = self.session.recorder.get_time() + self.random.random_range(0..300);
+            if self.tree.is_some() && self.session.sleep_until(next_merge) {
+                self.push_change(&["merge", "--all-heads", "--push"])?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Changes a few lines of up to three files, and sometimes adds, deletes, renames or retypes one.
+fn edit_tree(previous: &Tree, random: &mut ChaCha8Rng, large_file_interval: u32) -> Tree {
+    let mut tree = previous.clone();
+    tree.0.retain(|path, _| path.starts_with("src/") || path.starts_with("extra/"));
+    for _ in 0..random.random_range(1..=3) {
+        let path = get_source_path(random.random_range(0..SOURCE_FILE_COUNT));
+        let (_, content) = tree.0.entry(path).or_insert((Mode::File, Vec::new()));
+        let start = random.random_range(0..=content.len());
+        let text = generate_text(random, 2).into_bytes();
+        content.splice(start..content.len().min(start + text.len()), text);
+    }
+    let [path, other_path] = [(); 2].map(|()| format!("extra/file {}", random.random_range(0..6)));
+    match random.random_range(0..12) {
+        0 => tree.set_file(path, generate_text(random, 20)),
+        1 => tree.set_file(path, String::new()),
+        2 => drop(tree.0.insert(path, (Mode::Executable, generate_text(random, 2).into_bytes()))),
+        3 => drop(tree.0.insert(path, (Mode::Symlink, b"../src".to_vec()))),
+        4 => drop(tree.0.remove(&path)),
+        5 => drop(tree.0.remove(&path).and_then(|file| tree.0.insert(other_path, file))),
+        _ => {}
+    }
+    if random.random_ratio(1, large_file_interval) {
+        let mut content = vec![0; LARGE_FILE_BYTES];
+        random.fill_bytes(&mut content);
+        tree.0.insert(LARGE_FILE.to_owned(), (Mode::File, content));
+    }
+    tree
+}

@@ -1,0 +1,236 @@
+//! The clients that one machine runs: leaves with agents, or clients of the hubs' HTTP API.
+
+use std::collections::HashSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use parking_lot::Mutex;
+
+use crate::client::{Cli, Hub, load_hubs};
+use crate::load::agent::{Agent, Schedule};
+use crate::load::api::{Writer, read_archive};
+pub use crate::load::{Phase, Session};
+use crate::observer::{Observer, parse_manifest};
+use crate::process::Process;
+use crate::record::{Event, Id, Role};
+use crate::tree::STORM_PREFIX;
+
+/// The roles of a machine's leaves, in order. The second takes its feed from the first, as a relay.
+const LEAF_ROLES: [Role; 5] =
+    [Role::FullLeaf, Role::FullLeaf, Role::BranchLeaf, Role::ShallowLeaf, Role::FullLeaf];
+const WRITER_COUNT: u64 = 16;
+const DEFERRAL_WRITER_COUNT: usize = 2;
+/// Every manifest is read from the first hub that lists it, and one in this many from every hub.
+const REREAD_INTERVAL: u64 = 16;
+
+/// The leaves of one machine.
+#[derive(Clone, clap::Args)]
+pub struct LeafOptions {
+    /// The `weir` binary
+    #[arg(long = "weir")]
+    pub binary: PathBuf,
+    /// The directory of the leaves and their working trees; existing ones are reused
+    #[arg(long)]
+    pub directory: PathBuf,
+    /// This machine's index among those that run leaves
+    #[arg(long, default_value_t = 0)]
+    pub machine_index: u64,
+    /// The number of machines that run leaves
+    #[arg(long, default_value_t = 1)]
+    pub machine_count: u64,
+    /// The number of leaves on each machine
+    #[arg(long, default_value_t = 4)]
+    pub leaf_count: u64,
+    /// The number of working trees, and so of agents, on each leaf
+    #[arg(long, default_value_t = 4)]
+    pub worktree_count: u64,
+    /// The rate of commits on this machine, apart from storms
+    #[arg(long, default_value_t = 600, value_parser = clap::value_parser!(u64).range(1..))]
+    pub commits_per_minute: u64,
+    /// One commit in this many adds a 5 MiB file
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
+    pub large_file_interval: u32,
+}
+
+/// A leaf and its daemon.
+pub(crate) struct Leaf {
+    pub cli: Cli,
+    pub daemon: Mutex<Option<Process>>,
+    role: Role,
+    worktrees: Vec<PathBuf>,
+    log_path: PathBuf,
+}
+
+impl Leaf {
+    pub fn start_daemon(&self) -> Result<()> {
+        *self.daemon.lock() =
+            Some(Process::spawn(&mut self.cli.build_command(&["daemon", "run"]), &self.log_path)?);
+        Ok(())
+    }
+}
+
+/// The leaves of one machine, with their agents.
+pub struct LeafMachine {
+    pub(crate) leaves: Vec<Leaf>,
+    options: LeafOptions,
+    hubs: Vec<Hub>,
+    root: String,
+}
+
+impl LeafMachine {
+    /// Clones the leaves that do not exist yet. Their daemons log to `log_directory`.
+    pub fn open(
+        session: &Session,
+        client_config: &Path,
+        options: LeafOptions,
+        log_directory: &Path,
+    ) -> Result<Self> {
+        let hubs = load_hubs(client_config)?;
+        let root = Writer::new(session, &hubs, "root").push_root().context("no hub acknowledged the root")?;
+        fs::create_dir_all(&options.directory)?;
+        let (binary, directory) = (options.binary.canonicalize()?, options.directory.canonicalize()?);
+        let client_config = client_config.canonicalize()?.display().to_string();
+        let get_name = |index: u64| format!("leaf-{}-{index}", options.machine_index);
+        let (relay, storm_glob) =
+            (directory.join(get_name(0)).display().to_string(), format!("{STORM_PREFIX}*"));
+        let mut leaves = Vec::new();
+        for index in 0..options.leaf_count {
+            let (name, role) = (get_name(index), LEAF_ROLES[index as usize % LEAF_ROLES.len()]);
+            let cli = Cli::new(&binary, &directory.join(&name), &name);
+            let hub = &hubs[(options.machine_index * options.leaf_count + index) as usize % hubs.len()];
+            let mut arguments = vec!["clone", &client_config, &name, "--no-daemon", "--hub", &hub.name];
+            match role {
+                Role::BranchLeaf => arguments.extend(["--branch", &storm_glob, "--rev", &root]),
+                Role::ShallowLeaf => {
+                    arguments.extend(["--branch", &storm_glob, "--rev", &root, "--depth", "2"])
+                }
+                _ if index == 1 => arguments.extend(["--relay", &relay]),
+                _ => {}
+            }
+            let run_setup = |cli: &Cli, arguments: &[&str]| {
+                cli.run_command(60, arguments).map_err(|failure| anyhow!("{arguments:?} failed: {failure:?}"))
+            };
+            if !cli.directory.exists() {
+                run_setup(&Cli::new(&binary, &directory, &name), &arguments)?;
+            }
+            let mut worktrees = vec![cli.directory.clone()];
+            for worktree_index in 1..options.worktree_count {
+                let worktree = directory.join(format!("{name}-worktree-{worktree_index}"));
+                if !worktree.exists() {
+                    run_setup(&cli, &["worktree", "add", &worktree.display().to_string(), &root])?;
+                }
+                worktrees.push(worktree);
+            }
+            let log_path = log_directory.join(format!("{name}.log"));
+            leaves.push(Leaf { cli, daemon: Mutex::new(None), role, worktrees, log_path });
+        }
+        Ok(Self { leaves, options, hubs, root })
+    }
+
+    /// Runs the daemons, observers and agents until the session is finished, and then verifies each store.
+    pub fn run(&self, session: &Session) -> Result<()> {
+        thread::scope(|scope| {
+            let run_leaf = |(index, leaf)| scope.spawn(move || self.run_leaf(session, index, leaf));
+            join_threads((0..).zip(&self.leaves).map(run_leaf).collect())
+        })
+    }
+
+    fn run_leaf(&self, session: &Session, leaf_index: u64, leaf: &Leaf) -> Result<()> {
+        // Before the daemon can fetch anything again, the listing shows what survived on the disk.
+        let mut observer = Observer::new(session, &leaf.cli, leaf.role);
+        observer.poll_node(&mut drop);
+        leaf.start_daemon()?;
+        let options = &self.options;
+        let local_agent_count = options.leaf_count * options.worktree_count;
+        let outcome = thread::scope(|scope| {
+            scope.spawn(move || observer.run(drop));
+            let run_agent = |(worktree_index, directory): (u64, &PathBuf)| {
+                let local_index = worktree_index * options.leaf_count + leaf_index;
+                let schedule = Schedule {
+                    agent_index: local_index * options.machine_count + options.machine_index,
+                    agent_count: local_agent_count * options.machine_count,
+                    commit_interval: 60_000 * local_agent_count / options.commits_per_minute,
+                    large_file_interval: options.large_file_interval,
+                };
+                let cli = Cli { directory: directory.clone(), ..leaf.cli.clone() };
+                scope.spawn(move || Agent::new(session, cli, &self.hubs, &self.root, schedule).run())
+            };
+            let outcome = join_threads((0..).zip(&leaf.worktrees).map(run_agent).collect());
+            session.recorder.record_event(Event::LoadStopped);
+            outcome
+        });
+        leaf.cli.verify_store(&session.recorder, &[]);
+        outcome
+    }
+}
+
+/// Waits for every thread and returns the first error.
+pub(crate) fn join_threads(threads: Vec<thread::ScopedJoinHandle<'_, Result<()>>>) -> Result<()> {
+    let join =
+        |thread: thread::ScopedJoinHandle<'_, _>| thread.join().map_err(|_| anyhow!("a client panicked"))?;
+    threads.into_iter().map(join).collect::<Vec<Result<()>>>().into_iter().collect()
+}
+
+/// Writes through the HTTP API, and observes every hub that `client_config` comes to name, until the session
+/// is finished. A history needs exactly one such client, on a machine that does not fail.
+pub fn run_api_clients(session: &Session, client_config: &Path, pushes_per_minute: u64) -> Result<()> {
+    let hubs = &load_hubs(client_config)?;
+    let (listed, read) = (&Mutex::new(HashSet::new()), &Mutex::new(HashSet::new()));
+    thread::scope(|scope| {
+        scope.spawn(move || {
+            thread::scope(|scope| {
+                let interval = 60_000 * WRITER_COUNT / pushes_per_minute;
+                for index in 0..WRITER_COUNT {
+                    scope.spawn(move || {
+                        Writer::new(session, hubs, &format!("api-{index}")).run_pushes(interval)
+                    });
+                }
+                for index in 0..DEFERRAL_WRITER_COUNT {
+                    scope.spawn(move || {
+                        Writer::new(session, hubs, &format!("deferral-{index}")).run_deferrals()
+                    });
+                }
+            });
+            session.recorder.record_event(Event::LoadStopped);
+        });
+        let mut observed = HashSet::new();
+        while session.get_phase() != Phase::Finished {
+            for hub in load_hubs(client_config).unwrap_or_default() {
+                if observed.insert(hub.name.clone()) {
+                    scope.spawn(move || observe_hub(session, &hub, listed, read));
+                }
+            }
+            thread::sleep(Duration::from_millis(500));
+        }
+    });
+    Ok(())
+}
+
+fn observe_hub(session: &Session, hub: &Hub, listed: &Mutex<HashSet<Id>>, read: &Mutex<HashSet<Id>>) {
+    let (sender, receiver) = mpsc::channel::<(String, Id)>();
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            for (full_id, id) in receiver.into_iter().take_while(|_| session.get_phase() != Phase::Finished) {
+                let is_due = id.0.is_multiple_of(REREAD_INTERVAL) || !read.lock().contains(&id);
+                if is_due && read_archive(session, hub, &full_id, id) {
+                    read.lock().insert(id);
+                }
+            }
+        });
+        Observer::new(session, hub, Role::Hub).run(move |manifest| match parse_manifest(manifest) {
+            Ok((full_id, manifest)) => {
+                let _ = sender.send((full_id, manifest.id));
+                if listed.lock().insert(manifest.id) {
+                    session.recorder.record_event(Event::Manifest(manifest));
+                }
+            }
+            Err(failure) => {
+                failure.record_as(&session.recorder, session.recorder.get_time(), &hub.name, "list")
+            }
+        });
+    });
+}

@@ -1,0 +1,142 @@
+//! Records what one node shows, over time.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::thread;
+use std::time::Duration;
+
+use serde::Deserialize;
+use serde_json::Value;
+
+use crate::client::{List, Node, Response, get_field};
+use crate::load::{Phase, Session};
+use crate::record::{Event, Id, Manifest, Missing, Role, Time};
+use crate::tree::STORM_PREFIX;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const FIRST_PAGE_LIMIT: usize = 64;
+const MAX_PAGE_LIMIT: usize = 16_384;
+/// Complete listings are spaced by this multiple of the last one's duration, which bounds their load.
+const COMPLETE_LISTING_SPACING: u64 = 50;
+
+#[derive(Deserialize)]
+struct Head {
+    id: Id,
+    branch: String,
+}
+
+#[derive(Deserialize)]
+struct Deferred {
+    id: Id,
+    missing: BTreeSet<Missing>,
+}
+
+/// The only reader of a node's timeline, so its listings are totally ordered.
+pub struct Observer<'a> {
+    session: &'a Session,
+    node: &'a dyn Node,
+    role: Role,
+    known: HashSet<Id>,
+    next_complete_listing: Time,
+    next_snapshot: Time,
+}
+
+impl<'a> Observer<'a> {
+    pub fn new(session: &'a Session, node: &'a dyn Node, role: Role) -> Self {
+        session.recorder.record_event(Event::Observer { node: node.get_name().to_owned(), role });
+        Self { session, node, role, known: HashSet::new(), next_complete_listing: 0, next_snapshot: 0 }
+    }
+
+    /// Polls until the session ends, passing each newly visible manifest's JSON to `handle_manifest`.
+    pub fn run(&mut self, mut handle_manifest: impl FnMut(Value)) {
+        while self.session.get_phase() != Phase::Finished {
+            self.poll_node(&mut handle_manifest);
+            thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    /// Lists the timeline once. The first answer after a failure is a complete listing.
+    pub fn poll_node(&mut self, handle_manifest: &mut impl FnMut(Value)) {
+        let recorder = &self.session.recorder;
+        let start = recorder.get_time();
+        let takes_snapshot = self.session.get_phase() == Phase::Settling && start >= self.next_snapshot;
+        let is_complete = takes_snapshot || start >= self.next_complete_listing;
+        let mut outcome = self.list_timeline(is_complete, handle_manifest);
+        if takes_snapshot {
+            outcome = outcome.and_then(|()| self.take_snapshot());
+        }
+        let end = recorder.get_time();
+        if let Err(mut failure) = outcome {
+            // A restart between two pages may invalidate the cursor.
+            failure.is_retryable |= failure.code == "invalid_cursor";
+            failure.record_as(recorder, start, self.node.get_name(), "list");
+            self.next_complete_listing = 0;
+        } else if is_complete {
+            self.next_complete_listing = end + ((end - start) * COMPLETE_LISTING_SPACING).clamp(1000, 60_000);
+            if takes_snapshot {
+                self.next_snapshot = end + ((end - start) * 3).min(5000);
+            }
+        }
+    }
+
+    /// Reads pages of growing size until the list ends or `is_last` accepts a page's last element.
+    fn read_list(&self, list: List, is_last: impl Fn(&Value) -> bool) -> Response<Vec<Value>> {
+        let mut elements = Vec::new();
+        let mut cursor: Option<String> = None;
+        let mut limit = FIRST_PAGE_LIMIT;
+        loop {
+            let mut page = self.node.get_page(list, limit, cursor.as_deref())?;
+            cursor = get_field(&page, "next_cursor")?;
+            if let Some(page_elements) = page[list.get_field_name()].as_array_mut() {
+                elements.append(page_elements);
+            }
+            if cursor.is_none() || elements.last().is_some_and(&is_last) {
+                return Ok(elements);
+            }
+            limit = (limit * 4).min(MAX_PAGE_LIMIT);
+        }
+    }
+
+    fn list_timeline(&mut self, is_complete: bool, handle_manifest: &mut impl FnMut(Value)) -> Response<()> {
+        let start = self.session.recorder.get_time();
+        let is_known = |manifest: &Value| get_field(manifest, "id").is_ok_and(|id| self.known.contains(&id));
+        let manifests = self.read_list(List::Timeline, |manifest| !is_complete && is_known(manifest))?;
+        let ids =
+            manifests.iter().map(|manifest| get_field(manifest, "id")).collect::<Response<Vec<Id>>>()?;
+        let mut absent = Vec::new();
+        if is_complete {
+            let listed: HashSet<Id> = ids.iter().copied().collect();
+            absent.extend(self.known.difference(&listed));
+            self.known.retain(|id| listed.contains(id));
+        }
+        let (added, new_manifests): (Vec<Id>, Vec<Value>) =
+            ids.into_iter().zip(manifests).filter(|(id, _)| self.known.insert(*id)).unzip();
+        if is_complete || !added.is_empty() {
+            let node = self.node.get_name().to_owned();
+            self.session.recorder.record_since(start, Event::Listing { node, is_complete, added, absent });
+        }
+        new_manifests.into_iter().for_each(handle_manifest);
+        Ok(())
+    }
+
+    fn take_snapshot(&self) -> Response<()> {
+        let start = self.session.recorder.get_time();
+        let heads: Vec<Head> = parse_value(self.read_list(List::Heads, |_| false)?.into())?;
+        let heads =
+            heads.iter().filter(|head| !self.role.is_scoped() || head.branch.starts_with(STORM_PREFIX));
+        let heads = Id::compute_digest(heads.map(|head| head.id));
+        let deferred: Vec<Deferred> = parse_value(self.read_list(List::Deferred, |_| false)?.into())?;
+        let deferred: BTreeMap<_, _> = deferred.into_iter().map(|entry| (entry.id, entry.missing)).collect();
+        let node = self.node.get_name().to_owned();
+        self.session.recorder.record_since(start, Event::Snapshot { node, heads, deferred });
+        Ok(())
+    }
+}
+
+fn parse_value<T: serde::de::DeserializeOwned>(value: Value) -> Response<T> {
+    serde_json::from_value(value).map_err(crate::client::Failure::from_malformed)
+}
+
+/// Parses an element of the timeline into its full id and its header.
+pub fn parse_manifest(manifest: Value) -> Response<(String, Manifest)> {
+    Ok((get_field(&manifest, "id")?, parse_value(manifest)?))
+}

@@ -1,0 +1,32 @@
+//! Child processes that end with their owner.
+
+use std::fs::File;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use anyhow::{Context, Result};
+use rustix::process::{Pid, Signal, kill_process};
+
+/// A hub or a leaf's daemon. Dropping it sends SIGKILL.
+pub struct Process(Child);
+
+impl Process {
+    /// Starts `command`, appending its output to `log_path`.
+    pub fn spawn(command: &mut Command, log_path: &Path) -> Result<Self> {
+        let log = File::options().create(true).append(true).open(log_path)?;
+        let child = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn();
+        Ok(Self(child.with_context(|| format!("cannot start {command:?}"))?))
+    }
+
+    /// Sends a signal. The pid cannot have been reused, because only `drop` reaps the child.
+    pub fn send_signal(&self, signal: Signal) -> Result<()> {
+        Ok(kill_process(Pid::from_child(&self.0), signal)?)
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}

@@ -1,0 +1,238 @@
+//! The history: what clients sent and received, as JSON lines.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::Path;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+
+/// Milliseconds since the Unix epoch, by the clock of [`Recorder::get_time`].
+pub type Time = u64;
+
+/// The first 64 bits of an id or a digest. `weir` accepts its text as an id prefix.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Id(pub u64);
+
+impl Id {
+    /// Takes the prefix of a hexadecimal id.
+    pub fn parse(text: &str) -> Result<Self> {
+        let prefix = text.get(..16).with_context(|| format!("id {text:?} has fewer than 16 digits"))?;
+        Ok(Self(u64::from_str_radix(prefix, 16).with_context(|| format!("id {text:?} is not hexadecimal"))?))
+    }
+
+    /// Takes the prefix of a binary id.
+    pub fn from_bytes(bytes: &[u8; 32]) -> Self {
+        Self(bytes[..8].iter().fold(0, |prefix, &byte| prefix << 8 | u64::from(byte)))
+    }
+
+    /// Computes an order-independent digest of distinct ids.
+    pub fn compute_digest(ids: impl IntoIterator<Item = Id>) -> Self {
+        Self(ids.into_iter().fold(0, |sum, id| sum.wrapping_add(id.0)))
+    }
+}
+
+impl TryFrom<String> for Id {
+    type Error = anyhow::Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        Self::parse(&text)
+    }
+}
+
+impl From<Id> for String {
+    fn from(id: Id) -> Self {
+        id.to_string()
+    }
+}
+
+impl fmt::Display for Id {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+impl fmt::Debug for Id {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+/// What a node is, and therefore which manifests it must come to show.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    Hub,
+    FullLeaf,
+    /// A leaf whose scope is the storm branches.
+    BranchLeaf,
+    /// A leaf whose scope is the newest generations of the storm branches.
+    ShallowLeaf,
+}
+
+impl Role {
+    /// Returns whether the node holds only part of the repository.
+    pub fn is_scoped(self) -> bool {
+        matches!(self, Self::BranchLeaf | Self::ShallowLeaf)
+    }
+}
+
+/// A manifest's header, as the timeline lists it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    pub id: Id,
+    pub parents: Vec<Id>,
+    pub baseline: Option<Id>,
+    pub branch: String,
+    pub message: String,
+}
+
+/// An entry of a deferred manifest's `missing` list.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Missing {
+    pub id: Id,
+    pub kind: String,
+    pub path: Option<String>,
+}
+
+/// A fault, or the end of one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+pub enum Fault {
+    Kill,
+    Pause,
+    PowerLoss,
+    Partition,
+    ClockSkew,
+    EmptyDisk,
+    OldDisk,
+    AddHub,
+    RemoveHub,
+    /// A partition ends. The report gives the time from each of these to convergence.
+    Heal,
+    /// Any other fault ends.
+    Recovery,
+}
+
+/// One request or response.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Event {
+    /// An observer of `node` starts with an empty set of known manifests.
+    Observer { node: String, role: Role },
+    /// A hub listed this header.
+    Manifest(Manifest),
+    /// A timeline, as its difference from the ids that the observer already knew. Only a complete listing
+    /// has `absent` ids.
+    Listing { node: String, is_complete: bool, added: Vec<Id>, absent: Vec<Id> },
+    /// A node's state after the load stopped. A scoped leaf's `heads` digest covers the storm branches.
+    Snapshot { node: String, heads: Id, deferred: BTreeMap<Id, BTreeSet<Missing>> },
+    /// A client is about to commit the tree with this digest, under a unique message.
+    Intent { message: String, tree: Id },
+    /// A leaf reported a commit or merge as durable.
+    Committed { node: String, id: Id },
+    /// A push was acknowledged. `is_visible` is false for a deferred manifest.
+    Acknowledged { id: Id, hubs: Vec<String>, is_visible: bool },
+    /// A checkout or an archive of manifest `id` had the digest `tree`.
+    Tree { node: String, id: Id, tree: Id },
+    /// A node answered that it does not show manifest `id`.
+    NotShown { node: String, id: Id },
+    /// A client is about to push manifest `id` without these references.
+    Withheld { id: Id, missing: BTreeSet<Missing> },
+    /// A client is about to send a withheld artifact.
+    Supplying { id: Id },
+    /// The hubs acknowledged a withheld artifact.
+    Supplied { id: Id, hubs: Vec<String> },
+    /// What a hub reported as missing for manifest `id`: empty if visible, `None` if unknown.
+    MissingList { node: String, id: Id, missing: Option<BTreeSet<Missing>> },
+    /// The manifests in a stopped hub's files: those with all their own blobs, and the others.
+    Disk { node: String, whole: Vec<Id>, incomplete: Vec<Id> },
+    /// `weir verify` found no violation.
+    Verified { node: String },
+    /// A request failed. It is expected if the documentation calls it retryable and the load can cause it.
+    Failure { node: String, request: String, code: String, message: String, is_expected: bool },
+    /// A client process has made its last write.
+    LoadStopped,
+    /// The fault injector acted on `node`, or on several nodes if it is `None`.
+    Fault { kind: Fault, node: Option<String> },
+}
+
+/// An event with the interval in which it happened.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Record {
+    pub start: Time,
+    pub end: Time,
+    pub event: Event,
+}
+
+/// Appends records to a new file. Each is one `write` call, so killing the process loses none.
+pub struct Recorder {
+    file: Mutex<File>,
+    boot_time: Time,
+}
+
+fn get_uptime() -> Time {
+    let uptime = clock_gettime(ClockId::Boottime);
+    uptime.tv_sec as u64 * 1000 + uptime.tv_nsec as u64 / 1_000_000
+}
+
+impl Recorder {
+    /// Creates a file in `directory`. The first recorder since boot stores the clock's origin there, so that
+    /// setting the system clock later changes no recorded time.
+    pub fn create(directory: &Path) -> Result<Self> {
+        fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+        let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+        let clock_path = directory.join(format!("{}.clock", boot_id.trim()));
+        let boot_time = match fs::read_to_string(&clock_path).ok().and_then(|text| text.parse().ok()) {
+            Some(boot_time) => boot_time,
+            None => {
+                let boot_time =
+                    SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64 - get_uptime();
+                fs::write(&clock_path, boot_time.to_string())?;
+                boot_time
+            }
+        };
+        let name = format!("{}-{:08x}.jsonl", boot_time + get_uptime(), rand::random::<u32>());
+        Ok(Self { file: Mutex::new(File::create_new(directory.join(name))?), boot_time })
+    }
+
+    /// Returns the time by a monotonic clock that is shared by the recorders of one directory.
+    pub fn get_time(&self) -> Time {
+        self.boot_time + get_uptime()
+    }
+
+    /// Records an event that began at `start` and has just ended.
+    ///
+    /// # Panics
+    /// If the file cannot be written, because an incomplete history proves nothing.
+    pub fn record_since(&self, start: Time, event: Event) {
+        let record = Record { start, end: self.get_time(), event };
+        let mut line = serde_json::to_vec(&record).expect("a record is serializable");
+        line.push(b'\n');
+        self.file.lock().write_all(&line).expect("the history file is writable");
+    }
+
+    /// Records an instantaneous event.
+    pub fn record_event(&self, event: Event) {
+        self.record_since(self.get_time(), event);
+    }
+}
+
+/// Reads every `.jsonl` file below `directory`. A file's unterminated last line is still being written.
+pub fn read_records(directory: &Path) -> Result<Vec<Record>> {
+    let mut records = Vec::new();
+    for entry in walkdir::WalkDir::new(directory).sort_by_file_name() {
+        let path = entry?.into_path();
+        if path.extension().is_some_and(|extension| extension == "jsonl") {
+            let content = fs::read(&path)?;
+            for line in content.split_inclusive(|&byte| byte == b'\n').filter(|line| line.ends_with(b"\n")) {
+                let record = serde_json::from_slice(line);
+                records.push(record.with_context(|| format!("invalid record in {}", path.display()))?);
+            }
+        }
+    }
+    Ok(records)
+}

@@ -1,0 +1,24 @@
+//! A short run of the black-box history checker, with each kind of fault once.
+
+use weir_check::local::{LocalOptions, run_local};
+use weir_check::machine::LeafOptions;
+
+#[test]
+fn every_promise_holds_under_faults() {
+    let directory = tempfile::tempdir().unwrap();
+    let leaves = LeafOptions {
+        binary: env!("CARGO_BIN_EXE_weir").into(),
+        directory: directory.path().to_owned(),
+        machine_index: 0,
+        machine_count: 1,
+        leaf_count: 4,
+        worktree_count: 4,
+        commits_per_minute: 300,
+        large_file_interval: 50,
+    };
+    let report = run_local(LocalOptions { leaves, hub_count: 4, round_count: 1, seed: 1 }).unwrap();
+    assert!(report.violations.is_empty(), "the history is in {:?}: {report:#?}", directory.keep());
+    for count in ["compared_trees", "inspected_disks", "exact_missing_lists", "verified_stores"] {
+        assert!(report.counts.get(count).is_some_and(|&count| count > 0), "{count} is zero: {report:#?}");
+    }
+}
