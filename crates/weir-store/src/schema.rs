@@ -43,7 +43,9 @@ fn concatenate_key(parts: &[&[u8]]) -> Key {
 
 /// The key in the `Artifacts`, `Closed` and `Admins` tables.
 pub(crate) fn make_reference_key(reference: Reference) -> Key {
-    concatenate_key(&[&reference.id.0, &[reference.kind as u8]])
+    let mut bytes = [reference.kind as u8; 40];
+    bytes[..32].copy_from_slice(&reference.id.0);
+    Key::from_buf_and_len(bytes, 33)
 }
 
 pub(crate) fn parse_reference_key(key: &[u8]) -> Reference {

@@ -10,8 +10,8 @@ use super::merge::Source;
 use super::page::get_key_prefix;
 use super::{Key, Table, Value};
 
-/// A smaller table rehashes in under a millisecond, so it starts empty and an idle leaf stays small.
-const MIN_RESERVED_ENTRY_COUNT: usize = 32 << 10;
+/// A smaller memtable rehashes in under a millisecond, so it starts empty and an idle leaf stays small.
+const MIN_RESERVED_ENTRY_COUNT: usize = 64 << 10;
 
 /// The entries of one table. Lookups by hash dominate the write path, and cost a tree several cache misses.
 #[derive(Debug)]
@@ -38,12 +38,12 @@ impl Default for Memtable {
 }
 
 impl Memtable {
-    /// Returns an empty memtable with room for the large tables of this one, so that no rehash stalls a flush.
+    /// Returns an empty memtable with room for the entries of this one, if large, so that no rehash stalls a flush.
     pub fn create_successor(&self) -> Self {
         let mut successor = Self::default();
         for (entries, table) in successor.tables.iter_mut().zip(Table::ALL) {
             if let Entries::Hashed(map) = entries
-                && self.get_entry_count(table) >= MIN_RESERVED_ENTRY_COUNT
+                && self.write_count >= MIN_RESERVED_ENTRY_COUNT
             {
                 map.reserve(self.get_entry_count(table));
             }

@@ -38,7 +38,7 @@ impl Store {
         gate.list_unreadable().find(|reference| !self.shared.damaged.read().contains(reference))
     }
 
-    pub(crate) fn is_scoped(&self) -> bool {
+    fn is_scoped(&self) -> bool {
         self.shared.state.read().ledger.scope_record_count > 0
     }
 }

@@ -73,7 +73,7 @@ impl Store {
     }
 
     /// Returns a visible manifest's metadata, and whether that includes its parents.
-    pub(crate) fn find_timeline_entry(&self, id: Id) -> Result<Option<(ManifestInfo, bool)>, StoreError> {
+    fn find_timeline_entry(&self, id: Id) -> Result<Option<(ManifestInfo, bool)>, StoreError> {
         let key = make_reference_key(Reference::manifest(id));
         let Some([ordinal]) = self.get_value(Table::Closed, &key, decode_numbers)? else { return Ok(None) };
         let key = make_timeline_key(ordinal);

@@ -5,6 +5,7 @@ mod maintenance;
 mod publish;
 mod recovery;
 mod scrub;
+mod view;
 mod visibility;
 
 use std::collections::VecDeque;

@@ -4,14 +4,17 @@ use foldhash::HashMap;
 use weir_format::{Artifact, Kind, Manifest, Origin, Reference, VersionVector};
 
 use super::visibility;
-use crate::gate::{CLOSURE_WORK, References};
+use crate::gate::{CLOSURE_WORK, Gate, References};
 use crate::index::{Table, Value};
 use crate::log::{BatchSummary, Entry, Frame, Part, RecordSummary};
 use crate::schema::{ArtifactLocation, BatchLocation, make_batch_key, make_reference_key};
+use crate::store::State;
 use crate::{Arrival, LogPosition, Published, Store, StoreError};
 
 /// The most promotion steps that publishing one frame runs, so that ordinary pushes become visible at once.
 const MAX_INLINE_STEP_COUNT: usize = 16;
+/// The records that are indexed under one lock: few enough that a reader waits about 50 microseconds.
+const RECORDS_PER_LOCK: usize = 256;
 
 /// Publishes `entries`, which are those of `frame`. `artifacts` saves decoding them from the summary.
 pub(super) fn publish_frame(
@@ -60,7 +63,9 @@ impl Publisher<'_> {
     fn apply_entry(&mut self, position: LogPosition, entry: &Entry<BatchSummary>) -> Result<(), StoreError> {
         match entry {
             Entry::Batch { origin, sequence, arrival, body } => {
-                body.records.iter().try_for_each(|record| self.apply_record(record, arrival))?;
+                body.records
+                    .chunks(RECORDS_PER_LOCK)
+                    .try_for_each(|records| self.apply_records(records, arrival))?;
                 let location = BatchLocation { position, extent: body.extent, checksum: body.checksum };
                 self.extend_stream(*origin, *sequence, location);
             }
@@ -84,42 +89,42 @@ impl Publisher<'_> {
         }
     }
 
-    /// The latest whole record of an artifact is the one in use. A delta is used only for an artifact that is new,
-    /// so bases always lead to earlier or whole records and never form a cycle.
-    fn apply_record(&mut self, record: &RecordSummary, arrival: &Arrival) -> Result<(), StoreError> {
-        let (reference, shared) = (record.reference, &self.store.shared);
-        let key = make_reference_key(reference);
-        let is_new = !self.store.contains_key(Table::Artifacts, &key)?;
-        if record.is_delta && !is_new {
-            return Ok(());
-        }
-        let location =
-            ArtifactLocation { extent: record.extent, copy_offset: record.copy.as_ref().map(|copy| copy.0) };
+    fn apply_records(&mut self, records: &[RecordSummary], arrival: &Arrival) -> Result<(), StoreError> {
+        let shared = &self.store.shared;
+        // Runs are read before the write lock is taken, because a read may fault.
+        let layers = shared.state.read().layers.clone();
+        let find_in_layers = |record: &RecordSummary| {
+            layers.get(Table::Artifacts, &make_reference_key(record.reference)).map(|value| value.is_some())
+        };
+        let are_in_layers: Result<Vec<_>, _> = records.iter().map(find_in_layers).collect();
+        let are_in_layers = are_in_layers.map_err(|damage| self.store.discard_index(damage))?;
         let mut state = shared.state.write();
-        match reference.kind {
-            Kind::Blob => state.ledger.blob_count += u64::from(is_new),
-            Kind::Manifest => state.ledger.manifest_count += u64::from(is_new),
-            Kind::Admin => state.memtable.insert(Table::Admins, key.clone(), Value::new()),
-            Kind::ChunkList => {}
-        }
-        state.memtable.insert(Table::Artifacts, key, location.encode());
+        let index = |(record, is_in_layers)| index_record(&mut state, record, is_in_layers);
+        let are_new: Vec<_> = records.iter().zip(are_in_layers).map(index).collect();
         drop(state);
-        if is_new {
-            self.add_to_gate(record, arrival)?;
-        } else if shared.damaged.write().remove(&reference) {
-            shared.gate.lock().rescan(reference);
-        } else {
-            return Ok(());
+        let mut gate = shared.gate.lock();
+        for (record, is_new) in records.iter().zip(are_new) {
+            if is_new {
+                self.add_to_gate(&mut gate, record, arrival)?;
+            } else if !record.is_delta && shared.damaged.write().remove(&record.reference) {
+                gate.rescan(record.reference);
+            } else {
+                continue;
+            }
+            self.published.artifacts.push(record.reference);
         }
-        self.published.artifacts.push(reference);
         Ok(())
     }
 
-    fn add_to_gate(&mut self, record: &RecordSummary, arrival: &Arrival) -> Result<(), StoreError> {
-        let gate = &self.store.shared.gate;
+    fn add_to_gate(
+        &mut self,
+        gate: &mut Gate,
+        record: &RecordSummary,
+        arrival: &Arrival,
+    ) -> Result<(), StoreError> {
         self.reference_count += 1;
         let Some((_, copy)) = &record.copy else {
-            gate.lock().add_blob(record.reference.id);
+            gate.add_blob(record.reference.id);
             return Ok(());
         };
         let references =
@@ -133,7 +138,30 @@ impl Publisher<'_> {
                 Artifact::Blob { .. } | Artifact::Admin { .. } => return Ok(()),
             };
         self.reference_count += references.parents.len() + references.required.len();
-        gate.lock().add(record.reference, arrival.clone(), Some(references));
+        gate.add(record.reference, arrival.clone(), Some(references));
         Ok(())
     }
+}
+
+/// Returns whether the artifact is new.
+///
+/// The latest whole record of an artifact is the one in use. A delta is used only for an artifact that is new, so
+/// bases always lead to earlier or whole records and never form a cycle.
+fn index_record(state: &mut State, record: &RecordSummary, is_in_layers: bool) -> bool {
+    let key = make_reference_key(record.reference);
+    let is_new = !is_in_layers && state.memtable.get(Table::Artifacts, &key).is_none();
+    if is_new {
+        match record.reference.kind {
+            Kind::Blob => state.ledger.blob_count += 1,
+            Kind::Manifest => state.ledger.manifest_count += 1,
+            Kind::Admin => state.memtable.insert(Table::Admins, key.clone(), Value::new()),
+            Kind::ChunkList => {}
+        }
+    }
+    if is_new || !record.is_delta {
+        let location =
+            ArtifactLocation { extent: record.extent, copy_offset: record.copy.as_ref().map(|copy| copy.0) };
+        state.memtable.insert(Table::Artifacts, key, location.encode());
+    }
+    is_new
 }

@@ -3,10 +3,11 @@
 use foldhash::HashMap;
 use weir_format::{Id, Kind, Manifest, ManifestHeader, Reference};
 
+use super::view::IndexView;
 use crate::index::{Key, Table, Value};
 use crate::schema::{
-    ScopeKey, encode_head_value, encode_manifest_info, encode_numbers, make_head_key, make_reference_key,
-    make_timeline_key,
+    ScopeKey, decode_manifest_info, decode_numbers, encode_head_value, encode_manifest_info, encode_numbers,
+    make_head_key, make_reference_key, make_timeline_key,
 };
 use crate::{Arrival, ManifestInfo, ScopeRecord, Store, StoreError};
 
@@ -18,7 +19,7 @@ pub(super) fn promote(
 ) -> Result<Vec<Id>, StoreError> {
     // The lock is held until all are published, so that no reader finds a manifest neither deferred nor visible.
     let mut gate = store.shared.gate.lock();
-    let closed = gate.promote(store, work_budget);
+    let closed = gate.promote(&IndexView::new(store), work_budget);
     store.check_failure()?;
     let known_manifests: HashMap<_, _> =
         known_manifests.iter().map(|manifest| (manifest.id(), manifest)).collect();
@@ -54,7 +55,8 @@ pub(super) fn promote(
 
 /// Makes one manifest visible, atomically. Returns false if a manifest that it needs is not visible.
 fn publish_manifest(store: &Store, id: Id, header: &ManifestHeader) -> Result<bool, StoreError> {
-    let mut totals = store.shared.state.read().ledger.visible;
+    let view = IndexView::new(store);
+    let mut totals = view.state.ledger.visible;
     totals.add_manifest(id);
     let mut info = ManifestInfo {
         id,
@@ -68,25 +70,27 @@ fn publish_manifest(store: &Store, id: Id, header: &ManifestHeader) -> Result<bo
         closed: header.closed,
     };
     if let Some(baseline) = header.baseline
-        && !store.is_visible(baseline)?
+        && find_ordinal(&view, baseline)?.is_none()
     {
         return Ok(false);
     }
     let mut writes: Vec<(Table, Key, Value)> = Vec::new();
     for &parent in &header.parents {
-        let parent_info = store.find_timeline_entry(parent)?.map(|(parent_info, _)| parent_info);
-        if parent_info.is_none() && !store.has_parent_exemption(id, parent)? {
+        let parent_info = find_info(&view, parent)?;
+        if parent_info.is_none()
+            && view.get_scope_value(ScopeKey::ParentExemption { manifest: id, parent })?.is_none()
+        {
             return Ok(false);
         }
         info.generation = info.generation.max(parent_info.as_ref().map_or(0, |parent| parent.generation) + 1);
         info.has_complete_history &= parent_info.as_ref().is_some_and(|parent| parent.has_complete_history);
         match parent_info {
             Some(parent_info) if parent_info.branch != info.branch => {}
-            Some(parent_info) if is_head(store, &parent_info)? => {
+            Some(parent_info) if is_head(&view, &parent_info)? => {
                 writes.push((Table::Heads, make_head_key(&parent_info), Value::new()));
                 totals.head_count -= 1;
             }
-            Some(_) if !is_head_suppressed(store, parent)? => {}
+            Some(_) if !is_head_suppressed(&view, parent)? => {}
             _ => writes.push((
                 Table::Scope,
                 ScopeKey::Child { id: parent, branch: &info.branch }.encode(),
@@ -94,7 +98,7 @@ fn publish_manifest(store: &Store, id: Id, header: &ManifestHeader) -> Result<bo
             )),
         }
     }
-    if !is_head_suppressed(store, id)? && !has_earlier_child(store, &info)? {
+    if !is_head_suppressed(&view, id)? && !has_earlier_child(&view, &info)? {
         writes.push((Table::Heads, make_head_key(&info), encode_head_value(info.closed)));
         totals.head_count += 1;
     }
@@ -104,6 +108,7 @@ fn publish_manifest(store: &Store, id: Id, header: &ManifestHeader) -> Result<bo
         make_reference_key(Reference::manifest(id)),
         encode_numbers(&[info.ordinal]),
     ));
+    drop(view);
     let mut state = store.shared.state.write();
     writes.into_iter().for_each(|(table, key, value)| state.memtable.insert(table, key, value));
     state.ledger.visible = totals;
@@ -129,10 +134,11 @@ pub(super) fn apply_scope_record(store: &Store, record: ScopeRecord) -> Result<(
             }
         }
         ScopeRecord::RestoreHead(id) => {
-            if is_head_suppressed(store, id)?
-                && let Some((info, _)) = store.find_timeline_entry(id)?
-                && !has_earlier_child(store, &info)?
-            {
+            let view = IndexView::new(store);
+            let info = if is_head_suppressed(&view, id)? { find_info(&view, id)? } else { None };
+            let has_child = info.as_ref().map_or(Ok(false), |info| has_earlier_child(&view, info))?;
+            drop(view);
+            if let Some(info) = info.filter(|_| !has_child) {
                 let mut state = store.shared.state.write();
                 state.memtable.insert(Table::Heads, make_head_key(&info), encode_head_value(info.closed));
                 state.ledger.visible.head_count += 1;
@@ -143,18 +149,26 @@ pub(super) fn apply_scope_record(store: &Store, record: ScopeRecord) -> Result<(
     Ok(())
 }
 
-fn is_head(store: &Store, info: &ManifestInfo) -> Result<bool, StoreError> {
-    Ok(store.get_value(Table::Heads, &make_head_key(info), |value| !value.is_empty())? == Some(true))
+fn find_ordinal(view: &IndexView<'_>, id: Id) -> Result<Option<u64>, StoreError> {
+    let value = view.get(Table::Closed, &make_reference_key(Reference::manifest(id)))?;
+    Ok(value.map(|value| decode_numbers::<1>(value)[0]))
 }
 
-fn is_head_suppressed(store: &Store, id: Id) -> Result<bool, StoreError> {
-    let key = ScopeKey::HeadSuppression(id);
-    Ok(store.is_scoped()
-        && store.get_value(Table::Scope, &key.encode(), |value| value == ScopeKey::SUPPRESSED)? == Some(true))
+/// The result may lack the parents.
+fn find_info(view: &IndexView<'_>, id: Id) -> Result<Option<ManifestInfo>, StoreError> {
+    let Some(key) = find_ordinal(view, id)?.map(make_timeline_key) else { return Ok(None) };
+    Ok(view.get(Table::Timeline, &key)?.map(|value| decode_manifest_info(&key, value).0))
+}
+
+fn is_head(view: &IndexView<'_>, info: &ManifestInfo) -> Result<bool, StoreError> {
+    Ok(view.get(Table::Heads, &make_head_key(info))?.is_some_and(|value| !value.is_empty()))
+}
+
+fn is_head_suppressed(view: &IndexView<'_>, id: Id) -> Result<bool, StoreError> {
+    Ok(view.get_scope_value(ScopeKey::HeadSuppression(id))? == Some(ScopeKey::SUPPRESSED))
 }
 
 /// Whether a child on its branch became visible before the manifest could be a head.
-fn has_earlier_child(store: &Store, info: &ManifestInfo) -> Result<bool, StoreError> {
-    let key = ScopeKey::Child { id: info.id, branch: &info.branch };
-    Ok(store.is_scoped() && store.contains_key(Table::Scope, &key.encode())?)
+fn has_earlier_child(view: &IndexView<'_>, info: &ManifestInfo) -> Result<bool, StoreError> {
+    Ok(view.get_scope_value(ScopeKey::Child { id: info.id, branch: &info.branch })?.is_some())
 }

@@ -1,0 +1,62 @@
+//! The writer's own reads of the index.
+
+use parking_lot::RwLockReadGuard;
+use weir_format::{Id, Manifest, Reference};
+
+use crate::gate::{Lookup, References};
+use crate::index::Table;
+use crate::schema::{ScopeKey, make_reference_key};
+use crate::store::State;
+use crate::{Store, StoreError};
+
+/// Many lookups under one read lock, which spares each its contended atomic operations.
+///
+/// Only the writer takes the write lock. So while it holds this guard no reader waits, not even for a page fault,
+/// and a recursive read lock cannot deadlock.
+pub(super) struct IndexView<'a> {
+    store: &'a Store,
+    pub state: RwLockReadGuard<'a, State>,
+}
+
+impl<'a> IndexView<'a> {
+    pub fn new(store: &'a Store) -> Self {
+        Self { store, state: store.shared.state.read() }
+    }
+
+    pub fn get(&self, table: Table, key: &[u8]) -> Result<Option<&[u8]>, StoreError> {
+        match self.state.memtable.get(table, key) {
+            Some(value) => Ok(Some(value)),
+            None => self.state.layers.get(table, key).map_err(|damage| self.store.discard_index(damage)),
+        }
+    }
+
+    pub fn get_scope_value(&self, key: ScopeKey<'_>) -> Result<Option<&[u8]>, StoreError> {
+        if self.state.ledger.scope_record_count == 0 {
+            Ok(None)
+        } else {
+            self.get(Table::Scope, &key.encode())
+        }
+    }
+}
+
+impl Lookup for IndexView<'_> {
+    fn is_durable(&self, reference: Reference) -> bool {
+        matches!(self.get(Table::Artifacts, &make_reference_key(reference)), Ok(Some(_)))
+    }
+
+    fn is_closed(&self, reference: Reference) -> bool {
+        self.store.is_closed(reference)
+    }
+
+    fn load_references(&self, reference: Reference) -> Option<References> {
+        self.store.load_references(reference)
+    }
+
+    fn load_manifest(&self, id: Id) -> Option<Manifest> {
+        self.store.load_manifest(id)
+    }
+
+    fn is_parent_exempt(&self, manifest: Id, parent: Id) -> bool {
+        matches!(self.get_scope_value(ScopeKey::ParentExemption { manifest, parent }), Ok(Some(_)))
+    }
+}
