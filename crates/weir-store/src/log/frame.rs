@@ -127,10 +127,10 @@ pub(crate) struct Frame {
 }
 
 impl Frame {
-    /// Encodes `entries` as the frame at `start`. Also returns the bytes for the log file.
-    pub(super) fn build(start: LogCursor, entries: &[Entry<Bytes>]) -> (Self, Bytes) {
-        let mut bytes =
-            Vec::with_capacity(HEADER_BYTES + entries.iter().map(Entry::estimate_size).sum::<usize>());
+    /// Encodes `entries` as the frame at `start`. Also returns `bytes`, filled with the frame for the log file.
+    pub(super) fn build(start: LogCursor, entries: &[Entry<Bytes>], mut bytes: Vec<u8>) -> (Self, Vec<u8>) {
+        bytes.clear();
+        bytes.reserve(HEADER_BYTES + entries.iter().map(Entry::estimate_size).sum::<usize>());
         bytes.resize(HEADER_BYTES, 0);
         entries.iter().for_each(|entry| entry.write_to(&mut bytes));
         let bytes = Bytes::from(bytes);
@@ -142,9 +142,9 @@ impl Frame {
             lengths: payloads.map(|payload| payload.len() as u32),
             checksums: payloads.map(crc32fast::hash),
         };
-        let mut bytes = bytes::BytesMut::from(bytes);
+        let mut bytes = Vec::from(bytes);
         bytes[..HEADER_BYTES].copy_from_slice(&header.encode());
-        (Self::from_summary_payload(header, &summary), bytes.freeze())
+        (Self::from_summary_payload(header, &summary), bytes)
     }
 
     /// Derives the summary again from `log_bytes`, which match `header`.

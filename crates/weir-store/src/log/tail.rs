@@ -7,6 +7,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 
 use super::{Entry, Frame, LogCursor, Part, Segments};
 use crate::{StoreError, StoreOptions};
@@ -38,6 +39,7 @@ pub(crate) struct Tail {
     flush_count: u64,
     max_prewritten_bytes: u32,
     max_segment_bytes: u32,
+    buffer: Arc<FrameBuffer>,
 }
 
 impl Tail {
@@ -75,6 +77,10 @@ impl Tail {
             flush_count: 0,
             max_prewritten_bytes: options.max_prewritten_bytes,
             max_segment_bytes: options.max_segment_bytes,
+            buffer: Arc::new(FrameBuffer {
+                bytes: Mutex::default(),
+                max_bytes: options.batch_cache_bytes / 4,
+            }),
         })
     }
 
@@ -97,7 +103,13 @@ impl Tail {
     /// Returns the job that writes `entries` at the cursor. A retry must pass the same entries, so that the bytes
     /// that a failed attempt left are overwritten with themselves.
     pub fn create_flush_job(&self, entries: Vec<Entry<Bytes>>) -> FlushJob {
-        FlushJob { segments: self.segments.clone(), start: self.cursor, is_created: self.is_created, entries }
+        FlushJob {
+            segments: self.segments.clone(),
+            start: self.cursor,
+            is_created: self.is_created,
+            entries,
+            buffer: self.buffer.clone(),
+        }
     }
 
     /// Moves past a durable frame.
@@ -136,6 +148,13 @@ impl Tail {
     }
 }
 
+/// The memory of the last frame, unless it was large. A new buffer would cost a page fault for every 4 KiB.
+#[derive(Debug)]
+struct FrameBuffer {
+    bytes: Mutex<Vec<u8>>,
+    max_bytes: usize,
+}
+
 /// One group commit: a write and an fdatasync of everything that was staged.
 #[derive(Debug)]
 pub struct FlushJob {
@@ -143,6 +162,7 @@ pub struct FlushJob {
     start: LogCursor,
     is_created: bool,
     entries: Vec<Entry<Bytes>>,
+    buffer: Arc<FrameBuffer>,
 }
 
 /// The input of [`crate::StoreWriter::finish_flush`].
@@ -165,7 +185,8 @@ impl FlushJob {
             StoreError::DiskFull => StoreError::DiskFull,
             _ => make_failure("write", error),
         };
-        let (frame, log_bytes) = Frame::build(self.start, &self.entries);
+        let (frame, log_bytes) =
+            Frame::build(self.start, &self.entries, std::mem::take(&mut self.buffer.bytes.lock()));
         let open_file =
             |part| self.segments.open_or_create(self.start.segment, part).map_err(make_write_error);
         let log_file = open_file(Part::Log)?;
@@ -182,6 +203,9 @@ impl FlushJob {
         // The kernel may have dropped the pages of a failed fsync, so even `ENOSPC` is not retried here.
         log_file.sync_data().map_err(|error| make_failure("fsync", error))?;
         frame.write_summary(&self.segments).map_err(make_write_error)?;
+        if log_bytes.capacity() <= self.buffer.max_bytes {
+            *self.buffer.bytes.lock() = log_bytes;
+        }
         Ok(frame)
     }
 }

@@ -38,8 +38,9 @@ pub fn resolve_revision(
 pub fn wait_for_revision(text: &str, session: &Session, context: &Context) -> ApiResult<Revision> {
     match text.parse() {
         Ok(id) => session.leaf.wait_until_visible(id, context).map(|()| Revision { id, head_count: None }),
-        Err(_) => resolve_revision(text, &session.leaf.queries, session, context).map_err(
-            |error| match error.code {
+        Err(_) => {
+            resolve_revision(text, &session.leaf.queries, session, context).map_err(|error| {
+                match error.code {
                 ErrorCode::NotFound if !session.leaf.node.get_config().scope.is_full() => error.with_hint(
                     "if it is a branch outside this leaf's scope, run `weir scope widen --branch NAME`",
                 ),
@@ -47,8 +48,9 @@ pub fn wait_for_revision(text: &str, session: &Session, context: &Context) -> Ap
                     "no daemon is running, so run `weir pull` first; `weir leaves` lists the branches",
                 ),
                 _ => error,
-            },
-        ),
+            }
+            })
+        }
     }
 }
 
