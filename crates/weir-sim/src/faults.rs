@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use weir_format::Reference;
 use weir_store::Presence;
 use weir_store::disk::{Disk, MemoryDisk};
@@ -33,13 +33,15 @@ pub enum FaultKind {
     DiskErrors,
     FullDisk,
     BitFlip,
+    /// Destroys both copies of one frame of a hub's log, and sometimes its index.
+    LostFrame,
     OldDisk,
     EmptyDisk,
     ClockJump,
 }
 
 impl FaultKind {
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 17] = [
         Self::Crash,
         Self::PowerLoss,
         Self::CrashInOperation,
@@ -53,6 +55,7 @@ impl FaultKind {
         Self::DiskErrors,
         Self::FullDisk,
         Self::BitFlip,
+        Self::LostFrame,
         Self::OldDisk,
         Self::EmptyDisk,
         Self::ClockJump,
@@ -73,6 +76,7 @@ impl FaultKind {
             Self::DiskErrors => "faults: periods of I/O errors",
             Self::FullDisk => "faults: full disks",
             Self::BitFlip => "faults: bit flips",
+            Self::LostFrame => "faults: lost log frames",
             Self::OldDisk => "faults: old disks",
             Self::EmptyDisk => "faults: empty disks",
             Self::ClockJump => "faults: clock jumps",
@@ -109,7 +113,7 @@ impl Simulation<'_> {
             self.scheduler.schedule_within(duration, Event::Fault(event));
         }
         if scenario.fault_kinds.contains(&FaultKind::OldDisk) {
-            for node_index in 0..scenario.hub_count {
+            for node_index in 0..self.nodes.len() {
                 self.scheduler.schedule_within(
                     scenario.duration / 3,
                     Event::Fault(FaultEvent::SaveOldDisk(node_index)),
@@ -226,6 +230,7 @@ impl Simulation<'_> {
                 end_event = Some(FaultEvent::FreeSpace(node_index));
             }
             FaultKind::BitFlip => return self.flip_bit(node_index, duration),
+            FaultKind::LostFrame => return self.destroy_frame(node_index, duration / 4),
             FaultKind::OldDisk | FaultKind::EmptyDisk => {
                 return self.replace_disk(kind, node_index, duration / 2);
             }
@@ -279,8 +284,8 @@ impl Simulation<'_> {
         }
     }
 
-    /// Flips one bit of any file, provided that two other hubs, or all of them, could repair it.
-    fn flip_bit(&mut self, node_index: NodeIndex, downtime: Duration) -> bool {
+    /// Whether two other hubs, or all of them, hold everything that a running node has.
+    fn can_repair(&self, node_index: NodeIndex) -> bool {
         let Some(store) = self.nodes[node_index].get_store() else { return false };
         let others = self.select_nodes(Node::is_hub).into_iter().filter(|&index| index != node_index);
         let others: Vec<_> = others.map(|index| self.nodes[index].get_store()).collect();
@@ -288,7 +293,51 @@ impl Simulation<'_> {
             let holders = others.iter().flatten().filter(|other| has_durable_copy(other, reference));
             store.get_presence(reference) == Ok(Presence::Absent) || holders.count() >= others.len().min(2)
         };
-        if !self.can_lose_data(node_index) || !self.model.list_artifacts().iter().all(has_other_copies) {
+        self.can_lose_data(node_index) && self.model.list_artifacts().iter().all(has_other_copies)
+    }
+
+    fn destroy_frame(&mut self, node_index: NodeIndex, downtime: Duration) -> bool {
+        const FRAME_MAGIC: &[u8] = b"\xf5WF1";
+        if !self.nodes[node_index].is_hub() || !self.can_repair(node_index) {
+            return false;
+        }
+        let (node, random) = (&mut self.nodes[node_index], &mut self.scheduler.random);
+        let list_frames = |name: &str| {
+            let content = node.disk.read_file(name).unwrap_or_default();
+            let starts = (0..content.len()).filter(|&offset| content[offset..].starts_with(FRAME_MAGIC));
+            let end = content.iter().rposition(|&byte| byte != 0).map_or(0, |offset| offset + 1);
+            let bounds: Vec<_> = starts.chain([end]).collect();
+            bounds.windows(2).map(|pair| (name.to_owned(), pair[0]..pair[1])).collect::<Vec<_>>()
+        };
+        let names = node.disk.list().expect("listing never fails");
+        let frames = names.iter().filter_map(|name| name.strip_suffix(".log")).flat_map(|segment| {
+            list_frames(&format!("{segment}.log")).into_iter().zip(list_frames(&format!("{segment}.summary")))
+        });
+        let Some(copies) = frames.choose(random) else { return false };
+        node.disk.write_back();
+        for (name, range) in <[_; 2]>::from(copies) {
+            range.for_each(|offset| {
+                node.disk.flip_bit(&name, offset as u64, 0).expect("the frame is in the file")
+            });
+        }
+        // Without its index, the store finds the gap at once instead of at a read.
+        let is_index_lost = random.random_bool(0.5);
+        (node.disk_faults.is_unreliable, node.disk_faults.has_lost_frame, node.is_degraded) =
+            (true, true, true);
+        node.shown.clear();
+        self.stop_node(node_index, false, downtime);
+        if is_index_lost {
+            names
+                .iter()
+                .filter(|name| name.ends_with(".run"))
+                .for_each(|name| drop(self.nodes[node_index].disk.remove(name)));
+        }
+        true
+    }
+
+    /// Flips one bit of any file.
+    fn flip_bit(&mut self, node_index: NodeIndex, downtime: Duration) -> bool {
+        if !self.can_repair(node_index) {
             return false;
         }
         let (node, random) = (&mut self.nodes[node_index], &mut self.scheduler.random);
@@ -320,7 +369,7 @@ impl Simulation<'_> {
         true
     }
 
-    /// Gives a hub an old or empty disk, or replaces a leaf with a new clone.
+    /// Gives a node an old or empty disk.
     fn replace_disk(&mut self, kind: FaultKind, node_index: NodeIndex, downtime: Duration) -> bool {
         let node = &self.nodes[node_index];
         let (disk, is_evident) = match (kind, &node.old_disk) {
@@ -342,6 +391,7 @@ impl Simulation<'_> {
         let must_catch_up = node.is_hub() && is_evident;
         node.shown.retain(|id| must_catch_up && self.acknowledged.visible.contains(id));
         node.unacknowledged.clear();
+        node.widenings.clear();
         node.disk_faults =
             DiskFaults { is_unreliable: node.disk_faults.is_unreliable, ..DiskFaults::default() };
         (node.disk, node.old_disk, node.is_degraded) = (disk, None, true);

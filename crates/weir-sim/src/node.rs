@@ -8,7 +8,7 @@ use bytes::Bytes;
 use weir_format::{Id, Reference};
 use weir_store::disk::MemoryDisk;
 use weir_store::{Presence, Store, StoreOptions, StoreWriter};
-use weir_sync::{HubAddress, Input, NodeState, StateMachine, Time};
+use weir_sync::{HubAddress, Input, NodeState, Scope, StateMachine, Time};
 
 use crate::report::CheckResult;
 use crate::scenario::LeafKind;
@@ -51,6 +51,8 @@ pub struct DiskFaults {
     pub is_crash_power_loss: bool,
     /// Whether this disk has ever returned an injected error or had a bit flipped.
     pub is_unreliable: bool,
+    /// Whether both copies of a log frame were destroyed, which `verify` reports for good.
+    pub has_lost_frame: bool,
     /// The extensions of the files in which a bit was flipped.
     pub flipped_extensions: BTreeSet<String>,
 }
@@ -75,6 +77,8 @@ pub struct Node {
     pub shown: BTreeSet<Id>,
     /// Whether any process on this disk has left the recovering state.
     pub has_ever_answered: bool,
+    /// The scopes that a leaf has confirmed it added to its first.
+    pub widenings: Vec<Scope>,
     /// A leaf's durable writes that no acknowledgement has covered yet.
     pub unacknowledged: Vec<Push>,
     /// Whether the node lost data to a fault and may not have fetched it again.
@@ -100,6 +104,7 @@ impl Node {
             clock_offset: Duration::ZERO,
             shown: BTreeSet::new(),
             has_ever_answered: false,
+            widenings: Vec::new(),
             unacknowledged: Vec::new(),
             is_degraded: false,
             repair_time: None,

@@ -71,7 +71,9 @@ impl Scenario {
         let membership_change_count = choose(random, &[0, 0, 0, 0, 0, 1, 3]);
         // Reconciliation by id is needed only after a loss of data. Elsewhere it would hide faults of the streams.
         let may_lose_data = membership_change_count > 0
-            || fault_kinds.iter().any(|kind| matches!(kind, FaultKind::OldDisk | FaultKind::EmptyDisk));
+            || fault_kinds
+                .iter()
+                .any(|kind| matches!(kind, FaultKind::LostFrame | FaultKind::OldDisk | FaultKind::EmptyDisk));
         let digest_seconds = if may_lose_data { 5 } else { choose(random, &[5, 3600, 3600]) };
         Self {
             seed,

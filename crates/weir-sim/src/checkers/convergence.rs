@@ -73,7 +73,9 @@ impl Simulation<'_> {
         require!(lost.is_empty(), P1, "the acknowledged manifests {lost:?} are closed on no hub");
         for &(node, store) in &stores {
             if let Role::Leaf(LeafKind::Scoped(scope)) = &node.role {
-                self.check_scoped_convergence(node, store, scope, &heads)?;
+                for scope in node.widenings.iter().chain([scope]) {
+                    self.check_scoped_convergence(node, store, scope, &heads)?;
+                }
             } else {
                 require_equal(node, "manifests", &list_visible(node, store)?, &visible)?;
                 require_equal(node, "heads", &list_heads(node, store)?, &heads)?;
@@ -142,7 +144,8 @@ impl Simulation<'_> {
             if node_index as u64 == self.scenario.seed % self.nodes.len() as u64 {
                 self.check_visible_references(node_index, &store, &Vec::from_iter(visible.iter().copied()))?;
                 let report = require_read(node, verify_log(&node.disk))?;
-                let is_sound = report.violations.is_empty() && report.visible_count >= visible.len() as u64;
+                let is_sound = node.disk_faults.has_lost_frame
+                    || report.violations.is_empty() && report.visible_count >= visible.len() as u64;
                 require!(
                     is_sound,
                     P2,

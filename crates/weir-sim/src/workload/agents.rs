@@ -74,7 +74,13 @@ impl Simulation<'_> {
             _ if self.nodes[node_index].is_scoped() && random.random_bool(0.3) => {
                 self.statistics.count("scope widenings");
                 let depth = choose(random, &[Some(2), Some(5), None]);
-                (Request::WidenScope { scope: Scope { depth, ..Scope::default() } }, Vec::new())
+                let scope = Scope { depth, ..Scope::default() };
+                self.send_request(
+                    node_index,
+                    Request::WidenScope { scope: scope.clone() },
+                    PendingRequest::Widening(scope),
+                );
+                return;
             }
             Some(id) if random.random_bool(0.7) => (Request::WaitUntilVisible { id }, vec![id]),
             _ if self.nodes[node_index].is_scoped() => (Request::Pull, Vec::new()),

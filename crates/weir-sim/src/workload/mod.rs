@@ -9,7 +9,7 @@ mod delivery_tests;
 use std::time::Duration;
 
 use weir_format::{Id, Reference};
-use weir_sync::{Input, Request, Response, SyncError, Time};
+use weir_sync::{Input, Request, Response, Scope, SyncError, Time};
 
 use crate::node::NodeIndex;
 use crate::report::{CheckResult, require};
@@ -56,6 +56,7 @@ pub enum PendingRequest {
     },
     /// A pull or a wait, after which these manifests must be visible.
     Query(Vec<Id>),
+    Widening(Scope),
     ClientPush(Push),
 }
 
@@ -152,6 +153,7 @@ impl Simulation<'_> {
                 self.workload.pending_push_count -= 1;
                 self.check_acknowledged_durability(&push, Some(&hubs))?;
             }
+            (PendingRequest::Widening(scope), Ok(_)) => self.nodes[node_index].widenings.push(scope),
             (PendingRequest::Query(ids), Ok(_)) => self.check_announced(node_index, &ids)?,
             (request, result) => {
                 let is_retryable = result.as_ref().is_err_and(|error| error.code.is_retryable());
