@@ -211,11 +211,15 @@ impl Replica {
             if records.body().len() > self.tuning.bulk_threshold_bytes { Lane::Bulk } else { Lane::Small };
         let new_origin = self.origins.map_or(Origin::LOCAL, |origins| origins[lane as usize]);
         let mut has_progress = false;
+        let presences: Vec<_> = records.records().iter().map(|record| self.store.get_presence(record.reference()).ok()).collect();
         for (presence, origin) in [(Presence::Damaged, Origin::LOCAL), (Presence::Absent, new_origin)] {
-            let mut records = records.clone();
-            records.retain(|record| self.store.get_presence(record.reference()) == Ok(presence));
+            if !presences.contains(&Some(presence)) {
+                continue;
+            }
+            let (mut records, mut presences) = (records.clone(), presences.iter());
+            records.retain(|_| presences.next() == Some(&Some(presence)));
             let record_count = records.records().len() as u64;
-            if record_count > 0 && self.append(origin, records, sender.clone()).is_ok() {
+            if self.append(origin, records, sender.clone()).is_ok() {
                 self.counters.fetched_artifact_count += record_count;
                 if presence == Presence::Damaged {
                     self.counters.repaired_artifact_count += record_count;

@@ -93,9 +93,9 @@ fn a_long_list_of_missing_blobs_is_fetched_without_backoff() {
 
 /// Returns the references a second that one hub and one leaf request, and the bytes a second that a hub receives
 /// from its leaves.
-fn measure_request_traffic(manifest_count: u64, leaf_count: usize) -> [f64; 3] {
+pub fn measure_request_traffic(manifest_count: u64, leaf_count: usize, tuning: Tuning) -> [f64; 3] {
     const DURATION_SECONDS: f64 = 40.0;
-    let mut cluster = Cluster::start(3);
+    let mut cluster = Cluster::start_with(3, tuning);
     for part in make_unresolvable_manifests(manifest_count).chunks(1000) {
         cluster.push_to_hub("hub-a", part).unwrap();
     }
@@ -116,21 +116,11 @@ fn measure_request_traffic(manifest_count: u64, leaf_count: usize) -> [f64; 3] {
 
 #[test]
 fn unresolvable_manifests_cause_bounded_traffic() {
-    let [hub_rate, leaf_rate, _] = measure_request_traffic(30_000, 3);
+    let [hub_rate, leaf_rate, _] = measure_request_traffic(30_000, 3, Tuning::default());
     assert!(
         (500.0..=2100.0).contains(&hub_rate) && (1.0..=11.0).contains(&leaf_rate),
         "{hub_rate}, {leaf_rate}"
     );
-}
-
-#[test]
-#[ignore = "a measurement that takes minutes and several GB: see docs/performance/replication.md"]
-fn measure_traffic_of_200000_unresolvable_manifests() {
-    let [hub_rate, leaf_rate, hub_bytes] = measure_request_traffic(200_000, 100);
-    println!(
-        "references a second: hub {hub_rate:.0}, leaf {leaf_rate:.1}; bytes a second from leaves to a hub: {hub_bytes:.0}"
-    );
-    assert!(hub_rate <= 2100.0 && leaf_rate <= 11.0);
 }
 
 #[test]

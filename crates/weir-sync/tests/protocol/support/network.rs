@@ -1,7 +1,7 @@
 //! A deterministic driver: state machines on memory disks, joined by ordered links, in virtual time.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes, BytesMut};
 use weir_store::disk::MemoryDisk;
@@ -25,6 +25,9 @@ pub struct Node {
     pub is_paused: bool,
     pub replies: BTreeMap<u64, Result<Response, SyncError>>,
     pub inbox: Vec<Message>,
+    /// The real time spent in the state machine, without decoding and jobs.
+    pub busy_time: Duration,
+    pub send_count: usize,
     jobs: Vec<(Time, Job)>,
     needs_poll: bool,
 }
@@ -71,6 +74,8 @@ impl Network {
             is_paused: false,
             replies: BTreeMap::new(),
             inbox: Vec::new(),
+busy_time: Duration::ZERO,
+send_count: 0,
             jobs: Vec::new(),
             needs_poll: true,
         })
@@ -98,7 +103,9 @@ impl Network {
         let now = self.now;
         let node = self.get_node(name);
         node.needs_poll = true;
-        node.machine.iter_mut().zip([input]).for_each(|(machine, input)| machine.handle_input(now, input));
+        if let Some(machine) = &mut node.machine {
+            measure_time(&mut node.busy_time, || machine.handle_input(now, input));
+        }
     }
 
     pub fn connect(&mut self, socket: Socket, target: &str, certified_hub: Option<String>) {
@@ -206,13 +213,15 @@ impl Network {
         let node = self.get_node(name);
         let Some(machine) = node.machine.as_mut().filter(|_| !node.is_paused) else { return };
         for (_, job) in node.jobs.extract_if(.., |(time, _)| *time <= now) {
-            machine.handle_input(now, Input::JobFinished(job.run()));
+            let input = Input::JobFinished(job.run());
+            measure_time(&mut node.busy_time, || machine.handle_input(now, input));
             node.needs_poll = true;
         }
         let mut actions = Vec::new();
         if std::mem::take(&mut node.needs_poll) || machine.get_next_timeout() <= now {
-            machine.poll_actions(now, &mut actions);
+            measure_time(&mut node.busy_time, || machine.poll_actions(now, &mut actions));
         }
+        node.send_count += actions.iter().filter(|action| matches!(action, Action::Send { .. })).count();
         actions.into_iter().for_each(|action| self.perform(name, action));
     }
 
@@ -241,11 +250,17 @@ impl Network {
                 );
             }
             Action::RecordPosition(position) => node.recorded_position = Some(position),
-            Action::Log { message, .. } => println!("{now:>12.3?} {name}: {message}"),
+            Action::Log { message, .. } => eprintln!("{now:>12.3?} {name}: {message}"),
             Action::Stop { .. } => self.kill(name),
             Action::Visible(_) | Action::HubsChanged(_) => {}
         }
     }
+}
+
+fn measure_time(total: &mut Duration, work: impl FnOnce()) {
+    let start_time = Instant::now();
+    work();
+    *total += start_time.elapsed();
 }
 
 fn take_frame(buffer: &mut BytesMut) -> Option<Bytes> {
