@@ -90,7 +90,8 @@ pub struct Tuning {
     pub bulk_threshold_bytes: usize,
     /// The size up to which a hub coalesces pushes into a batch, and at which it splits replies.
     pub batch_bytes: usize,
-    /// The unacknowledged bytes, for each lane, past which a hub refuses pushes as overloaded.
+    /// The unacknowledged bytes, for each lane, past which a hub refuses pushes as overloaded. Subscribers that
+    /// are catching up from the log also divide this much among their windows.
     pub max_pending_bytes: usize,
     /// The deferred artifacts that one token may have pushed to a hub, past which its manifests are refused.
     pub max_deferred_count_per_token: usize,

@@ -120,7 +120,10 @@ fn main() -> Result<()> {
 
     weir.run(&reader, &["checkout", &last_id])?;
     for path in (0..arguments.files as u64).map(|key| tree.get_path(key)) {
-        ensure!(fs::read(writer.join(&path))? == fs::read(reader.join(&path))?, "{path} differs on the reader");
+        ensure!(
+            fs::read(writer.join(&path))? == fs::read(reader.join(&path))?,
+            "{path} differs on the reader"
+        );
     }
     [&writer, &reader].iter().try_for_each(|root| weir.run(root, &["daemon", "stop"]).map(drop))?;
     let bytes_per_commit = json!({

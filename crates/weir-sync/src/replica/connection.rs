@@ -11,6 +11,9 @@ use super::digest::DigestHistory;
 use super::{Event, FetchRequest, Replica};
 use crate::{Access, Action, ConnectionId, Endpoint, ErrorCode, Hello, Message, Progress, SyncError, Time};
 
+/// The consumed bytes at which credit is returned. It is below the smallest window that a sender uses.
+pub(super) const MAX_UNREPORTED_BYTES: u64 = 128 << 10;
+
 /// What the other side of a connection is, which decides the messages that it may send.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Role {
@@ -179,7 +182,9 @@ impl Replica {
         connection.consumed_bytes += byte_count as u64;
         connection.last_data_time = self.now;
         let window_bytes = self.tuning.window_bytes[connection.lane as usize] as u64;
-        if connection.consumed_bytes - connection.reported_consumed_bytes >= window_bytes / 4 {
+        if connection.consumed_bytes - connection.reported_consumed_bytes
+            >= (window_bytes / 4).min(MAX_UNREPORTED_BYTES)
+        {
             self.send_progress(id);
         }
     }

@@ -211,7 +211,8 @@ impl Replica {
             if records.body().len() > self.tuning.bulk_threshold_bytes { Lane::Bulk } else { Lane::Small };
         let new_origin = self.origins.map_or(Origin::LOCAL, |origins| origins[lane as usize]);
         let mut has_progress = false;
-        let presences: Vec<_> = records.records().iter().map(|record| self.store.get_presence(record.reference()).ok()).collect();
+        let presences: Vec<_> =
+            records.records().iter().map(|record| self.store.get_presence(record.reference()).ok()).collect();
         for (presence, origin) in [(Presence::Damaged, Origin::LOCAL), (Presence::Absent, new_origin)] {
             if !presences.contains(&Some(presence)) {
                 continue;

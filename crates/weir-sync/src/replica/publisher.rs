@@ -11,6 +11,7 @@ use rand::Rng;
 use weir_format::{Batch, Lane, Origin, VersionVector};
 use weir_store::{LogPosition, Store, StoreError};
 
+use super::connection::MAX_UNREPORTED_BYTES;
 use super::{Replica, Role};
 use crate::job::Output;
 use crate::wire::write_batch_header;
@@ -33,6 +34,8 @@ pub(crate) struct Publisher {
     subscriptions: BTreeMap<ConnectionId, Subscription>,
     /// The subscriptions to serve in the next poll, whether or not a round is due.
     ready_ids: BTreeSet<ConnectionId>,
+    /// The subscriptions that are behind the cache. Their batches are not shared, so they divide one budget.
+    uncached_ids: BTreeSet<ConnectionId>,
     /// The paced subscriptions that have batches to send, by when to serve them.
     schedule: BTreeSet<(Time, ConnectionId)>,
     next_round_time: Time,
@@ -113,6 +116,7 @@ impl Publisher {
 
     pub fn remove_subscription(&mut self, id: ConnectionId) {
         self.subscriptions.remove(&id);
+        self.uncached_ids.remove(&id);
     }
 
     pub fn add_origin(&mut self, id: ConnectionId, origin: Origin, after: u64) {
@@ -346,8 +350,8 @@ impl Replica {
     fn serve_subscription(&mut self, id: ConnectionId, encoded: &mut EncodedBatches) {
         let Some(connection) = self.connections.get(&id) else { return };
         let window_bytes = self.tuning.window_bytes[connection.lane as usize];
-        let credit =
-            window_bytes.saturating_sub((connection.sent_bytes - connection.returned_bytes) as usize);
+        let in_flight_bytes = (connection.sent_bytes - connection.returned_bytes) as usize;
+        let credit = window_bytes.saturating_sub(in_flight_bytes);
         let publisher = if connection.role == Role::Peer { &mut self.mesh } else { &mut self.feed };
         let Some(subscription) = publisher.subscriptions.get_mut(&id) else { return };
         if subscription.is_reading {
@@ -361,6 +365,14 @@ impl Replica {
                 self.now + subscription.interval.mul_f64(self.random.random_range(0.7..1.0));
         }
         if is_cache_miss {
+            publisher.uncached_ids.insert(id);
+        } else if subscription.behind_origins.is_empty() {
+            publisher.uncached_ids.remove(&id);
+        }
+        let share_bytes = self.tuning.max_pending_bytes / publisher.uncached_ids.len().max(1);
+        let window_bytes = window_bytes.min(share_bytes.max(2 * MAX_UNREPORTED_BYTES as usize));
+        let credit = window_bytes.saturating_sub(in_flight_bytes);
+        if is_cache_miss && credit > 0 {
             subscription.is_reading = true;
             let origins = subscription.behind_origins.iter();
             let ranges: Vec<_> = origins

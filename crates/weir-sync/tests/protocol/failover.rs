@@ -107,3 +107,20 @@ fn a_relay_carries_the_feed_and_its_loss_costs_one_failover() {
     cluster.network.get_node("relay").is_paused = false;
     cluster.wait_until(|cluster| cluster.get_status("reader").uses_relay);
 }
+
+#[test]
+fn leaves_spread_evenly_and_a_reconnect_storm_takes_one_handshake() {
+    const LEAF_COUNT: u64 = 200;
+    let mut cluster = Cluster::start(5);
+    (0..LEAF_COUNT).for_each(|index| cluster.start_leaf_with(&format!("leaf-{index}"), "hub-a", |_| {}));
+    cluster.run_for(seconds(0.1));
+    assert_eq!(cluster.get_status("hub-a").subscriber_count, LEAF_COUNT);
+    cluster.network.kill("hub-a");
+    cluster.run_for(seconds(0.02));
+    let counts: Vec<u64> =
+        cluster.hubs[1..].iter().map(|hub| cluster.get_status(&hub.name).subscriber_count).collect();
+    assert!(
+        counts.iter().sum::<u64>() == LEAF_COUNT && counts.iter().all(|count| (30..=70).contains(count)),
+        "{counts:?}"
+    );
+}

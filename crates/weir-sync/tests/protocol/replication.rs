@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use weir_format::{Artifact, ChunkList, Lane, Record};
 use weir_store::Presence;
-use weir_sync::{ErrorCode, NodeState, Request, Response, Tuning};
+use weir_sync::{ErrorCode, Message, NodeState, Request, Response, Tuning};
 
 use crate::support::*;
 
@@ -226,4 +226,24 @@ fn a_small_batch_does_not_wait_for_a_delta_base_behind_bulk_data() {
     cluster.push_to_hub("hub-a", &[make_blob(2, 2_000_000), base]).unwrap();
     cluster.push_to_hub("hub-a", &[delta, manifest.clone()]).unwrap();
     assert!(cluster.wait_until_visible("reader", manifest.id) < seconds(0.3));
+}
+
+#[test]
+fn subscribers_that_do_not_read_cost_bounded_memory() {
+    const CLIENT_COUNT: usize = 30;
+    let mut cluster = Cluster::start_with(2, Tuning { max_pending_bytes: 4 << 20, ..Tuning::default() });
+    (0..100).for_each(|seed| drop(cluster.push_to_hub("hub-a", &[make_blob(seed, 50_000)]).unwrap()));
+    cluster.network.kill("hub-a");
+    cluster.start_hub("hub-a");
+    cluster.wait_for_state("hub-a", NodeState::Serving);
+    let names: Vec<String> = (0..CLIENT_COUNT).map(|index| format!("client-{index}")).collect();
+    names.iter().for_each(|name| drop(cluster.connect_client(name, "hub-a", READ_TOKEN)));
+    names.iter().for_each(|name| cluster.send(name, &Message::Subscribe { vector: Default::default() }));
+    cluster.run_for(seconds(2.0));
+    // Full windows would be 120 MiB.
+    assert!((4 << 20..16 << 20).contains(&cluster.count_traffic("hub-a", "client")));
+    cluster.start_leaf("reader", "hub-a");
+    let start_time = cluster.network.now;
+    cluster.request("reader", Request::Pull).unwrap();
+    assert!(cluster.network.now - start_time < seconds(0.5));
 }

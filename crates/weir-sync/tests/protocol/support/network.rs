@@ -74,8 +74,8 @@ impl Network {
             is_paused: false,
             replies: BTreeMap::new(),
             inbox: Vec::new(),
-busy_time: Duration::ZERO,
-send_count: 0,
+            busy_time: Duration::ZERO,
+            send_count: 0,
             jobs: Vec::new(),
             needs_poll: true,
         })
