@@ -1,10 +1,12 @@
-//! The index on disk: a frame that lists every file, then a frame of changes for each save.
+//! The index on disk: a frame of every directory, then for each save a frame of the directories that changed.
 
 use std::fs::{self, File};
 use std::num::NonZeroU64;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
+use bytes::Bytes;
 use weir_format::codec::{Reader, write_bytes};
 use weir_format::limits::MAX_PATH_BYTES;
 use weir_format::{Entry, FormatError, Id};
@@ -15,37 +17,9 @@ use crate::frame::{encode_frame, read_frame};
 use crate::journal::{read_optional_id, write_optional_id};
 
 /// The checksum seed of the first frame. It doubles as the format version: another version reads as damaged.
-const FIRST_SEED: u64 = u64::from_le_bytes(*b"WEIRIDX1");
-/// The file is rewritten when its changes exceed both this size and half of the first frame.
+const FIRST_SEED: u64 = u64::from_le_bytes(*b"WEIRIDX2");
+/// The file is rewritten when its changes exceed both this size and the first frame.
 const MIN_COMPACTION_BYTES: u64 = 256 << 10;
-
-/// Encoded index changes. An entry with an empty name is followed by the prefix of the entries after it.
-#[derive(Default)]
-pub struct ChangeLog {
-    bytes: Vec<u8>,
-    prefix: Vec<u8>,
-}
-
-impl ChangeLog {
-    pub fn append(&mut self, prefix: &[u8], name: &[u8], entry: Option<IndexEntry>) {
-        if self.prefix != prefix {
-            self.prefix = prefix.to_vec();
-            Entry { path: b"", file: None }.write_to(&mut self.bytes);
-            write_bytes(&mut self.bytes, prefix);
-        }
-        Entry { path: name, file: entry.map(|entry| entry.file) }.write_to(&mut self.bytes);
-        if let Some(entry) = entry {
-            self.bytes.extend(entry.fingerprint.map_or(0, |fingerprint| fingerprint.0.get()).to_le_bytes());
-        }
-    }
-
-    fn into_frame(mut self, manifest: Option<Id>, seed: u64) -> (Vec<u8>, u64) {
-        let mut header = Vec::new();
-        write_optional_id(&mut header, manifest);
-        self.bytes.splice(..0, header);
-        encode_frame(&self.bytes, seed)
-    }
-}
 
 /// The position at which the next frame is appended.
 pub struct IndexFile {
@@ -61,11 +35,11 @@ impl IndexFile {
     /// Reads the valid frames in `state_directory`. An absent or damaged file gives an empty index.
     pub fn load(state_directory: &Path) -> (Self, Index) {
         let mut file = Self::new(state_directory);
-        let bytes = fs::read(&file.path).unwrap_or_default();
+        let bytes = Bytes::from(fs::read(&file.path).unwrap_or_default());
         let mut reader = Reader::new(&bytes);
         let mut index = Index::default();
         while let Some((body, checksum)) = read_frame(&mut reader, file.checksum) {
-            if apply_frame(&mut index, body).is_err() {
+            if apply_frame(&mut index, bytes.slice_ref(body)).is_err() {
                 return (Self::new(state_directory), Index::default());
             }
             file.advance((bytes.len() - reader.get_remaining().len()) as u64, checksum, index.manifest);
@@ -81,19 +55,19 @@ impl IndexFile {
 
     /// Encodes the changes of `index` since the last call, or all of it if the changes have piled up.
     pub fn prepare_write(&mut self, index: &mut Index) -> Option<IndexWrite> {
-        let mut changes = std::mem::take(&mut index.unsaved);
-        if changes.bytes.is_empty() && self.manifest == index.manifest {
+        let prefixes = std::mem::take(&mut index.unsaved_prefixes);
+        if prefixes.is_empty() && self.manifest == index.manifest {
             return None;
         }
-        let change_bytes = self.length + changes.bytes.len() as u64 - self.first_frame_length;
-        if self.length == 0 || change_bytes > MIN_COMPACTION_BYTES.max(self.first_frame_length / 2) {
+        let body = if self.length == 0
+            || self.length - self.first_frame_length > MIN_COMPACTION_BYTES.max(self.first_frame_length)
+        {
             (self.length, self.checksum) = (0, FIRST_SEED);
-            changes = ChangeLog::default();
-            for (prefix, directory) in &index.directories {
-                directory.iter().for_each(|(name, &entry)| changes.append(prefix, name, Some(entry)));
-            }
-        }
-        let (frame, checksum) = changes.into_frame(index.manifest, self.checksum);
+            encode_directories(index, index.iterate_directories(b""))
+        } else {
+            encode_directories(index, prefixes.iter().map(AsRef::as_ref))
+        };
+        let (frame, checksum) = encode_frame(&body, self.checksum);
         let offset = self.length;
         self.advance(offset + frame.len() as u64, checksum, index.manifest);
         Some(IndexWrite { path: self.path.clone(), offset, frame })
@@ -130,38 +104,49 @@ impl IndexWrite {
     }
 }
 
-fn apply_frame(index: &mut Index, body: &[u8]) -> Result<(), FormatError> {
-    let mut reader = Reader::new(body);
+/// Writes the manifest, then each prefix with its length-prefixed entries. A removed directory has none.
+fn encode_directories<'a>(index: &Index, prefixes: impl Iterator<Item = &'a [u8]>) -> Vec<u8> {
+    let (mut body, mut entries) = (Vec::new(), Vec::new());
+    write_optional_id(&mut body, index.manifest);
+    for prefix in prefixes {
+        entries.clear();
+        for (name, entry) in index.get_directory(prefix).into_iter().flatten() {
+            Entry { path: name, file: Some(entry.file) }.write_to(&mut entries);
+            entries.extend(entry.fingerprint.map_or(0, |fingerprint| fingerprint.0.get()).to_le_bytes());
+        }
+        write_bytes(&mut body, prefix);
+        write_bytes(&mut body, &entries);
+    }
+    body
+}
+
+fn apply_frame(index: &mut Index, body: Bytes) -> Result<(), FormatError> {
+    let mut reader = Reader::new(&body);
     index.manifest = read_optional_id(&mut reader)?;
-    let mut prefix: &[u8] = b"";
-    let mut changes = Vec::new();
     while !reader.is_empty() {
-        let Entry { path: name, file } = Entry::read_from(&mut reader)?;
-        if name.is_empty() {
-            apply_changes(index, prefix, &mut changes);
-            prefix = reader.read_bytes("directory prefix", MAX_PATH_BYTES)?;
-        } else if let Some(file) = file {
-            let fingerprint = NonZeroU64::new(u64::from_le_bytes(reader.read_array("fingerprint")?));
-            changes.push((name, Some(IndexEntry { file, fingerprint: fingerprint.map(Fingerprint) })));
+        let prefix = reader.read_bytes("directory prefix", MAX_PATH_BYTES)?;
+        let entries = body.slice_ref(reader.read_bytes("directory entries", usize::MAX)?);
+        if entries.is_empty() {
+            index.directories.remove(prefix);
         } else {
-            changes.push((name, None));
+            index
+                .directories
+                .insert(prefix.into(), LazyLock::new(Box::new(move || decode_directory(&entries))));
         }
     }
-    apply_changes(index, prefix, &mut changes);
     Ok(())
 }
 
-/// Applies and clears `changes`. A new directory is built in one step, which is what makes loading fast.
-fn apply_changes(index: &mut Index, prefix: &[u8], changes: &mut Vec<(&[u8], Option<IndexEntry>)>) {
-    let is_new_directory = !changes.is_empty()
-        && changes.iter().all(|(_, entry)| entry.is_some())
-        && changes.is_sorted_by(|(left, _), (right, _)| left < right)
-        && !index.directories.contains_key(prefix);
-    if is_new_directory {
-        let directory: Directory =
-            changes.drain(..).filter_map(|(name, entry)| Some((name.into(), entry?))).collect();
-        index.directories.insert(prefix.into(), directory);
-    } else {
-        changes.drain(..).for_each(|(name, entry)| index.apply(prefix, name, entry));
-    }
+fn decode_directory(bytes: &[u8]) -> Directory {
+    let mut reader = Reader::new(bytes);
+    let read_next =
+        || (!reader.is_empty()).then(|| read_entry(&mut reader).expect("the frame passed its checksum"));
+    std::iter::from_fn(read_next).collect()
+}
+
+fn read_entry(reader: &mut Reader<'_>) -> Result<(Box<[u8]>, IndexEntry), FormatError> {
+    let Entry { path: name, file } = Entry::read_from(reader)?;
+    let file = file.ok_or_else(|| FormatError::malformed("index entry", "it is a deletion"))?;
+    let fingerprint = NonZeroU64::new(u64::from_le_bytes(reader.read_array("fingerprint")?)).map(Fingerprint);
+    Ok((name.into(), IndexEntry { file, fingerprint }))
 }

@@ -4,8 +4,9 @@
 
 mod file;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
+use std::sync::LazyLock;
 
 use weir_format::{FileState, Id};
 
@@ -31,14 +32,17 @@ impl IndexEntry {
 /// The tracked files directly in one directory, by name.
 pub type Directory = BTreeMap<Box<[u8]>, IndexEntry>;
 
+/// Opening a tree decodes no directory. A command decodes those that it uses, and a scan does so in parallel.
+type LazyDirectory = LazyLock<Directory, Box<dyn FnOnce() -> Directory + Send>>;
+
 #[derive(Default)]
 pub struct Index {
     /// The manifest whose tree the index lists.
     manifest: Option<Id>,
     /// By directory prefix. A directory with no file directly in it is absent.
-    directories: BTreeMap<Box<[u8]>, Directory>,
-    /// The encoded changes that [`IndexFile::prepare_write`] has not taken yet.
-    unsaved: file::ChangeLog,
+    directories: BTreeMap<Box<[u8]>, LazyDirectory>,
+    /// The directories that changed since [`IndexFile::prepare_write`] last ran.
+    unsaved_prefixes: BTreeSet<Box<[u8]>>,
 }
 
 impl Index {
@@ -62,18 +66,15 @@ impl Index {
     }
 
     pub fn get_directory(&self, prefix: &[u8]) -> Option<&Directory> {
-        self.directories.get(prefix)
+        self.directories.get(prefix).map(LazyLock::force)
     }
 
-    /// Iterates over the directories at and below `prefix` that directly hold a tracked file.
-    pub fn iterate_directories<'a>(
-        &'a self,
-        prefix: &[u8],
-    ) -> impl Iterator<Item = (&'a [u8], &'a Directory)> {
+    /// Iterates over the prefixes of the directories at and below `prefix` that directly hold a tracked file.
+    pub fn iterate_directories<'a>(&'a self, prefix: &[u8]) -> impl Iterator<Item = &'a [u8]> {
         self.directories
             .range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded))
-            .map(|(key, directory)| (&**key, directory))
-            .take_while(move |(key, _)| key.starts_with(prefix))
+            .map(|(key, _)| &**key)
+            .take_while(move |key| key.starts_with(prefix))
     }
 
     /// Whether any tracked file lies below `prefix`.
@@ -92,25 +93,17 @@ impl Index {
     /// Sets or removes the entry of `path`.
     pub fn set(&mut self, path: &[u8], entry: Option<IndexEntry>) {
         let (prefix, name) = split_path(path);
-        self.unsaved.append(prefix, name, entry);
-        self.apply(prefix, name, entry);
-    }
-
-    /// Records that `path` held `file` when it had `fingerprint`, if `file` is its tracked state.
-    pub fn confirm(&mut self, path: &[u8], file: FileState, fingerprint: Option<Fingerprint>) {
-        if self.get(path).is_some_and(|entry| entry.file == file && entry.fingerprint != fingerprint) {
-            self.set(path, Some(IndexEntry { file, fingerprint }));
+        if !self.unsaved_prefixes.contains(prefix) {
+            self.unsaved_prefixes.insert(prefix.into());
         }
-    }
-
-    fn apply(&mut self, prefix: &[u8], name: &[u8], entry: Option<IndexEntry>) {
         match (self.directories.get_mut(prefix), entry) {
             (Some(directory), Some(entry)) => match directory.get_mut(name) {
                 Some(existing) => *existing = entry,
                 None => drop(directory.insert(name.into(), entry)),
             },
             (None, Some(entry)) => {
-                drop(self.directories.insert(prefix.into(), [(name.into(), entry)].into()))
+                let directory = Directory::from([(name.into(), entry)]);
+                self.directories.insert(prefix.into(), LazyLock::new(Box::new(|| directory)));
             }
             (Some(directory), None) => {
                 directory.remove(name);
@@ -119,6 +112,13 @@ impl Index {
                 }
             }
             (None, None) => {}
+        }
+    }
+
+    /// Records that `path` held `file` when it had `fingerprint`, if `file` is its tracked state.
+    pub fn confirm(&mut self, path: &[u8], file: FileState, fingerprint: Option<Fingerprint>) {
+        if self.get(path).is_some_and(|entry| entry.file == file && entry.fingerprint != fingerprint) {
+            self.set(path, Some(IndexEntry { file, fingerprint }));
         }
     }
 }

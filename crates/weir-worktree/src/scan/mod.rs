@@ -87,7 +87,7 @@ impl Scanner<'_> {
             }
             let subtree_prefix = to_prefix(path);
             let directories = self.index.iterate_directories(&subtree_prefix);
-            tasks.extend(directories.map(|(prefix, _)| Task { prefix, names: None }));
+            tasks.extend(directories.map(|prefix| Task { prefix, names: None }));
         }
         tasks.extend(names_by_prefix.into_iter().map(|(prefix, names)| Task { prefix, names: Some(names) }));
         tasks
@@ -238,7 +238,7 @@ impl DirectoryScan<'_, '_> {
         let prefix = to_prefix(path);
         let is_needed = match self.index.iterate_directories(&prefix).next() {
             // A directory that directly holds tracked files was in the first wave.
-            Some((first_tracked_prefix, _)) => first_tracked_prefix != prefix,
+            Some(first_tracked_prefix) => first_tracked_prefix != prefix,
             None => !self.ignore.is_ignored(path, true)?,
         };
         if is_needed {

@@ -1,0 +1,72 @@
+# Surviving a power loss without syncing the checkout
+
+## Problem
+
+weir has no staging area: `commit` takes whatever differs from the manifest. If a power loss leaves a checked-out file empty or
+old, the next commit publishes that as the agent's work, and it reverts someone else's change. The same holds for a file that the
+agent wrote and committed a moment before. Syncing the files before the command returns prevents it, and for 1,000 files costs
+215 ms one by one, or 78 ms with `syncfs` while a build has 200 MB unsynced, on a fast disk. The whole handoff has 400 ms.
+
+## Options
+
+| Option | Cost on the command's path | Verdict |
+|---|---|---|
+| Sync the files | 78 to 215 ms | Too slow |
+| Sync nothing, as git does by default | 0 | Damage gets committed |
+| One durable "dirty" flag for the daemon's lifetime | 0 | After a reboot nobody knows which checkouts reached the disk, so their files cannot be told from edits |
+| Journal every path before the update | One fsync of a growing file, 5 MB for a clone | Works, but grows with the change |
+| **Journal the two manifest ids before the update** | **One fdatasync of one pre-written block, 0.2 to 0.4 ms** | Chosen. The paths and both versions follow from the diff |
+
+Since an entry is about 70 bytes, each write holds the whole state and all unsynced entries. Two files take turns, and a write never goes
+to the one that was synced last. There is no log to replay or compact. Only what a diff cannot give (conflict files, restores, discarded
+edits) is listed by path.
+
+The fsync runs beside other work: beside the store's own fsync in a commit or merge, and beside the first blob reads in a checkout. That
+takes one fsync off each path. I did not measure it separately: here it is 0.3 ms, below the noise.
+
+## Damage or edit?
+
+After a reboot, a listed file that differs from its target is one or the other. Rewriting all of them loses edits. Setting them aside
+in a recovery directory loses nothing, but silently reverts the agent's work in the tree. The rule chosen: damage consists of zeros and of
+sectors of the versions that the path had, at their own offsets, and ends at a sector boundary or where a version or chunk ends. An edit
+almost never does. A first draft compared byte by byte and ignored the length, which would have taken "delete the last lines" for damage.
+A file whose fingerprint still matches and whose content does not is damaged whatever it holds.
+
+A deletion or a return to the old version stays ambiguous. So the rule applies only if the page cache can have been lost, which the boot
+id and the unique mount id show. A killed daemon alone checks only the unfinished update. The boot id alone would miss a volume that was
+detached and mounted again.
+
+If the agent edits a file of a killed update, I first meant to finish the update around it. But the edit may be based on the old version, and
+on top of the new manifest it would revert other agents' changes without a conflict. Now the update is undone. It never reported success.
+
+## Syncing later
+
+The first version called `syncfs` 5 s after a checkout. It was off the command's path, and I took it for free. On real machines the leaf's
+own log fsync then took 19 ms. `working-loop writes` shows why: 1,000 rewritten files and 200 MB of another process's unsynced data, while a
+thread syncs a 4 KB log every 2 ms (three rounds, busy machine):
+
+| Method | Time to sync, ms | Log fdatasync meanwhile, p50 / max, ms |
+|---|---|---|
+| None | | 0.3 / 8.6 |
+| `syncfs` | 78 | 8.9 / 72 |
+| **`fsync` of each file** | 215 | **0.4 / 2.5** |
+| `sync_file_range` of each, then `fsync` of each | 238 | 0.4 / 45 |
+
+One file at a time keeps the disk's queue short and leaves other processes' data alone. Writing back first, to save journal commits, gained nothing
+on this file system. The delay went from 5 s to 20 s: a popular file is then written once for several checkouts, and the kernel's own 30 s
+window already makes an agent's unsynced edits unreliable for longer. `syncfs` remains for when someone waits (exit without a daemon, shutdown).
+
+## What the tests found
+
+The crash test replays a random history, then injects a kill, a power loss or a full disk at every step of the last command, and kills the recovery
+twice. Its power loss tears the unsynced journal file, truncates the index, and replaces unsynced files with older versions, mixed pages, zeros or
+nothing. State and files must then be exactly those from before the command or from after it. It found two bugs, both an fsync that I had
+reasoned away:
+
+1. A process is killed between writing the journal and syncing it. The next one reads the entry from the page cache and finishes the update. Then the power
+   fails, and the files are new while the journal knows nothing. Recovery now syncs the journal that it acts on. The test found this only once it
+   mixed a kill with a later power loss.
+2. Dropping synced entries from the journal needed no fsync, I thought, since losing that write only makes recovery check more. But the next write goes to
+   the same file, and if it tears, the other file's old entries come back, maybe hours old. Recovery then restored files that the agent had deleted since.
+
+After both fixes, 3,000 seeds (15,130 injections of each of the three kinds) passed.
