@@ -135,7 +135,12 @@ fn merge_runs(store: &Store, run_number: u64, input_numbers: &[u64]) -> Result<R
         Ok(run) => Ok(Arc::new(run)),
         Err(error) => Err(StoreError::from_io("open an index run", &error)),
     };
-    let runs = input_numbers.iter().map(open_input).collect::<Result<_, _>>()?;
+    let runs: Vec<_> = input_numbers.iter().map(open_input).collect::<Result<_, _>>()?;
+    // A merge can wait, and a flush cannot, so a merge never takes the last of the space.
+    let needed_bytes = 2 * runs.iter().map(|run| run.get_size()).sum::<u64>();
+    if store.shared.segments.disk.get_available_bytes().is_ok_and(|bytes| bytes < needed_bytes) {
+        return Err(StoreError::DiskFull);
+    }
     write_layers(store, run_number, &Layers { runs, frozen: Vec::new() })
 }
 
