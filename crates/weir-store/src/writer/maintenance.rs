@@ -133,7 +133,9 @@ impl Maintenance {
         let summary_bytes = state.ledger.summary_bytes - self.checkpoint_summary_bytes;
         let entry_count =
             state.memtable.get_write_count().max((summary_bytes / SUMMARY_BYTES_PER_ENTRY) as usize);
-        entry_count / store.shared.options.checkpoint_entry_count.max(1)
+        // Each checkpoint writes the whole deferred set, so a fixed interval would make an arrival's cost grow with it.
+        let deferred_count = (state.ledger.manifest_count - state.ledger.visible.count) as usize;
+        entry_count / store.shared.options.checkpoint_entry_count.max(deferred_count / 2).max(1)
     }
 
     fn allocate_run_number(&mut self) -> u64 {
