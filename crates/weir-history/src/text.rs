@@ -7,6 +7,9 @@ use imara_diff::{Algorithm, Diff, InternedInput};
 /// A NUL byte this close to the start makes a file binary, as in git.
 const BINARY_PROBE_BYTES: usize = 8000;
 
+/// Stands for lines of a virtual base that were not computed.
+const UNKNOWN_LINE: &[u8] = b"??????? unknown lines of a virtual merge base\n";
+
 /// Returns whether `content` has a conflict's opening marker line with a closing marker line after it.
 pub fn has_conflict_markers(content: &[u8]) -> bool {
     let mut lines = content.split(|&byte| byte == b'\n');
@@ -89,6 +92,22 @@ pub(crate) fn merge_text(base: &[u8], sides: [&[u8]; 2]) -> MergedText {
         base_position = end;
     }
     merged.append_lines(&base_lines[base_position..]);
+    merged
+}
+
+/// Merges without a base: wherever `sides` differ, the result has one line that no real file has.
+///
+/// Used as a base, it merges cleanly only what every possible true base would, and conflicts show that line.
+pub(crate) fn mask_differences(sides: [&[u8]; 2]) -> MergedText {
+    let [left, right] = sides.map(split_lines);
+    let mut merged = MergedText { content: Vec::new(), has_conflicts: true, changed_line_counts: [0; 2] };
+    let mut position = 0;
+    for hunk in diff_lines(&left, &right) {
+        merged.append_lines(&left[position..hunk.old.start]);
+        merged.append_lines(&[UNKNOWN_LINE]);
+        position = hunk.old.end;
+    }
+    merged.append_lines(&left[position..]);
     merged
 }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use weir_format::Reference;
 use weir_format::limits::MAX_TEXT_MERGE_BYTES;
 
-use crate::text::{is_binary, merge_text};
+use crate::text::{is_binary, mask_differences, merge_text};
 use crate::{History, RecordSink, Result, hash_file};
 
 /// Starting a thread costs about as much as one file, so each thread gets at least this many.
@@ -18,6 +18,7 @@ const MAX_THREAD_COUNT: usize = 8;
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) struct ContentInputs {
     pub base: Option<Reference>,
+    pub is_base_unknown: bool,
     pub sides: [Reference; 2],
 }
 
@@ -87,7 +88,7 @@ impl<'a> ContentMerger<'a> {
 
     fn compute_merge(
         &self,
-        ContentInputs { base, sides }: ContentInputs,
+        ContentInputs { base, is_base_unknown, sides }: ContentInputs,
     ) -> Result<Option<(ContentOutput, MergedContent)>> {
         let mut texts = [const { Bytes::new() }; 3];
         for (text, content) in texts.iter_mut().zip([base, Some(sides[0]), Some(sides[1])]) {
@@ -96,7 +97,9 @@ impl<'a> ContentMerger<'a> {
                 _ => return Ok(None),
             }
         }
-        let merged = merge_text(&texts[0], [&texts[1], &texts[2]]);
+        let side_texts = [&*texts[1], &*texts[2]];
+        let merged =
+            if is_base_unknown { mask_differences(side_texts) } else { merge_text(&texts[0], side_texts) };
         let closer_side = sides[usize::from(merged.changed_line_counts[1] > merged.changed_line_counts[0])];
         let delta_base = self.merged_contents.get(&closer_side).map_or(closer_side, |side| side.delta_base);
         let output = ContentOutput {

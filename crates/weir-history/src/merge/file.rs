@@ -22,6 +22,9 @@ impl From<Option<FileState>> for Value {
 }
 
 impl Value {
+    /// A base that was not computed. Any difference between the sides conflicts.
+    pub const UNKNOWN: Self = Self { file: None, conflict: Some(ConflictKind::Content) };
+
     /// Keeps the conflict of `other`, an input of this value, unless this value has its own.
     pub fn inherit_conflict(self, other: Self) -> Self {
         Self { conflict: self.conflict.or(other.conflict), ..self }
@@ -61,7 +64,11 @@ fn merge_files(
     let mut conflict = mode.is_none().then_some(ConflictKind::Mode);
     let is_base_merged = !matches!(base.conflict, Some(ConflictKind::Symlink | ConflictKind::Binary));
     let base_content = base_file.filter(|_| is_base_merged).map(|file| file.content);
-    let inputs = ContentInputs { base: base_content, sides: [left.content, right.content] };
+    let inputs = ContentInputs {
+        base: base_content,
+        is_base_unknown: base == Value::UNKNOWN,
+        sides: [left.content, right.content],
+    };
     let content = match merge_scalars(inputs.base, inputs.sides) {
         Some(content) => content,
         None if is_symlink => return keep_left(ConflictKind::Symlink),

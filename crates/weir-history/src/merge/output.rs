@@ -13,7 +13,7 @@ use crate::{Change, RecordSink, Result, Tree};
 impl Merger<'_> {
     /// Evaluates `root` at every path where it can differ from the real tree `ours`.
     pub(super) fn evaluate_changes(&mut self, ours: NodeIndex, root: NodeIndex) -> Result<TreeMerge> {
-        let mut draft = Draft { ours: self.get_first_tree(ours).clone(), changes: BTreeMap::new() };
+        let mut draft = Draft { ours: self.get_tree(ours).clone(), changes: BTreeMap::new() };
         self.prepare_contents(root)?;
         let mut conflicts = BTreeMap::new();
         for path in self.list_changeable_paths(ours, root).iter() {

@@ -3,6 +3,10 @@
 //! A node is a real tree, or the merge of two nodes. Its base is the node of their merge bases, so the heads of a
 //! merge and a recursive virtual base are the same structure. A base is computed only when two sides disagree on a
 //! path that is asked for, which is what keeps a long criss-cross history cheap.
+//!
+//! A file that changes at every level would still be followed to the start of the history, so the recursion has a
+//! budget. Where it ends, no base is guessed: every difference conflicts. Such a conflict vanishes at the first level
+//! above it where both sides have the same text.
 
 use std::collections::{BTreeSet, HashMap};
 use std::rc::Rc;
@@ -13,11 +17,15 @@ use super::content::ContentMerger;
 use super::file::{Value, merge_values};
 use super::rename::RenameEffect;
 use crate::graph::Ancestry;
-use crate::{History, Result, Tree};
+use crate::{Change, History, Result, Tree};
 
 /// The recursion follows the history, so it continues on a new stack segment when less than this is left.
 const MIN_STACK_BYTES: usize = 256 << 10;
 const STACK_SEGMENT_BYTES: usize = 4 << 20;
+
+/// A virtual base of `n` manifests costs log2(n - 1), rounded up: two are free at any depth, three are followed for 12
+/// levels, and ten for 3. It decides results, so changing it changes the ids of some merges.
+const RECURSION_BUDGET: u32 = 12;
 
 pub(super) type NodeIndex = usize;
 pub(super) type PathSet = BTreeSet<Rc<[u8]>>;
@@ -28,15 +36,21 @@ pub(super) struct Merger<'a> {
     pub ancestry: Ancestry<'a>,
     pub contents: ContentMerger<'a>,
     nodes: Vec<Node>,
-    node_indexes: HashMap<Vec<Id>, NodeIndex>,
+    node_indexes: HashMap<(Vec<Id>, u32), NodeIndex>,
+    /// The paths on which two real trees differ. Many nodes of a wide history compare the same two.
+    diffs: HashMap<[NodeIndex; 2], Vec<Rc<[u8]>>>,
 }
 
 #[derive(Default)]
 struct Node {
     heads: Vec<Id>,
-    /// The tree of the first head. It is the node's tree at every path outside `differing_paths`.
-    first_tree: Tree,
+    /// The node of the first head. It has this node's value at every path outside `differing_paths`.
+    first_head: NodeIndex,
+    /// Empty unless the node is a real tree.
+    tree: Tree,
     sides: Option<[NodeIndex; 2]>,
+    /// What is left of [`RECURSION_BUDGET`]. With none, the node has no base.
+    budget: u32,
     /// The paths on which the heads' trees are not all equal.
     differing_paths: Rc<PathSet>,
     base: Option<NodeIndex>,
@@ -48,40 +62,53 @@ struct Node {
 impl<'a> Merger<'a> {
     pub fn new(history: &'a History) -> Self {
         let (ancestry, contents) = (Ancestry::new(history), ContentMerger::new(history));
-        Self { history, ancestry, contents, nodes: Vec::new(), node_indexes: HashMap::new() }
+        Self {
+            history,
+            ancestry,
+            contents,
+            nodes: Vec::new(),
+            node_indexes: HashMap::new(),
+            diffs: HashMap::new(),
+        }
     }
 
     /// Returns the merge of the sorted, independent `heads`. It is a balanced tree of two-way merges.
     pub fn load_node(&mut self, heads: &[Id]) -> Result<NodeIndex> {
-        if let Some(&index) = self.node_indexes.get(heads) {
+        self.load_node_within(heads, RECURSION_BUDGET)
+    }
+
+    fn load_node_within(&mut self, heads: &[Id], budget: u32) -> Result<NodeIndex> {
+        let key = (heads.to_vec(), if heads.len() > 1 { budget } else { 0 });
+        if let Some(&index) = self.node_indexes.get(&key) {
             return Ok(index);
         }
         let index = if heads.len() <= 1 {
-            let first_tree = self.history.load_tree(heads.first().copied())?;
-            self.nodes.push(Node { heads: heads.to_vec(), first_tree, ..Node::default() });
-            self.nodes.len() - 1
+            let (tree, first_head) = (self.history.load_tree(heads.first().copied())?, self.nodes.len());
+            self.nodes.push(Node { heads: heads.to_vec(), first_head, tree, ..Node::default() });
+            first_head
         } else {
             let (left, right) = heads.split_at(heads.len() / 2);
-            let sides = [self.load_node(left)?, self.load_node(right)?];
-            self.join_nodes(sides, None)
+            let sides = [self.load_node_within(left, budget)?, self.load_node_within(right, budget)?];
+            let index = self.join_nodes(sides, None);
+            self.nodes[index].budget = budget;
+            index
         };
-        self.node_indexes.insert(heads.to_vec(), index);
+        self.node_indexes.insert(key, index);
         Ok(index)
     }
 
     /// Returns the merge of `sides`, on `base` or else on their merge bases.
     pub fn join_nodes(&mut self, sides: [NodeIndex; 2], base: Option<NodeIndex>) -> NodeIndex {
-        let differing_paths = Rc::new(self.list_differing_paths(sides));
-        let [left, right] = sides.map(|side| &self.nodes[side]);
-        let (heads, first_tree) = ([&left.heads[..], &right.heads].concat(), left.first_tree.clone());
-        self.nodes.push(Node {
-            heads,
-            first_tree,
+        let node = Node {
+            differing_paths: Rc::new(self.list_differing_paths(sides)),
+            heads: sides.map(|side| self.nodes[side].heads.as_slice()).concat(),
+            first_head: self.nodes[sides[0]].first_head,
             sides: Some(sides),
-            differing_paths,
+            budget: RECURSION_BUDGET,
             base,
             ..Node::default()
-        });
+        };
+        self.nodes.push(node);
         self.nodes.len() - 1
     }
 
@@ -95,25 +122,28 @@ impl<'a> Merger<'a> {
 
     /// Returns every path on which the two nodes can differ.
     pub fn list_differing_paths(&mut self, indexes: [NodeIndex; 2]) -> PathSet {
-        let changes = self.nodes[indexes[0]].first_tree.diff(&self.nodes[indexes[1]].first_tree);
-        let mut paths = Vec::with_capacity(changes.len());
-        for change in changes {
-            let path: Rc<[u8]> = change.path.into();
-            // The diff has already looked these files up.
-            for (index, file) in indexes.into_iter().zip([change.old, change.new]) {
-                let node = &mut self.nodes[index];
-                if !node.differing_paths.contains(&path) {
-                    node.values.insert(path.clone(), Value::from(file));
+        let mut first_heads = indexes.map(|index| self.nodes[index].first_head);
+        first_heads.sort_unstable();
+        let nodes = &mut self.nodes;
+        let paths = self.diffs.entry(first_heads).or_insert_with(|| {
+            let changes = nodes[first_heads[0]].tree.diff(&nodes[first_heads[1]].tree);
+            let record_change = |Change { path, old, new }| {
+                let path = Rc::<[u8]>::from(path);
+                // The diff has already looked these files up.
+                for (index, file) in first_heads.into_iter().zip([old, new]) {
+                    nodes[index].values.insert(path.clone(), Value::from(file));
                 }
-            }
-            paths.push(path);
-        }
-        paths.extend(indexes.iter().flat_map(|&index| self.nodes[index].differing_paths.iter().cloned()));
-        paths.into_iter().collect()
+                path
+            };
+            changes.into_iter().map(record_change).collect()
+        });
+        let inner_paths = indexes.iter().flat_map(|&index| nodes[index].differing_paths.iter());
+        paths.iter().chain(inner_paths).cloned().collect()
     }
 
-    pub fn get_first_tree(&self, index: NodeIndex) -> &Tree {
-        &self.nodes[index].first_tree
+    /// Returns the tree of a node that is one manifest.
+    pub fn get_tree(&self, index: NodeIndex) -> &Tree {
+        &self.nodes[index].tree
     }
 
     /// Returns what the node holds at `path`.
@@ -123,7 +153,10 @@ impl<'a> Merger<'a> {
         }
         let value = match self.find_differing_sides(index, path) {
             Some(sides) => grow_stack(|| self.merge_path(index, sides, path))?,
-            None => Value::from(self.nodes[index].first_tree.find_file(path)),
+            None if self.nodes[index].sides.is_some() => {
+                return self.resolve_path(self.nodes[index].first_head, path);
+            }
+            None => Value::from(self.nodes[index].tree.find_file(path)),
         };
         self.nodes[index].values.insert(path.clone(), value);
         Ok(value)
@@ -142,6 +175,9 @@ impl<'a> Merger<'a> {
             let is_left_present = self.contains_path(left, path)?;
             if is_left_present == self.contains_path(right, path)? {
                 return Ok(is_left_present);
+            }
+            if self.nodes[index].budget == 0 {
+                return Ok(true);
             }
             let base = self.load_base(index, sides)?;
             Ok(!self.contains_path(base, path)? || self.resolve_path(index, path)?.file.is_some())
@@ -181,6 +217,9 @@ impl<'a> Merger<'a> {
         if left.file == right.file {
             return Ok(left.inherit_conflict(right));
         }
+        if self.nodes[index].budget == 0 {
+            return self.merge_values(Value::UNKNOWN, [left, right]);
+        }
         let base_index = self.load_base(index, sides)?;
         let base = self.resolve_path(base_index, path)?;
         let is_edit_delete = (left.file.is_none() || right.file.is_none()) && left != base && right != base;
@@ -213,7 +252,8 @@ impl<'a> Merger<'a> {
             return Ok(base);
         }
         let bases = self.ancestry.find_merge_bases(&self.nodes[left].heads, &self.nodes[right].heads)?;
-        let base = self.load_node(&bases)?;
+        let cost = bases.len().saturating_sub(1).next_power_of_two().ilog2();
+        let base = self.load_node_within(&bases, self.nodes[index].budget.saturating_sub(cost))?;
         Ok(*self.nodes[index].base.insert(base))
     }
 }

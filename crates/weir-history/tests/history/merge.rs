@@ -180,6 +180,47 @@ fn a_criss_cross_history_of_any_depth_merges_without_overflowing_the_stack() {
     assert_eq!(fixture.list_files(merged), to_files(&[("a", make_file(5_000, 5_000))]));
 }
 
+/// Returns five heads, after `level_count` levels in each of which five agents merged all heads and then edited a line.
+fn build_wide_history(
+    fixture: &Fixture,
+    level_count: usize,
+    get_line: impl Fn(usize, usize) -> usize,
+) -> (Vec<Id>, Vec<String>) {
+    let mut lines: Vec<String> = (0..200).map(|number| format!("line {number}\n")).collect();
+    let mut heads = vec![fixture.commit(&[], &[("a", fixture.write_text(&lines.concat()))])];
+    for level in 0..level_count {
+        let (parents, old_lines) = (std::mem::take(&mut heads), lines.clone());
+        for agent in 0..5 {
+            let (mut own_lines, number) = (old_lines.clone(), get_line(level, agent));
+            lines[number] = format!("level {level} of agent {agent}\n");
+            own_lines[number] = lines[number].clone();
+            heads.push(fixture.commit(&parents, &[("a", fixture.write_text(&own_lines.concat()))]));
+        }
+    }
+    (heads, lines)
+}
+
+#[test]
+fn a_wide_criss_cross_history_merges_without_reading_its_old_content() {
+    let fixture = Fixture::new();
+    let (heads, lines) = build_wide_history(&fixture, 40, |level, agent| (level * 5 + agent) * 2 % 200);
+    for id in fixture.repository.list_manifests().into_iter().take(100) {
+        fixture.repository.remove_artifact(fixture.list_files(id)[b"a".as_slice()].content);
+    }
+    let merge = fixture.merge(heads[0], &heads[1..]);
+    assert_eq!(merge.tree.conflicts, []);
+    assert_eq!(fixture.read_text(merge.tree.changes[0].new.unwrap()), lines.concat());
+}
+
+#[test]
+fn where_the_recursion_ends_a_merge_conflicts_instead_of_guessing_a_base() {
+    for (level_count, conflict_count) in [(6, 0), (40, 1)] {
+        let fixture = Fixture::new();
+        let (heads, _) = build_wide_history(&fixture, level_count, |_, agent| agent * 10);
+        assert_eq!(fixture.merge(heads[0], &heads[1..]).tree.conflicts.len(), conflict_count);
+    }
+}
+
 #[test]
 fn many_heads_merge_to_one_manifest_from_every_working_tree() {
     let fixture = Fixture::new();
