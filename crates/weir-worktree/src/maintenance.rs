@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use parking_lot::MutexGuard;
 
 use crate::open_tree::OpenTree;
-use crate::scan::Scanner;
+use crate::scan::{Scanner, Watcher};
 use crate::working_tree::Shared;
 use crate::{Error, Result};
 
@@ -20,15 +20,18 @@ const FLUSH_DELAY: Duration = Duration::from_secs(20);
 const MAX_TRANSITION_COUNT: usize = 48;
 /// How long a flush that is due waits for the previous one before it checks again.
 const FLUSH_RETRY_DELAY: Duration = Duration::from_millis(200);
-/// While commands arrive, a full scan this often finds what has no event: a write through a new hard link outside
-/// the watched directories, or through a mapping that stays open.
-const FULL_SCAN_INTERVAL: Duration = Duration::from_secs(60);
+/// The time between two steps of the audit, which looks for edits that had no event.
+const AUDIT_INTERVAL: Duration = Duration::from_secs(2);
+/// After a command the audit runs until it has passed the end of the tree twice, so that it has seen every file.
+const AUDIT_PASS_COUNT: u8 = 2;
 
 /// When each task is due.
 #[derive(Default)]
 pub struct Schedule {
     refresh_time: Option<Instant>,
     flush_time: Option<Instant>,
+    audit_time: Option<Instant>,
+    remaining_audit_pass_count: u8,
     pub is_stopping: bool,
 }
 
@@ -36,6 +39,8 @@ impl Schedule {
     pub fn handle_command_finished(&mut self, transition_count: usize) {
         let now = Instant::now();
         self.refresh_time = Some(now + REFRESH_DELAY);
+        self.audit_time.get_or_insert(now + AUDIT_INTERVAL);
+        self.remaining_audit_pass_count = AUDIT_PASS_COUNT;
         self.flush_time = if transition_count >= MAX_TRANSITION_COUNT {
             Some(now)
         } else {
@@ -47,8 +52,8 @@ impl Schedule {
 /// Runs until [`Schedule::is_stopping`] is set.
 pub fn run_maintenance(shared: &Shared) {
     thread::scope(|scope| {
-        let mut flush_thread: Option<ScopedJoinHandle<'_, ()>> = None;
-        let mut last_full_scan_time = Instant::now();
+        let mut flush_thread: Option<ScopedJoinHandle<'_, _>> = None;
+
         let mut schedule = shared.schedule.lock();
         while !schedule.is_stopping {
             let now = Instant::now();
@@ -66,16 +71,20 @@ pub fn run_maintenance(shared: &Shared) {
                     None => schedule.flush_time = Some(now + FLUSH_RETRY_DELAY),
                 }
             } else if schedule.refresh_time.take_if(|time| *time <= now).is_some() {
-                let is_full = now >= last_full_scan_time + FULL_SCAN_INTERVAL;
-                match MutexGuard::unlocked(&mut schedule, || refresh_watcher(shared, is_full)) {
-                    // The command that interrupted the scan schedules the next one.
-                    Err(Error::Interrupted) => continue,
-                    result => log_failure(result),
+                // A command that interrupts the scan schedules the next one.
+                MutexGuard::unlocked(&mut schedule, || {
+                    use_watcher(shared, |watcher, scanner| watcher.scan(scanner).map(drop))
+                });
+            } else if schedule.audit_time.take_if(|time| *time <= now).is_some() {
+                let is_pass_finished =
+                    MutexGuard::unlocked(&mut schedule, || use_watcher(shared, Watcher::audit_next_files));
+                if is_pass_finished != Some(false) {
+                    schedule.remaining_audit_pass_count =
+                        schedule.remaining_audit_pass_count.saturating_sub(1);
                 }
-                if is_full {
-                    last_full_scan_time = now;
-                }
-            } else if let Some(deadline) = schedule.refresh_time.into_iter().chain(schedule.flush_time).min()
+                schedule.audit_time = (schedule.remaining_audit_pass_count > 0).then(|| now + AUDIT_INTERVAL);
+            } else if let Some(deadline) =
+                [schedule.refresh_time, schedule.flush_time, schedule.audit_time].into_iter().flatten().min()
             {
                 shared.schedule_changed.wait_until(&mut schedule, deadline);
             } else {
@@ -85,19 +94,21 @@ pub fn run_maintenance(shared: &Shared) {
     });
 }
 
-fn log_failure(result: Result<()>) {
-    if let Err(error) = result {
-        tracing::warn!(%error, "working tree maintenance failed");
+fn log_failure<T>(result: Result<T>) -> Option<T> {
+    match &result {
+        Ok(_) | Err(Error::Interrupted) => {}
+        Err(error) => tracing::warn!(%error, "working tree maintenance failed"),
     }
+    result.ok()
 }
 
-fn refresh_watcher(shared: &Shared, is_full: bool) -> Result<()> {
+/// Runs `scan` with a scanner that gives way to commands. Returns `None` if it fails or the tree has no watcher.
+fn use_watcher<T>(shared: &Shared, scan: impl FnOnce(&mut Watcher, Scanner<'_>) -> Result<T>) -> Option<T> {
     let tree: &mut OpenTree = &mut shared.tree.lock();
     if !tree.is_recovered || tree.is_stale || !tree.watcher.is_enabled() {
-        return Ok(());
+        return None;
     }
     let should_stop = || shared.waiting_count.load(Ordering::Relaxed) > 0;
     let (scanner, watcher) = tree.create_scanner();
-    let scanner = Scanner { should_stop: Some(&should_stop), ..scanner };
-    if is_full { watcher.scan_all(scanner) } else { watcher.scan(scanner) }.map(drop)
+    log_failure(scan(watcher, Scanner { should_stop: Some(&should_stop), ..scanner }))
 }

@@ -38,7 +38,7 @@ pub struct OpenTree {
     pub index: Index,
     pub index_file: IndexFile,
     pub watcher: Watcher,
-    /// The modified files of the last status, so that the next one does not hash them again.
+    /// Files that a status hashed or a merge wrote and that differ from the index, so that they are not read again.
     pub modified_files: Observations,
     /// The paths of the journal's transitions.
     pub unsynced_paths: UnsyncedPaths,

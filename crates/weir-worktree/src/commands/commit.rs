@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader, Read};
 
 use weir_format::limits::MAX_TEXT_MERGE_BYTES;
-use weir_format::{Id, Manifest, ManifestHeader, validate_path};
+use weir_format::{FileState, Id, Kind, Manifest, ManifestHeader, validate_path};
 use weir_history::{Change, Conflict, ConflictKind};
 
 use crate::disk::{Fingerprint, open_file, read_path};
@@ -144,6 +144,12 @@ impl OpenTree {
             report_progress();
             if candidate.stat.is_none() {
                 return Ok(None);
+            }
+            if let Some(observation @ (FileState { content, .. }, _)) = self.recall_observation(candidate)
+                && content.kind == Kind::Blob
+                && context.history.repository().contains_artifact(content)?
+            {
+                return Ok(Some(observation));
             }
             let previous = self.index.get_file(&candidate.path).map(|file| file.content);
             read_path(cursor, &candidate.path, read_time, |file| {

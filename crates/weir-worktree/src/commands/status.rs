@@ -121,14 +121,9 @@ impl OpenTree {
             return Ok(Vec::new());
         }
         let read_time = self.read_clock()?;
-        let observe = |cursor: &mut _, candidate: &Candidate| {
-            let Some(stat) = candidate.stat else { return Ok(None) };
-            match self.modified_files.get(&candidate.path) {
-                Some(&(file, fingerprint)) if fingerprint == stat.get_fingerprint() => {
-                    Ok(Some((file, Some(fingerprint))))
-                }
-                _ => hash_path(cursor, &candidate.path, read_time),
-            }
+        let observe = |cursor: &mut _, candidate: &Candidate| match self.recall_observation(candidate) {
+            None if candidate.stat.is_some() => hash_path(cursor, &candidate.path, read_time),
+            observation => Ok(observation),
         };
         let observations = map_parallel(&candidates, FILES_PER_THREAD, || self.create_cursor(), observe)?;
         let (changes, fingerprints) = self.record_observations(candidates, observations);
@@ -137,6 +132,12 @@ impl OpenTree {
             .filter_map(|(change, fingerprint)| Some((change.path.clone(), (change.new?, fingerprint?))))
             .collect();
         Ok(changes)
+    }
+
+    /// Returns what `candidate` holds, if it has not changed since it was last read or written.
+    pub(super) fn recall_observation(&self, candidate: &Candidate) -> Observation {
+        let &(file, fingerprint) = self.modified_files.get(&candidate.path)?;
+        (fingerprint == candidate.stat?.get_fingerprint()).then_some((file, Some(fingerprint)))
     }
 
     /// Refreshes the index entries of the unchanged candidates, and returns the others with their fingerprints.

@@ -16,12 +16,16 @@ use rustix::io::Errno;
 use super::ignore::affects_ignore_rules;
 use super::{ScanResult, Scanner, Scope};
 use crate::Result;
+use crate::index::Directory;
 use crate::path::{is_reserved, to_path};
 
 /// The `statfs` types on which every change passes through this kernel: ext2 to ext4, XFS, Btrfs, tmpfs, overlayfs,
 /// F2FS, ZFS and bcachefs. NFS, FUSE, 9p and virtiofs are changed from elsewhere without events.
 const LOCAL_FILE_SYSTEM_TYPES: [u32; 8] =
     [0xef53, 0x5846_5342, 0x9123_683e, 0x0102_1994, 0x794c_7630, 0xf2f5_2010, 0x2fc1_2fc1, 0xca45_1a4e];
+
+/// One step of the audit examines whole directories until it has this many files.
+const AUDIT_FILE_COUNT: usize = 256;
 
 /// The inotify instance and the directory of each of its watches.
 pub struct WatchRegistry {
@@ -68,6 +72,8 @@ pub struct Watcher {
     /// Everything outside this scope matched the index when it was last examined, and has had no event since.
     dirty: Scope,
     hard_linked_paths: BTreeSet<Vec<u8>>,
+    /// The directory at which the audit continues.
+    audit_prefix: Vec<u8>,
 }
 
 impl Watcher {
@@ -83,6 +89,7 @@ impl Watcher {
             }),
             dirty: Scope::all(),
             hard_linked_paths: BTreeSet::new(),
+            audit_prefix: Vec::new(),
         }
     }
 
@@ -105,14 +112,27 @@ impl Watcher {
                 return Ok(self.finish_scan(result));
             }
         }
-        self.scan_all(scanner)
-    }
-
-    /// Returns the candidates of the whole tree, without relying on events.
-    pub fn scan_all(&mut self, scanner: Scanner<'_>) -> Result<ScanResult> {
-        self.read_events();
         let result = scanner.scan_and_watch(&Scope::all(), self.watches.as_ref())?;
         Ok(self.finish_scan(result))
+    }
+
+    /// Examines the next few tracked files whether or not they had an event, and returns whether they were the last.
+    /// A write has no event if it goes through a mapping that stays open, or a new hard link in an unwatched directory.
+    pub fn audit_next_files(&mut self, scanner: Scanner<'_>) -> Result<bool> {
+        let mut prefixes = scanner.index.iterate_directories_from(&self.audit_prefix);
+        let mut paths = Vec::new();
+        while paths.len() < AUDIT_FILE_COUNT
+            && let Some(prefix) = prefixes.next()
+        {
+            let names = scanner.index.get_directory(prefix).into_iter().flat_map(Directory::keys);
+            paths.extend(names.map(|name| [prefix, name].concat()));
+        }
+        let next_prefix = prefixes.next().unwrap_or_default();
+        let result = scanner.scan(&paths.into_iter().collect())?;
+        let candidate_paths = result.candidates.iter().map(|candidate| &candidate.path);
+        candidate_paths.chain(&result.hard_linked_paths).for_each(|path| self.dirty.insert(path));
+        self.audit_prefix = next_prefix.to_vec();
+        Ok(next_prefix.is_empty())
     }
 
     fn finish_scan(&mut self, result: ScanResult) -> ScanResult {

@@ -121,6 +121,8 @@ impl OpenTree {
         self.begin_transition(state, transition, |previous| Phase::Committing { previous })?;
         context.measure("sync", || self.sync_journal_and_store(context, manifest))?;
         self.move_index(id, changes.iter().zip(fingerprints.iter().copied()));
+        self.modified_files
+            .retain(|path, _| changes.binary_search_by(|change| change.path.cmp(path)).is_err());
         self.finish_transition()
     }
 
@@ -217,6 +219,10 @@ impl OpenTree {
         for (action, outcome) in plan.actions.iter().zip(outcomes) {
             if let Some(file) = action.new.filter(|_| update.overrides.contains_key(&*action.path)) {
                 self.index.confirm(&action.path, file, outcome.fingerprint);
+                let modified =
+                    outcome.fingerprint.filter(|_| self.index.get_file(&action.path) != Some(file));
+                self.modified_files
+                    .extend(modified.map(|fingerprint| (action.path.to_vec(), (file, fingerprint))));
             }
         }
     }
