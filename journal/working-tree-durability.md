@@ -53,7 +53,7 @@ thread syncs a 4 KB log every 2 ms (three rounds, busy machine):
 | `sync_file_range` of each, then `fsync` of each | 238 | 0.4 / 45 |
 
 One file at a time keeps the disk's queue short and leaves other processes' data alone. Writing back first, to save journal commits, gained nothing
-on this file system. The delay went from 5 s to 20 s: a popular file is then written once for several checkouts, and the kernel's own 30 s
+on this file system. The delay went from 5 s to a random 10 to 20 s: a popular file is then written once for several checkouts, and the kernel's own 30 s
 window already makes an agent's unsynced edits unreliable for longer. `syncfs` remains for when someone waits (exit without a daemon, shutdown).
 
 ## What the tests found

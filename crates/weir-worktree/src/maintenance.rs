@@ -1,5 +1,6 @@
 //! The background thread of a cached working tree. It does between commands what would otherwise delay one.
 
+use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::Ordering;
 use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
@@ -13,8 +14,8 @@ use crate::{Error, Result};
 
 /// How long after a command the watcher's events are processed, so that the next command finds few.
 const REFRESH_DELAY: Duration = Duration::from_millis(5);
-/// How long files stay unsynced. A file that changes again meanwhile is written once. It is below the kernel's 30 s,
-/// after which that writes them in one burst.
+/// How long files stay unsynced at most. A file that changes again meanwhile is written once. It is below the
+/// kernel's 30 s, after which that writes them in one burst.
 const FLUSH_DELAY: Duration = Duration::from_secs(20);
 /// This many transitions are flushed at once, which keeps the journal within one block.
 const MAX_TRANSITION_COUNT: usize = 48;
@@ -44,9 +45,14 @@ impl Schedule {
         self.flush_time = if transition_count >= MAX_TRANSITION_COUNT {
             Some(now)
         } else {
-            self.flush_time.or(Some(now + FLUSH_DELAY))
+            self.flush_time.or_else(|| Some(now + draw_flush_delay()))
         };
     }
+}
+
+/// Returns half to all of [`FLUSH_DELAY`], so that agents that start together do not flush together.
+fn draw_flush_delay() -> Duration {
+    FLUSH_DELAY.mul_f64(0.5 + (RandomState::new().hash_one(()) % 1000) as f64 / 2000.0)
 }
 
 /// Runs until [`Schedule::is_stopping`] is set.
