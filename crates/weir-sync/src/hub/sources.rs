@@ -24,6 +24,8 @@ pub(super) struct Sources {
 struct Source {
     connection: ConnectionId,
     start_time: Time,
+    /// The last sequence number that this hub had at `start_time`.
+    start_sequence: u64,
     /// The last time at which the stream was complete or the source was delivering.
     progress_time: Time,
     /// A sequence number that a peer had, and when that was noticed.
@@ -140,7 +142,10 @@ impl Hub {
                 Some(id) if id == current => {
                     (source.switch_count, source.start_time) = (switch_count / 2, now)
                 }
-                None if !holders.is_empty() => {}
+                // The writer is out of reach but alive, and its next batch will come the same way.
+                None if !holders.is_empty() || staged > source.start_sequence => {
+                    (source.start_time, source.start_sequence) = (now, staged)
+                }
                 _ => self.set_source(origin, preferred, highest, switch_count),
             }
         }
@@ -157,11 +162,16 @@ impl Hub {
             self.replica.send(previous.connection, &Message::UnsubscribeOrigin { origin });
         }
         let Some(connection) = connection else { return };
-        let now = self.replica.now;
-        let source =
-            Source { connection, start_time: now, progress_time: now, goal: (highest, now), switch_count };
+        let (now, after) = (self.replica.now, self.replica.storage.staged.get(origin));
+        let source = Source {
+            connection,
+            start_time: now,
+            start_sequence: after,
+            progress_time: now,
+            goal: (highest, now),
+            switch_count,
+        };
         self.sources.by_origin.insert(origin, source);
-        let after = self.replica.storage.staged.get(origin);
         self.replica.send(connection, &Message::SubscribeOrigin { origin, after });
     }
 }

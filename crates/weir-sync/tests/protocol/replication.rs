@@ -68,10 +68,13 @@ fn partial_and_one_way_partitions_heal_through_other_hubs() {
     cluster.network.blocked.insert(("hub-a".into(), "hub-d".into()));
     cluster.start_leaf("writer", "hub-a");
     let mut parents = Vec::new();
-    for _ in 0..20 {
+    for index in 0..20 {
         parents = vec![cluster.commit("writer", "main", &parents)];
         for hub in ["hub-c", "hub-d"] {
-            assert!(cluster.wait_until_visible(hub, parents[0]) < seconds(0.5));
+            // Only the first commit waits for the change of source.
+            assert!(
+                cluster.wait_until_visible(hub, parents[0]) < seconds(if index == 0 { 0.5 } else { 0.01 })
+            );
         }
         cluster.run_for(seconds(0.5));
     }

@@ -1,0 +1,41 @@
+# Syncing part of a repository
+
+## The problem
+
+A sandbox cannot hold 2 TB, but P2 allows no lazy fetch, and a leaf's heads must be the hub's.
+
+## Options
+
+- **Filter the feed.** A vector would then claim batches that the leaf holds only in part. A blob that was filtered out, or a delta's
+  base, may be needed later. Not built.
+- **The hub computes a pack,** as git does. It must know what the leaf has, which after crashes, widenings and waits is no longer a
+  few commit ids, and it keeps state for the length of a transfer. Not built.
+- **The leaf walks by id, and the hub only lists manifests.** Chosen. The leaf's store is the only state, so a crash or a change of
+  hub resumes from the deferred set, and nothing is sent twice.
+
+A plain walk costs a round trip for each generation: 2,000 generations took 6.0 s in virtual time. The hub's list of nearest ancestors,
+used only as a hint, makes that 29 ms. The list starts at 32 entries and grows while most of it is new, so a merge from another branch
+does not cost a long one.
+
+The price is paid in steady state. A commit reaches a following leaf 17 ms after its acknowledgement in virtual time, where the feed
+takes about 2, and its blobs come whole.
+
+## Heads
+
+Exempting parents is simple. Keeping heads right was most of the work, since a manifest with no visible child looks like a head:
+
+- **A baseline or an ancestor from another branch** has children that the leaf does not hold. So everything is marked as no head
+  unless the hub listed it.
+- **That alone leaves a branch with no head for a moment,** when a marked child arrives before the hub's newest. A child of a local head
+  is therefore never marked.
+- **An old head stays a head forever** if the leaf was away and fetches only the new head at depth 1. The leaf asks for the descendants
+  of each head that the hub no longer lists. So depth bounds the history before the clone, not after it.
+- **A head can become visible after that check,** if it was deferred at the time. Those are checked again when they appear. The
+  simulator found one more case, heads that were still queued from the previous hub's listing.
+
+## The shallow clone (T20)
+
+Fetching a 60,000-file tree (150 MB of records) without a checkout took 1.17, 1.18 and 1.30 s on loopback, with the machine's load
+average at 29. The same data through the feed took 1.97 s, because the frames of one connection are verified in turn, while up to 12
+replies are verified in parallel. Two thirds of the 2.7 s of CPU time are decompression and hashing. The serial part is the leaf's
+network thread, with about 0.65 s for TLS, copies and the index.
