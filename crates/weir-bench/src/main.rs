@@ -82,7 +82,12 @@ enum Command {
         load: LoadOptions,
     },
     /// Several machines, step 4: combine the machines' samples
-    Report { sample_files: Vec<PathBuf> },
+    Report {
+        sample_files: Vec<PathBuf>,
+        /// Keep only the handoffs that were scheduled in the 10 s after this Unix time, such as that of a fault
+        #[arg(long)]
+        window_start: Option<f64>,
+    },
 }
 
 fn main() -> Result<()> {
@@ -126,9 +131,13 @@ fn main() -> Result<()> {
             println!("{}", serde_json::to_string(&run_load(&weir, &fleet, &load, &machines)?)?);
             Ok(())
         }
-        Command::Report { sample_files } => {
+        Command::Report { sample_files, window_start } => {
             let read_record = |path| Ok(serde_json::from_slice(&fs::read(path)?)?);
-            print_report(&sample_files.iter().map(read_record).collect::<Result<Vec<_>>>()?)
+            let mut records: Vec<MachineRecord> = sample_files.iter().map(read_record).collect::<Result<_>>()?;
+            if let Some(start) = window_start {
+                records.iter_mut().for_each(|record| record.samples.retain(|sample| sample.is_in_window(start)));
+            }
+            print_report(&records)
         }
     }
 }

@@ -22,6 +22,11 @@ pub struct Sample {
 }
 
 impl Sample {
+    /// Whether the handoff was scheduled in the 10 s from `start_unix_seconds`.
+    pub fn is_in_window(&self, start_unix_seconds: f64) -> bool {
+        (start_unix_seconds..start_unix_seconds + WINDOW_SECONDS).contains(&self.start_unix_seconds)
+    }
+
     fn get_handoff_ms(&self) -> f64 {
         self.measurements.get("handoff_ms").copied().unwrap_or(f64::INFINITY)
     }
@@ -103,8 +108,7 @@ fn find_worst_window(samples: &[&Sample]) -> Summary {
     let starts = samples.iter().map(|sample| sample.start_unix_seconds);
     let (first, last) = (starts.clone().fold(f64::MAX, f64::min), starts.fold(0.0, f64::max));
     let summarize_window = |second: u32| {
-        let window = first + f64::from(second)..first + f64::from(second) + WINDOW_SECONDS;
-        let samples = samples.iter().filter(|sample| window.contains(&sample.start_unix_seconds));
+        let samples = samples.iter().filter(|sample| sample.is_in_window(first + f64::from(second)));
         summarize_samples(samples.map(|sample| sample.get_handoff_ms()))
     };
     let windows = (0..=(last - first - WINDOW_SECONDS).ceil() as u32).map(summarize_window);
