@@ -133,9 +133,12 @@ fn main() -> Result<()> {
         }
         Command::Report { sample_files, window_start } => {
             let read_record = |path| Ok(serde_json::from_slice(&fs::read(path)?)?);
-            let mut records: Vec<MachineRecord> = sample_files.iter().map(read_record).collect::<Result<_>>()?;
+            let mut records: Vec<MachineRecord> =
+                sample_files.iter().map(read_record).collect::<Result<_>>()?;
             if let Some(start) = window_start {
-                records.iter_mut().for_each(|record| record.samples.retain(|sample| sample.is_in_window(start)));
+                records
+                    .iter_mut()
+                    .for_each(|record| record.samples.retain(|sample| sample.is_in_window(start)));
             }
             print_report(&records)
         }

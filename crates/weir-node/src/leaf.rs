@@ -34,7 +34,8 @@ pub const LEAF_CONFIG_FILE: &str = "config.toml";
 /// The name of the store inside a leaf's directory.
 pub const LEAF_STORE_DIRECTORY: &str = "store";
 const FEED_SOCKET_FILE: &str = "feed.sock";
-/// A hundred leaves share a disk and any damage has copies on every hub, so a leaf scrubs slowly.
+/// A hundred leaves share a disk and any damage has copies on every hub, so a leaf scrubs slowly. Each
+/// leaf varies the interval, so that those that start together do not scrub together.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(60);
 
 /// How much of the network a leaf uses.
@@ -232,7 +233,10 @@ fn build_options(
         scope: config.scope.to_scope(),
         seed: rand::random(),
         unix_time: get_unix_time(),
-        tuning: Tuning { scrub_interval: SCRUB_INTERVAL, ..Tuning::default() },
+        tuning: Tuning {
+            scrub_interval: SCRUB_INTERVAL.mul_f64(rand::random_range(0.5..1.5)),
+            ..Tuning::default()
+        },
     }
 }
 

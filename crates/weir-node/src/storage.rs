@@ -46,7 +46,7 @@ pub(crate) fn open_store(
 ) -> Result<(StoreWriter, RecoveryReport), NodeError> {
     let start_time = Instant::now();
     let disk = FileDisk::open(directory).with_operation(|| format!("open {}", directory.display()))?;
-    let (writer, report) = StoreWriter::open(Arc::new(disk), options)?;
+    let (writer, report) = StoreWriter::open(Arc::new(disk), randomize_thresholds(options))?;
     tracing::info!(
         directory = %directory.display(),
         seconds = start_time.elapsed().as_secs_f64(),
@@ -58,4 +58,15 @@ pub(crate) fn open_store(
         "opened the store"
     );
     Ok((writer, report))
+}
+
+/// Every node receives the same log, so with equal thresholds all would checkpoint, merge and pre-write in the same
+/// instant: 30 leaves on one disk, and every hub that could confirm a push (journal/synchronized-maintenance.md).
+fn randomize_thresholds(options: StoreOptions) -> StoreOptions {
+    let (entry_count, byte_count) = (options.checkpoint_entry_count, options.max_prewritten_bytes);
+    StoreOptions {
+        checkpoint_entry_count: rand::random_range(entry_count / 2..=entry_count),
+        max_prewritten_bytes: rand::random_range(byte_count / 2..=byte_count),
+        ..options
+    }
 }

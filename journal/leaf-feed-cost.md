@@ -1,0 +1,53 @@
+# What a leaf spends on its feed
+
+## The problem, and how we knew
+
+We expected the hubs' egress to limit the handoff. The first run on real machines (3 hubs; 16 machines of 4 cores with
+34 leaves each; 5,000 pushes a minute) said otherwise: the hubs were mostly idle, the leaf machines were at 98% CPU, and
+the handoff p99 was 36 s. The leaves' network threads took 58% of each machine, about 1.4 ms a push. Every leaf rebuilds
+and hashes every changed file of every push (I2), so one machine does that 2,800 times a second.
+
+The profile: zstd 13% of the machine, walking delta chains (index lookups, `pread`, `malloc`) about 18%, BLAKE3 7%.
+
+**Roofline.** A push of that run averages 5.5 blobs and 180 KB of content, merges included. Hashing it takes about 55 µs.
+If every base had to be decompressed once, that would add about 200 µs.
+
+## Method
+
+`feed_replay` replays the log of a real handoff run (3,353 pushes) into 8 stores in turn, so that each meets cold
+processor caches, and reports thread CPU time a push. The machine was busy, so differences under 10% are noise. A pair of
+figures is two runs.
+
+| Step | Verification, µs a push | Log growth over the run |
+|---|---|---|
+| Start: a 4 MB cache of recent versions; the base is hashed too; chains of 32 | 575; 553 and 606 with 8 MB | |
+| No cache; hash only the result | 502 | |
+| Memoize the decompression of chain roots, in 4 MB | 493 | |
+| the same in 8 MB, 16 MB, 32 MB | 428, 441, 433 | |
+| 8 MB, chains of 32 again | 414, 392 | |
+| chains of 16 | 333, 383 | +1.6 MB |
+| **chains of 8** | **300, 332** | +5.7 MB (1.7 KB a push) |
+| chains of 4 | 334, 343 | +13.5 MB |
+
+Appending, flushing and indexing take another 85 µs throughout.
+
+## What we chose
+
+- **One hash.** The result's hash covers everything that the base contributed. The base is hashed only after a failure,
+  to tell a bad delta from local damage.
+- **Cache roots, not versions.** Our wrong guess was that the next edit of a file builds on its latest version. With
+  hundreds of diverging agents it builds on any of hundreds, so raising the old cache from 4 MB to 32 MB gained only 12%.
+  All versions share the whole record at the start of their chain. The cache memoizes its decompression, keyed by a
+  checksum of the stored bytes, so it needs no invalidation and cannot hide damage. That also removed a presence check.
+- **Chains of 8.** An earlier microbenchmark had made a chain of 32 look nearly free (48 µs for 10 KB), but it ran in
+  memory. In a store each link costs an index lookup and a `pread` with cold caches. At 4, compressing the whole copies
+  costs more than the walk saves. The copies are local, so the wire is unaffected.
+
+## What we rejected
+
+- **Trusting the relay's verification.** It would remove the cost altogether, since the relay on the same machine has just
+  checked the same bytes. But then a leaf would show a manifest whose blobs it has never rebuilt, which is exactly the
+  defect that I2 exists to prevent. Agents who want to pay once for a machine can share a leaf through worktrees.
+- **Scheduler hints.** Giving the 21 passive leaves of each machine `SCHED_BATCH` and a 30 ms slice, on 100 machines, moved
+  the handoff from 51 / 256 ms (p50 / p99) to 45 / 250 ms, with a seed whose checkouts were 11% smaller. That is no gain.
+  `SCHED_IDLE` would starve the feed whenever an agent compiles, so we did not try it.
