@@ -6,7 +6,7 @@ use bytes::{BufMut, Bytes};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use weir_sync::{FRAME_HEADER_BYTES, SyncError, parse_frame_header};
 
-/// The size of the buffer between a socket and its reader.
+/// The size of the buffer between a Unix socket and its reader. TLS has a buffer of its own.
 pub(crate) const READ_BUFFER_BYTES: usize = 32 << 10;
 
 /// Why no frame could be read.

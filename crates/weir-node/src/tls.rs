@@ -10,13 +10,11 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 use crate::certificates::{CertifiedKey, format_hub_identity};
 use crate::error::NodeError;
-use crate::frames::READ_BUFFER_BYTES;
 use weir_sync::HubAddress;
 
 /// The ALPN name of the wire protocol. It has no version: the first message carries one, so that a
@@ -29,9 +27,9 @@ pub const HTTP_PROTOCOL: &[u8] = b"http/1.1";
 const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The server's end of a TLS connection.
-pub type ServerStream = tokio_rustls::server::TlsStream<BufReader<TcpStream>>;
+pub type ServerStream = tokio_rustls::server::TlsStream<TcpStream>;
 /// The client's end of a TLS connection.
-pub type ClientStream = tokio_rustls::client::TlsStream<BufReader<TcpStream>>;
+pub type ClientStream = tokio_rustls::client::TlsStream<TcpStream>;
 
 /// Builds a client configuration that trusts only `ca_certificate` and offers `protocol`. With a
 /// `hub_key`, the client proves that it is a hub.
@@ -105,14 +103,14 @@ pub async fn connect_to_hub(config: Arc<ClientConfig>, hub: &HubAddress) -> io::
     })
 }
 
-/// Disables Nagle's algorithm, bounds the life of a dead connection, and buffers reads because rustls asks for only 4 KiB at a time.
-pub(crate) fn prepare_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+/// Disables Nagle's algorithm, and bounds the life of a dead connection.
+pub(crate) fn prepare_socket(socket: TcpStream) -> io::Result<TcpStream> {
     socket.set_nodelay(true)?;
     sockopt::set_socket_keepalive(&socket, true)?;
     sockopt::set_tcp_keepidle(&socket, DEAD_PEER_TIMEOUT / 2)?;
     sockopt::set_tcp_keepintvl(&socket, DEAD_PEER_TIMEOUT / 6)?;
     sockopt::set_tcp_user_timeout(&socket, DEAD_PEER_TIMEOUT.as_millis() as u32)?;
-    Ok(BufReader::with_capacity(READ_BUFFER_BYTES, socket))
+    Ok(socket)
 }
 
 pub(crate) fn build_root_store(ca_certificate: &str) -> Result<RootCertStore, NodeError> {

@@ -58,16 +58,6 @@ impl Inbound {
         Self { frame_bytes: FRAME_HEADER_BYTES + body.len(), content }
     }
 
-    /// Whether a batch lacked a delta base. It is often in an earlier frame that the state machine has not handled
-    /// yet, so decoding again after that saves the state machine a job.
-    pub fn has_missing_base(&self) -> bool {
-        matches!(
-            self.content,
-            Ok(Content::Batch(_, Err(StoreError::MissingBase(_)))
-                | Content::Push(_, Err(StoreError::MissingBase(_))))
-        )
-    }
-
     /// Reports a frame that could not be read, such as an oversized one. The sender is told, and disconnected.
     pub fn from_error(error: SyncError) -> Self {
         Self { frame_bytes: 0, content: Err(error) }

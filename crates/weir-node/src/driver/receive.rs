@@ -63,7 +63,7 @@ impl<R: AsyncRead + Unpin> Receiver<'_, R> {
     async fn run(&mut self) -> Result<Infallible, FrameError> {
         self.receive_frame(MAX_HELLO_BYTES).await?;
         // If the first frame is refused, the connection closes here, before any large frame is read.
-        self.wait_until_applied().await;
+        drop(acquire_bytes(&self.window, WINDOW_BYTES).await);
         loop {
             self.receive_frame(MAX_FRAME_BYTES).await?;
         }
@@ -78,13 +78,7 @@ impl<R: AsyncRead + Unpin> Receiver<'_, R> {
         };
         let body = self.read_body(body_length).await?;
         let start_time = Instant::now();
-        let has_pending_frames = self.window.available_permits() < WINDOW_BYTES;
-        let mut inbound = self.decode_body(body.clone()).await?;
-        if has_pending_frames && inbound.has_missing_base() {
-            // The base is usually in one of those frames.
-            self.wait_until_applied().await;
-            inbound = self.decode_body(body).await?;
-        }
+        let inbound = self.decode_body(body).await?;
         self.driver.metrics().observe(Stage::Verify, start_time);
         let verified_time = Instant::now();
         let window = acquire_bytes(&self.window, body_length.clamp(MIN_FRAME_COST_BYTES, WINDOW_BYTES)).await;
@@ -92,11 +86,6 @@ impl<R: AsyncRead + Unpin> Receiver<'_, R> {
         let input = Input::Received { connection: self.connection, inbound };
         self.driver.send_event(Event::Frame { input, verified_time, permit });
         Ok(())
-    }
-
-    /// Returns once the state machine has handled every earlier frame of this connection.
-    async fn wait_until_applied(&mut self) {
-        drop(acquire_bytes(&self.window, WINDOW_BYTES).await);
     }
 
     async fn read_body(&mut self, body_length: usize) -> io::Result<Bytes> {
