@@ -48,10 +48,11 @@ hub's fsync out of the tail. HTTP pushes are the exception, because the caller r
 ## One thread
 
 The state machine is single-threaded, so decoding, hashing and the deduplication lookups run in the connection's task. What
-remains is 27 µs for each small push, store included, which allows about 37,000 a second.
+remains is 17 to 27 µs for each small push in four runs on a busy machine, store included, which allows 37,000 a second or more.
 
-We expected that joining many pushes into one batch would be essential for that. It is not: with a batch for each push the
-figure is 28 µs, within the noise. The cost is in the index, for each record. Coalescing stays because it also divides the
+We expected that joining many pushes into one batch would be essential for that. It is not: with a batch for each push the same
+runs took 23 to 31 µs. Most of the cost is for each record, not for each batch.
+Coalescing stays because it also divides the
 frames and batch entries of every receiver, which that figure leaves out. It had one side effect: a batch records one sender,
 and status must name the sender of a deferred manifest. Pushes that may stay deferred are therefore not mixed across senders.
 

@@ -18,7 +18,7 @@ used only as a hint, makes that 29 ms. The list starts at 32 entries and grows w
 does not cost a long one.
 
 The price is paid in steady state. A commit reaches a following leaf 17 ms after its acknowledgement in virtual time, where the feed
-takes about 2, and its blobs come whole.
+takes a few, and its blobs come whole.
 
 ## Heads
 

@@ -165,7 +165,7 @@ impl Replica {
             return;
         }
         self.healer.last_round_time = self.now;
-        let entry_limit = PAGE_SIZE.min(self.healer.budget as usize + 1);
+        let entry_limit = PAGE_SIZE.min(self.healer.budget.ceil() as usize);
         let mut entries = Vec::new();
         // Levels take turns, so that neither new nor old entries starve. Entries that closed are dropped.
         for _ in 0..8 * PAGE_SIZE {

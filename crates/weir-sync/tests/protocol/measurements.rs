@@ -31,11 +31,11 @@ fn measure_handoff(cluster: &mut Cluster) -> Duration {
 }
 
 #[test]
-#[ignore = "a measurement"]
+#[ignore = "a measurement that takes 6 minutes and 30 GB of memory"]
 fn measure_requests_for_unresolvable_manifests() {
     let unlimited = Tuning { fetch_rate: usize::MAX, ..Tuning::default() };
-    for (label, tuning) in [("default", Tuning::default()), ("backoff only", unlimited)] {
-        let [hub_rate, leaf_rate, hub_bytes] = measure_request_traffic(200_000, 100, tuning);
+    for (label, leaf_count, tuning) in [("backoff only", 3, unlimited), ("default", 100, Tuning::default())] {
+        let [hub_rate, leaf_rate, hub_bytes] = measure_request_traffic(200_000, leaf_count, tuning);
         println!(
             "{label}: references a second: hub {hub_rate:.0}, leaf {leaf_rate:.1}; {hub_bytes:.0} B/s from leaves to a hub"
         );
