@@ -13,6 +13,8 @@ use crate::record::{Event, Id, Manifest, Missing, Role, Time};
 use crate::tree::STORM_PREFIX;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Short, so that the observer gets a restarted node's earliest answer.
+const RETRY_INTERVAL: Duration = Duration::from_millis(3);
 const FIRST_PAGE_LIMIT: usize = 64;
 const MAX_PAGE_LIMIT: usize = 16_384;
 /// Complete listings are spaced by this multiple of the last one's duration, which bounds their load.
@@ -38,19 +40,29 @@ pub struct Observer<'a> {
     known: HashSet<Id>,
     next_complete_listing: Time,
     next_snapshot: Time,
+    /// The error code of the last poll, if it failed.
+    failure_code: Option<String>,
 }
 
 impl<'a> Observer<'a> {
     pub fn new(session: &'a Session, node: &'a dyn Node, role: Role) -> Self {
         session.recorder.record_event(Event::Observer { node: node.get_name().to_owned(), role });
-        Self { session, node, role, known: HashSet::new(), next_complete_listing: 0, next_snapshot: 0 }
+        Self {
+            session,
+            node,
+            role,
+            known: HashSet::new(),
+            next_complete_listing: 0,
+            next_snapshot: 0,
+            failure_code: None,
+        }
     }
 
     /// Polls until the session ends, passing each newly visible manifest's JSON to `handle_manifest`.
     pub fn run(&mut self, mut handle_manifest: impl FnMut(Value)) {
         while self.session.get_phase() != Phase::Finished {
             self.poll_node(&mut handle_manifest);
-            thread::sleep(POLL_INTERVAL);
+            thread::sleep(if self.failure_code.is_some() { RETRY_INTERVAL } else { POLL_INTERVAL });
         }
     }
 
@@ -65,10 +77,14 @@ impl<'a> Observer<'a> {
             outcome = outcome.and_then(|()| self.take_snapshot());
         }
         let end = recorder.get_time();
+        let previous_code = self.failure_code.take();
         if let Err(mut failure) = outcome {
             // A restart between two pages may invalidate the cursor.
             failure.is_retryable |= failure.code == "invalid_cursor";
-            failure.record_as(recorder, start, self.node.get_name(), "list");
+            if previous_code.as_ref() != Some(&failure.code) {
+                failure.record_as(recorder, start, self.node.get_name(), "list");
+            }
+            self.failure_code = Some(failure.code);
             self.next_complete_listing = 0;
         } else if is_complete {
             self.next_complete_listing = end + ((end - start) * COMPLETE_LISTING_SPACING).clamp(1000, 60_000);
