@@ -1,8 +1,8 @@
-//! Atomic, durable replacement of small private files.
+//! Durable creation of private files and directories.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 
 use crate::error::{IoContext, NodeError};
@@ -21,6 +21,14 @@ pub fn write_private_file(path: &Path, content: &[u8]) -> Result<(), NodeError> 
     write_and_rename()
         .inspect_err(|_| drop(fs::remove_file(&temporary_path)))
         .with_operation(|| format!("write {}", path.display()))
+}
+
+/// Durably creates `path` and its missing ancestors, with mode 0700.
+pub(crate) fn create_private_directory(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+    path.ancestors().skip(1).take(missing_count).try_for_each(|parent| File::open(parent)?.sync_all())
 }
 
 /// Returns the directory that contains `path`, which is `.` for a bare file name.

@@ -3,7 +3,6 @@
 //! Its directory holds `config.toml`, the store and the feed socket. The caller holds the lock that keeps
 //! other processes out of it. An idle leaf has two threads, one for the network and one for fsync.
 
-use std::fs;
 use std::os::unix::net::UnixListener;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -22,6 +21,7 @@ use crate::config::ClientConfig;
 use crate::descriptors::{ACCEPT_RETRY_DELAY, get_client_connection_limit};
 use crate::driver::{Dialer, DriverHandle, PendingRequest, StopReason, get_unix_time, start_driver};
 use crate::error::{IoContext, NodeError};
+use crate::files::create_private_directory;
 use crate::frames::READ_BUFFER_BYTES;
 use crate::storage::open_store;
 use crate::tls::{WIRE_PROTOCOL, build_client_config};
@@ -66,7 +66,7 @@ impl LeafHandle {
         if let Some(name) = &config.preferred_hub {
             config.find_hub(name)?;
         }
-        fs::create_dir_all(directory).with_operation(|| format!("create {}", directory.display()))?;
+        create_private_directory(directory).with_operation(|| format!("create {}", directory.display()))?;
         config.save(&directory.join(LEAF_CONFIG_FILE))
     }
 
@@ -80,7 +80,8 @@ impl LeafHandle {
         if let Some(token) = token_override {
             token.trim().clone_into(&mut config.token);
         }
-        let (writer, _) = open_store(&directory.join(LEAF_STORE_DIRECTORY), StoreOptions::for_leaf())?;
+        let (writer, _) =
+            open_store(&directory.join(LEAF_STORE_DIRECTORY), &config.repository, StoreOptions::for_leaf())?;
         let machine = Leaf::new(Duration::ZERO, build_options(directory, &config, connectivity), writer)?;
         let dialer = Dialer {
             tls_config: build_client_config(&config.ca_certificate, WIRE_PROTOCOL, None)?,

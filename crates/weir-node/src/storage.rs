@@ -1,16 +1,20 @@
 //! Opening a store in a directory of the file system.
 
-use std::fs::{DirBuilder, File, TryLockError};
+use std::fs::{File, TryLockError};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use weir_store::disk::FileDisk;
 use weir_store::{RecoveryReport, StoreOptions, StoreWriter};
+use weir_sync::{ErrorCode, SyncError};
 
 use crate::error::{IoContext, NodeError};
+use crate::files::create_private_directory;
+
+/// The note that names the repository of a store.
+const REPOSITORY_NOTE: &str = "repository";
 
 /// How long a killed predecessor may take to release its lock and its port.
 pub(crate) const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -20,7 +24,7 @@ pub(crate) const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Waits up to `timeout` for another holder.
 pub fn lock_directory(directory: &Path, timeout: Duration) -> Result<File, NodeError> {
     let lock = || {
-        DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+        create_private_directory(directory)?;
         let file = File::open(directory)?;
         let deadline = Instant::now() + timeout;
         loop {
@@ -39,14 +43,30 @@ pub fn lock_directory(directory: &Path, timeout: Duration) -> Result<File, NodeE
     lock().with_operation(|| format!("lock the directory {}", directory.display()))
 }
 
-/// Creates or recovers the store in `directory`. The caller holds the lock.
+/// Creates or recovers the store of `repository` in `directory`. The caller holds the lock.
+///
+/// Another repository's store is refused: a node would replicate it, and nothing can be removed again.
 pub(crate) fn open_store(
     directory: &Path,
+    repository: &str,
     options: StoreOptions,
 ) -> Result<(StoreWriter, RecoveryReport), NodeError> {
     let start_time = Instant::now();
     let disk = FileDisk::open(directory).with_operation(|| format!("open {}", directory.display()))?;
-    let (writer, report) = StoreWriter::open(Arc::new(disk), randomize_thresholds(options))?;
+    let (mut writer, report) = StoreWriter::open(Arc::new(disk), randomize_thresholds(options))?;
+    match writer.store().get_note(REPOSITORY_NOTE) {
+        Some(actual) if actual != repository.as_bytes() => {
+            let (directory, actual) = (directory.display(), String::from_utf8_lossy(&actual));
+            let message =
+                format!("{directory} holds repository {actual}, but the configuration names {repository}");
+            return Err(SyncError::new(ErrorCode::WrongRepository, message).into());
+        }
+        Some(_) => {}
+        None => {
+            writer.set_note(REPOSITORY_NOTE, repository.to_owned().into())?;
+            writer.flush()?;
+        }
+    }
     tracing::info!(
         directory = %directory.display(),
         seconds = start_time.elapsed().as_secs_f64(),

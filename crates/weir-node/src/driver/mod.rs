@@ -225,8 +225,14 @@ impl<M: StateMachine> Driver<M> {
                 }
             }
             Action::HubsChanged(hubs) => self.handle.set_learned_hubs(hubs),
-            Action::Log { level: LogLevel::Info, message } => tracing::info!("{message}"),
-            Action::Log { level: LogLevel::Warning, message } => tracing::warn!("{message}"),
+            Action::Log { level, message } => {
+                // The message may quote a client, which must not be able to forge a line.
+                let message = message.replace(char::is_control, " ");
+                match level {
+                    LogLevel::Info => tracing::info!("{message}"),
+                    LogLevel::Warning => tracing::warn!("{message}"),
+                }
+            }
             Action::Stop { reason } => {
                 tracing::error!(reason, "the store failed");
                 self.begin_stop(StopReason::StoreFailed(reason));

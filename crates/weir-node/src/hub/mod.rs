@@ -123,7 +123,7 @@ impl RunningHub {
 fn recover_state_machine(config: HubConfig) -> Result<(std::fs::File, Hub), NodeError> {
     let lock = lock_directory(&config.data_directory, RELEASE_TIMEOUT)?;
     let recorded_position = position::read_position(&config.position_file)?;
-    let (writer, recovery) = open_store(&config.data_directory, StoreOptions::for_hub())?;
+    let (writer, recovery) = open_store(&config.data_directory, &config.repository, StoreOptions::for_hub())?;
     let options = HubOptions {
         repository: config.repository,
         name: config.name,

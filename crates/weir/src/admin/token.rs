@@ -87,8 +87,12 @@ impl TokenReport {
 
 fn parse_token_name(text: &str) -> Result<String, String> {
     let is_valid = (1..=MAX_NAME_BYTES).contains(&text.len())
-        && !text.chars().any(|character| character.is_control() || character.is_whitespace());
-    is_valid.then(|| text.to_owned()).ok_or(format!("expected 1 to {MAX_NAME_BYTES} bytes, without spaces"))
+        && !text
+            .chars()
+            .any(|character| character.is_control() || character.is_whitespace() || character == '/');
+    is_valid
+        .then(|| text.to_owned())
+        .ok_or(format!("expected 1 to {MAX_NAME_BYTES} bytes, without spaces or slashes"))
 }
 
 fn parse_lifetime(text: &str) -> Result<Duration, String> {

@@ -2,6 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::process::Command;
 
 use bytes::Bytes;
 use weir_format::limits::{MAX_FRAME_BYTES, MAX_HELLO_BYTES};
@@ -11,7 +12,7 @@ use weir_node::tls::{WIRE_PROTOCOL, build_client_config, connect_to_hub};
 use weir_node::{ClientConfig, HubConfig, NodeError, WireClient};
 use weir_sync::{Access, AdminChange, AdminKey, ErrorCode, Hello, Message, NodeState, SyncError};
 
-use crate::support::hubs::{CheckIn, block_on, push_records};
+use crate::support::hubs::{CheckIn, ChildProcess, block_on, push_records};
 use crate::support::{Cluster, CommandExt, TEST_TIMEOUT, build_command};
 
 fn build_hello(config: &ClientConfig) -> Hello {
@@ -98,6 +99,54 @@ fn plaintext_and_silent_connections_do_not_affect_others() {
     plaintext.read_to_end(&mut reply).unwrap();
     assert!(!reply.starts_with(b"HTTP"), "the hub answered without TLS");
     assert_unaffected(&cluster);
+}
+
+/// With 128 descriptors, a hub admits 64 clients and 32 concurrent handshakes.
+#[test]
+fn hub_at_its_connection_limits_refuses_clients_and_still_admits_its_peer() {
+    let cluster = Cluster::start(2);
+    cluster.kill_hub("hub-2");
+    let script = r#"ulimit -n 128 && exec "$0" hub --config "$1""#;
+    let mut command = Command::new("sh");
+    command.args(["-c", script, env!("CARGO_BIN_EXE_weir")]).arg(cluster.get_hub_config("hub-2"));
+    let _hub = ChildProcess::spawn(&mut command);
+    cluster.wait_for_state("hub-2", NodeState::Serving);
+    let config = cluster.load_client_config();
+    let hub = config.find_hub("hub-2").unwrap();
+
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let results = (0..70).map(|_| runtime.block_on(WireClient::connect(&config, hub, "test", Lane::Small)));
+    let (clients, refusals): (Vec<_>, Vec<_>) = results.partition(Result::is_ok);
+    assert!((1..=64).contains(&clients.len()), "{} clients were admitted", clients.len());
+    for error in refusals.into_iter().filter_map(Result::err) {
+        assert_eq!(get_refusal(error).code, ErrorCode::Overloaded);
+    }
+    let _silent_connections: Vec<_> = (0..200).map(|_| TcpStream::connect(&hub.address).unwrap()).collect();
+
+    cluster.kill_hub("hub-1");
+    let _peer = cluster.spawn_hub("hub-1");
+    let check_in = cluster.push_check_in("hub-1", "at the limit");
+    drop(clients);
+    cluster.assert_converged(&["hub-1", "hub-2"], &[check_in]);
+}
+
+#[test]
+fn subscriber_that_never_reads_delays_no_one() {
+    let cluster = Cluster::start(2);
+    let config = cluster.load_client_config();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (mut client, _) =
+        runtime.block_on(WireClient::connect(&config, &config.hubs[0], "test", Lane::Small)).unwrap();
+    runtime.block_on(client.sender.send(&Message::Subscribe { vector: Default::default() })).unwrap();
+    let agent = cluster.clone_agent("agent", &["--hub", "hub-1"]);
+    // Three times the subscriber's credit window.
+    let mut last_id = None;
+    for round in 0..24 {
+        let check_in = CheckIn::generate(&format!("round-{round}"), 500);
+        cluster.push("hub-1", &check_in.records, true);
+        last_id = Some(check_in.id.to_string());
+    }
+    agent.run_json(&["wait", &last_id.unwrap()]);
 }
 
 #[test]

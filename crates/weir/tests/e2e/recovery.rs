@@ -117,6 +117,19 @@ fn cluster_killed_under_load_restarts_with_one_hub_dead() {
 }
 
 #[test]
+fn data_directory_of_another_cluster_is_refused() {
+    let [cluster, other_cluster] = [2, 2].map(Cluster::start);
+    other_cluster.push_check_in("hub-1", "foreign");
+    other_cluster.stop();
+    cluster.kill_hub("hub-1");
+    let mut command = build_command(["--json", "hub", "--config"]);
+    command.arg(cluster.get_hub_config("hub-1"));
+    command.arg("--data-directory").arg(other_cluster.get_hub("hub-1").data_directory);
+    command.run().expect_error(1, "incompatible");
+    assert_eq!(cluster.wait_for_state("hub-2", NodeState::Isolated).blob_count, 0);
+}
+
+#[test]
 fn sigterm_stops_a_hub_cleanly_under_load() {
     let cluster = Cluster::start(3);
     cluster.kill_hub("hub-1");
