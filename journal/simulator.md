@@ -15,7 +15,7 @@ of about 6,600 events costs about 40 ms. The real driver is left to the end-to-e
 **Shrink the sizes, not the timeouts.** Segments of 16 KB, checkpoints every 24 entries and credit windows of 512 bytes
 make 40 commits cross every boundary. The timeouts are the product's, so the 60 s of P5 means what it says.
 
-**A random subset of fault kinds for each seed.** With all 16 kinds in every run, crashes would reset the state that the
+**A random subset of fault kinds for each seed.** With all 17 kinds in every run, crashes would reset the state that the
 slower faults need.
 
 **Check against the disk, not against the process.** A store that publishes before its fsync reports itself durable. So 2%

@@ -36,7 +36,12 @@ def run_simulator(directory: Path, first_seed: int, seed_count: int) -> tuple[in
     )
     if build.returncode != 0:
         sys.exit(f"the build failed:\n{build.stderr}")
-    command = ["target/release/weir-sim", "run", f"--first-seed={first_seed}", f"--count={seed_count}"]
+    command = [
+        "target/release/weir-sim",
+        "run",
+        f"--first-seed={first_seed}",
+        f"--count={seed_count}",
+    ]
     run = subprocess.run(command, cwd=directory, capture_output=True, text=True, check=False)
     summary = re.search(r"^\d+ runs, (\d+) violations.*", run.stdout, re.MULTILINE)
     if summary is None:

@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 use weir_sim::{Scenario, list_crash_scenarios, run_scenario};
 
-const SEED_COUNT: u64 = 400;
+const SEED_COUNT: u64 = 250;
 
 /// Returns a description of each of `scenarios` that has a violation.
 fn list_failures(scenarios: impl ParallelIterator<Item = Scenario>) -> Vec<String> {

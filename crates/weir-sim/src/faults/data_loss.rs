@@ -1,0 +1,162 @@
+//! The faults that destroy durable data, kept within what two copies can survive.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use weir_format::Reference;
+use weir_store::Presence;
+use weir_store::disk::{Disk, MemoryDisk};
+use weir_sync::NodeState;
+
+use super::{FaultKind, list_file_sizes};
+use crate::node::{DiskFaults, Node, NodeIndex, has_durable_copy};
+use crate::simulation::Simulation;
+
+impl Simulation<'_> {
+    /// Whether the cluster can take a loss of data on `node_index`. P1 keeps two copies, so only
+    /// one hub may lack data at a time, and a removal must not be counting on it.
+    fn can_lose_data(&self, node_index: NodeIndex) -> bool {
+        let others = self.select_nodes(Node::is_hub).into_iter().filter(|&index| index != node_index);
+        self.membership_change.is_none() && others.into_iter().all(|index| !self.nodes[index].is_degraded)
+    }
+
+    /// Clears `is_degraded` on each serving hub that holds a sound copy of all that any hub has.
+    pub fn detect_repairs(&mut self) {
+        let hubs = self.select_nodes(Node::is_hub);
+        let stores: Option<Vec<_>> = hubs.iter().map(|&index| self.nodes[index].get_store()).collect();
+        let Some(stores) = stores else { return };
+        for (&index, store) in hubs.iter().zip(&stores) {
+            let is_repaired = |&reference: &Reference| {
+                stores.iter().all(|other| other.get_presence(reference) == Ok(Presence::Absent))
+                    || has_durable_copy(store, reference) && store.read_artifact(reference).is_ok()
+            };
+            let node = &mut self.nodes[index];
+            if node.is_degraded
+                && node.get_state() == Some(NodeState::Serving)
+                && self.model.list_artifacts().iter().all(is_repaired)
+            {
+                (node.is_degraded, node.repair_time) = (false, Some(self.scheduler.now));
+            }
+        }
+    }
+
+    /// Whether two other hubs, or all of them, hold everything that a running node has.
+    fn can_repair(&self, node_index: NodeIndex) -> bool {
+        let Some(store) = self.nodes[node_index].get_store() else { return false };
+        let others = self.select_nodes(Node::is_hub).into_iter().filter(|&index| index != node_index);
+        let others: Vec<_> = others.map(|index| self.nodes[index].get_store()).collect();
+        let has_other_copies = |&reference: &Reference| {
+            let holders = others.iter().flatten().filter(|other| has_durable_copy(other, reference));
+            store.get_presence(reference) == Ok(Presence::Absent) || holders.count() >= others.len().min(2)
+        };
+        self.can_lose_data(node_index) && self.model.list_artifacts().iter().all(has_other_copies)
+    }
+
+    pub(super) fn destroy_frame(&mut self, node_index: NodeIndex, downtime: Duration) -> bool {
+        const FRAME_MAGIC: &[u8] = b"\xf5WF1";
+        if !self.nodes[node_index].is_hub() || !self.can_repair(node_index) {
+            return false;
+        }
+        let (node, random) = (&mut self.nodes[node_index], &mut self.scheduler.random);
+        let list_frames = |name: &str| {
+            let content = node.disk.read_file(name).unwrap_or_default();
+            let starts = (0..content.len()).filter(|&offset| content[offset..].starts_with(FRAME_MAGIC));
+            let end = content.iter().rposition(|&byte| byte != 0).map_or(0, |offset| offset + 1);
+            let bounds: Vec<_> = starts.chain([end]).collect();
+            bounds.windows(2).map(|pair| (name.to_owned(), pair[0]..pair[1])).collect::<Vec<_>>()
+        };
+        let names = node.disk.list().expect("listing never fails");
+        let frames = names.iter().filter_map(|name| name.strip_suffix(".log")).flat_map(|segment| {
+            list_frames(&format!("{segment}.log")).into_iter().zip(list_frames(&format!("{segment}.summary")))
+        });
+        let Some(copies) = frames.choose(random) else { return false };
+        node.disk.write_back();
+        for (name, range) in <[_; 2]>::from(copies) {
+            range.for_each(|offset| {
+                node.disk.flip_bit(&name, offset as u64, 0).expect("the frame is in the file")
+            });
+        }
+        // Without its index, the store finds the gap at once instead of at a read.
+        let is_index_lost = random.random_bool(0.5);
+        (node.disk_faults.is_unreliable, node.disk_faults.has_lost_frame, node.is_degraded) =
+            (true, true, true);
+        node.shown.clear();
+        self.stop_node(node_index, false, downtime);
+        if is_index_lost {
+            names
+                .iter()
+                .filter(|name| name.ends_with(".run"))
+                .for_each(|name| drop(self.nodes[node_index].disk.remove(name)));
+        }
+        true
+    }
+
+    /// Flips one bit of any file.
+    pub(super) fn flip_bit(&mut self, node_index: NodeIndex, downtime: Duration) -> bool {
+        if !self.can_repair(node_index) {
+            return false;
+        }
+        let (node, random) = (&mut self.nodes[node_index], &mut self.scheduler.random);
+        // Bits decay on the device, so the cache has been written back by then.
+        node.disk.write_back();
+        // Most of a pre-written segment is zeros, where a flip has no effect.
+        let mut used_sizes = list_file_sizes(&node.disk);
+        for (name, size) in &mut used_sizes {
+            let content = node.disk.read_file(name).expect("the file was listed");
+            *size = content.iter().rposition(|&byte| byte != 0).map_or(0, |offset| offset as u64 + 1);
+        }
+        let Ok((name, size)) = used_sizes.choose_weighted(random, |file| file.1) else { return false };
+        // The store survives damage to the log or to its summary, not to both copies of a frame.
+        let (extension, flipped) =
+            (name.rsplit('.').next().unwrap_or_default(), &mut node.disk_faults.flipped_extensions);
+        if extension == "log" && flipped.contains("summary")
+            || extension == "summary" && flipped.contains("log")
+        {
+            return false;
+        }
+        flipped.insert(extension.to_owned());
+        let offset = random.random_range(0..*size);
+        node.disk.flip_bit(name, offset, random.random_range(0..8)).expect("the offset is within the file");
+        (node.disk_faults.is_unreliable, node.is_degraded) = (true, true);
+        self.trace(format_args!("flipped a bit of {name} at offset {offset} of {size}"));
+        if self.scheduler.random.random() {
+            self.stop_node(node_index, false, downtime / 4);
+        }
+        true
+    }
+
+    /// Gives a node an old or empty disk.
+    pub(super) fn replace_disk(
+        &mut self,
+        kind: FaultKind,
+        node_index: NodeIndex,
+        downtime: Duration,
+    ) -> bool {
+        let node = &self.nodes[node_index];
+        let (disk, is_evident) = match (kind, &node.old_disk) {
+            _ if node.is_hub() && !self.can_lose_data(node_index) => return false,
+            (FaultKind::EmptyDisk, _) => (MemoryDisk::new(self.scheduler.random.random()), true),
+            (_, Some((disk, position))) => {
+                let recorded_position = node.recorded_position.as_ref().map_or(0, |recorded| recorded.1);
+                (disk.snapshot(self.scheduler.random.random()), *position < recorded_position)
+            }
+            _ => return false,
+        };
+        self.stop_node(node_index, true, downtime);
+        let node = &mut self.nodes[node_index];
+        if kind == FaultKind::EmptyDisk && self.scheduler.random.random() {
+            node.recorded_position = None;
+        }
+        // I9: a hub whose loss is evident catches up before it answers, so it shows again whatever
+        // was acknowledged. The rest may have had no other copy.
+        let must_catch_up = node.is_hub() && is_evident;
+        node.shown.retain(|id| must_catch_up && self.acknowledged.visible.contains(id));
+        node.unacknowledged.clear();
+        node.widenings.clear();
+        node.disk_faults =
+            DiskFaults { is_unreliable: node.disk_faults.is_unreliable, ..DiskFaults::default() };
+        (node.disk, node.old_disk, node.is_degraded) = (disk, None, true);
+        true
+    }
+}
