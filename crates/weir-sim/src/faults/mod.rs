@@ -5,7 +5,7 @@ mod data_loss;
 use std::time::Duration;
 
 use rand::Rng;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::IndexedRandom;
 use weir_store::disk::{Disk, MemoryDisk};
 use weir_sync::Input;
 
