@@ -17,13 +17,16 @@ fn deliver_until_error(workload: &Workload, disk: &MemoryDisk) -> u64 {
 
 /// Reopens the store, checks it, and checks that what it then shows survives a power loss.
 fn check_recovery(workload: &Workload, disk: &MemoryDisk, durable_sequence: u64) {
+    let has_checkpoint = disk.read_file("checkpoint").is_ok();
     let (writer, report) = try_open(disk).unwrap();
+    assert!(!(has_checkpoint && report.is_index_rebuilt), "a crash must not cost a rebuild of the index");
     let recovered_sequence = writer.store().get_durable_sequence(ORIGIN);
     assert!(recovered_sequence >= durable_sequence);
     assert_eq!(report.lost_entry_count, 0);
     workload.check_store(writer.store(), disk);
     let synced_disk = disk.snapshot(0);
-    let mut writer = open(&synced_disk);
+    let (mut writer, report) = try_open(&synced_disk).unwrap();
+    assert_eq!(report.torn_tail_bytes, 0, "the first recovery removed the torn tail");
     assert_eq!(writer.store().get_durable_sequence(ORIGIN), recovered_sequence);
     workload.deliver(&mut writer);
     workload.check_store(writer.store(), &synced_disk);
