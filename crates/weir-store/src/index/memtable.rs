@@ -74,10 +74,23 @@ impl Memtable {
         self.write_count
     }
 
-    /// Copies the part of `table` in `range`, so that a scan holds no lock.
-    pub fn copy_range(&self, table: Table, range: Range<&[u8]>) -> Vec<(Key, Value)> {
-        let entries = self.iterate_range(table, range).flatten();
-        entries.map(|(key, value)| (key.into(), value.into())).collect()
+    /// Copies `range` of `table` until `limit` live entries are `is_counted`, so that a scan holds no lock.
+    pub fn copy_range(
+        &self,
+        table: Table,
+        range: Range<&[u8]>,
+        mut limit: usize,
+        is_counted: impl Fn(&[u8], &[u8]) -> bool,
+    ) -> Vec<(Key, Value)> {
+        let mut copies = Vec::new();
+        let mut entries = self.iterate_range(table, range).flatten();
+        while limit > 0
+            && let Some((key, value)) = entries.next()
+        {
+            limit -= usize::from(!table.is_deletion(value) && is_counted(key, value));
+            copies.push((key.into(), value.into()));
+        }
+        copies
     }
 
     pub(super) fn get_entry_count(&self, table: Table) -> usize {

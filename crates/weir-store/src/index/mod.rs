@@ -71,6 +71,10 @@ impl Table {
     fn has_deletions(self) -> bool {
         self == Self::Heads
     }
+
+    fn is_deletion(self, value: &[u8]) -> bool {
+        self.has_deletions() && value.is_empty()
+    }
 }
 
 /// A run failed its checksum.
@@ -123,8 +127,7 @@ impl Layers {
         sources.push(Box::new(newest_entries.iter().map(|(key, value)| Ok((&key[..], &value[..])))));
         for entry in MergedEntries::new(table, sources)? {
             let (key, value) = entry?;
-            let is_deletion = table.has_deletions() && value.is_empty();
-            if key >= range.end || !(is_deletion || visit(key, value)) {
+            if key >= range.end || !(table.is_deletion(value) || visit(key, value)) {
                 break;
             }
         }

@@ -137,7 +137,7 @@ impl Store {
         table: Table,
         range: Range<&[u8]>,
         limit: usize,
-        mut decode: impl FnMut(&[u8], &[u8]) -> Option<T>,
+        decode: impl Fn(&[u8], &[u8]) -> Option<T>,
     ) -> Result<Vec<T>, StoreError> {
         let mut items = Vec::new();
         if limit == 0 {
@@ -145,7 +145,8 @@ impl Store {
         }
         let (newest_entries, layers) = {
             let state = self.shared.state.read();
-            (state.memtable.copy_range(table, range.clone()), state.layers.clone())
+            let is_counted = |key: &[u8], value: &[u8]| decode(key, value).is_some();
+            (state.memtable.copy_range(table, range.clone(), limit, is_counted), state.layers.clone())
         };
         let visit = |key: &[u8], value: &[u8]| {
             items.extend(decode(key, value));
