@@ -52,16 +52,14 @@ fn merge_files(
     [left, right]: [FileState; 2],
     merge_content: impl FnOnce(ContentInputs) -> Result<Option<ContentOutput>>,
 ) -> Result<Value> {
-    let keep_left = |kind| Ok(Value { file: Some(left), conflict: Some(kind) });
     let is_symlink = left.mode == Mode::Symlink;
     if is_symlink != (right.mode == Mode::Symlink) {
-        return keep_left(ConflictKind::Mode);
+        return Ok(Value { file: Some(left), conflict: Some(ConflictKind::Mode) });
     }
     // A base of another type, or one that stands for two unmerged values, says nothing about either side.
     let base_file = base.file.filter(|file| (file.mode == Mode::Symlink) == is_symlink);
     let base_file = base_file.filter(|_| base.conflict != Some(ConflictKind::Mode));
     let mode = merge_scalars(base_file.map(|file| file.mode), [left.mode, right.mode]);
-    let mut conflict = mode.is_none().then_some(ConflictKind::Mode);
     let is_base_merged = !matches!(base.conflict, Some(ConflictKind::Symlink | ConflictKind::Binary));
     let base_content = base_file.filter(|_| is_base_merged).map(|file| file.content);
     let inputs = ContentInputs {
@@ -69,19 +67,19 @@ fn merge_files(
         is_base_unknown: base == Value::UNKNOWN,
         sides: [left.content, right.content],
     };
-    let content = match merge_scalars(inputs.base, inputs.sides) {
-        Some(content) => content,
-        None if is_symlink => return keep_left(ConflictKind::Symlink),
-        None => {
-            let Some(output) = merge_content(inputs)? else { return keep_left(ConflictKind::Binary) };
-            if output.has_conflicts {
-                conflict =
-                    Some(if base.file.is_some() { ConflictKind::Content } else { ConflictKind::AddAdd });
+    let (content, conflict) = match merge_scalars(inputs.base, inputs.sides) {
+        Some(content) => (content, None),
+        None if is_symlink => (left.content, Some(ConflictKind::Symlink)),
+        None => match merge_content(inputs)? {
+            None => (left.content, Some(ConflictKind::Binary)),
+            Some(ContentOutput { content, has_conflicts }) => {
+                let kind = if base.file.is_some() { ConflictKind::Content } else { ConflictKind::AddAdd };
+                (content, has_conflicts.then_some(kind))
             }
-            output.content
-        }
+        },
     };
-    Ok(Value { file: Some(FileState { mode: mode.unwrap_or(left.mode), content }), conflict })
+    let file = FileState { mode: mode.unwrap_or(left.mode), content };
+    Ok(Value { file: Some(file), conflict: conflict.or(mode.is_none().then_some(ConflictKind::Mode)) })
 }
 
 /// Returns the merged value, unless both sides changed it differently.

@@ -82,6 +82,11 @@ fn conflicts_without_markers_keep_the_documented_file() {
         (ConflictKind::Symlink, [link, our_link, their_link], our_link),
         (ConflictKind::Binary, [binary, our_binary, their_binary], our_binary),
         (
+            ConflictKind::Binary,
+            [binary, our_binary, write(Mode::Executable, "\0")],
+            write(Mode::Executable, "\0a\n.\n.\n"),
+        ),
+        (
             ConflictKind::Mode,
             [None, write(Mode::Executable, "text\n"), text],
             write(Mode::Executable, "text\n"),
