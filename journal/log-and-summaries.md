@@ -1,0 +1,79 @@
+# The log, and a summary written after each fsync
+
+## The problem
+
+Three requirements meet at the end of the log.
+
+1. Recovery must tell a torn write, which it may drop, from damage to durable data, which it must not (I5). Both look
+   like a last frame with a wrong checksum.
+2. A damaged manifest must still count for closure. Otherwise one flipped bit and an index rebuild hide every descendant.
+3. A push may cost one fsync, and a restart may not read the blobs.
+
+## Options
+
+These were compared on paper. Sizes are for the benchmark store of 10 million manifests, which is nearly all metadata.
+
+| Option | Proves the last frame durable | Survives a zeroed 4 KiB block | Cost |
+|---|---|---|---|
+| A summary at the end of each segment | No | Only in sealed segments | The active segment, which a restart replays, has no second copy |
+| A summary inside each frame, and a copy in another file | Yes | Yes, even after a power loss | Three copies of each manifest: about 21 GB against 15 |
+| Each frame's summary right after it, in the log | Yes | No: a small frame and its summary share the block | One file; a rebuild seeks through all the blobs |
+| Logging promotions instead of references | Only one flush later | Depends on where it is | A second kind of truth that the gate must agree with |
+| **A summary in its own file, written after the fsync** | **Yes** | **Yes** | One more buffered write for each flush |
+
+The last one was chosen because one write does three jobs. Its existence proves that the fsync returned. It is the second
+copy. And it is all that a replay or a rebuild reads, so at 2 TB neither touches the blobs.
+
+The summary is the frame with blob content left out, and is a pure function of it. So either file can be checked against
+the other, the scrub rewrites a damaged summary in place, and a flush is published by parsing its own summary, with the
+same code as a replay. Keeping only a manifest's references would have saved little, since they are most of its bytes.
+Keeping the whole record also lets a node serve a damaged manifest before any peer answers.
+
+**What it gives up.** The summary is not synced on the push path. If a power loss drops it and the same frame is also
+damaged, the frame is lost. Recovery reports that and ends the version vector at the gap, and peers send it again. A
+second fsync for every flush would close the window, and double the cost of an acknowledgement.
+
+## A failed fsync
+
+Linux marks the pages of a failed fsync clean and keeps them, so a later read and a later fsync both succeed although the
+device has nothing. Reading around the page cache would detect that, but then has to drop the frame. Instead, recovery
+writes the last frame again and fsyncs it, which is right whatever happened before. Only a frame with neither a summary
+nor a successor needs it, so a restart costs at most one fsync for each segment that it replays.
+
+## A full disk
+
+Dropping the staged batches would be simplest, but peers may already hold their sequence numbers. So the same frame is
+retried at the same offset. Its bytes are identical, so a partial earlier attempt is harmless.
+
+## Do the tests detect bugs?
+
+The store's tests crash at every write and fsync (and again during the recovery), fail writes and fsyncs, fill the disk,
+flip bits throughout every file, and interleave jobs at random. All 25 passed on their first run, which proved nothing
+about them, so 13 bugs were planted, one at a time.
+
+| Planted bug | Tests that failed |
+|---|---|
+| No fsync of the log | 5 |
+| The summary is written before the fsync | 3 |
+| No directory sync for a new segment | 4 |
+| The recovered last frame is not fsynced | 3 |
+| It is fsynced, but not written again | 1 (the failed-fsync test) |
+| Recovery stops at the first unreadable frame | 4 |
+| Summaries are not synced at a checkpoint | 1 |
+| A run is not synced | 3 |
+| Index pages are not checked | 2 |
+| A delta replaces a stored record | 5 |
+| The deferred set is not restored | 6 |
+| A torn tail is not truncated | **0**, then 2 |
+| Merged runs are removed before the next checkpoint | **0**, then 4 |
+
+The last two survived because recovery hid them: a missing run only causes a rebuild, which is correct, and takes minutes
+at scale. The crash tests now also assert that no crash costs a rebuild and that a second recovery finds no torn tail.
+
+The simulator found one bug that these tests missed: a transient read error during a replay left a manifest deferred that
+had been visible. Opening now fails instead.
+
+## Removed
+
+A consistent online copy of the log (commit "Implement the store: log, summaries, index, recovery and visible index") went
+unused, because a backup is simply a full leaf.
