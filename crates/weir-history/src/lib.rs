@@ -40,5 +40,4 @@ pub use merge::{Conflict, ConflictKind, Merge, MergeRequest, TreeMerge};
 pub use patch::{get_git_mode, quote_path, write_patch};
 pub use repository::{GraphNode, RecordSink, Repository};
 pub use store::StoreSink;
-pub use text::has_conflict_markers;
 pub use tree::{Change, Layer, Tree, iterate_ancestors};

@@ -10,12 +10,6 @@ const BINARY_PROBE_BYTES: usize = 8000;
 /// Stands for lines of a virtual base that were not computed.
 const UNKNOWN_LINE: &[u8] = b"??????? unknown lines of a virtual merge base\n";
 
-/// Returns whether `content` has a conflict's opening marker line with a closing marker line after it.
-pub fn has_conflict_markers(content: &[u8]) -> bool {
-    let mut lines = content.split(|&byte| byte == b'\n');
-    lines.any(|line| line.starts_with(b"<<<<<<< ")) && lines.any(|line| line.starts_with(b">>>>>>> "))
-}
-
 pub(crate) fn is_binary(content: &[u8]) -> bool {
     content[..content.len().min(BINARY_PROBE_BYTES)].contains(&0)
 }

@@ -1,7 +1,7 @@
 //! Each kind of conflict, renames, criss-cross histories, determinism and reverts.
 
 use weir_format::{FileState, Id, Mode};
-use weir_history::{ConflictKind, HistoryError, Merge, MergeRequest, has_conflict_markers};
+use weir_history::{ConflictKind, HistoryError, Merge, MergeRequest};
 
 use crate::support::{Files, Fixture};
 
@@ -66,7 +66,6 @@ fn a_content_conflict_shows_ours_the_base_and_theirs() {
     let files = merge_changes(&fixture, [&base, &ours, &theirs], &[("a", ConflictKind::Content)]);
     let text = fixture.read_text(files[b"a".as_slice()]);
     assert_eq!(text, "1\nsame\n<<<<<<< ours\nours\n||||||| base\n2\n3\n=======\ntheirs\n>>>>>>> theirs\n");
-    assert!(has_conflict_markers(text.as_bytes()) && !has_conflict_markers(b"Title\n=======\n"));
 }
 
 #[test]
@@ -100,7 +99,7 @@ fn conflicts_without_markers_keep_the_documented_file() {
     }
     let files =
         merge_changes(&fixture, [&[], &[("a", text)], &[("a", edited)]], &[("a", ConflictKind::AddAdd)]);
-    assert!(has_conflict_markers(fixture.read_text(files[b"a".as_slice()]).as_bytes()));
+    assert!(fixture.read_text(files[b"a".as_slice()]).starts_with("<<<<<<< ours\ntext\n"));
 }
 
 #[test]

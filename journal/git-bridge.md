@@ -1,0 +1,46 @@
+# The git bridge
+
+## Problem
+
+A team must be able to move in, and to leave again with the same commit ids. One changed byte in an early commit changes every later id,
+so "nearly everything is kept" is worth little. An import must also be repeatable, and show nothing if its stream is bad.
+
+## What real history taught
+
+The first plan was to parse `git fast-export` and list signatures and submodules as lost. I checked that against real repositories.
+
+| Finding | Consequence |
+|---|---|
+| 2,135 of the 4,787 commits in ripgrep's repository are signed, and fast-export 2.47 drops signatures | The import reads commit objects with `git cat-file` and keeps their headers verbatim. An export to a repository lets fast-import write the trees, and then writes the commits that came out differently |
+| jq has submodules | Their commit ids go in an extension header |
+| One tree from 2010 in Redis has a zero-padded mode. 19,855 of 21,314 commits came back with new ids | The import scans tree objects, and keeps the irregular ones with their commit. The export uses them only if they list the manifest's files |
+| Where a file becomes a directory, git (2.47 and 2.56) and Fossil 2.21 write `M a/b` and then `D a`. `git fast-import` then deletes the new directory | weir deletes only the file |
+
+The last one I met twice. My random round-trip test hit it first, and I assumed that the fault was mine, until two commits through
+`git fast-export | git fast-import` lost the file as well. Then ripgrep's history by way of Fossil gave different ids in weir and in
+`git fast-import`. Against the original repository, fast-import had lost two of 2,338 trees, and weir none.
+
+## Recognizing a commit again
+
+A manifest has a branch and a git commit has none, and refs move between imports. Building the manifest again would give another id after a
+fast-forward, and duplicate the history.
+
+| Option | |
+|---|---|
+| One fixed branch for all imported commits, and an empty manifest for each ref | A pure function, but every log shows one branch, and every import adds a manifest for each ref |
+| A marks file on the leaf | A second leaf does not have it, and a crash can separate it from the store |
+| Find the manifest by its content (chosen) | Scans the timeline's metadata for the commits' times, then compares text, parents and tree |
+
+Matching by content also recognizes weir's own manifests after an export, which makes the bridge two-way at no extra cost. The scan is linear
+in the number of manifests, which I have measured only up to Redis's size: 2 s for a repeated import. A stream's `original-oid` is ignored,
+because a filtered stream keeps ids that are no longer true.
+
+## Three passes
+
+Blobs are stored while the stream is parsed, since an unreferenced blob is invisible. Manifests are built in memory, and stored only when all
+exist. Parsing alone is not enough: a rename of an absent path shows only when trees are built. The price is memory in proportion to the
+history's metadata.
+
+A stream gives a blob before its path, so blobs wait in memory, up to 256 MB, and are then stored as deltas on the path's last version. git
+tries the previous blob of the stream instead, which is usually another file. That, and zstd in place of zlib, is probably why the import is
+nine times as fast as `git fast-import` and a third of the size; I did not measure the two causes separately.
