@@ -1,4 +1,8 @@
 //! The command-line grammar.
+//!
+//! With `defer`, a process builds the options of its own subcommand only, which saves 0.2 ms at each start
+//! (journal/command-line.md). A doc comment on a subcommand's type would then replace its help summary, so those
+//! types have none, here and in `admin` and `git`.
 
 use std::ffi::OsString;
 use std::path::PathBuf;
@@ -49,6 +53,7 @@ fn parse_seconds(text: &str) -> Result<Duration, String> {
 
 /// Every command.
 #[derive(Debug, Subcommand)]
+#[command(defer = true)]
 pub enum Command {
     /// Show a handoff, a deferral and a hub crash on a temporary cluster
     Demo,
@@ -76,6 +81,7 @@ pub enum Command {
 
 /// The commands that operate on a leaf. They run in its daemon, or in this process if none is running.
 #[derive(Debug, Subcommand)]
+#[command(defer = true)]
 pub enum LeafCommand {
     /// Show working tree changes, the connection, and unacknowledged and deferred counts
     Status(HubOption),
@@ -128,7 +134,7 @@ pub enum LeafCommand {
     Git(GitCommand),
 }
 
-/// Selects a hub to answer a query instead of the local store.
+// Selects a hub to answer a query instead of the local store.
 #[derive(Debug, Args)]
 pub struct HubOption {
     /// Ask this hub, and no other
@@ -136,7 +142,6 @@ pub struct HubOption {
     pub hub_name: Option<String>,
 }
 
-/// Arguments of `clone`.
 #[derive(Debug, Args)]
 pub struct CloneArguments {
     /// The cluster's client.toml
@@ -161,7 +166,7 @@ pub struct CloneArguments {
     pub no_daemon: bool,
 }
 
-/// Limits what a leaf holds.
+// Limits what a leaf holds.
 #[derive(Debug, Args)]
 pub struct ScopeOptions {
     /// Hold the branches that match GLOB; may be repeated
@@ -175,14 +180,12 @@ pub struct ScopeOptions {
     pub revision: Option<Id>,
 }
 
-/// Subcommands of `scope`.
 #[derive(Debug, Subcommand)]
 pub enum ScopeCommand {
     /// Add branches or history to a scoped leaf
     Widen(ScopeOptions),
 }
 
-/// Subcommands of `daemon`.
 #[derive(Debug, Subcommand)]
 pub enum DaemonCommand {
     /// Start the daemon in the background unless it is running
@@ -193,7 +196,6 @@ pub enum DaemonCommand {
     Run,
 }
 
-/// Arguments of `commit`.
 #[derive(Debug, Args)]
 pub struct CommitArguments {
     /// The commit message; optional only when concluding a merge
@@ -213,7 +215,6 @@ pub struct CommitArguments {
     pub paths: Vec<PathBuf>,
 }
 
-/// Arguments of `checkout`.
 #[derive(Debug, Args)]
 pub struct CheckoutArguments {
     /// An id, a unique id prefix or a branch; a full id is waited for
@@ -227,7 +228,6 @@ pub struct CheckoutArguments {
     pub force: bool,
 }
 
-/// Arguments of `merge`.
 #[derive(Debug, Args)]
 pub struct MergeArguments {
     /// Ids, unique id prefixes or branches; a full id is waited for
@@ -250,7 +250,6 @@ pub struct MergeArguments {
     pub abort: bool,
 }
 
-/// Arguments of `land`.
 #[derive(Debug, Args)]
 pub struct LandArguments {
     /// The branch to land on
@@ -261,7 +260,6 @@ pub struct LandArguments {
     pub message: Option<String>,
 }
 
-/// Arguments of `revert`.
 #[derive(Debug, Args)]
 pub struct RevertArguments {
     /// The revision whose changes to undo; for a merge, what it took from other branches
@@ -272,7 +270,6 @@ pub struct RevertArguments {
     pub message: Option<String>,
 }
 
-/// Arguments of `restore`.
 #[derive(Debug, Args)]
 pub struct RestoreArguments {
     /// The files or directories to restore
@@ -283,7 +280,6 @@ pub struct RestoreArguments {
     pub revision: Option<String>,
 }
 
-/// Arguments of `close`.
 #[derive(Debug, Args)]
 pub struct CloseArguments {
     /// The head to close
@@ -294,7 +290,7 @@ pub struct CloseArguments {
     pub push: bool,
 }
 
-/// Selects one page of a list.
+// Selects one page of a list.
 #[derive(Debug, Args)]
 pub struct PageOptions {
     /// Print at most N entries
@@ -305,7 +301,6 @@ pub struct PageOptions {
     pub cursor: Option<String>,
 }
 
-/// Arguments of `log`.
 #[derive(Debug, Args)]
 pub struct LogArguments {
     /// Show this revision and its ancestors [default: the checked-out revision]
@@ -323,7 +318,6 @@ pub struct LogArguments {
     pub path: Option<PathBuf>,
 }
 
-/// Arguments of `leaves`.
 #[derive(Debug, Args)]
 pub struct LeavesArguments {
     /// List only the heads of this branch
@@ -338,7 +332,6 @@ pub struct LeavesArguments {
     pub hub: HubOption,
 }
 
-/// Arguments of `files`.
 #[derive(Debug, Args)]
 pub struct FilesArguments {
     /// An id, a unique id prefix or a branch
@@ -350,7 +343,6 @@ pub struct FilesArguments {
     pub hub: HubOption,
 }
 
-/// Arguments of `cat`.
 #[derive(Debug, Args)]
 pub struct CatArguments {
     /// An id, a unique id prefix or a branch
@@ -363,7 +355,6 @@ pub struct CatArguments {
     pub hub: HubOption,
 }
 
-/// Arguments of `diff`.
 #[derive(Debug, Args)]
 pub struct DiffArguments {
     /// The old side [default: the checked-out revision]
@@ -377,7 +368,6 @@ pub struct DiffArguments {
     pub paths: Vec<PathBuf>,
 }
 
-/// Arguments of `deferred`.
 #[derive(Debug, Args)]
 pub struct DeferredArguments {
     /// Show only this manifest
@@ -388,7 +378,6 @@ pub struct DeferredArguments {
     pub hub: HubOption,
 }
 
-/// Subcommands of `blob`.
 #[derive(Debug, Subcommand)]
 pub enum BlobCommand {
     /// Store files' content and push it, to supply what a deferred manifest is missing
@@ -399,7 +388,6 @@ pub enum BlobCommand {
     },
 }
 
-/// Subcommands of `worktree`.
 #[derive(Debug, Subcommand)]
 pub enum WorktreeCommand {
     /// Create another working tree on this leaf's store

@@ -28,7 +28,7 @@ use crate::progress::Progress;
 const SUMMARY_FILE: &str = "backup.json";
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 
-/// The subcommands of `backup`.
+// The subcommands of `backup`.
 #[derive(Debug, Subcommand)]
 pub enum BackupCommand {
     /// Copy the repository from a running cluster, or update an earlier backup with what is new

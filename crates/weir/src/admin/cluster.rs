@@ -19,7 +19,7 @@ const DEFAULT_HUB_COUNT: usize = 3;
 pub(super) const CONTINUE_HINT: &str =
     "the hubs continue by themselves; run the same command again to keep waiting";
 
-/// The subcommands of `cluster`.
+// The subcommands of `cluster`.
 #[derive(Debug, Subcommand)]
 pub enum ClusterCommand {
     /// Create a loopback cluster, or restart its stopped hubs; return when they serve
@@ -65,7 +65,6 @@ pub enum ClusterCommand {
     },
 }
 
-/// Arguments of the commands that remove a hub.
 #[derive(Debug, Args)]
 pub struct RemovalArguments {
     /// The hub to remove

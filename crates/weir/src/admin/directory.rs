@@ -14,7 +14,7 @@ use crate::context::Context;
 const ADMIN_FILE: &str = "admin.toml";
 const CLIENT_FILE: &str = "client.toml";
 
-/// The option that every command on a cluster takes.
+// The option that every command on a cluster takes.
 #[derive(Debug, Args)]
 pub struct DirectoryOption {
     /// The directory of the cluster's keys and configurations

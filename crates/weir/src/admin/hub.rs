@@ -17,7 +17,7 @@ const MAX_WORKER_THREAD_COUNT: usize = 8;
 /// How long a stop waits for background jobs. The store recovers from an exit at any point.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Selects a hub's configuration and data directory.
+// Selects a hub's configuration and data directory.
 #[derive(Debug, Args)]
 pub struct HubArguments {
     /// The hub's configuration, as `cluster init` wrote it

@@ -19,6 +19,7 @@ use crate::context::Context;
 
 /// The administration commands. They run in the calling process.
 #[derive(Debug, Subcommand)]
+#[command(defer = true)]
 pub enum AdminCommand {
     /// Create, start, inspect or change a cluster of hubs
     #[command(subcommand)]

@@ -19,7 +19,7 @@ use super::status::format_variant;
 use crate::context::Context;
 use crate::output::escape_text;
 
-/// The subcommands of `token`.
+// The subcommands of `token`.
 #[derive(Debug, Subcommand)]
 pub enum TokenCommand {
     /// Create a token and print its secret, which no hub stores
@@ -35,7 +35,6 @@ pub enum TokenCommand {
     },
 }
 
-/// Arguments of `token create`.
 #[derive(Debug, Args)]
 pub struct CreateArguments {
     /// A name that identifies the token's clients in status output

@@ -20,7 +20,6 @@ use crate::progress::Progress;
 
 const STREAM_BUFFER_BYTES: usize = 256 << 10;
 
-/// Subcommands of `git`.
 #[derive(Clone, Debug, Subcommand)]
 pub enum GitCommand {
     /// Import a git repository or a fast-import stream; commits that are already here are skipped
@@ -29,7 +28,6 @@ pub enum GitCommand {
     Export(ExportArguments),
 }
 
-/// Arguments of `git import`.
 #[derive(Clone, Debug, Args)]
 pub struct ImportArguments {
     /// A git repository, a file with a fast-import stream, or `-` for a stream on stdin
@@ -43,7 +41,6 @@ pub struct ImportArguments {
     push: bool,
 }
 
-/// Arguments of `git export`.
 #[derive(Clone, Debug, Args)]
 pub struct ExportArguments {
     /// The git repository to update or create. Unlike a stream, it keeps signatures

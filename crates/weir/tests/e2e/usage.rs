@@ -30,3 +30,15 @@ fn git_command_gets_its_equivalent_instead_of_a_similar_spelling() {
     assert_eq!(outcome.exit_status, Some(2));
     assert!(outcome.stderr.contains("weir commit") && !outcome.stderr.contains("land"), "{outcome:?}");
 }
+
+#[test]
+fn each_help_page_starts_with_the_summary_from_the_command_list() {
+    let help = build_command(["--help"]).run().expect_success();
+    let list = help.split("Commands:\n").nth(1).unwrap().split("\n\n").next().unwrap();
+    let commands = list.lines().map(|line| line.trim().split_once(' ').unwrap());
+    for (name, summary) in commands.filter(|(name, _)| *name != "help") {
+        let page = build_command([name, "-h"]).run().expect_success();
+        assert_eq!(page.lines().next(), Some(summary.trim()));
+    }
+    assert!(list.lines().count() > 25);
+}
