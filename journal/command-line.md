@@ -56,7 +56,7 @@ parse, at the price of a second grammar; it was not built.
 
 ## Idle memory
 
-After a 700 MB commit, an idle daemon kept 89 MB of anonymous memory, which was freed but retained by glibc. A machine
+A daemon had 89 MB of anonymous memory right after a 700 MB commit, and 38 MB after a trim: glibc retained it. A machine
 runs up to 100 daemons. These figures are anonymous RSS after 20 to 30 idle seconds, following a 200 MB commit, on a busy
 machine; two values are two runs.
 
