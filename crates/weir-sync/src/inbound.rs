@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use weir_format::limits::{MAX_FRAME_BYTES, MAX_MESSAGE_REFERENCE_COUNT};
-use weir_format::{Artifact, Batch, FormatError, Kind, Reference};
+use weir_format::{Artifact, Batch, FormatError, Kind, Record, Reference};
 use weir_store::gate::Lookup;
 use weir_store::{Presence, Store, StoreError, VerifiedRecords};
 
@@ -56,6 +56,17 @@ impl Inbound {
             message => Content::Other(message),
         });
         Self { frame_bytes: FRAME_HEADER_BYTES + body.len(), content }
+    }
+
+    /// Returns about how many bytes [`Inbound::decode`] would hash. A short frame of deltas can stand for megabytes.
+    pub fn estimate_decoded_bytes(body: &Bytes) -> usize {
+        let (Ok(Message::Batch(Batch { body: mut records, .. })) | Ok(Message::Push { mut records, .. })) =
+            Message::decode(body)
+        else {
+            return body.len();
+        };
+        let read_record = || (!records.is_empty()).then(|| Record::read_from(&mut records).ok())?;
+        std::iter::from_fn(read_record).map(|record| record.content_length as usize).sum()
     }
 
     /// Reports a frame that could not be read, such as an oversized one. The sender is told, and disconnected.

@@ -118,9 +118,10 @@ impl Agent<'_> {
         keys.try_for_each(|key| self.expectation.check_file(&self.root, &head.overlay, key))
     }
 
-    /// Discards whatever the agent was doing, and checks out `id`.
+    /// Discards whatever the agent was doing, and checks out `id`. It leaves `main`, whose head must stay the
+    /// initial tree for later runs.
     pub fn reset(&self, id: &str) -> Result<()> {
-        self.run_command(&["checkout", "--force", id]).map(drop)
+        self.run_command(&["checkout", "--force", id, "--new-branch", "agent"]).map(drop)
     }
 
     fn run_command(&self, arguments: &[&str]) -> Result<Value> {

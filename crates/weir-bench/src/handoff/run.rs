@@ -73,6 +73,8 @@ pub fn run_load(
         is_finished.store(true, Ordering::Relaxed);
         samples
     })?;
+    // A faster machine's next run must not mistake this listener for the start of that run.
+    drop(listener);
 
     let visible_digest = machine.record_violation(fleet.wait_for_convergence(weir));
     for (index, agent) in machine.agents.iter().enumerate() {

@@ -22,6 +22,10 @@ const WINDOW_BYTES: usize = 1 << 20;
 const MIN_FRAME_COST_BYTES: usize = 1 << 10;
 /// A frame up to this size is verified in the connection's task: in less time than two thread switches take.
 const MAX_INLINE_FRAME_BYTES: usize = 64 << 10;
+/// The same for what its records decode to: about a millisecond of work.
+const MAX_INLINE_DECODED_BYTES: usize = 512 << 10;
+/// A run of frames yields after this much verification. A leaf has one thread, on which commits wait meanwhile.
+const MAX_UNINTERRUPTED_TIME: Duration = Duration::from_millis(1);
 /// How often the state machine hears that a long frame is in progress.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -39,7 +43,15 @@ pub(super) async fn receive_frames(
     stream: impl AsyncRead + Unpin,
 ) -> io::Error {
     let window = Arc::new(Semaphore::new(WINDOW_BYTES));
-    let mut receiver = Receiver { driver, connection, is_client, window, frames: FrameReader::new(stream) };
+    let mut receiver = Receiver {
+        driver,
+        connection,
+        is_client,
+        window,
+        frames: FrameReader::new(stream),
+        uninterrupted_time: Duration::ZERO,
+        last_verified_time: Instant::now(),
+    };
     let Err(error) = receiver.run().await;
     match error {
         FrameError::Io(error) => error,
@@ -57,6 +69,9 @@ struct Receiver<'a, R> {
     is_client: bool,
     window: Arc<Semaphore>,
     frames: FrameReader<R>,
+    /// The verification time of the current run of frames, and when the last one was verified.
+    uninterrupted_time: Duration,
+    last_verified_time: Instant,
 }
 
 impl<R: AsyncRead + Unpin> Receiver<'_, R> {
@@ -85,7 +100,21 @@ impl<R: AsyncRead + Unpin> Receiver<'_, R> {
         let permit = ReceivePermit { _window: window, _client_memory: client_memory };
         let input = Input::Received { connection: self.connection, inbound };
         self.driver.send_event(Event::Frame { input, verified_time, permit });
+        self.yield_after_long_run(start_time, verified_time).await;
         Ok(())
+    }
+
+    async fn yield_after_long_run(&mut self, start_time: Instant, verified_time: Instant) {
+        if start_time - std::mem::replace(&mut self.last_verified_time, verified_time)
+            > MAX_UNINTERRUPTED_TIME
+        {
+            self.uninterrupted_time = Duration::ZERO;
+        }
+        self.uninterrupted_time += verified_time - start_time;
+        if self.uninterrupted_time >= MAX_UNINTERRUPTED_TIME {
+            self.uninterrupted_time = Duration::ZERO;
+            tokio::task::yield_now().await;
+        }
     }
 
     async fn read_body(&mut self, body_length: usize) -> io::Result<Bytes> {
@@ -103,7 +132,9 @@ impl<R: AsyncRead + Unpin> Receiver<'_, R> {
     }
 
     async fn decode_body(&mut self, body: Bytes) -> io::Result<Inbound> {
-        if body.len() <= MAX_INLINE_FRAME_BYTES {
+        if body.len() <= MAX_INLINE_FRAME_BYTES
+            && Inbound::estimate_decoded_bytes(&body) <= MAX_INLINE_DECODED_BYTES
+        {
             return Ok(Inbound::decode(self.driver.store(), body));
         }
         let store = self.driver.store().clone();
