@@ -129,12 +129,10 @@ impl<M: StateMachine> Driver<M> {
                 received.extend(std::iter::from_fn(|| events.try_recv().ok()).take(MAX_EVENTS_PER_POLL));
                 continue;
             }
-            // A timer that fires early costs one empty iteration, which is cheaper than moving it every time.
             let deadline = self.start_time.checked_add(timeout).map(tokio::time::Instant::from_std);
-            if let Some(deadline) =
-                deadline.filter(|&deadline| timer.is_elapsed() || deadline < timer.deadline())
-            {
-                timer.as_mut().reset(deadline);
+            if let Some(deadline) = deadline.filter(|&deadline| deadline != timer.deadline()) {
+                // `reset` would still wake the thread at the old deadline, doubling an idle leaf's wake-ups.
+                timer.set(tokio::time::sleep_until(deadline));
             }
             tokio::select! {
                 biased;

@@ -1,7 +1,7 @@
 //! `weir cluster`: creating, starting and stopping a cluster.
 
 use std::path::Path;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use clap::{Args, Subcommand};
 use serde_json::json;
@@ -14,8 +14,11 @@ use super::process::{POLL_INTERVAL, SpawnedHub, find_free_addresses, find_hub_pr
 use super::reconfigure::{NewHub, Reconfiguration, parse_new_hub};
 use super::status::{ClusterStatus, HubState, map_hubs, report_hub};
 use crate::context::Context;
+use crate::progress::Progress;
 
 const DEFAULT_HUB_COUNT: usize = 3;
+/// Each poll costs a hub a TLS handshake.
+const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) const CONTINUE_HINT: &str =
     "the hubs continue by themselves; run the same command again to keep waiting";
 
@@ -199,14 +202,17 @@ pub(super) fn stop_hubs(cluster: &ClusterDirectory, hubs: &[HubAddress]) -> ApiR
     stop_hub_processes(&configs.collect::<ApiResult<Vec<_>>>()?)
 }
 
-/// Returns once each of `hubs` has served. Fails early if one of `spawned_hubs` exits.
+/// Returns once each of `hubs` has served. Fails early if one of `spawned_hubs` exits. The default
+/// timeout bounds a stall, not a catch-up that advances.
 pub(super) fn wait_until_serving(
     cluster: &ClusterDirectory,
     hubs: &[HubAddress],
     mut spawned_hubs: Vec<SpawnedHub>,
     context: &Context,
 ) -> ApiResult<()> {
-    let deadline = Instant::now() + context.get_timeout();
+    let progress = Progress::start(context, "Catching up");
+    let mut deadline = Instant::now() + context.get_timeout();
+    let (mut last_backlog, mut largest_backlog) = (0, 0);
     let mut remaining_hubs = hubs.to_vec();
     loop {
         let mut reports = map_hubs(&remaining_hubs, |hub| report_hub(cluster, hub))
@@ -218,11 +224,17 @@ pub(super) fn wait_until_serving(
             return Ok(());
         }
         spawned_hubs.iter_mut().try_for_each(SpawnedHub::check_running)?;
+        let backlog: u64 = reports.iter().filter_map(|report| report.backlog_batch_count).sum();
+        if backlog < std::mem::replace(&mut last_backlog, backlog) {
+            deadline = Instant::now() + context.get_timeout();
+        }
+        largest_backlog = largest_backlog.max(backlog);
+        progress.update(largest_backlog - backlog, largest_backlog);
         if Instant::now() >= deadline {
             let states: Vec<_> = reports.iter().map(|report| report.describe_state()).collect();
             return Err(ApiError::new(ErrorCode::Timeout, format!("timed out while {}", states.join(", ")))
                 .with_hint(CONTINUE_HINT));
         }
-        std::thread::sleep(POLL_INTERVAL);
+        std::thread::sleep(if backlog > 0 { CATCH_UP_POLL_INTERVAL } else { POLL_INTERVAL });
     }
 }

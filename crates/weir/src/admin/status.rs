@@ -30,6 +30,8 @@ pub struct HubReport {
     pub state: HubState,
     /// Why the hub is not serving.
     pub detail: Option<String>,
+    /// The batches that a peer has and this hub lacks: the progress of a catch-up.
+    pub backlog_batch_count: Option<u64>,
     /// The hub's process, if it runs on this machine.
     pub pid: Option<i32>,
     pub api_url: String,
@@ -105,18 +107,23 @@ pub(super) fn report_hub(cluster: &ClusterDirectory, hub: &HubAddress) -> ApiRes
     let config = cluster.load_hub_config(&hub.name)?;
     let pid = config.as_ref().and_then(find_hub_process);
     let is_loopback = config.as_ref().is_some_and(|config| config.listen.ip().is_loopback());
-    let (state, detail) = if is_loopback && pid.is_none() {
-        (HubState::Stopped, None)
+    let (state, detail, backlog_batch_count) = if is_loopback && pid.is_none() {
+        (HubState::Stopped, None, None)
     } else {
         match connect_as_admin(cluster, hub).and_then(|client| client.get_status()) {
-            Ok(status) => (HubState::Reported(status.node.state), status.node.detail),
-            Err(error) => (HubState::Unreachable, Some(error.message)),
+            Ok(status) => (
+                HubState::Reported(status.node.state),
+                status.node.detail,
+                Some(status.node.backlog_batch_count),
+            ),
+            Err(error) => (HubState::Unreachable, Some(error.message), None),
         }
     };
     Ok(HubReport {
         name: hub.name.clone(),
         state,
         detail,
+        backlog_batch_count,
         pid: pid.map(|pid| pid.as_raw_pid()),
         api_url: format!("https://{}", hub.address),
         config: cluster.get_hub_config_path(&hub.name),
