@@ -18,7 +18,7 @@ const MAX_STAGED_RECORD_COUNT: usize = 8192;
 
 enum Completion {
     Flush(FlushResult),
-    Job(JobResult),
+    Job(Box<JobResult>),
 }
 
 /// Appends `batch` to the stream that `batch_index` selects, and returns its log position.
@@ -63,7 +63,7 @@ pub fn run_pipeline(
             }
             (Some(Completion::Job(result)), _) => {
                 job_count -= 1;
-                writer.finish_job(result)?;
+                writer.finish_job(*result)?;
             }
             (_, Some(Ok(batch))) => {
                 let record_count = batch.records().len();
@@ -80,7 +80,7 @@ pub fn run_pipeline(
         while let Some(job) = writer.poll_job() {
             job_count += 1;
             let results = completion_sender.clone();
-            std::thread::spawn(move || results.send(Completion::Job(job.run())).ok());
+            std::thread::spawn(move || results.send(Completion::Job(Box::new(job.run()))).ok());
         }
     }
     let report = json!({
