@@ -71,3 +71,12 @@ fn demo_passes_its_checks_and_leaves_nothing_behind() {
     assert_eq!(document["checks"].as_array().unwrap().len(), 9);
     assert_eq!(std::fs::read_dir(directory.path()).unwrap().count(), 0);
 }
+
+#[test]
+fn readme_commands_succeed() {
+    let directory = tempfile::tempdir().unwrap();
+    let script = extract_script(&read_document("README.md"));
+    assert!(script.contains("weir cluster up --directory cluster"), "the cleanup below names this directory");
+    let script = format!("trap 'weir cluster down --directory \"$ROOT/cluster\"' EXIT\n{script}");
+    build_shell(&script, directory.path()).env("ROOT", directory.path()).run().expect_success();
+}
