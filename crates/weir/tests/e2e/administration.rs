@@ -168,6 +168,47 @@ fn every_hub_is_replaced_under_load_and_a_leaf_follows() {
     assert_eq!(hubs, serde_json::json!(["hub-4", "hub-5"]));
 }
 
+/// The operator starts the processes, as on real machines. The new hub takes the dead one's address.
+#[test]
+fn dead_hub_is_replaced_at_its_address_and_a_lost_config_is_issued_again() {
+    let cluster = Cluster::start(3);
+    let check_in = cluster.push_check_in("hub-1", "before");
+    let replacement = format!("hub-4={}", cluster.load_client_config().hubs[0].address);
+    cluster.run_cluster_command(&["add-hub", &replacement]).expect_error(1, "invalid_input");
+    cluster.kill_hub("hub-1");
+    cluster.run_cluster_command(&["replace-hub", "hub-1", &replacement]).expect_success();
+    fs::remove_file(cluster.get_hub_config("hub-4")).unwrap();
+    cluster.run_cluster_command(&["add-hub", &replacement]).expect_success();
+    let _hub = cluster.spawn_hub("hub-4");
+    cluster
+        .assert_converged(&["hub-2", "hub-3", "hub-4"], &[check_in, cluster.push_check_in("hub-4", "after")]);
+}
+
+#[test]
+fn leaf_that_is_ahead_of_a_restored_cluster_keeps_working() {
+    let cluster = Cluster::start(2);
+    let root = cluster.get_root();
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.write_file("saved", "in the backup");
+    agent.commit_and_push("saved");
+    run_in(root, &["backup", "create", "cluster/client.toml", "backup"]).expect_success();
+    agent.write_file("lost", "only on the leaf");
+    agent.commit_and_push("lost");
+    agent.run_json(&["pull"]);
+    cluster.stop();
+    for name in cluster.list_hub_names() {
+        fs::remove_dir_all(cluster.get_hub(&name).data_directory).unwrap();
+    }
+    run_in(root, &["backup", "restore", "backup", "--config", "cluster/hub-1.toml"]).expect_success();
+    cluster.restart();
+
+    agent.write_file("new", "after the restore");
+    agent.commit_and_push("new");
+    let other_agent = cluster.clone_agent("other", &[]);
+    assert_eq!(other_agent.read_file("lost"), "only on the leaf");
+    assert_eq!(other_agent.run_json(&["status"])["visible_count"], 3);
+}
+
 #[test]
 fn removed_hub_is_stopped_only_after_two_others_hold_its_data() {
     let cluster = Cluster::start(3);
