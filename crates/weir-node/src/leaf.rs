@@ -154,11 +154,6 @@ impl LeafHandle {
         self.0.driver.begin_request(request)
     }
 
-    /// Returns after `records` are fsynced in the outbox; see [`LeafHandle::begin_write`].
-    pub fn write_records(&self, records: &[Record], timeout: Duration) -> Result<(), NodeError> {
-        self.begin_write(records)?.wait(timeout).map(drop)
-    }
-
     /// Returns once everything written so far is acknowledged, with the hubs that hold the latest write.
     pub fn push(&self, timeout: Duration) -> Result<Vec<String>, NodeError> {
         self.begin_request(Request::WaitUntilAcknowledged).wait(timeout).map(Response::into_hubs)

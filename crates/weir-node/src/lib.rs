@@ -23,13 +23,13 @@ mod unix_socket;
 pub use certificates::CertifiedKey;
 pub use client::{WireClient, WireReceiver, WireSender};
 pub use config::{
-    AdminConfig, ClientConfig, HubConfig, ScopeConfig, keep_known_addresses, parse_address,
-    update_configured_hubs, validate_hubs,
+    AdminConfig, ClientConfig, HubConfig, ScopeConfig, keep_known_addresses, update_configured_hubs,
+    validate_hubs,
 };
 pub use driver::{PendingRequest, StopReason, get_unix_time};
 pub use error::{IoContext, NodeError};
 pub use files::write_private_file;
-pub use hub::{HttpHandler, HubHandle, RecentPushes, RunningHub, run_hub};
+pub use hub::{HttpHandler, HubHandle, RecentPushes, run_hub};
 pub use leaf::{Connectivity, LEAF_CONFIG_FILE, LEAF_DIRECTORY, LEAF_STORE_DIRECTORY, LeafHandle};
 pub use storage::lock_directory;
 pub use unix_socket::{bind_unix_socket, connect_unix_socket};

@@ -12,7 +12,7 @@ use crate::error::NodeError;
 /// The name of the token in `admin.toml`.
 pub const ADMIN_TOKEN_NAME: &str = "admin";
 /// The name of the token in the first `client.toml`.
-pub const DEFAULT_TOKEN_NAME: &str = "default";
+const DEFAULT_TOKEN_NAME: &str = "default";
 
 /// Generates a token and returns it with its secret, which has 256 random bits.
 pub fn generate_token(name: &str, access: Access, expiry_time: Option<u64>) -> (Token, String) {

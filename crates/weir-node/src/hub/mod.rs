@@ -69,15 +69,15 @@ pub async fn run_hub(
 }
 
 /// A hub that runs on the current tokio runtime, until it is stopped or its store fails.
-pub struct RunningHub {
-    pub handle: HubHandle,
+struct RunningHub {
+    handle: HubHandle,
     /// Ends once the hub has released its port, its position file and its data directory.
     task: JoinHandle<()>,
 }
 
 impl RunningHub {
     /// Recovers the store and starts to listen. The hub then catches up with its peers before it serves.
-    pub async fn start(config: &HubConfig, http_handler: HttpHandler) -> Result<Self, NodeError> {
+    async fn start(config: &HubConfig, http_handler: HttpHandler) -> Result<Self, NodeError> {
         config.validate()?;
         let key = config.get_certified_key();
         let server_config = build_server_config(&config.ca_certificate, &key)?;
@@ -111,7 +111,7 @@ impl RunningHub {
     }
 
     /// Stops the hub, and returns when it may be started again.
-    pub async fn stop(self) -> StopReason {
+    async fn stop(self) -> StopReason {
         self.handle.driver.request_stop();
         match self.task.await {
             Ok(()) => self.handle.wait_until_stopped().await,
