@@ -41,8 +41,8 @@ on top of the new manifest it would revert other agents' changes without a confl
 
 ## Syncing later
 
-The first version called `syncfs` 5 s after a checkout. It was off the command's path, and I took it for free. On real machines the leaf's
-own log fsync then took 19 ms. `working-loop writes` shows why: 1,000 rewritten files and 200 MB of another process's unsynced data, while a
+The first version called `syncfs` 5 s after a checkout. It was off the command's path, and I took it for free. On real machines a commit
+then waited 19 ms for the leaf's own log, and I suspected it. `working-loop writes` reproduces such a delay: 1,000 rewritten files and 200 MB of another process's unsynced data, while a
 thread syncs a 4 KB log every 2 ms (three rounds, busy machine):
 
 | Method | Time to sync, ms | Log fdatasync meanwhile, p50 / max, ms |
@@ -55,6 +55,7 @@ thread syncs a 4 KB log every 2 ms (three rounds, busy machine):
 One file at a time keeps the disk's queue short and leaves other processes' data alone. Writing back first, to save journal commits, gained nothing
 on this file system. The delay went from 5 s to a random 10 to 20 s: a popular file is then written once for several checkouts, and the kernel's own 30 s
 window already makes an agent's unsynced edits unreliable for longer. `syncfs` remains for when someone waits (exit without a daemon, shutdown).
+In the next run on real machines, which had other changes too, the commit's sync took 1.8 ms at p50 and still 30 ms at p99.
 
 ## What the tests found
 
@@ -70,3 +71,7 @@ reasoned away:
    the same file, and if it tears, the other file's old entries come back, maybe hours old. Recovery then restored files that the agent had deleted since.
 
 After both fixes, 3,000 seeds (15,130 injections of each of the three kinds) passed.
+
+The simulation was checked once against a real file system: ext4 on a loop device, whose image was copied just after a checkout of 450 files and an
+fsynced edit of one, and then mounted. All 450 differed from the manifest. `weir status` repaired 449 and reported the edit. A checkout of a 400 MB file
+onto the same 300 MB file system failed with `No space left on device`, and left the tree clean at its old manifest.
