@@ -18,8 +18,24 @@ path on the retry; a path is now accepted if the checked-out commit deleted it.
 
 The cost is that a successful `commit -m M --push`, repeated, succeeds again instead of saying "nothing to commit".
 
-`revert` has no `--push` for this reason: `revert HEAD --push`, repeated, would revert the revert. `close BRANCH` refuses
-a branch with several open heads, since each retry would close another one.
+## Commands that change the meaning of their arguments
+
+After `revert HEAD`, `HEAD` is the revert, so a repeat undoes it. The first answer was to give `revert` no `--push`, on the
+guess that it then never ends with 4. It does, whenever the daemon dies or pauses before its answer arrives.
+`close BRANCH` had the same fault in a milder form: its retry closed a head that the branch had gained meanwhile. And a
+`merge` or `land` that had left conflicts was retried into exit status 1, with `land` advising to commit the markers.
+
+| Option | Result |
+|---|---|
+| No state: a revert of one's own revert returns it | Rejected on paper. A deliberate second `revert HEAD` would report success and do nothing |
+| Refuse `HEAD` and branches in `revert` | Rejected on paper. It is the commonest form, and leaves `close` and the conflicts |
+| The daemon keeps a record until it has sent the outcome | Rejected on paper. It can die between deleting the record and sending, or send to a client that has timed out |
+| **The daemon records where the command started, and the client deletes the record after it has the outcome** | Chosen. Only the process that exits knows its exit status |
+
+The record is a symlink named by a hash of the parsed command, without global options. It counts only while the working
+tree is at the recorded manifest, or at the revert of the recorded target on top of it. `revert` and `close` fsync its
+creation and deletion; a merge does not, since repeating one is harmless. The tests need no timing: a proxy on the
+daemon's socket lets the command finish and drops its answer.
 
 ## The duplicate that the test found
 
@@ -56,8 +72,23 @@ A damaged blob makes a read fail with status 4 while the node fetches it again. 
 first and the knowledge went with it, so every retry would have failed in the same way. A command now waits for the
 repair before it exits, and `checkout`, `restore`, `merge`, `land` and `worktree` then run again by themselves.
 
+## Whose push a command waits for
+
+`commit --push` first waited for the leaf's whole outbox, so in a shared leaf one agent's 1 GB file held up every other
+agent, although their small writes had overtaken it in the other lane and were acknowledged. It now waits for its own
+manifest. That is enough, because a hub confirms a manifest only when it is visible, with all that it needs. The
+acknowledgement can arrive before the command asks, since the push runs beside the local fsync, so the outbox remembers
+the last 256 manifests; for an older one it waits for everything, as before. In the test, a 16 MiB commit sits behind a
+20 kB/s link (14 minutes) while a commit, a `land` and a merge of another working tree return. Without a daemon the
+command still waits for everything, since nothing would push the rest.
+
 ## Smaller findings
 
+- A daemon pushes with the token that it started with, so `WEIR_TOKEN` on a command was ignored. Honouring it would need
+  an outbox and a connection for each token, and commits made without `--push` would have to store theirs. The daemon
+  refuses the command instead, before it has any effect.
+- `clone` asks for the repository's size only after 0.3 s, and a small disk can be full before that. The check now also
+  runs when the disk fills up, so that the error has both sizes and the remedy.
 - A clean merge is deterministic, so `merge --push` often yields a manifest that arrived from another agent and is not in
   this leaf's outbox. `acknowledged_by` would have named the hubs of some earlier push. The manifest is now pushed anyway.
 - For the same reason `blob put` sends content that the leaf already holds.

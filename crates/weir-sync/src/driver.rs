@@ -123,6 +123,9 @@ pub enum Request {
     /// Leaf: replies [`Response::Acknowledged`] once everything written before this request is acknowledged.
     /// Fails if a hub refuses it for a reason that is not retryable.
     WaitUntilAcknowledged,
+    /// Leaf: like [`Request::WaitUntilAcknowledged`], but waits only for the write whose last manifest is `id`. That
+    /// manifest is then visible on two hubs, so they hold all that it needs.
+    WaitUntilManifestAcknowledged { id: Id },
     /// Leaf: replies [`Response::Done`] once the leaf has all that its hub had at some time after this request.
     Pull,
     /// Replies [`Response::Done`] once the manifest is visible. A leaf fsyncs its feed without delay meanwhile, and

@@ -28,7 +28,6 @@ use weir_api::ApiResult;
 
 use crate::arguments::{Arguments, Command};
 use crate::context::{Context, Environment, ProcessConsole};
-use crate::location::Location;
 use crate::output::{ErrorFormat, report_error};
 
 fn main() -> ExitCode {
@@ -50,13 +49,7 @@ fn main() -> ExitCode {
 /// Returns the exit status of a command that has printed its outcome, or an error that is yet to be printed.
 fn run_command(command: Command, context: &Context, command_line: &[OsString]) -> ApiResult<u8> {
     match command {
-        Command::Leaf(command) => {
-            let location = Location::find(&context.environment.working_directory)?;
-            let connectivity = commands::select_connectivity(&command);
-            commands::run_on_leaf(&location, connectivity, context, command_line, |session| {
-                commands::run_leaf_command(command, session, context)
-            })
-        }
+        Command::Leaf(command) => commands::submit_leaf_command(command, context, command_line),
         Command::Clone(arguments) => commands::clone::run_clone(&arguments, context, command_line),
         Command::Daemon(command) => daemon::run_command(command, context, command_line),
         Command::Verify { data_directory } => {

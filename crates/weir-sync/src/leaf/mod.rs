@@ -152,6 +152,9 @@ impl Leaf {
         match (request, &mut self.scope) {
             (Request::Write { records }, _) => self.write_to_outbox(request_id, records),
             (Request::WaitUntilAcknowledged, _) => self.wait_until_acknowledged(request_id),
+            (Request::WaitUntilManifestAcknowledged { id }, _) => {
+                self.wait_until_manifest_acknowledged(request_id, id)
+            }
             (Request::Pull, None) => drop(self.pulls.insert(request_id, Pull::Unsent)),
             (Request::Pull, Some(scope)) => scope.begin_pull(request_id),
             (Request::WaitUntilVisible { id }, scope) => {

@@ -3,11 +3,11 @@
 //! The writes are the stream [`Origin::OUTBOX`] in the log, and a note holds the end of its acknowledged prefix. A
 //! write is sent while its local fsync runs. Its sequence number is the request id of its push.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_format::{Artifact, Id, Lane, Origin};
+use weir_format::{Artifact, Id, Kind, Lane, Origin};
 use weir_store::{StoreError, VerifiedRecords};
 
 use super::Leaf;
@@ -20,6 +20,8 @@ use crate::{ConnectionId, ErrorCode, Message, Response, SyncError, Time};
 const NOTE_KEY: &str = "outbox";
 /// The most pushes in flight in one lane.
 const MAX_IN_FLIGHT_COUNT: usize = 1024;
+/// How many acknowledged manifests are remembered for requests that come just after the acknowledgement.
+const RECENT_MANIFEST_COUNT: usize = 256;
 /// The lowest rate at which a hub is expected to take pushes. It extends the timeout of large ones.
 const MIN_BYTES_PER_SECOND: f64 = 4e6;
 
@@ -38,14 +40,25 @@ pub(super) struct Outbox {
     last_recovered_bulk_sequence: u64,
     /// The bytes of recent writes, and when that was computed. It decays by the bulk threshold each second.
     burst: (usize, Time),
-    /// Requests, each with the last write that it waits for.
-    waiters: Vec<(u64, u64)>,
+    waiters: Vec<Waiter>,
+    /// The latest acknowledged manifests, with their hubs.
+    recent_manifests: VecDeque<(Id, [String; 2])>,
     last_hubs: Vec<String>,
     last_error: Option<SyncError>,
 }
 
+struct Waiter {
+    request_id: u64,
+    /// It is answered once this write and all earlier ones are acknowledged,
+    sequence: u64,
+    /// or as soon as this manifest is.
+    manifest_id: Option<Id>,
+}
+
 struct Write {
     lane: Lane,
+    /// The last manifest in it, unless it is from before this start.
+    manifest_id: Option<Id>,
     body: Option<Bytes>,
     rejection_count: u32,
 }
@@ -85,14 +98,14 @@ impl Outbox {
         });
         outbox.last_recovered_bulk_sequence = if is_bulk { last_sequence } else { 0 };
         sequences.for_each(|sequence| {
-            outbox.insert(sequence, if is_bulk { Lane::Bulk } else { Lane::Small }, None)
+            outbox.insert(sequence, if is_bulk { Lane::Bulk } else { Lane::Small }, None, None)
         });
         outbox
     }
 
-    fn insert(&mut self, sequence: u64, lane: Lane, body: Option<Bytes>) {
+    fn insert(&mut self, sequence: u64, lane: Lane, manifest_id: Option<Id>, body: Option<Bytes>) {
         self.retained_bytes += body.as_ref().map_or(0, Bytes::len);
-        self.writes.insert(sequence, Write { lane, body, rejection_count: 0 });
+        self.writes.insert(sequence, Write { lane, manifest_id, body, rejection_count: 0 });
         self.lanes[lane as usize].unsent.insert(sequence);
     }
 
@@ -109,7 +122,7 @@ impl Outbox {
     }
 
     pub fn cancel_wait(&mut self, request_id: u64) {
-        self.waiters.retain(|&(waiting_id, _)| waiting_id != request_id);
+        self.waiters.retain(|waiter| waiter.request_id != request_id);
     }
 
     /// Makes every unacknowledged write due to be sent.
@@ -188,20 +201,37 @@ impl Leaf {
         }
         let has_room = outbox.retained_bytes < tuning.window_bytes[usize::from(is_bulk)];
         let body = (has_room && self.hubs.is_serving()).then(|| records.body().clone());
+        let manifest_id =
+            records.records().iter().rfind(|record| record.kind == Kind::Manifest).map(|record| record.id);
         let sequence = self.replica.append(Origin::OUTBOX, records, self.replica.name.clone())?;
-        outbox.insert(sequence, if is_bulk { Lane::Bulk } else { Lane::Small }, body);
+        outbox.insert(sequence, if is_bulk { Lane::Bulk } else { Lane::Small }, manifest_id, body);
         Ok(())
     }
 
     pub(super) fn wait_until_acknowledged(&mut self, request_id: u64) {
-        self.outbox.waiters.push((request_id, self.replica.storage.get_last_sequence(Origin::OUTBOX)));
+        self.add_waiter(request_id, None);
+    }
+
+    pub(super) fn wait_until_manifest_acknowledged(&mut self, request_id: u64, id: Id) {
+        match self.outbox.recent_manifests.iter().find(|(recent_id, _)| *recent_id == id) {
+            Some((_, hubs)) => {
+                self.replica.reply(request_id, Ok(Response::Acknowledged { hubs: hubs.to_vec() }))
+            }
+            None => self.add_waiter(request_id, Some(id)),
+        }
+    }
+
+    fn add_waiter(&mut self, request_id: u64, manifest_id: Option<Id>) {
+        let sequence = self.replica.storage.get_last_sequence(Origin::OUTBOX);
+        self.outbox.waiters.push(Waiter { request_id, sequence, manifest_id });
         self.outbox.requeue_retries(Time::MAX);
         self.answer_acknowledgement_waiters();
     }
 
     fn answer_acknowledgement_waiters(&mut self) {
         let first_sequence = self.outbox.get_first_unacknowledged();
-        for (request_id, _) in self.outbox.waiters.extract_if(.., |(_, sequence)| *sequence < first_sequence)
+        for Waiter { request_id, .. } in
+            self.outbox.waiters.extract_if(.., |waiter| waiter.sequence < first_sequence)
         {
             self.replica
                 .reply(request_id, Ok(Response::Acknowledged { hubs: self.outbox.last_hubs.clone() }));
@@ -210,7 +240,8 @@ impl Leaf {
 
     /// Fails the requests that wait for the write `first_sequence` or a later one.
     pub(super) fn fail_acknowledgement_waiters(&mut self, first_sequence: u64, error: &SyncError) {
-        for (request_id, _) in self.outbox.waiters.extract_if(.., |(_, sequence)| *sequence >= first_sequence)
+        for Waiter { request_id, .. } in
+            self.outbox.waiters.extract_if(.., |waiter| waiter.sequence >= first_sequence)
         {
             self.replica.reply(request_id, Err(error.clone()));
         }
@@ -287,7 +318,13 @@ impl Leaf {
         self.record_answer_latency(latency);
         let outbox = &mut self.outbox;
         let is_first = outbox.get_first_unacknowledged() == sequence;
-        outbox.writes.remove(&sequence);
+        if let Some(id) = outbox.writes.remove(&sequence).and_then(|write| write.manifest_id) {
+            for waiter in outbox.waiters.extract_if(.., |waiter| waiter.manifest_id == Some(id)) {
+                self.replica.reply(waiter.request_id, Ok(Response::Acknowledged { hubs: hubs.to_vec() }));
+            }
+            outbox.recent_manifests.truncate(RECENT_MANIFEST_COUNT - 1);
+            outbox.recent_manifests.push_front((id, hubs.clone()));
+        }
         outbox.last_hubs = hubs.to_vec();
         let bulk = &outbox.lanes[Lane::Bulk as usize];
         if outbox.retries.is_empty() {

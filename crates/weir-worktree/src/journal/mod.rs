@@ -32,6 +32,13 @@ pub struct PendingMerge {
     pub(crate) previous_branch: String,
 }
 
+impl PendingMerge {
+    /// Returns how many files the merge wrote or deleted.
+    pub fn count_changed_files(&self) -> usize {
+        self.paths.len()
+    }
+}
+
 /// An update or commit whose files were not fsynced yet.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transition {

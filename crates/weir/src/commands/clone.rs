@@ -102,6 +102,13 @@ pub fn populate_leaf(arguments: &CloneArguments, session: &Session, context: &Co
             is_size_checked = check_repository_size(leaf, context)?;
         }
         Ok(())
+    })
+    .or_else(|error| {
+        // A small disk fills up before the check is due, and the check's error has the sizes and the remedy.
+        if error.code == ErrorCode::DiskFull && !is_size_checked {
+            check_repository_size(leaf, context)?;
+        }
+        Err(error)
     })?;
     let id = match scope.rev {
         Some(id) => leaf.wait_until_visible(id, context).map(|()| Some(id))?,

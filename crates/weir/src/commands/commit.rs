@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use serde_json::json;
-use weir_api::{ApiError, ApiResult, ErrorCode};
+use weir_api::{ApiError, ApiResult, ErrorCode, Revision};
 use weir_format::{Id, ManifestHeader};
 use weir_history::RecordSink;
 use weir_store::HeadQuery;
@@ -12,6 +12,7 @@ use weir_worktree::CommitRequest;
 use super::diff::is_within;
 use super::intent::CommitIntent;
 use super::outcome::CommitOutcome;
+use super::retry::{Attempt, RetryRecord};
 use super::revision::wait_for_revision;
 use super::status::{build_change_records, format_changes};
 use crate::arguments::{CloseArguments, CommitArguments};
@@ -118,9 +119,36 @@ fn find_repeated_commit(
 }
 
 /// Runs `close`. Closing a head again returns the manifest that closed it.
-pub fn run_close(arguments: &CloseArguments, session: &Session, context: &Context) -> ApiResult<()> {
-    let revision = wait_for_revision(&arguments.revision, session, context)?;
+pub fn run_close(
+    arguments: &CloseArguments,
+    record: &RetryRecord,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<()> {
+    let start_id = session.get_current_id(context)?;
+    // A retry must not close a head that the branch has gained since the first attempt.
+    let revision = match record.read_attempt().filter(|attempt| attempt.start_id == start_id) {
+        Some(Attempt { target_id: Some(id), .. }) => {
+            context.print_notice(&format!(
+                "notice: finishing an interrupted run of this command, which chose {id:.12}"
+            ));
+            Revision { id, head_count: None }
+        }
+        _ => wait_for_revision(&arguments.revision, session, context)?,
+    };
+    session.leaf.check_caller(context)?;
     let start_time = Instant::now();
+    let attempt = Attempt { start_id, target_id: Some(revision.id) };
+    let id = record.run_attempt(attempt, || close_head(revision, session, context))?;
+    CommitOutcome { verb: "Closed with", id, changed_file_count: 0, start_time }.finish(
+        arguments.push,
+        session,
+        context,
+    )
+}
+
+/// Returns the manifest that closes `revision`, and writes it if there is none.
+fn close_head(revision: Revision, session: &Session, context: &Context) -> ApiResult<Id> {
     let (store, history) = (session.leaf.node.store(), session.leaf.queries.history());
     let branch = history.read_manifest(revision.id)?.header().branch.clone();
     let hint = format!("run `weir leaves --open --branch {branch}`, and pass the id of a head");
@@ -135,21 +163,16 @@ pub fn run_close(arguments: &CloseArguments, session: &Session, context: &Contex
             closing_id = Some(head.id);
         }
     }
-    let id = match closing_id {
-        Some(id) => id,
+    match closing_id {
+        Some(id) => Ok(id),
         None if heads.iter().any(|head| head.id == revision.id) => {
-            write_closing_manifest(revision.id, branch, session, context)?
+            write_closing_manifest(revision.id, branch, session, context)
         }
         None => {
             let message = format!("{:.12} is not a head: it has a child on {branch}", revision.id);
-            return Err(ApiError::new(ErrorCode::InvalidState, message).with_hint(hint));
+            Err(ApiError::new(ErrorCode::InvalidState, message).with_hint(hint))
         }
-    };
-    CommitOutcome { verb: "Closed with", id, changed_file_count: 0, start_time }.finish(
-        arguments.push,
-        session,
-        context,
-    )
+    }
 }
 
 fn write_closing_manifest(

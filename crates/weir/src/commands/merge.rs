@@ -12,6 +12,7 @@ use weir_worktree::{MergeCommit, MergeOutcome, MergeRequest, WorkingTree};
 
 use super::intent::CommitIntent;
 use super::outcome::CommitOutcome;
+use super::retry::{Attempt, RetryRecord};
 use super::revision::{require_current_id, wait_for_revision};
 use super::status::require_clean_tree;
 use crate::arguments::{LandArguments, MergeArguments, RevertArguments};
@@ -25,9 +26,17 @@ const INITIAL_FETCH_DEPTH: u32 = 16;
 const LISTED_CONFLICT_COUNT: usize = 50;
 
 /// Runs `merge`.
-pub fn run_merge(arguments: &MergeArguments, session: &Session, context: &Context) -> ApiResult<()> {
+pub fn run_merge(
+    arguments: &MergeArguments,
+    record: &RetryRecord,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<()> {
     if arguments.abort {
         return abort_merge(session, context);
+    }
+    if let Some(outcome) = find_pending_outcome(record, session, context)? {
+        return finish_merge(outcome, "Merged as", Instant::now(), arguments.push, session, context);
     }
     let resolve = |text: &String| Ok(wait_for_revision(text, session, context)?.id);
     let mut others = arguments.revisions.iter().map(resolve).collect::<ApiResult<Vec<Id>>>()?;
@@ -43,16 +52,24 @@ pub fn run_merge(arguments: &MergeArguments, session: &Session, context: &Contex
     };
     let request =
         MergeRequest { others: &others, keep_all_parents: arguments.all_heads, branch: None, commit };
-    let outcome = run_with_history(session, context, |tree, tree_context| tree.merge(tree_context, request))?;
+    let outcome = apply_merge(request, record, session, context)?;
     let verb = if previous_id == Some(outcome.id) { "Already merged in" } else { "Merged as" };
     finish_merge(outcome, verb, start_time, arguments.push, session, context)
 }
 
 /// Runs `land`. The working tree is on the target branch afterwards.
-pub fn run_land(arguments: &LandArguments, session: &Session, context: &Context) -> ApiResult<()> {
+pub fn run_land(
+    arguments: &LandArguments,
+    record: &RetryRecord,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<()> {
     let branch = &arguments.target_branch;
     validate_branch(branch)?;
     require_current_id(session, context)?;
+    if let Some(outcome) = find_pending_outcome(record, session, context)? {
+        return finish_merge(outcome, "Landed as", Instant::now(), true, session, context);
+    }
     require_clean_tree(
         session,
         "run `weir commit -m MESSAGE` first, or discard them with `weir restore`",
@@ -77,21 +94,53 @@ pub fn run_land(arguments: &LandArguments, session: &Session, context: &Context)
     let intent = record_intent(arguments.message.as_deref(), session, context)?;
     let commit = select_merge_commit(intent.as_ref());
     let request = MergeRequest { others: &heads, keep_all_parents: true, branch: Some(branch), commit };
-    let outcome = run_with_history(session, context, |tree, tree_context| tree.merge(tree_context, request))?;
+    let outcome = apply_merge(request, record, session, context)?;
     finish_merge(outcome, "Landed as", start_time, true, session, context)
 }
 
-/// Runs `revert`.
-pub fn run_revert(arguments: &RevertArguments, session: &Session, context: &Context) -> ApiResult<()> {
-    let target_id = wait_for_revision(&arguments.revision, session, context)?.id;
+/// Runs `revert`. A retry reverts what the first attempt did, or returns the commit that it made.
+pub fn run_revert(
+    arguments: &RevertArguments,
+    record: &RetryRecord,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<()> {
+    const VERB: &str = "Reverted with";
+    // This comes first, so that if `REV` already means an earlier attempt's revert, that attempt's record exists.
+    let mut target_id = wait_for_revision(&arguments.revision, session, context)?.id;
     let start_time = Instant::now();
-    let target = session.leaf.queries.history().read_manifest(target_id)?;
-    let subject = target.header().message.lines().next().unwrap_or_default();
-    let default_message = format!("Revert \"{subject:.200}\"\n\nThis reverts {target_id}.");
-    let intent =
-        CommitIntent::record(arguments.message.as_ref().unwrap_or(&default_message), session, context)?;
-    let outcome = run_with_history(session, context, |tree, tree_context| {
-        tree.revert(tree_context, target_id, Some(intent.description))
+    let start_id = session.get_current_id(context)?;
+    // A daemon that was paused must not go on beside, or after, the retry of a caller that has timed out.
+    session.leaf.check_caller(context)?;
+    if let Some(outcome) = find_pending_outcome(record, session, context)? {
+        return finish_merge(outcome, VERB, start_time, false, session, context);
+    }
+    if let Some(Attempt { start_id: earlier_start_id, target_id: Some(earlier_target_id) }) =
+        record.read_attempt()
+    {
+        let history = session.leaf.queries.history();
+        if earlier_start_id == start_id {
+            target_id = earlier_target_id;
+        } else if let Some(id) = start_id {
+            let manifest = history.read_manifest(id)?;
+            let header = manifest.header();
+            if header.parents == earlier_start_id.as_slice()
+                && header.message == format_revert_message(arguments, earlier_target_id, session)?
+            {
+                context
+                    .print_notice("notice: an interrupted run of this command has made the revert already");
+                let changed_file_count = history.diff(earlier_start_id, start_id)?.len();
+                return CommitOutcome { verb: VERB, id, changed_file_count, start_time }
+                    .finish(false, session, context);
+            }
+        }
+    }
+    let message = format_revert_message(arguments, target_id, session)?;
+    let intent = CommitIntent::record(&message, session, context)?;
+    let outcome = record.run_attempt(Attempt { start_id, target_id: Some(target_id) }, || {
+        run_with_history(session, context, |tree, tree_context| {
+            tree.revert(tree_context, target_id, Some(intent.description))
+        })
     });
     let outcome = outcome.map_err(|error| match error.code {
         ErrorCode::NothingToCommit => ApiError::new(
@@ -101,7 +150,41 @@ pub fn run_revert(arguments: &RevertArguments, session: &Session, context: &Cont
         .with_hint("run `weir log` to see whether they are reverted already"),
         _ => error,
     })?;
-    finish_merge(outcome, "Reverted with", start_time, false, session, context)
+    finish_merge(outcome, VERB, start_time, false, session, context)
+}
+
+fn format_revert_message(arguments: &RevertArguments, target_id: Id, session: &Session) -> ApiResult<String> {
+    let target = session.leaf.queries.history().read_manifest(target_id)?;
+    let subject = target.header().message.lines().next().unwrap_or_default();
+    let default_message = format!("Revert \"{subject:.200}\"\n\nThis reverts {target_id}.");
+    Ok(arguments.message.clone().unwrap_or(default_message))
+}
+
+fn apply_merge(
+    request: MergeRequest<'_>,
+    record: &RetryRecord,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<MergeOutcome> {
+    record.run_attempt(Attempt { start_id: session.get_current_id(context)?, target_id: None }, || {
+        run_with_history(session, context, |tree, tree_context| tree.merge(tree_context, request))
+    })
+}
+
+/// Returns the outcome of an earlier attempt that left its result in the files, conflicted or uncommitted.
+fn find_pending_outcome(
+    record: &RetryRecord,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<Option<MergeOutcome>> {
+    let Some(attempt) = record.read_attempt() else { return Ok(None) };
+    let state = session.get_tree_state(context)?;
+    Ok(state.id.zip(state.merge).filter(|_| attempt.start_id == state.id).map(|(id, merge)| MergeOutcome {
+        id,
+        is_pending: true,
+        changed_file_count: merge.count_changed_files(),
+        conflicts: merge.conflicts,
+    }))
 }
 
 fn abort_merge(session: &Session, context: &Context) -> ApiResult<()> {

@@ -10,6 +10,7 @@ mod merge;
 mod new_directory;
 mod outcome;
 pub mod query;
+mod retry;
 mod revision;
 mod status;
 mod sync;
@@ -23,6 +24,7 @@ use weir_api::{ApiResult, ErrorCode};
 use weir_node::Connectivity;
 
 pub use self::intent::get_time_microseconds;
+use self::retry::RetryRecord;
 use crate::arguments::{BlobCommand, LeafCommand, ScopeCommand};
 use crate::context::Context;
 use crate::daemon::client::{Dispatch, forward_or_lock};
@@ -34,7 +36,7 @@ const DEFAULT_BRANCH: &str = "main";
 
 /// Sends `command_line` to the leaf's daemon. If there is none, opens the leaf with `connectivity` and calls
 /// `run_locally`, which does what the daemon would. Returns the exit status.
-pub fn run_on_leaf(
+fn run_on_leaf(
     location: &Location,
     connectivity: Connectivity,
     context: &Context,
@@ -52,13 +54,39 @@ pub fn run_on_leaf(
     }
 }
 
+/// Runs `command` for this process's user, in the daemon or here. Prints its outcome and returns its exit status.
+pub fn submit_leaf_command(
+    command: LeafCommand,
+    context: &Context,
+    command_line: &[OsString],
+) -> ApiResult<u8> {
+    let location = Location::find(&context.environment.working_directory)?;
+    let record = RetryRecord::is_kept_by(&command)
+        .then(|| RetryRecord::locate(&command, &location.tree_root, context));
+    let exit_status =
+        run_on_leaf(&location, select_connectivity(&command), context, command_line, |session| {
+            run_leaf_command(command, session, context)
+        })
+        .unwrap_or_else(|error| context.report_error(&error));
+    if [0, ErrorCode::MergeConflict.get_exit_status()].contains(&exit_status) {
+        record.inspect(|record| record.remove());
+    }
+    Ok(exit_status)
+}
+
+/// Returns whether `command` only reads what the leaf holds, or what the hub of its `--hub` option answers.
+pub fn is_query(command: &LeafCommand) -> bool {
+    use LeafCommand::*;
+    matches!(command, Status(_) | Log(_) | Leaves(_) | Files(_) | Cat(_) | Diff(_) | Deferred(_))
+}
+
 /// Returns whether `command` may need a hub when there is no daemon. The others connect to nothing.
-pub fn select_connectivity(command: &LeafCommand) -> Connectivity {
+fn select_connectivity(command: &LeafCommand) -> Connectivity {
     use LeafCommand::*;
     match command {
         Commit(arguments) if !arguments.push => Connectivity::Offline,
         Close(arguments) if !arguments.push => Connectivity::Offline,
-        Status(_) | Log(_) | Leaves(_) | Files(_) | Cat(_) | Diff(_) | Deferred(_) => Connectivity::Offline,
+        _ if is_query(command) => Connectivity::Offline,
         _ => Connectivity::Client,
     }
 }
@@ -88,6 +116,7 @@ pub fn run_leaf_command(command: LeafCommand, session: &Session, context: &Conte
 }
 
 fn dispatch_command(command: &LeafCommand, session: &Session, context: &Context) -> ApiResult<()> {
+    let locate_record = || RetryRecord::locate(command, session.tree_root, context);
     match command {
         LeafCommand::Status(hub) => status::run_status(hub, session, context),
         LeafCommand::Commit(arguments) => commit::run_commit(arguments, session, context),
@@ -95,11 +124,11 @@ fn dispatch_command(command: &LeafCommand, session: &Session, context: &Context)
         LeafCommand::Pull => sync::run_pull(session, context),
         LeafCommand::Wait { id } => sync::run_wait(id, session, context),
         LeafCommand::Checkout(arguments) => checkout::run_checkout(arguments, session, context),
-        LeafCommand::Merge(arguments) => merge::run_merge(arguments, session, context),
-        LeafCommand::Land(arguments) => merge::run_land(arguments, session, context),
-        LeafCommand::Revert(arguments) => merge::run_revert(arguments, session, context),
+        LeafCommand::Merge(arguments) => merge::run_merge(arguments, &locate_record(), session, context),
+        LeafCommand::Land(arguments) => merge::run_land(arguments, &locate_record(), session, context),
+        LeafCommand::Revert(arguments) => merge::run_revert(arguments, &locate_record(), session, context),
         LeafCommand::Restore(arguments) => checkout::run_restore(arguments, session, context),
-        LeafCommand::Close(arguments) => commit::run_close(arguments, session, context),
+        LeafCommand::Close(arguments) => commit::run_close(arguments, &locate_record(), session, context),
         LeafCommand::Log(arguments) => query::run_log(arguments, session, context),
         LeafCommand::Leaves(arguments) => query::run_leaves(arguments, session, context),
         LeafCommand::Files(arguments) => query::run_files(arguments, session, context),

@@ -179,6 +179,18 @@ fn run_request(leaf: &Leaf, request: &Request, command: Command, context: &Conte
     match command {
         Command::Daemon(DaemonCommand::Stop) => Ok(signal_hook::low_level::raise(SIGTERM)?),
         _ if request.version != protocol::VERSION => Err(build_version_error(request)),
+        // A query uses no token, or with `--hub` the caller's own.
+        Command::Leaf(command) if commands::is_query(&command) => {
+            commands::run_leaf_command(command, &session, context)
+        }
+        _ if context
+            .environment
+            .token
+            .as_ref()
+            .is_some_and(|token| token.trim() != leaf.node.get_config().token) =>
+        {
+            Err(build_token_error())
+        }
         Command::Daemon(DaemonCommand::Start) => print_running(context),
         Command::Daemon(DaemonCommand::Run) => {
             let message = format!("a daemon is already running for this leaf (pid {})", std::process::id());
@@ -200,6 +212,14 @@ fn build_version_error(request: &Request) -> ApiError {
     );
     ApiError::new(ErrorCode::Incompatible, message)
         .with_hint("run `weir daemon stop`, then `weir daemon start`")
+}
+
+/// The daemon pushes and fetches for all of its working trees over one connection, and so with one token.
+fn build_token_error() -> ApiError {
+    let message = "WEIR_TOKEN is not the token that this leaf's daemon uses, so the command was not run";
+    ApiError::new(ErrorCode::InvalidState, message).with_hint(
+        "to switch the leaf to WEIR_TOKEN, run `weir daemon stop`, then `weir daemon start`; to keep the daemon's token, unset WEIR_TOKEN",
+    )
 }
 
 fn build_panic_error() -> ApiError {

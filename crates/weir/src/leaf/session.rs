@@ -75,7 +75,7 @@ impl<'a> Session<'a> {
             self.sink.write_manifest(&self.leaf.queries.history().read_manifest(id)?)?;
             self.sink.flush()?;
         }
-        self.leaf.push(context)
+        self.leaf.push_manifest(id, context)
     }
 
     /// Returns the hub that `option` names, or else this leaf.

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_format::{Id, Reference};
-use weir_node::{NodeError, PendingRequest};
+use weir_node::{ClientConfig, Connectivity, LEAF_CONFIG_FILE, NodeError, PendingRequest};
 use weir_sync::{NodeState, Request, Response, Scope};
 
 use super::Leaf;
@@ -20,9 +20,24 @@ const MAX_EXTENDED_WAIT: Duration = Duration::from_secs(24 * 3600);
 impl Leaf {
     /// Waits until every local write is acknowledged, and returns the hubs that hold the latest one.
     pub fn push(&self, context: &Context) -> ApiResult<Vec<String>> {
+        self.wait_for_acknowledgement(Request::WaitUntilAcknowledged, context)
+    }
+
+    /// Waits until the manifest `id`, which this command has written, is visible on two hubs, and returns them.
+    pub fn push_manifest(&self, id: Id, context: &Context) -> ApiResult<Vec<String>> {
+        match self.connectivity {
+            Connectivity::Daemon => {
+                self.wait_for_acknowledgement(Request::WaitUntilManifestAcknowledged { id }, context)
+            }
+            // No process would be left to push the other writes.
+            _ => self.push(context),
+        }
+    }
+
+    fn wait_for_acknowledgement(&self, request: Request, context: &Context) -> ApiResult<Vec<String>> {
         let progress = Progress::start(context, "Pushing batches");
         let mut backlog = Backlog::default();
-        let request = self.node.begin_request(Request::WaitUntilAcknowledged);
+        let request = self.node.begin_request(request);
         let result = self.wait_for_request(request, context.get_timeout(), context, || {
             Ok(backlog.update(self.node.get_status()?.unacknowledged_count, &progress))
         });
@@ -156,14 +171,20 @@ impl Leaf {
         }
     }
 
-    /// A daemon keeps the token that it started with, which may not be the one that the caller has set.
+    /// A daemon keeps the token that it started with, which the configuration may have replaced since.
     fn describe_refusal(&self, error: ApiError, context: &Context) -> ApiError {
-        let is_token_refused = matches!(error.code, ErrorCode::Unauthenticated | ErrorCode::Forbidden);
-        match &context.environment.token {
-            Some(token) if is_token_refused && token.trim() != self.node.get_config().token => error.with_hint(
-                "the daemon uses another token than your WEIR_TOKEN; run `weir daemon stop`, then `weir daemon start`",
-            ),
-            _ => error,
+        let config_path = self.directory.join(LEAF_CONFIG_FILE);
+        let is_replaced =
+            |config: ClientConfig| !config.token.is_empty() && config.token != self.node.get_config().token;
+        match matches!(error.code, ErrorCode::Unauthenticated | ErrorCode::Forbidden)
+            && context.environment.token.is_none()
+            && ClientConfig::load(&config_path).is_ok_and(is_replaced)
+        {
+            true => error.with_hint(format!(
+                "the daemon started with another token than that of {}; run `weir daemon stop`, then `weir daemon start`",
+                config_path.display()
+            )),
+            false => error,
         }
     }
 

@@ -1,0 +1,86 @@
+//! What `revert`, `close`, `merge` and `land` remember until their caller has seen their outcome.
+//!
+//! These commands change the meaning of their own arguments: after `revert HEAD`, `HEAD` is the revert. The process
+//! that runs one records its starting point, and the calling process deletes the record once it has the outcome. So a
+//! command that finds its own record is a retry, whichever process was killed and when.
+
+use std::fs::{self, File};
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+
+use weir_api::{ApiResult, ErrorCode};
+use weir_format::{Id, Kind};
+use weir_node::LEAF_DIRECTORY;
+
+use crate::arguments::LeafCommand;
+use crate::context::Context;
+use crate::output::PathContext;
+
+/// The record of one command line in one working tree: a symlink whose target is `START_ID:TARGET_ID`.
+pub struct RetryRecord {
+    link_path: PathBuf,
+}
+
+/// Where an attempt started.
+#[derive(Clone, Copy)]
+pub struct Attempt {
+    /// The manifest that was checked out.
+    pub start_id: Option<Id>,
+    /// What the `REV` of `revert` or `close` meant.
+    pub target_id: Option<Id>,
+}
+
+impl RetryRecord {
+    /// Returns whether `command` keeps a record.
+    pub fn is_kept_by(command: &LeafCommand) -> bool {
+        use LeafCommand::{Close, Land, Merge, Revert};
+        matches!(command, Revert(_) | Close(_) | Merge(_) | Land(_))
+    }
+
+    /// Locates the record of `command`. Global options, such as a longer `--timeout`, do not make it another command.
+    pub fn locate(command: &LeafCommand, tree_root: &Path, context: &Context) -> Self {
+        let key = Id::compute(Kind::Blob, format!("{}\0{command:?}", context.environment.author).as_bytes());
+        RetryRecord { link_path: tree_root.join(LEAF_DIRECTORY).join(format!("retry-{key:.16}")) }
+    }
+
+    /// Returns the earlier attempt whose outcome the caller has not seen, if there is one.
+    pub fn read_attempt(&self) -> Option<Attempt> {
+        let target = fs::read_link(&self.link_path).ok()?;
+        let (start_id, target_id) = target.to_str()?.split_once(':')?;
+        Some(Attempt { start_id: start_id.parse().ok(), target_id: target_id.parse().ok() })
+    }
+
+    /// Records `attempt`, then runs `operation`, which makes the command's change. If that fails for good, it has
+    /// changed nothing, and the next run starts afresh.
+    pub fn run_attempt<T>(&self, attempt: Attempt, operation: impl FnOnce() -> ApiResult<T>) -> ApiResult<T> {
+        let format_id = |id: Option<Id>| id.map(|id| id.to_string()).unwrap_or_default();
+        let target = format!("{}:{}", format_id(attempt.start_id), format_id(attempt.target_id));
+        if fs::read_link(&self.link_path).ok().as_deref() != Some(Path::new(&target)) {
+            let _ = fs::remove_file(&self.link_path);
+            symlink(target, &self.link_path).with_path(&self.link_path)?;
+        }
+        // Repeating a merge without its record is harmless, so a merge does not pay for an fsync.
+        if attempt.target_id.is_some() {
+            self.sync_directory()?;
+        }
+        // After an I/O error the change may be on disk all the same.
+        operation().inspect_err(|error| {
+            if !error.retryable && !matches!(error.code, ErrorCode::Io | ErrorCode::DiskFull) {
+                self.remove();
+            }
+        })
+    }
+
+    /// Deletes the record, so that the same command line is a new command.
+    pub fn remove(&self) {
+        if let Some(attempt) = self.read_attempt() {
+            let _ = fs::remove_file(&self.link_path);
+            let _ = attempt.target_id.map(|_| self.sync_directory());
+        }
+    }
+
+    fn sync_directory(&self) -> ApiResult<()> {
+        let directory = self.link_path.parent().expect("the record is in the metadata directory");
+        File::open(directory).and_then(|directory| directory.sync_all()).with_path(directory)
+    }
+}

@@ -1,0 +1,48 @@
+//! Cloning onto a disk that is too small.
+
+use std::path::Path;
+use std::process::Command;
+
+use crate::support::hubs::generate_bytes;
+use crate::support::{Cluster, CommandExt, Outcome, get_string};
+
+/// Runs the shell `script` in a private mount namespace, in a tmpfs of `size` at `directory`.
+fn run_on_tmpfs(directory: &Path, size: &str, script: &str, cluster: &Cluster) -> Outcome {
+    let script = format!("mount -t tmpfs -o size={size} tmpfs \"$0\" && cd \"$0\" && {script}");
+    let mut command = Command::new("env");
+    command.args(["unshare", "--map-root-user", "--mount", "sh", "-c", &script]).arg(directory);
+    command.env("WEIR", env!("CARGO_BIN_EXE_weir")).env("CONFIG", cluster.get_client_config());
+    command.env_remove("WEIR_TOKEN").run()
+}
+
+#[test]
+fn clone_that_cannot_fit_is_refused_and_leaves_nothing_and_a_scoped_one_fits() {
+    let cluster = Cluster::start(2);
+    let directory = cluster.get_root().join("tmpfs");
+    std::fs::create_dir(&directory).unwrap();
+    let probe = run_on_tmpfs(&directory, "1m", "true", &cluster);
+    if probe.exit_status != Some(0) {
+        return eprintln!("skipped, since this user cannot mount a tmpfs: {}", probe.stderr);
+    }
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.write_file("file", "content");
+    agent.commit_and_push("Start");
+    agent.write_file("large.bin", generate_bytes("large", 32 << 20));
+    agent.run_json(&["commit", "-m", "Large", "--branch", "large", "--push"]);
+
+    let run_clone = |size, options: &str| {
+        let script = format!(
+            "{{ \"$WEIR\" --json clone \"$CONFIG\" leaf {options}; status=$?; ls >&2; exit $status; }}"
+        );
+        run_on_tmpfs(&directory, size, &script, &cluster)
+    };
+    for (size, options) in [("12m", ""), ("12m", "--no-daemon"), ("30m", "")] {
+        let outcome = run_clone(size, options);
+        let error = outcome.expect_error(1, "disk_full");
+        assert!(get_string(&error, "message").contains("a full replica needs 3"), "{error}");
+        assert!(get_string(&error, "hint").contains("--depth 1 --branch main"), "{error}");
+        assert_eq!(outcome.stderr, "", "the tmpfs is empty");
+    }
+    let document = run_clone("12m", "--no-daemon --depth 1 --branch main").expect_json();
+    assert_eq!(document["changed_file_count"], 1);
+}

@@ -1,0 +1,131 @@
+//! Repeating a command that has ended with exit status 4, after it has taken effect.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::os::unix::net::{UnixListener, UnixStream};
+
+use serde_json::Value;
+
+use crate::support::{Agent, Cluster, collect_field, get_string};
+
+/// Runs a command to its end in the daemon, but loses all that follows the daemon's first frame. The caller sees
+/// what it would if the daemon were killed just before it answered.
+fn run_and_lose_outcome(agent: &Agent, arguments: &[&str]) {
+    const FRAME_HEADER_BYTES: usize = 5;
+    let [socket_path, moved_path] =
+        [".weir/daemon.sock", ".weir/moved.sock"].map(|path| agent.directory.join(path));
+    fs::rename(&socket_path, &moved_path).unwrap();
+    let listener = UnixListener::bind(&socket_path).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let (mut client, mut daemon) =
+                (listener.accept().unwrap().0, UnixStream::connect(&moved_path).unwrap());
+            let mut request = [0; 4096];
+            let length = client.read(&mut request).unwrap();
+            daemon.write_all(&request[..length]).unwrap();
+            let mut replies = Vec::new();
+            daemon.read_to_end(&mut replies).unwrap();
+            client.write_all(&replies[..FRAME_HEADER_BYTES]).unwrap();
+        });
+        agent.try_json(arguments).expect_error(4, "unavailable");
+    });
+    fs::rename(&moved_path, &socket_path).unwrap();
+}
+
+/// Loses a command's outcome twice and kills the daemon. Asserts that the next run succeeds and commits nothing more.
+fn retry_lost_command(agent: &Agent, arguments: &[&str]) -> Value {
+    let count_manifests = || agent.run_json(&["status"])["visible_count"].as_u64().unwrap();
+    let expected_count = count_manifests() + 1;
+    run_and_lose_outcome(agent, arguments);
+    run_and_lose_outcome(agent, arguments);
+    agent.kill_daemon();
+    let document = agent.run_json(arguments);
+    assert_eq!(count_manifests(), expected_count, "{arguments:?}");
+    agent.run_json(&["daemon", "start"]);
+    document
+}
+
+fn commit_file(agent: &Agent, path: &str, content: &str) -> String {
+    agent.write_file(path, content);
+    agent.commit_and_push(&format!("Write {content}"))
+}
+
+#[test]
+fn retried_revert_returns_its_commit_and_a_later_one_undoes_it() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    commit_file(&agent, "file", "good");
+    for arguments in [&["revert", "HEAD"][..], &["revert", "main"], &["revert", "HEAD", "-m", "Undo"]] {
+        commit_file(&agent, "file", "bad");
+        let document = retry_lost_command(&agent, arguments);
+        assert_eq!(document["id"], agent.run_json(&["status"])["id"]);
+        assert_eq!((agent.read_file("file").as_str(), &document["changed_file_count"]), ("good", &1.into()));
+        for expected_content in ["bad", "good"] {
+            agent.run_json(arguments);
+            assert_eq!(agent.read_file("file"), expected_content);
+        }
+    }
+    let id = commit_file(&agent, "file", "bad");
+    retry_lost_command(&agent, &["revert", &id]);
+    agent.try_json(&["revert", &id]).expect_error(1, "nothing_to_commit");
+
+    // A revert that is never retried has no effect on one after the next commit.
+    run_and_lose_outcome(&agent, &["revert", "HEAD"]);
+    commit_file(&agent, "other", "new");
+    agent.run_json(&["revert", "HEAD"]);
+    assert!(!agent.directory.join("other").exists());
+}
+
+#[test]
+fn retried_close_leaves_a_newer_head_open() {
+    let cluster = Cluster::start(2);
+    let [alice, bob] = ["alice", "bob"].map(|name| cluster.clone_agent(name, &[]));
+    let root_id = commit_file(&alice, "file", "root");
+    bob.run_json(&["checkout", &root_id, "--new-branch", "topic"]);
+    alice.run_json(&["wait", &commit_file(&bob, "file", "first")]);
+    run_and_lose_outcome(&alice, &["close", "topic", "--push"]);
+    let newer_id = commit_file(&bob, "file", "second");
+    alice.run_json(&["wait", &newer_id]);
+    let list_open_heads =
+        || collect_field(&alice.run_json(&["leaves", "--open", "--branch", "topic"])["leaves"], "id");
+    alice.run_json(&["close", "topic", "--push"]);
+    assert_eq!(list_open_heads(), [newer_id]);
+    alice.run_json(&["close", "topic", "--push"]);
+    assert_eq!(list_open_heads(), [""; 0]);
+}
+
+#[test]
+fn retried_merge_and_land_commit_once() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    commit_file(&agent, "file", "root");
+    let commands = [
+        &["land"][..],
+        &["land", "-m", "Land"],
+        &["merge", "main", "--push"],
+        &["merge", "main", "-m", "Merge"],
+    ];
+    for (index, arguments) in commands.into_iter().enumerate() {
+        let start_id = get_string(&agent.run_json(&["checkout", "main"]), "id");
+        commit_file(&agent, "ours", &index.to_string());
+        agent.run_json(&["checkout", &start_id, "--new-branch", &format!("topic-{index}")]);
+        commit_file(&agent, "theirs", &index.to_string());
+        assert_eq!(retry_lost_command(&agent, arguments)["id"], agent.run_json(&["status"])["id"]);
+    }
+}
+
+#[test]
+fn retry_reports_the_conflicts_that_the_first_attempt_left() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    let root_id = commit_file(&agent, "file", "root");
+    let main_id = commit_file(&agent, "file", "main");
+    agent.run_json(&["checkout", &root_id, "--new-branch", "topic"]);
+    commit_file(&agent, "file", "topic");
+    for arguments in [&["land"][..], &["merge", "main"], &["revert", &main_id]] {
+        run_and_lose_outcome(&agent, arguments);
+        let error = agent.try_json(arguments).expect_error(3, "merge_conflict");
+        assert_eq!(collect_field(&error["conflicts"], "path"), ["file"]);
+        agent.run_json(&["merge", "--abort"]);
+    }
+}
