@@ -36,6 +36,11 @@ impl Simulation<'_> {
             return Ok(());
         }
         self.nodes[node_index].has_power = true;
+        let faults = &mut self.nodes[node_index].disk_faults;
+        if faults.is_full {
+            // Recovery has no space for a summary that it lacks, so the log may be the only copy of a frame.
+            faults.flipped_extensions.insert("summary".to_owned());
+        }
         self.network.retry_stalled(&mut self.scheduler);
         let result = self.run_with_disk_errors(node_index, |simulation| simulation.open_machine(node_index));
         if self.stop_if_crashed(node_index) {
@@ -273,8 +278,8 @@ impl Simulation<'_> {
             Action::Reply { request_id, result } => self.handle_reply(node_index, request_id, result)?,
             Action::Visible(ids) => self.check_announced(node_index, &ids)?,
             Action::RecordPosition(bytes) => {
-                let position = self.get_process(node_index).machine.store().get_status().durable_position;
-                self.nodes[node_index].recorded_position = Some((bytes, position));
+                let vector = self.get_process(node_index).machine.store().get_vector();
+                self.nodes[node_index].recorded_position = Some((bytes, vector));
             }
             Action::HubsChanged(_) | Action::Log { .. } => {}
             Action::Stop { reason } => self.handle_store_failure(node_index, &reason)?,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_format::{Id, Reference};
+use weir_format::{Id, Reference, VersionVector};
 use weir_store::disk::MemoryDisk;
 use weir_store::{Presence, Store, StoreOptions, StoreWriter};
 use weir_sync::{HubAddress, Input, NodeState, Scope, StateMachine, Time};
@@ -63,10 +63,10 @@ pub struct Node {
     pub configured_hubs: Vec<HubAddress>,
     pub disk: MemoryDisk,
     pub disk_faults: DiskFaults,
-    /// A copy of the disk from an earlier time, with its durable position.
-    pub old_disk: Option<(MemoryDisk, u64)>,
-    /// The file outside the data directory (I9), with the durable position at which it was written.
-    pub recorded_position: Option<(Bytes, u64)>,
+    /// A copy of the disk from an earlier time, with its version vector.
+    pub old_disk: Option<(MemoryDisk, VersionVector)>,
+    /// The file outside the data directory (I9), with the version vector at which it was written.
+    pub recorded_position: Option<(Bytes, VersionVector)>,
     pub process: Option<Process>,
     pub process_number: u64,
     pub has_power: bool,

@@ -62,6 +62,10 @@ impl Simulation<'_> {
             return Ok(());
         }
         let node = &self.nodes[node_index];
+        if node.disk_faults.has_lost_frame {
+            // Such a hub may have to catch up from its peers after a restart. P3 checks it then.
+            return Ok(());
+        }
         let store = node.recover_synced_store()?;
         for &id in ids {
             let is_visible = accept_read(node, store.is_visible(id))?;

@@ -35,6 +35,8 @@ impl Simulation<'_> {
             if node.is_degraded
                 && node.get_state() == Some(NodeState::Serving)
                 && self.model.list_artifacts().iter().all(is_repaired)
+                // The store does not replace a lost batch that its index still lists.
+                && store.get_vector().iter().all(|(origin, last)| (1..=last).all(|sequence| store.read_batch(origin, sequence).is_ok()))
             {
                 (node.is_degraded, node.repair_time) = (false, Some(self.scheduler.now));
             }
@@ -137,9 +139,10 @@ impl Simulation<'_> {
         let (disk, is_evident) = match (kind, &node.old_disk) {
             _ if node.is_hub() && !self.can_lose_data(node_index) => return false,
             (FaultKind::EmptyDisk, _) => (MemoryDisk::new(self.scheduler.random.random()), true),
-            (_, Some((disk, position))) => {
-                let recorded_position = node.recorded_position.as_ref().map_or(0, |recorded| recorded.1);
-                (disk.snapshot(self.scheduler.random.random()), *position < recorded_position)
+            (_, Some((disk, vector))) => {
+                let is_evident =
+                    node.recorded_position.as_ref().is_some_and(|recorded| !vector.includes(&recorded.1));
+                (disk.snapshot(self.scheduler.random.random()), is_evident)
             }
             _ => return false,
         };

@@ -137,9 +137,9 @@ impl Simulation<'_> {
             FaultEvent::ChangeMembership => self.begin_membership_change(),
             FaultEvent::SaveOldDisk(node_index) => {
                 let node = &mut self.nodes[node_index];
-                if node.get_store().is_some() && !node.is_degraded {
-                    let position = node.recover_synced_store()?.get_status().durable_position;
-                    node.old_disk = Some((node.disk.snapshot(self.scheduler.random.random()), position));
+                if node.get_store().is_some() && !node.is_degraded && !node.disk_faults.has_lost_frame {
+                    let vector = node.recover_synced_store()?.get_vector();
+                    node.old_disk = Some((node.disk.snapshot(self.scheduler.random.random()), vector));
                 }
             }
             FaultEvent::Inject { kind, attempt_count } => {
@@ -272,8 +272,10 @@ impl Simulation<'_> {
         }
         // A hub that has lost data, or has never synchronized, rightly waits for a dead one.
         let hubs = self.select_nodes(Node::is_hub);
-        let is_sound =
-            |&index: &NodeIndex| !self.nodes[index].is_degraded && self.nodes[index].has_ever_answered;
+        let is_sound = |&index: &NodeIndex| {
+            let node = &self.nodes[index];
+            node.has_ever_answered && !node.is_degraded && !node.disk_faults.has_lost_frame
+        };
         if self.scenario.has_dead_hub && hubs.iter().all(is_sound) {
             self.statistics.count("faults: hubs dead for good");
             let node_index = choose(&mut self.scheduler.random, &hubs);
