@@ -82,6 +82,12 @@ answers, since a manifest may have closed after the checkpoint, and 1,000 full m
 holds each scan's position, its watched references and the pending notifications, and a restart loads no manifest.
 Entries are shared with the snapshot and copied on write, so taking one copies a pointer for each.
 
+That put a cost in proportion to the deferred set back into each arrival, by another route: a checkpoint came every 256,000
+index entries and wrote the whole set. On a busy machine, a hub with 2,000,000 deferred manifests took 48 and 57% of the blobs a
+second that it took with none. The interval is now at least half the deferred count, which makes the amortized cost constant,
+and the ratio is 62 to 76% on an idle machine. The two were not measured alternately, so the gain is approximate. Writing only
+the changes would remove the rest, at the price of a second log.
+
 ## Missing reports
 
 A report follows deferred parents and baselines down to what is absent. The first version memoized each manifest's

@@ -54,3 +54,20 @@ turn the comparison off, and the check requires equal vectors.
 failures were the simulator's own: its operator did not update the configuration files after a membership change, as
 the real command does, so a hub with an empty disk knew only removed peers. And it removed a hub while another lacked
 data, which gives up the second copy. It no longer does either.
+
+## Changes to the simulator after a failure
+
+We then added a fault beyond the design's tolerance, which destroys a frame in both the log and the summary. The next 100,000
+seeds had 18 failures. We changed the simulator for all of them and the product for none, so here is each reason.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 11 | A hub's index still listed the lost batch, and the only other hub then lost its disk or a frame. The recovering hub waited forever | Both copies of that batch were gone, against the rule of one loss at a time. A hub now counts as repaired only when it can read every batch |
+| 4 | A hub met its lost frame again at a restart, waited for every peer as I9 says, and one peer was dead for good | No hub dies for good after such a loss |
+| 1 | The check of the synced bytes expected a hub with a lost frame and a damaged index to show everything without its peers | That check skips such a hub. P3 still checks it |
+| 1 | The simulator judged a rollback evident by log position, where the product compares vectors | It compares vectors |
+| 1 | A leaf recovered on a full disk, had no space for a summary, and then had a bit flipped in the only copy of that frame | No flips in the log of such a node |
+
+The first row is still a weakness of the product: nothing replaces a lost batch that the index lists, so its second copy
+is not restored. The scrub could discard the index, but a false positive would then take a hub down for a whole rebuild, and
+a lost last frame would look like a torn write afterwards. Requesting the one batch from a peer is the right fix, and is not built.
