@@ -142,8 +142,8 @@ pub enum Event {
     NotShown { node: String, id: Id },
     /// A client is about to push manifest `id` without these references.
     Withheld { id: Id, missing: BTreeSet<Missing> },
-    /// A client is about to send a withheld artifact.
-    Supplying { id: Id },
+    /// A client is about to send a withheld artifact. A withheld parent is sent with a new `blob` of its own.
+    Supplying { id: Id, blob: Option<Missing> },
     /// The hubs acknowledged a withheld artifact.
     Supplied { id: Id, hubs: Vec<String> },
     /// What a hub reported as missing for manifest `id`: empty if visible, `None` if unknown.

@@ -5,17 +5,19 @@ use std::collections::HashMap;
 
 use super::Report;
 use super::history::History;
-use crate::record::{Event, Id, Time};
+use crate::record::{Event, Id, Missing, Time};
 
 pub fn check_deferral(history: &History, report: &mut Report) {
     report.add_count("incomplete_manifests", history.withheld.len());
     // One client sends and queries a chain, so its records are in program order.
     let mut holders: HashMap<Id, (Time, &Vec<String>)> = HashMap::new();
+    let mut parent_blobs = HashMap::new();
     for record in &history.records {
         match &record.event {
             Event::Acknowledged { id, hubs, .. } | Event::Supplied { id, hubs } if hubs.len() == 2 => {
                 holders.insert(*id, (record.end, hubs));
             }
+            Event::Supplying { id, blob: Some(blob) } => drop(parent_blobs.insert(id, blob)),
             Event::MissingList { node, id, missing } => {
                 report.add_count("missing_lists", 1);
                 let holds = |id| {
@@ -35,7 +37,13 @@ pub fn check_deferral(history: &History, report: &mut Report) {
                 }
                 report.add_count("exact_missing_lists", 1);
                 let withheld = history.withheld.get(id).into_iter().flatten();
-                let possible = withheld.filter(|reference| !holds(&reference.id)).cloned().collect();
+                let unconfirmed = withheld.filter(|reference| !holds(&reference.id));
+                // A hub that has fetched a supplied parent by id lacks the parent's blob instead.
+                let get_possible = |reference: &Missing| match parent_blobs.get(&reference.id) {
+                    Some(&blob) if !missing.contains(reference) => blob.clone(),
+                    _ => reference.clone(),
+                };
+                let possible = unconfirmed.map(get_possible).collect();
                 if !unsent.is_subset(missing) || !missing.is_subset(&possible) {
                     let description = format!("{description}; expected from {unsent:?} to {possible:?}");
                     report.add_violation("P4.wrong_missing_list", description);

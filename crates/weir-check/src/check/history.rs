@@ -63,7 +63,7 @@ impl History {
                     }
                 }
                 Event::Withheld { id, missing } => drop(withheld.insert(*id, missing.clone())),
-                Event::Supplying { id } => drop(supply_starts.insert(*id, record.start)),
+                Event::Supplying { id, .. } => drop(supply_starts.insert(*id, record.start)),
                 Event::Fault { kind: Fault::EmptyDisk | Fault::OldDisk, node: Some(node) } => {
                     nodes.entry(node.clone()).or_default().disk_losses.push(record.end);
                 }

@@ -192,6 +192,23 @@ fn p4_requires_exact_missing_lists() {
 }
 
 #[test]
+fn p4_allows_a_sent_parent_or_its_blob_until_the_hub_confirms_them() {
+    // BLOB stands for the withheld parent, and OTHER for the blob that is sent with it.
+    let is_accepted = |missing: &[Id], query_time| {
+        let hubs = vec!["hub-1".into(), "hub-2".into()];
+        let report = check_with([
+            (50, Event::Supplying { id: BLOB, blob: build_missing(&[OTHER]).pop_first() }),
+            (70, Event::Supplied { id: BLOB, hubs }),
+            (query_time, build_missing_list(Some(missing))),
+        ]);
+        !report.violations.contains_key("P4.wrong_missing_list")
+    };
+    assert_eq!([45, 60, 80].map(|time| is_accepted(&[BLOB], time)), [true, true, false]);
+    assert_eq!([45, 60, 80].map(|time| is_accepted(&[OTHER], time)), [false, true, false]);
+    assert_eq!([45, 60, 80].map(|time| is_accepted(&[BLOB, OTHER], time)), [false; 3]);
+}
+
+#[test]
 fn p5_requires_every_manifest_within_the_limit() {
     let deadline = QUIET_TIME + CONVERGENCE_LIMIT;
     assert_violations(build_third_commit([50, 50, deadline]), &[]);

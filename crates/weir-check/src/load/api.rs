@@ -139,7 +139,10 @@ impl<'a> Writer<'a> {
             parent = self.compute_id(&manifest)?;
             let id = Id::parse(&parent).ok()?;
             missing.insert(Missing { id, kind: "manifest".to_owned(), path: None });
-            supplies.push((id, json!({"manifests": [manifest]})));
+            let entry = &manifest["entries"][0];
+            let blob_id = Id::from_bytes(blake3::hash(entry["text"].as_str()?.as_bytes()).as_bytes());
+            let blob = Missing { id: blob_id, kind: "blob".to_owned(), path: get_field(entry, "path").ok() };
+            supplies.push((id, Some(blob), json!({"manifests": [manifest]})));
         }
         let mut chain = Vec::new();
         for link_index in 0..self.random.random_range(1..=3) {
@@ -149,7 +152,7 @@ impl<'a> Writer<'a> {
             let entry = json!({"path": path, "mode": "file", "id": hash.to_hex().as_str()});
             manifest["entries"].as_array_mut()?.push(entry);
             let id = Id::from_bytes(hash.as_bytes());
-            supplies.push((id, json!({"blobs": [{"text": text}]})));
+            supplies.push((id, None, json!({"blobs": [{"text": text}]})));
             missing.insert(Missing { id, kind: "blob".to_owned(), path: Some(path.clone()) });
             tree.set_file(path, text);
             self.record_intent(&manifest, &tree);
@@ -168,9 +171,9 @@ impl<'a> Writer<'a> {
         supplies.shuffle(&mut self.random);
         supplies.truncate(supplies.len() - usize::from(stays_incomplete));
         self.query_missing(&parent, tip, &hubs);
-        for (id, body) in supplies {
+        for (id, blob, body) in supplies {
             self.session.sleep_until(recorder.get_time() + 500).then_some(())?;
-            recorder.record_event(Event::Supplying { id });
+            recorder.record_event(Event::Supplying { id, blob });
             self.post_with_retries("/v1/push", &body, |start, response| {
                 recorder.record_since(
                     start,
