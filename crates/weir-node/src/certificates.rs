@@ -15,6 +15,9 @@ use crate::config::parse_address;
 use crate::error::NodeError;
 use weir_sync::HubAddress;
 
+/// rcgen's default is P-384, for which ring has no assembly (journal/small-push-throughput.md).
+const KEY_ALGORITHM: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
+
 pub(crate) const HUB_IDENTITY_SUFFIX: &str = ".hub.weir.internal";
 
 /// A certificate and its private key, both as PEM text.
@@ -27,7 +30,7 @@ pub struct CertifiedKey {
 /// Generates a self-signed certificate authority whose subject names `repository`.
 pub fn generate_authority(repository: &str) -> Result<CertifiedKey, NodeError> {
     let generate = || -> Result<CertifiedKey, rcgen::Error> {
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(KEY_ALGORITHM)?;
         let mut parameters = CertificateParams::default();
         parameters.distinguished_name = build_subject(&format!("weir cluster {repository:.16}"));
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
@@ -47,7 +50,7 @@ pub fn issue_hub_certificate(authority: &CertifiedKey, hub: &HubAddress) -> Resu
     let issue = || -> Result<CertifiedKey, rcgen::Error> {
         let issuer =
             Issuer::from_ca_cert_pem(&authority.certificate, KeyPair::from_pem(&authority.private_key)?)?;
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(KEY_ALGORITHM)?;
         let mut parameters = CertificateParams::new([
             format_hub_identity(&hub.name),
             parse_address(&hub.address).map_or("", |(host, _)| host).to_owned(),
