@@ -9,7 +9,7 @@ pub struct StoreOptions {
     pub max_prewritten_bytes: u32,
     /// The size at which a segment ends although no pre-written one is ready.
     pub max_segment_bytes: u32,
-    /// Recent batches kept in memory, so that forwarding them reads no file.
+    /// Recent batches kept in memory, so that forwarding them reads no file. Also the largest frame buffer that is kept.
     pub batch_cache_bytes: usize,
     /// The decompressed blobs at which popular delta chains start.
     pub base_cache_bytes: usize,

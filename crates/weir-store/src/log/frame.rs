@@ -130,7 +130,8 @@ impl Frame {
     /// Encodes `entries` as the frame at `start`. Also returns `bytes`, filled with the frame for the log file.
     pub(super) fn build(start: LogCursor, entries: &[Entry<Bytes>], mut bytes: Vec<u8>) -> (Self, Vec<u8>) {
         bytes.clear();
-        bytes.reserve(HEADER_BYTES + entries.iter().map(Entry::estimate_size).sum::<usize>());
+        // Doubling would take a buffer past the size up to which it is kept.
+        bytes.reserve_exact(HEADER_BYTES + entries.iter().map(Entry::estimate_size).sum::<usize>());
         bytes.resize(HEADER_BYTES, 0);
         entries.iter().for_each(|entry| entry.write_to(&mut bytes));
         let bytes = Bytes::from(bytes);

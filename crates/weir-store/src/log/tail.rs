@@ -79,7 +79,7 @@ impl Tail {
             max_segment_bytes: options.max_segment_bytes,
             buffer: Arc::new(FrameBuffer {
                 bytes: Mutex::default(),
-                max_bytes: options.batch_cache_bytes / 4,
+                max_bytes: options.batch_cache_bytes,
             }),
         })
     }
