@@ -45,4 +45,4 @@ pub use types::{
 };
 pub use verified::VerifiedRecords;
 pub use verify_log::{VerifyReport, verify_log};
-pub use writer::{BackgroundJob, JobResult, StoreWriter};
+pub use writer::{BackgroundJob, DurableFrame, JobResult, StoreWriter};

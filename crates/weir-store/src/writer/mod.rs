@@ -21,7 +21,7 @@ use weir_format::{
 
 pub use self::jobs::{BackgroundJob, JobResult};
 use self::maintenance::Maintenance;
-use crate::log::{Entry, Tail};
+use crate::log::{BatchSummary, Entry, Frame, Tail};
 use crate::{
     Arrival, FlushJob, FlushResult, LogPosition, Presence, Published, ScopeRecord, Store, StoreError,
     VerifiedRecords,
@@ -38,7 +38,7 @@ pub struct StoreWriter {
     store: Store,
     tail: Tail,
     maintenance: Maintenance,
-    /// The entries that are not published, in log order.
+    /// The entries that are not durable, in log order.
     staged: VecDeque<StagedEntry>,
     staged_bytes: usize,
     /// The last sequence number of each stream, and the last log position, with the staged entries.
@@ -54,6 +54,15 @@ struct StagedEntry {
     entry: Entry<Bytes>,
     record_count: usize,
     /// The decoded artifacts of a batch, so that publishing parses nothing.
+    artifacts: Vec<Artifact>,
+}
+
+/// A frame that is on disk, and whose records readers still see as staged.
+#[derive(Debug)]
+#[must_use = "pass it to `StoreWriter::publish_frame`"]
+pub struct DurableFrame {
+    frame: Frame,
+    entries: Vec<Entry<BatchSummary>>,
     artifacts: Vec<Artifact>,
 }
 
@@ -138,6 +147,13 @@ impl StoreWriter {
     /// Publishes a flush. After [`StoreError::DiskFull`] the entries stay staged: call `begin_flush` again after
     /// a delay. After [`StoreError::Failed`], reopen the store.
     pub fn finish_flush(&mut self, result: FlushResult) -> Result<Published, StoreError> {
+        let frame = self.complete_flush(result)?;
+        self.publish_frame(frame)
+    }
+
+    /// The first half of [`StoreWriter::finish_flush`], after which the next flush may begin. The frame must be
+    /// published before that one is completed.
+    pub fn complete_flush(&mut self, result: FlushResult) -> Result<DurableFrame, StoreError> {
         assert!(std::mem::take(&mut self.is_flushing), "finish_flush was called without begin_flush");
         self.store.check_failure()?;
         self.store
@@ -156,6 +172,15 @@ impl StoreWriter {
             self.staged_bytes -= staged.entry.estimate_size();
             artifacts.extend(staged.artifacts);
         }
+        Ok(DurableFrame { frame, entries, artifacts })
+    }
+
+    /// The second half of [`StoreWriter::finish_flush`]: indexes the frame and runs the gate.
+    pub fn publish_frame(&mut self, frame: DurableFrame) -> Result<Published, StoreError> {
+        self.store.check_failure()?;
+        let DurableFrame { frame, entries, artifacts } = frame;
+        let published_position = self.store.shared.state.read().ledger.cursor.position;
+        assert_eq!(frame.header.start.position, published_position, "frames are published in log order");
         let published = publish::publish_frame(&self.store, &frame, &entries, artifacts)?;
         self.unstage_records(entries.iter().flat_map(Entry::get_records).map(|record| record.reference));
         self.store.shared.batch_cache.write().evict(published.durable_position);

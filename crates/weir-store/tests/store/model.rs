@@ -12,7 +12,7 @@ fn run_interleaving(seed: u64) {
     let workload = Workload::generate(seed, 80);
     let (disk, mut random) = (MemoryDisk::new(seed), ChaCha8Rng::seed_from_u64(seed));
     let mut writer = open(&disk);
-    let (mut flush_job, mut flush_result) = (None, None);
+    let (mut flush_job, mut flush_result, mut durable_frame) = (None, None, None);
     let (mut jobs, mut job_results) = (Vec::new(), Vec::new());
     let mut visible = BTreeSet::new();
     let mut durable_sequence = 0;
@@ -23,8 +23,12 @@ fn run_interleaving(seed: u64) {
                     append(&mut writer, ORIGIN, records).unwrap();
                 }
             }
+            // The next flush may begin and run before a frame is published.
+            20..65 if durable_frame.is_some() && (flush_result.is_some() || random.random_bool(0.4)) => {
+                visible.extend(writer.publish_frame(durable_frame.take().unwrap()).unwrap().visible);
+            }
             20..65 => match (flush_result.take(), flush_job.take()) {
-                (Some(result), _) => visible.extend(writer.finish_flush(result).unwrap().visible),
+                (Some(result), _) => durable_frame = Some(writer.complete_flush(result).unwrap()),
                 (None, Some(job)) => flush_result = Some(weir_store::FlushJob::run(job)),
                 (None, None) => flush_job = writer.begin_flush(),
             },
@@ -43,6 +47,7 @@ fn run_interleaving(seed: u64) {
             97..99 if !writer.has_promotion_work() => workload.check_visible_index(writer.store()),
             99 => {
                 (flush_job, flush_result, jobs, job_results) = (None, None, Vec::new(), Vec::new());
+                durable_frame = None;
                 if random.random() {
                     disk.crash()
                 } else {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use weir_format::{Batch, Lane, Origin, VersionVector};
 use weir_store::gate::Arrival;
-use weir_store::{FlushResult, JobResult, LogPosition, Published, StoreError, StoreWriter, VerifiedRecords};
+use weir_store::{DurableFrame, FlushResult, JobResult, LogPosition, Published, StoreError, StoreWriter, VerifiedRecords};
 
 use super::{Event, Replica};
 use crate::job::Output;
@@ -25,6 +25,10 @@ pub(crate) struct Storage {
     /// The bulk bytes that wait for the next flush.
     staged_bulk_bytes: usize,
     last_flush_time: Option<Time>,
+    /// A frame that is published one poll late, so that the disk writes the next one meanwhile.
+    unpublished_frame: Option<DurableFrame>,
+    /// Whether the poll that starts the next flush is over.
+    is_publication_due: bool,
     /// When to flush again, while the disk is full.
     disk_full_retry_time: Option<Time>,
     failure: Option<String>,
@@ -47,6 +51,8 @@ impl Storage {
             durable_position: 0,
             staged_bulk_bytes: 0,
             last_flush_time: None,
+            unpublished_frame: None,
+            is_publication_due: false,
             disk_full_retry_time: None,
             failure: None,
             may_have_jobs: true,
@@ -200,19 +206,25 @@ impl Replica {
                 self.push_action(Action::RunJob(Job::new(false, move || Output::Maintained(job.run()))));
             }
         }
-        if !self.storage.is_gate_idle() {
+        self.storage.is_publication_due = self.storage.unpublished_frame.is_some();
+        if self.storage.is_publication_due || !self.storage.is_gate_idle() {
             self.wake_at(self.now);
         }
     }
 
     pub(super) fn finish_flush(&mut self, result: FlushResult) {
+        self.publish_frame();
         self.storage.may_have_jobs = true;
-        match self.storage.writer.finish_flush(result) {
-            Ok(published) => {
+        match self.storage.writer.complete_flush(result) {
+            Ok(frame) => {
                 if self.storage.disk_full_retry_time.take().is_some() {
                     self.log_info("the disk has space again".to_owned());
                 }
-                self.publish(published);
+                self.storage.unpublished_frame = Some(frame);
+                // Only a hub flushes back to back.
+                if self.origins.is_none() || self.storage.get_staged_bytes() == 0 {
+                    self.publish_frame();
+                }
             }
             Err(StoreError::DiskFull) => {
                 let retry_time = self.now + self.tuning.failover_timeout;
@@ -236,8 +248,21 @@ impl Replica {
         }
     }
 
-    /// Runs one bounded step of a large promotion.
+    fn publish_frame(&mut self) {
+        self.storage.is_publication_due = false;
+        let Some(frame) = self.storage.unpublished_frame.take() else { return };
+        self.storage.may_have_jobs = true;
+        match self.storage.writer.publish_frame(frame) {
+            Ok(published) => self.publish(published),
+            Err(error) => self.stop_if_failed(&error),
+        }
+    }
+
+    /// Publishes the frame that is due, and runs one bounded step of a large promotion.
     pub(super) fn run_promotion(&mut self) {
+        if self.storage.is_publication_due {
+            self.publish_frame();
+        }
         if self.storage.failure.is_none() && !self.storage.is_gate_idle() {
             self.storage.may_have_jobs = true;
             match self.storage.writer.promote() {
