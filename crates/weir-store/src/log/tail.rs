@@ -77,10 +77,7 @@ impl Tail {
             flush_count: 0,
             max_prewritten_bytes: options.max_prewritten_bytes,
             max_segment_bytes: options.max_segment_bytes,
-            buffer: Arc::new(FrameBuffer {
-                bytes: Mutex::default(),
-                max_bytes: options.batch_cache_bytes,
-            }),
+            buffer: Arc::new(FrameBuffer { bytes: Mutex::default(), max_bytes: options.batch_cache_bytes }),
         })
     }
 

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use weir_format::{Batch, Lane, Origin, VersionVector};
 use weir_store::gate::Arrival;
-use weir_store::{DurableFrame, FlushResult, JobResult, LogPosition, Published, StoreError, StoreWriter, VerifiedRecords};
+use weir_store::{
+    DurableFrame, FlushResult, JobResult, LogPosition, Published, StoreError, StoreWriter, VerifiedRecords,
+};
 
 use super::{Event, Replica};
 use crate::job::Output;
