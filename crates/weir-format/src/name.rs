@@ -49,6 +49,16 @@ pub fn validate_branch(branch: &str) -> Result<(), FormatError> {
     Err(FormatError::InvalidBranch { branch: branch.to_owned(), reason })
 }
 
+/// Checks that Linux can create a symlink at `path` that points to `target`.
+pub fn validate_symlink_target(path: &[u8], target: &[u8]) -> Result<(), FormatError> {
+    FormatError::check_limit("symlink target length", target.len() as u64, MAX_PATH_BYTES)?;
+    if target.is_empty() || target.contains(&0) {
+        let reason = "it is a symlink whose target is empty or contains a NUL byte";
+        return Err(FormatError::InvalidPath { path: escape_path(path).into_owned(), reason });
+    }
+    Ok(())
+}
+
 /// Returns the text form of `path`, for JSON. UTF-8 is unchanged unless it starts with `"`. Any other path is put in
 /// double quotes, with `\xNN` for bytes that are not UTF-8 and `\\` for a backslash.
 pub fn escape_path(path: &[u8]) -> Cow<'_, str> {

@@ -74,9 +74,9 @@ impl Environment {
     /// Captures this process's environment, and applies `-C`.
     pub fn capture(global: &GlobalOptions) -> ApiResult<Self> {
         let directory = global.working_directory.as_deref().unwrap_or(Path::new("."));
-        let working_directory = directory.canonicalize().map_err(|error| {
+        let working_directory = directory.join(".").canonicalize().map_err(|error| {
             ApiError::new(ErrorCode::NotFound, format!("cannot enter directory {directory:?}: {error}"))
-                .with_hint("pass an existing directory to `-C`")
+                .with_hint("change to an existing directory, or pass one to `-C`")
         })?;
         let read_variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
         Ok(Environment {

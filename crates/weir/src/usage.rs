@@ -14,7 +14,8 @@ pub fn report_usage(error: &clap::Error, command_line: &[OsString]) -> u8 {
     let format = ErrorFormat::from_command_line(command_line);
     let subcommand =
         error.get(ContextKind::InvalidSubcommand).filter(|_| error.kind() == ErrorKind::InvalidSubcommand);
-    let git_hint = subcommand.and_then(|name| find_git_hint(&name.to_string()));
+    let argument = error.get(ContextKind::InvalidArg).filter(|_| error.kind() == ErrorKind::UnknownArgument);
+    let git_hint = subcommand.or(argument).and_then(|word| find_git_hint(&word.to_string()));
     if !error.use_stderr() || (format == ErrorFormat::Text && git_hint.is_none()) {
         let _ = error.print();
         return if error.use_stderr() { ErrorCode::Usage.get_exit_status() } else { 0 };
@@ -28,9 +29,9 @@ pub fn report_usage(error: &clap::Error, command_line: &[OsString]) -> u8 {
     report_error(&ApiError::new(ErrorCode::Usage, message).with_hint(hint), format, &ProcessConsole)
 }
 
-/// Agents type git's commands out of habit. The parser would suggest by spelling, such as `land` for `add`.
-fn find_git_hint(git_command: &str) -> Option<&'static str> {
-    Some(match git_command {
+/// Agents type git's commands and options out of habit. The parser would suggest by spelling, such as `land` for `add`.
+fn find_git_hint(git_word: &str) -> Option<&'static str> {
+    Some(match git_word {
         "add" | "rm" | "mv" => {
             "there is no staging area: change the files, then run `weir commit -m MESSAGE`"
         }
@@ -44,6 +45,11 @@ fn find_git_hint(git_command: &str) -> Option<&'static str> {
         "show" => "run `weir log REV --limit 1`, `weir diff REV REV` or `weir cat REV PATH`",
         "stash" => "run `weir commit -m MESSAGE --branch NAME`, or `weir worktree add DIR`",
         "init" => "run `weir cluster up --directory DIR`, then `weir clone DIR/client.toml TREE`",
+        "-a" | "--cached" | "--staged" => {
+            "there is no staging area: `weir commit -m MESSAGE` takes every change"
+        }
+        "--amend" => "history is never rewritten: commit again, or run `weir revert HEAD`",
+        "origin" | "--set-upstream" => "there are no remotes: `weir push` and `weir pull` sync every branch",
         _ => return None,
     })
 }

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::http::{HeaderValue, Method, Uri, header};
-use axum::middleware::{from_fn_with_state, map_response};
+use axum::middleware::{from_fn_with_state, map_request, map_response};
 use axum::response::Response;
 use axum::routing::{get, post};
 use hyper::server::conn::http1;
@@ -69,6 +69,7 @@ fn create_router(context: Context) -> Router {
         .route("/v1/leaves", get(reads::list_leaves))
         .route("/v1/deferred", get(reads::list_deferred))
         .route("/v1/events", get(events::stream_events))
+        .route_layer(map_request(request::require_plain_body))
         .route_layer(from_fn_with_state(context.clone(), access::require_caught_up));
     let token_routes = repository_routes
         .route("/v1/status", get(monitoring::get_status))

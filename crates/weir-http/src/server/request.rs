@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
-use axum::extract::FromRequestParts;
+use axum::extract::{FromRequestParts, Request};
+use axum::http::header;
 use axum::http::request::Parts;
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
 use tokio::sync::OwnedSemaphorePermit;
 use weir_api::{ApiError, ApiResult, ErrorCode};
-use weir_format::{FormatError, Id};
+use weir_format::{FormatError, Id, normalize_encoding};
 
 use super::context::Context;
 use super::response::HttpError;
@@ -44,8 +45,26 @@ impl<S: Sync> FromRequestParts<S> for PathId {
     type Rejection = HttpError;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, HttpError> {
-        Ok(Self(parts.uri.path().split('/').nth(3).unwrap_or_default().parse()?))
+        let id = parts.uri.path().split('/').nth(3).unwrap_or_default().parse();
+        let hint = "GET /v1/revision?name=NAME returns the id of a branch or of an id prefix";
+        Ok(Self(id.map_err(|error| ApiError::from(error).with_hint(hint))?))
     }
+}
+
+/// Refuses a compressed or multipart body, which would be stored with its wrapping as if that were the file.
+pub async fn require_plain_body(request: Request) -> Result<Request, HttpError> {
+    let get_header =
+        |name| request.headers().get(name).map_or(&b""[..], |value| value.as_bytes()).to_ascii_lowercase();
+    let message = if !matches!(&get_header(header::CONTENT_ENCODING)[..], b"" | b"identity") {
+        "a request body with a Content-Encoding is not supported"
+    } else if get_header(header::CONTENT_TYPE).starts_with(b"multipart/form-data") {
+        "a multipart/form-data body is not supported"
+    } else {
+        return Ok(request);
+    };
+    Err(create_input_error(message)
+        .with_hint("send the bytes as they are, as `curl --data-binary @FILE` does")
+        .into())
 }
 
 /// Returns an [`ErrorCode::InvalidInput`].
@@ -55,6 +74,7 @@ pub fn create_input_error(message: impl Into<String>) -> ApiError {
 
 /// Parses a JSON body. The error names the field.
 pub fn parse_json<T: DeserializeOwned>(body: &[u8]) -> ApiResult<T> {
+    let body = &*normalize_encoding(body);
     serde_json::from_slice(body).map_err(|error| {
         // Tracking the field costs time, so only a body that has failed is parsed that way.
         let tracked =

@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 use toml_edit::{DocumentMut, Item, Table};
 use weir_format::limits::MAX_CONFIG_FILE_BYTES;
+use weir_format::normalize_encoding;
 use weir_sync::HubAddress;
 
 use super::address::keep_known_addresses;
@@ -75,18 +76,6 @@ fn read_text(path: &Path) -> Result<String, NodeError> {
     if bytes.len() > MAX_CONFIG_FILE_BYTES {
         return Err(build_error(format!("it is larger than {MAX_CONFIG_FILE_BYTES} bytes")));
     }
-    decode_text(&bytes).ok_or_else(|| build_error("it is not UTF-8 or UTF-16 text".into()))
-}
-
-fn decode_text(bytes: &[u8]) -> Option<String> {
-    let decode_utf16 = |bytes: &[u8], decode_unit: fn([u8; 2]) -> u16| {
-        let (units, remainder) = bytes.as_chunks::<2>();
-        let units = units.iter().copied().map(decode_unit);
-        char::decode_utf16(units).collect::<Result<String, _>>().ok().filter(|_| remainder.is_empty())
-    };
-    match bytes {
-        [0xff, 0xfe, rest @ ..] => decode_utf16(rest, u16::from_le_bytes),
-        [0xfe, 0xff, rest @ ..] => decode_utf16(rest, u16::from_be_bytes),
-        [0xef, 0xbb, 0xbf, rest @ ..] | rest => String::from_utf8(rest.to_vec()).ok(),
-    }
+    String::from_utf8(normalize_encoding(&bytes).into_owned())
+        .map_err(|_| build_error("it is not UTF-8 or UTF-16 text".into()))
 }

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use gix_ignore::glob::pattern::Case;
 use gix_ignore::glob::{Pattern, wildmatch};
 use weir_format::limits::MAX_IGNORE_FILE_BYTES;
-use weir_format::{FormatError, Mode};
+use weir_format::{FormatError, Mode, normalize_encoding};
 
 use crate::Result;
 use crate::disk::{DirectoryCursor, open_file};
@@ -109,7 +109,8 @@ impl<'a> IgnoreMatcher<'a> {
             FormatError::check_limit("ignore file size", file.stat.size, MAX_IGNORE_FILE_BYTES)?;
             let mut text = Vec::new();
             file.read_to_end(&mut text).in_operation("read", path)?;
-            patterns.extend(gix_ignore::parse(&text, false).map(|(pattern, ..)| pattern));
+            patterns
+                .extend(gix_ignore::parse(&normalize_encoding(&text), false).map(|(pattern, ..)| pattern));
         }
         Ok(())
     }

@@ -223,6 +223,7 @@ fn finish_file(output: &File, path: &[u8]) -> Result<Option<Fingerprint>> {
 
 fn create_symlink(directory: BorrowedFd<'_>, path: &[u8], target: &[u8]) -> Result<Option<Fingerprint>> {
     let name = split_path(path).1;
+    weir_format::validate_symlink_target(path, target)?;
     rustix::fs::symlinkat(target, directory, name).in_operation("create symlink", path)?;
     if rustix::fs::utimensat(directory, name, &get_precise_timestamps(), AtFlags::SYMLINK_NOFOLLOW).is_err() {
         return Ok(None);

@@ -50,7 +50,15 @@ pub fn run_clone(arguments: &CloneArguments, context: &Context, command_line: &[
 /// Returns `client.toml` with the options applied. Any scope option replaces the file's whole default scope.
 fn build_config(arguments: &CloneArguments, context: &Context) -> ApiResult<ClientConfig> {
     let config_path = context.resolve_path(&arguments.client_config);
-    let mut config = ClientConfig::load(&config_path)?;
+    let mut config = ClientConfig::load(&config_path).map_err(|error| {
+        let nested_path = config_path.join("client.toml");
+        ApiError::from(error).with_hint(match nested_path.is_file() {
+            true => format!("pass {}", nested_path.display()),
+            false => {
+                "pass the client.toml that `weir cluster up` or `weir cluster init` has written".to_owned()
+            }
+        })
+    })?;
     if config.token.is_empty() && context.environment.token.is_none() {
         return Err(ApiError::new(
             ErrorCode::InvalidConfig,

@@ -13,7 +13,7 @@ use super::diff::is_within;
 use super::intent::CommitIntent;
 use super::outcome::CommitOutcome;
 use super::retry::{Attempt, RetryRecord};
-use super::revision::wait_for_revision;
+use super::revision::{validate_new_branch, wait_for_revision};
 use super::status::{build_change_records, format_changes};
 use crate::arguments::{CloseArguments, CommitArguments};
 use crate::context::Context;
@@ -22,6 +22,7 @@ use crate::leaf::Session;
 /// Runs `commit`.
 pub fn run_commit(arguments: &CommitArguments, session: &Session, context: &Context) -> ApiResult<()> {
     let start_time = Instant::now();
+    arguments.branch.as_deref().map(validate_new_branch).transpose()?;
     let paths = session.to_tree_paths(&arguments.paths, context)?;
     if arguments.dry_run {
         let changes = session.use_tree(context, "Reading files", |tree, tree_context| {

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use serde_json::{Value, json};
 use weir_api::{ApiError, ApiResult, ErrorCode};
-use weir_format::{Id, escape_path, validate_branch};
+use weir_format::{Id, escape_path};
 use weir_history::{Conflict, HistoryError};
 use weir_store::HeadQuery;
 use weir_sync::Scope;
@@ -13,7 +13,7 @@ use weir_worktree::{MergeCommit, MergeOutcome, MergeRequest, WorkingTree};
 use super::intent::CommitIntent;
 use super::outcome::CommitOutcome;
 use super::retry::{Attempt, RetryRecord};
-use super::revision::{require_current_id, wait_for_revision};
+use super::revision::{require_current_id, validate_new_branch, wait_for_revision};
 use super::status::require_clean_tree;
 use crate::arguments::{LandArguments, MergeArguments, RevertArguments};
 use crate::context::Context;
@@ -65,7 +65,7 @@ pub fn run_land(
     context: &Context,
 ) -> ApiResult<()> {
     let branch = &arguments.target_branch;
-    validate_branch(branch)?;
+    validate_new_branch(branch)?;
     require_current_id(session, context)?;
     if let Some(outcome) = find_pending_outcome(record, session, context)? {
         return finish_merge(outcome, "Landed as", Instant::now(), true, session, context);

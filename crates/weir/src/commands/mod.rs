@@ -123,7 +123,9 @@ fn dispatch_command(command: &LeafCommand, session: &Session, context: &Context)
         LeafCommand::Push => sync::run_push(session, context),
         LeafCommand::Pull => sync::run_pull(session, context),
         LeafCommand::Wait { id } => sync::run_wait(id, session, context),
-        LeafCommand::Checkout(arguments) => checkout::run_checkout(arguments, session, context),
+        LeafCommand::Checkout(arguments) => {
+            checkout::run_checkout(arguments, &locate_record(), session, context)
+        }
         LeafCommand::Merge(arguments) => merge::run_merge(arguments, &locate_record(), session, context),
         LeafCommand::Land(arguments) => merge::run_land(arguments, &locate_record(), session, context),
         LeafCommand::Revert(arguments) => merge::run_revert(arguments, &locate_record(), session, context),

@@ -40,6 +40,10 @@ impl NewDirectory {
             )
             .with_hint("name a new or empty directory")
         };
+        if directory.is_file() {
+            let message = format!("{} is a file", directory.display());
+            return Err(ApiError { message, ..build_error() });
+        }
         let was_absent = !directory.exists();
         fs::create_dir_all(directory).with_path(directory)?;
         let root = directory.canonicalize().with_path(directory)?;

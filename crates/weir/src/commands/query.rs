@@ -92,6 +92,13 @@ pub fn run_cat(arguments: &CatArguments, session: &Session, context: &Context) -
         (Err(error), Ok(text)) if error.code == ErrorCode::NotFound && text.starts_with('"') => {
             queries.write_file(revision.id, &unescape_path(text), output)
         }
+        (Err(error), _)
+            if error.code == ErrorCode::NotFound
+                && context.environment.working_directory != session.tree_root =>
+        {
+            Err(error
+                .with_hint("the PATH of `cat` starts at the root of the tree, as `weir files` prints it"))
+        }
         (result, _) => result,
     };
     if !context.json {

@@ -1,4 +1,4 @@
-//! What `revert`, `close`, `merge` and `land` remember until their caller has seen their outcome.
+//! What `revert`, `close`, `merge`, `land` and `checkout HEAD~N` remember until their caller has seen their outcome.
 //!
 //! These commands change the meaning of their own arguments: after `revert HEAD`, `HEAD` is the revert. The process
 //! that runs one records its starting point, and the calling process deletes the record once it has the outcome. So a
@@ -8,10 +8,11 @@ use std::fs::{self, File};
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
-use weir_api::{ApiResult, ErrorCode};
+use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_format::{Id, Kind};
 use weir_node::LEAF_DIRECTORY;
 
+use super::revision::is_relative_to_current;
 use crate::arguments::LeafCommand;
 use crate::context::Context;
 use crate::output::PathContext;
@@ -26,15 +27,18 @@ pub struct RetryRecord {
 pub struct Attempt {
     /// The manifest that was checked out.
     pub start_id: Option<Id>,
-    /// What the `REV` of `revert` or `close` meant.
+    /// What the `REV` of `revert`, `close` or `checkout` meant.
     pub target_id: Option<Id>,
 }
 
 impl RetryRecord {
     /// Returns whether `command` keeps a record.
     pub fn is_kept_by(command: &LeafCommand) -> bool {
-        use LeafCommand::{Close, Land, Merge, Revert};
-        matches!(command, Revert(_) | Close(_) | Merge(_) | Land(_))
+        use LeafCommand::{Checkout, Close, Land, Merge, Revert};
+        match command {
+            Checkout(arguments) => arguments.revision.as_deref().is_some_and(is_relative_to_current),
+            _ => matches!(command, Revert(_) | Close(_) | Merge(_) | Land(_)),
+        }
     }
 
     /// Locates the record of `command`. Global options, such as a longer `--timeout`, do not make it another command.
@@ -50,9 +54,14 @@ impl RetryRecord {
         Some(Attempt { start_id: start_id.parse().ok(), target_id: target_id.parse().ok() })
     }
 
-    /// Records `attempt`, then runs `operation`, which makes the command's change. If that fails for good, it has
-    /// changed nothing, and the next run starts afresh.
+    /// Records `attempt`, then runs `operation`, which makes the command's change.
     pub fn run_attempt<T>(&self, attempt: Attempt, operation: impl FnOnce() -> ApiResult<T>) -> ApiResult<T> {
+        self.write_attempt(attempt)?;
+        operation().inspect_err(|error| self.remove_after(error))
+    }
+
+    /// Records `attempt`.
+    pub fn write_attempt(&self, attempt: Attempt) -> ApiResult<()> {
         let format_id = |id: Option<Id>| id.map(|id| id.to_string()).unwrap_or_default();
         let target = format!("{}:{}", format_id(attempt.start_id), format_id(attempt.target_id));
         if fs::read_link(&self.link_path).ok().as_deref() != Some(Path::new(&target)) {
@@ -60,15 +69,14 @@ impl RetryRecord {
             symlink(target, &self.link_path).with_path(&self.link_path)?;
         }
         // Repeating a merge without its record is harmless, so a merge does not pay for an fsync.
-        if attempt.target_id.is_some() {
-            self.sync_directory()?;
+        attempt.target_id.map_or(Ok(()), |_| self.sync_directory())
+    }
+
+    /// Deletes the record if the change has failed for good with `error`. After an I/O error it may be on disk.
+    pub fn remove_after(&self, error: &ApiError) {
+        if !error.retryable && !matches!(error.code, ErrorCode::Io | ErrorCode::DiskFull) {
+            self.remove();
         }
-        // After an I/O error the change may be on disk all the same.
-        operation().inspect_err(|error| {
-            if !error.retryable && !matches!(error.code, ErrorCode::Io | ErrorCode::DiskFull) {
-                self.remove();
-            }
-        })
     }
 
     /// Deletes the record, so that the same command line is a new command.

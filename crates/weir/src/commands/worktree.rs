@@ -122,7 +122,7 @@ fn list_worktrees(leaf: &Leaf, context: &Context) -> ApiResult<()> {
 
 fn remove_worktree(directory: &Path, force: bool, leaf: &Leaf, context: &Context) -> ApiResult<()> {
     let root = directory.canonicalize().unwrap_or_else(|_| directory.to_owned());
-    if leaf.directory.starts_with(&root) {
+    if leaf.directory.starts_with(&root) && WorkingTree::exists(&root) {
         return Err(ApiError::new(
             ErrorCode::InvalidState,
             format!("{} holds the leaf's store", root.display()),

@@ -1,10 +1,11 @@
 //! One command's view of a leaf.
 
+use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 
 use weir_api::{ApiError, ApiResult, ErrorCode, Queries};
-use weir_format::{Id, validate_path};
+use weir_format::{Id, escape_path, unescape_path, validate_path};
 use weir_history::RecordSink;
 use weir_worktree::{StageTimings, TreeState, WorkingTree};
 
@@ -88,9 +89,20 @@ impl<'a> Session<'a> {
 
     /// Converts arguments to paths from the tree's root. An empty list stands for the whole tree.
     pub fn to_tree_paths(&self, paths: &[PathBuf], context: &Context) -> ApiResult<Vec<Vec<u8>>> {
-        let convert = |path: &PathBuf| to_tree_path(self.tree_root, &context.resolve_path(path));
+        let convert =
+            |path: &PathBuf| to_tree_path(self.tree_root, &context.resolve_path(&unescape_argument(path)));
         let tree_paths = paths.iter().map(convert).collect::<ApiResult<Vec<_>>>()?;
         Ok(if tree_paths.iter().any(Vec::is_empty) { Vec::new() } else { tree_paths })
+    }
+}
+
+/// Returns the path that is printed as `argument`. That is `argument` itself, unless it has the escaped form.
+fn unescape_argument(argument: &Path) -> PathBuf {
+    let text = argument.to_str().unwrap_or_default();
+    let bytes = unescape_path(text);
+    match !text.is_empty() && escape_path(&bytes) == text {
+        true => OsStr::from_bytes(&bytes).into(),
+        false => argument.to_owned(),
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod administration;
 mod agent_interface;
+mod arguments;
 mod concurrency;
 mod daemon;
 mod deferral;

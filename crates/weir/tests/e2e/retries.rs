@@ -77,6 +77,16 @@ fn retried_revert_returns_its_commit_and_a_later_one_undoes_it() {
 }
 
 #[test]
+fn retried_checkout_of_an_ancestor_goes_back_once() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    let ids = ["first", "second", "third"].map(|content| commit_file(&agent, "file", content));
+    run_and_lose_outcome(&agent, &["checkout", "HEAD~1"]);
+    assert_eq!(agent.run_json(&["checkout", "HEAD~1"])["id"], ids[1]);
+    assert_eq!(agent.run_json(&["checkout", "HEAD~1"])["id"], ids[0]);
+}
+
+#[test]
 fn retried_close_leaves_a_newer_head_open() {
     let cluster = Cluster::start(2);
     let [alice, bob] = ["alice", "bob"].map(|name| cluster.clone_agent(name, &[]));

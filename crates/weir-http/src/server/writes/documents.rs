@@ -10,7 +10,7 @@ use serde::Deserialize;
 use weir_api::ApiResult;
 use weir_format::{
     Artifact, Entry, FileState, FormatError, Id, Kind, Manifest, ManifestHeader, Mode, Record, Reference,
-    unescape_path,
+    unescape_path, validate_symlink_target,
 };
 use weir_store::gate::Lookup;
 
@@ -159,6 +159,9 @@ impl EncodedPush {
                 return Err(create_input_error("a deletion takes no `id`, `text` or `base64`"));
             }
         };
+        if let (Mode::Symlink, Some(target)) = (mode, &content) {
+            validate_symlink_target(&unescape_path(&entry.path), target)?;
+        }
         let content = match (content, entry.id, entry.kind) {
             (Some(content), expected_id, _) => self.add_content(&content, expected_id)?,
             (None, Some(id), None | Some(ContentKind::Blob)) => Reference { id, kind: Kind::Blob },

@@ -53,6 +53,13 @@ fn invalid_manifests_are_refused_with_the_rest_of_their_push() {
             "invalid_input",
             "entries[0].kind",
         ),
+        (json!({"path": "a", "mode": "symlink", "text": ""}), "invalid_path", "target is empty"),
+        (json!({"path": "a", "mode": "symlink", "text": "a\0"}), "invalid_path", "NUL"),
+        (
+            json!({"path": "a", "mode": "symlink", "text": "a".repeat(4096)}),
+            "limit_exceeded",
+            "symlink target",
+        ),
         (json!({"path": "a", "mode": "deleted", "id": id}), "invalid_input", "deletion"),
         (json!({"path": "a", "mode": "file", "base64": "!"}), "invalid_input", "base64"),
         (json!({"path": "a", "mode": "file", "base64": "", "text": ""}), "invalid_input", "not both"),
@@ -76,6 +83,9 @@ fn invalid_manifests_are_refused_with_the_rest_of_their_push() {
         expect_refusal(&api.send("POST", "/v1/manifests", body), "invalid_input", "invalid JSON body");
     }
     expect_refusal(&api.post_json("/v1/manifests?dryrun=true", &valid_manifest), "invalid_input", "dry_run");
+    let marked_body = format!("\u{feff}{valid_manifest}");
+    let response = api.start_request("POST", "/v1/manifests?dry_run=true", &[], marked_body.as_bytes());
+    assert_eq!(response.unwrap().status(), 200);
     expect_empty_store(&api);
 }
 
@@ -91,6 +101,14 @@ fn invalid_blobs_are_refused() {
     expect_refusal(&api.send("PUT", &target, &oversized), "limit_exceeded", "request body size");
     let response = api.start_request("PUT", &target, &[], SendBody::from_reader(&mut &oversized[..]));
     expect_refusal(&Reply::read_from(response.unwrap()), "limit_exceeded", "request body size");
+
+    for (header, text) in [
+        (("content-encoding", "gzip"), "Content-Encoding"),
+        (("content-type", "multipart/form-data; boundary=x"), "multipart"),
+    ] {
+        let response = api.start_request("POST", "/v1/blobs", &[header], &b"wrapped"[..]);
+        expect_refusal(&Reply::read_from(response.unwrap()), "invalid_input", text);
+    }
 
     let mut interrupted_body = io::repeat(0).take(100_000).chain(FailingReader);
     api.start_request("POST", "/v1/blobs", &[], SendBody::from_reader(&mut interrupted_body)).unwrap_err();

@@ -1,0 +1,123 @@
+//! Revisions, paths and files in the forms that users and their tools produce.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+
+use serde_json::json;
+
+use crate::support::{Cluster, CommandExt, build_command, collect_field, get_string};
+
+#[test]
+fn suffixes_name_ancestors_and_follow_the_branch_of_a_merge() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    let commit = |path: &str| {
+        agent.write_file(path, path);
+        agent.commit_and_push(path)
+    };
+    let resolve = |text: &str| agent.try_json(&["files", text]);
+    let (root_id, main_id) = (commit("root"), commit("main"));
+    agent.run_json(&["checkout", "HEAD^", "--new-branch", "topic~1"]);
+    let topic_id = commit("topic");
+    agent.run_json(&["land"]);
+    for (text, expected_id) in [
+        ("HEAD~", &main_id),
+        ("main~2", &root_id),
+        ("HEAD~1^", &root_id),
+        ("topic~1", &topic_id),
+        (&format!("{main_id}~0"), &main_id),
+    ] {
+        assert_eq!(&get_string(&resolve(text).expect_json(), "id"), expected_id, "{text}");
+    }
+    assert_eq!(agent.run(&["cat", "main~2", "root", "--hub", "hub-1"]).expect_success(), "root");
+    resolve("HEAD~3").expect_error(1, "not_found");
+
+    let shallow = cluster.clone_agent("shallow", &["--depth", "1", "--branch", "main"]);
+    assert_eq!(shallow.run_json(&["checkout", "HEAD~2"])["id"], root_id);
+
+    agent.run_json(&["checkout", &root_id]);
+    commit("fork");
+    agent.run_json(&["merge", "--all-heads"]);
+    assert_eq!(
+        resolve("HEAD^").expect_error(1, "ambiguous_revision")["candidates"].as_array().unwrap().len(),
+        2
+    );
+    for (text, expected_hint) in [("origin/main", "remote"), ("main..HEAD", "ranges"), ("fork", "-- PATH")] {
+        assert!(get_string(&resolve(text).expect_error(1, "not_found"), "hint").contains(expected_hint));
+    }
+}
+
+#[test]
+fn no_branch_can_change_the_meaning_of_head() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.write_file("file", "content");
+    for arguments in [
+        &["checkout", "--new-branch", "HEAD"][..],
+        &["commit", "-m", "Add", "--branch", "HEAD", "--dry-run"],
+        &["commit", "-m", "Add", "--branch", &"a".repeat(64)],
+        &["land", "--into", "HEAD~1"],
+    ] {
+        agent.try_json(arguments).expect_error(1, "invalid_input");
+    }
+    let id = agent.commit_and_push("Add");
+    let stream = b"commit refs/heads/HEAD\ncommitter A <a@example.com> 1 +0000\ndata 1\nm\n";
+    agent.build_command(&["git", "import", "-"]).run_with_input(stream).expect_success();
+    assert!(collect_field(&agent.run_json(&["leaves"])["leaves"], "branch").contains(&"HEAD".to_owned()));
+    assert_eq!(agent.run_json(&["checkout", "HEAD", "--force"])["id"], id);
+}
+
+#[test]
+fn printed_paths_and_cursors_are_accepted_as_arguments() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    for name in [&b"dir/\xff"[..], b"\"quoted\""] {
+        agent.write_file(OsStr::from_bytes(name), "content");
+    }
+    for path in collect_field(&agent.run_json(&["status"])["changes"], "path") {
+        let commit = agent.run_json(&["commit", "-m", "Add", &path]);
+        assert_eq!(commit["changed_file_count"], 1);
+        assert_eq!(
+            collect_field(&agent.run_json(&["log", "--", &path])["manifests"], "id"),
+            [get_string(&commit, "id")]
+        );
+    }
+    // A cursor is base64url, so 1 in 64 starts with a hyphen.
+    for command in [&["leaves"][..], &["log"], &["deferred"]] {
+        agent.try_json(&[command, &["--cursor", "-sA"]].concat()).expect_error(1, "invalid_cursor");
+    }
+    let mut command = agent.build_command(&["--json", "cat", "main", "file"]);
+    let error = command.current_dir(agent.directory.join("dir")).run().expect_error(1, "not_found");
+    assert!(get_string(&error, "hint").contains("root"), "{error}");
+}
+
+#[test]
+fn ignore_files_from_windows_tools_apply() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.write_file("secret.env", "secret");
+    let text = "\u{feff}*.env\r\n.gitignore\r\n";
+    for content in [text.as_bytes().to_vec(), text.encode_utf16().flat_map(u16::to_le_bytes).collect()] {
+        agent.write_file(".gitignore", content);
+        assert_eq!(agent.run_json(&["status"])["changes"], json!([]));
+    }
+}
+
+#[test]
+fn wrong_directory_arguments_get_the_next_step() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.write_file("file", "content");
+    for (arguments, expected_text) in [
+        (&["clone", "../cluster", "../new"][..], "cluster/client.toml"),
+        (&["clone", "https://example.com/repository.git", "../new"], "weir cluster up"),
+        (&["clone", "../cluster/client.toml", "file"], "new or empty directory"),
+        (&["worktree", "remove", ".."], "weir worktree list"),
+        (&["-C", "file", "status"], "existing directory"),
+        (&["commit", "-am", "Add"], "every change"),
+        (&["push", "origin", "main"], "no remotes"),
+    ] {
+        let outcome = build_command(arguments).current_dir(&agent.directory).run();
+        assert!(outcome.exit_status != Some(0) && outcome.stderr.contains(expected_text), "{outcome:?}");
+    }
+}
