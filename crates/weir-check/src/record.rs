@@ -110,6 +110,7 @@ pub enum Fault {
     ClockSkew,
     EmptyDisk,
     OldDisk,
+    FullDisk,
     AddHub,
     RemoveHub,
     /// A partition ends. The report gives the time from each of these to convergence.
