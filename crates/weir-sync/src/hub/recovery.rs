@@ -123,6 +123,8 @@ impl Hub {
             self.recovery.is_complete = true;
             if self.recovery.loss.take().is_some() {
                 (self.recovery.recorded, self.recovery.completion_position) = (None, None);
+                // Until a checkpoint passes a lost frame, every start finds it again and waits for every peer.
+                self.replica.storage.request_checkpoint();
             }
             self.record_position();
         }

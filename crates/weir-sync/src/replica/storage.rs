@@ -76,6 +76,11 @@ impl Storage {
         position <= self.durable_position
     }
 
+    pub fn request_checkpoint(&mut self) {
+        self.writer.request_checkpoint();
+        self.may_have_jobs = true;
+    }
+
     /// Whether the gate has processed every durable artifact.
     pub fn is_gate_idle(&self) -> bool {
         !self.writer.has_promotion_work()

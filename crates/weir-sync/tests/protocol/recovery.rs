@@ -81,6 +81,35 @@ fn an_old_machine_is_detected_by_a_peer() {
 }
 
 #[test]
+fn a_lost_frame_that_was_made_up_for_is_no_loss_at_the_next_start() {
+    let mut cluster = Cluster::start(3);
+    let blobs = [make_blob(1, 100), make_blob(2, 100)];
+    for blob in &blobs {
+        cluster.push_to_hub("hub-b", std::slice::from_ref(blob)).unwrap();
+        cluster.run_for(seconds(0.1));
+    }
+    let disk = cluster.network.get_node("hub-a").disk.clone();
+    disk.write_back();
+    cluster.network.kill("hub-a");
+    // The id is in the frame's copies in both the log and the summary.
+    for name in disk.list().unwrap() {
+        let content = disk.read_file(&name).unwrap();
+        if let Some(offset) = content.windows(32).position(|window| window == blobs[0].id.0) {
+            disk.flip_bit(&name, offset as u64, 0).unwrap();
+        }
+    }
+    cluster.start_hub("hub-a");
+    assert!(cluster.get_status("hub-a").detail.unwrap().contains("unreadable"));
+    cluster.wait_for_state("hub-a", NodeState::Serving);
+    cluster.run_for(seconds(0.5));
+    cluster.network.kill("hub-c");
+    cluster.network.kill("hub-a");
+    cluster.start_hub("hub-a");
+    cluster.wait_for_state("hub-a", NodeState::Serving);
+    assert_eq!(cluster.get_store("hub-a").read_blob(blobs[0].id), Ok(Some(blobs[0].payload.clone())));
+}
+
+#[test]
 fn damage_is_repaired_from_a_peer() {
     let mut cluster = Cluster::start(3);
     let blob = make_blob(1, 1000);
