@@ -201,10 +201,18 @@ impl Leaf {
         }
         let has_room = outbox.retained_bytes < tuning.window_bytes[usize::from(is_bulk)];
         let body = (has_room && self.hubs.is_serving()).then(|| records.body().clone());
-        let manifest_id =
-            records.records().iter().rfind(|record| record.kind == Kind::Manifest).map(|record| record.id);
+        let manifests = records.records().iter().filter(|record| record.kind == Kind::Manifest);
+        let manifest_ids: Vec<Id> = manifests.map(|record| record.id).collect();
         let sequence = self.replica.append(Origin::OUTBOX, records, self.replica.name.clone())?;
-        outbox.insert(sequence, if is_bulk { Lane::Bulk } else { Lane::Small }, manifest_id, body);
+        outbox.insert(
+            sequence,
+            if is_bulk { Lane::Bulk } else { Lane::Small },
+            manifest_ids.last().copied(),
+            body,
+        );
+        if let Some(scope) = &mut self.scope {
+            scope.record_write(&self.replica, manifest_ids);
+        }
         Ok(())
     }
 

@@ -201,3 +201,25 @@ fn heads_and_horizon_match_the_hub_after_random_histories_and_crashes() {
         }
     }
 }
+
+#[test]
+fn an_own_commit_that_becomes_visible_after_the_listing_does_not_stay_a_head() {
+    let mut cluster = Cluster::start(3);
+    start_scoped_leaf(&mut cluster, &make_scope(&["main"], Some(1), &[]));
+    pull(&mut cluster);
+    cluster.network.get_node("scoped").disk.set_capacity(Some(0));
+    let blob = make_blob(0, 20_000);
+    let manifest = make_manifest("main", &[], None, &[blob.reference()]);
+    let records = cluster.get_store("scoped").verify_records(&[blob, manifest.clone()]).unwrap();
+    cluster.begin_request("scoped", Request::Write { records });
+    cluster.wait_until_visible("hub-a", manifest.id);
+    assert!(!cluster.is_visible("scoped", manifest.id));
+    cluster.partition("scoped", &["hub-a", "hub-b", "hub-c"]);
+    let line = push_line(&mut cluster, "main", Some(manifest.id), None, 3);
+    cluster.network.kill("hub-b");
+    cluster.network.blocked.clear();
+    cluster.run_for(seconds(10.0));
+    cluster.network.get_node("scoped").disk.set_capacity(None);
+    cluster.run_for(seconds(2.0));
+    assert_eq!(list_heads(&cluster, "scoped", "main"), [line[2]]);
+}

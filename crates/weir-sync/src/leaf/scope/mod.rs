@@ -29,6 +29,8 @@ pub(super) struct ScopedSync {
     stale_heads: Vec<Id>,
     /// Manifests that were still incomplete when the heads were listed, and may turn out to be stale heads.
     late_ids: BTreeSet<Id>,
+    /// This leaf's own commits that are not visible yet. One may reach the hub and get children there first.
+    written_ids: BTreeSet<Id>,
     /// Pulls and widenings.
     barriers: BTreeMap<u64, Barrier>,
 }
@@ -69,6 +71,7 @@ impl ScopedSync {
             cursor: 0,
             stale_heads: Vec::new(),
             late_ids: BTreeSet::new(),
+            written_ids: BTreeSet::new(),
             barriers: BTreeMap::new(),
         };
         scope.restart();
@@ -136,6 +139,12 @@ impl ScopedSync {
         );
     }
 
+    /// Notes the manifests that were just appended to the outbox.
+    pub fn record_write(&mut self, replica: &Replica, manifest_ids: Vec<Id>) {
+        self.written_ids
+            .extend(manifest_ids.into_iter().filter(|&id| replica.store.is_visible(id) != Ok(true)));
+    }
+
     pub fn cancel_request(&mut self, request_id: u64) {
         self.barriers.remove(&request_id);
     }
@@ -159,6 +168,7 @@ impl ScopedSync {
     pub fn handle_published(&mut self, replica: &Replica, published: &Published) {
         for &id in &published.visible {
             self.closure.handle_visible(id);
+            self.written_ids.remove(&id);
             if self.late_ids.remove(&id) && closure::is_local_head(&replica.store, id) {
                 self.stale_heads.push(id);
             }
@@ -180,6 +190,7 @@ impl ScopedSync {
                 seen.extend(listing.entries.iter().map(|&(id, _)| id));
                 *after = listing.last_id;
                 if after.is_none() {
+                    self.late_ids.extend(&self.written_ids);
                     let rules = self.rules.list_branch_rules();
                     let heads =
                         replica.store.list_heads(HeadQuery::default(), usize::MAX).unwrap_or_default();
