@@ -382,7 +382,7 @@ pub struct DeferredArguments {
 pub enum BlobCommand {
     /// Store files' content and push it, to supply what a deferred manifest is missing
     Put {
-        /// The files whose content to store
+        /// The files whose content to store; `-` is stdin
         #[arg(value_name = "FILE", required = true)]
         files: Vec<PathBuf>,
     },
@@ -406,7 +406,7 @@ pub enum WorktreeCommand {
         /// The working tree's directory
         #[arg(value_name = "DIR")]
         directory: PathBuf,
-        /// Delete it even if it has uncommitted changes
+        /// Delete it even if it has uncommitted changes or contains another leaf
         #[arg(long, short)]
         force: bool,
     },

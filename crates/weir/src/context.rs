@@ -1,5 +1,6 @@
 //! What a command knows about its caller, and how it prints.
 
+use std::fs::File;
 use std::io::{self, IsTerminal, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_format::Id;
 
 use crate::arguments::GlobalOptions;
-use crate::output::{ErrorFormat, report_error};
+use crate::output::{ErrorFormat, PathContext, report_error};
 
 /// The bound on a wait if `--timeout` is absent.
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -183,9 +184,21 @@ impl Context {
         ConsoleStream(self.console.clone())
     }
 
-    /// Returns the caller's stdin, unbuffered.
-    pub fn get_stdin(&self) -> impl Read + Send + use<> {
-        ConsoleStream(self.console.clone())
+    /// Opens the regular file `path`, or the caller's stdin for `-`. Anything else is refused: in the daemon,
+    /// `/dev/fd/N` would be one of the daemon's own descriptors, and a FIFO could block without a bound.
+    pub fn open_input(&self, path: &Path) -> ApiResult<Box<dyn Read + Send>> {
+        if ["-", "/dev/stdin", "/dev/fd/0"].map(Path::new).contains(&path) {
+            return Ok(Box::new(ConsoleStream(self.console.clone())));
+        }
+        let absolute_path = self.resolve_path(path);
+        let build_open_error =
+            |error| ApiError::new(ErrorCode::NotFound, format!("cannot open {path:?}: {error}"));
+        let is_descriptor = ["/dev/fd", "/proc/self"].iter().any(|prefix| absolute_path.starts_with(prefix));
+        if is_descriptor || !absolute_path.metadata().map_err(build_open_error)?.is_file() {
+            return Err(ApiError::new(ErrorCode::InvalidInput, format!("{path:?} is not a regular file"))
+                .with_hint("name a file, or pass `-` to read stdin"));
+        }
+        Ok(Box::new(File::open(&absolute_path).with_path(path)?))
     }
 
     /// Returns the caller's streams.

@@ -19,7 +19,10 @@ impl LocalQueries {
         {
             return Ok(head);
         }
-        let id = self.resolve_id(revision)?;
+        let id = self.resolve_id(revision).map_err(|error| match error.code {
+            ErrorCode::NotFound => create_unknown_revision_error(revision),
+            _ => error,
+        })?;
         self.require_visible(id)?;
         Ok(Revision { id, head_count: None })
     }
@@ -43,7 +46,7 @@ impl LocalQueries {
         let prefix = text.to_ascii_lowercase();
         let lowest_id = format!("{prefix:0<64}").parse::<Id>().ok();
         let Some(lowest_id) = lowest_id.filter(|_| prefix.len() >= MIN_ID_PREFIX_LENGTH) else {
-            return Err(create_not_found_error(text));
+            return Err(create_unknown_prefix_error(text));
         };
         // Deferred manifests come first, so one that becomes visible meanwhile is in at least one list.
         let deferred = self.store.get_deferred(Reference::manifest(lowest_id)).into_iter();
@@ -54,7 +57,7 @@ impl LocalQueries {
             .collect();
         candidates.extend(self.store.find_visible_by_prefix(&prefix, CANDIDATE_COUNT)?);
         match candidates.first() {
-            None => Err(create_not_found_error(text)),
+            None => Err(create_unknown_prefix_error(text)),
             Some(&id) if candidates.len() == 1 => Ok(id),
             Some(_) => {
                 let message = format!("the id prefix {text} matches several manifests");
@@ -66,7 +69,12 @@ impl LocalQueries {
     }
 }
 
-fn create_not_found_error(revision: &str) -> ApiError {
+fn create_unknown_prefix_error(prefix: &str) -> ApiError {
+    ApiError::new(ErrorCode::NotFound, format!("no manifest id starts with {prefix:?}"))
+        .with_hint(format!("pass an id, or {MIN_ID_PREFIX_LENGTH} or more of its first digits"))
+}
+
+fn create_unknown_revision_error(revision: &str) -> ApiError {
     ApiError::new(ErrorCode::NotFound, format!("no branch or manifest matches {revision:?}")).with_hint(
         format!(
             "run `weir leaves` to list the branches; an id prefix needs {MIN_ID_PREFIX_LENGTH} or more digits"

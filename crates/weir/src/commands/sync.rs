@@ -1,6 +1,5 @@
 //! `push`, `pull`, `wait`, `blob put` and `scope widen`.
 
-use std::fs::File;
 use std::path::PathBuf;
 
 use serde_json::json;
@@ -12,7 +11,7 @@ use weir_sync::{NodeState, Scope};
 use crate::arguments::ScopeOptions;
 use crate::context::Context;
 use crate::leaf::Session;
-use crate::output::{PathContext, escape_text, format_count};
+use crate::output::{escape_text, format_count};
 
 /// Runs `push`.
 pub fn run_push(session: &Session, context: &Context) -> ApiResult<()> {
@@ -55,8 +54,9 @@ fn print_summary(session: &Session, context: &Context) -> ApiResult<()> {
 /// Runs `wait`. A prefix names only a manifest that has arrived, visible or deferred.
 pub fn run_wait(id_text: &str, session: &Session, context: &Context) -> ApiResult<()> {
     let id = session.leaf.queries.resolve_id(id_text).map_err(|error| match error.code {
-        ErrorCode::NotFound => ApiError::new(error.code, format!("no manifest id starts with {id_text:?}"))
-            .with_hint("to wait for a manifest that has not arrived, pass all 64 digits of its id"),
+        ErrorCode::NotFound => {
+            error.with_hint("to wait for a manifest that has not arrived, pass all 64 digits of its id")
+        }
         _ => error,
     })?;
     session.leaf.wait_until_visible(id, context)?;
@@ -70,7 +70,7 @@ pub fn run_blob_put(paths: &[PathBuf], session: &Session, context: &Context) -> 
     let (_, empty_history) = MemoryRepository::create_with_history();
     let mut ids: Vec<Id> = Vec::new();
     for path in paths {
-        let file = File::open(context.resolve_path(path)).with_path(path)?;
+        let file = context.open_input(path)?;
         let content = empty_history.write_file(file, None, sink);
         ids.push(content.map_err(|error| ApiError::from(error).with_context(path.display()))?.id);
     }

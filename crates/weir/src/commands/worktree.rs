@@ -120,6 +120,23 @@ fn list_worktrees(leaf: &Leaf, context: &Context) -> ApiResult<()> {
     context.print_result(&json!({ "worktrees": records }), || text)
 }
 
+/// Returns a working tree, of any leaf, below `root`. No symlink is followed.
+fn find_nested_tree(root: &Path) -> Option<PathBuf> {
+    let mut directories = vec![root.to_owned()];
+    while let Some(directory) = directories.pop() {
+        if directory != root && WorkingTree::exists(&directory) {
+            return Some(directory);
+        }
+        let entries = fs::read_dir(&directory).into_iter().flatten().flatten();
+        directories.extend(
+            entries
+                .filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir()))
+                .map(|entry| entry.path()),
+        );
+    }
+    None
+}
+
 fn remove_worktree(directory: &Path, force: bool, leaf: &Leaf, context: &Context) -> ApiResult<()> {
     let root = directory.canonicalize().unwrap_or_else(|_| directory.to_owned());
     if leaf.directory.starts_with(&root) && WorkingTree::exists(&root) {
@@ -140,6 +157,12 @@ fn remove_worktree(directory: &Path, force: bool, leaf: &Leaf, context: &Context
     if !force {
         let hint = "commit them, or pass `--force` to discard them";
         require_clean_tree(&Session::new(leaf, &root), hint, context)?;
+        if let Some(inner) = find_nested_tree(&root) {
+            let message =
+                format!("{} contains {}, which may have unpushed work", root.display(), inner.display());
+            return Err(ApiError::new(ErrorCode::InvalidState, message)
+                .with_hint("move or delete that working tree first, or pass `--force`"));
+        }
     }
     // The metadata goes first. If the deletion were interrupted, the files already deleted would otherwise
     // look like changes to commit.

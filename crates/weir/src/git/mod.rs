@@ -1,8 +1,7 @@
 //! `git import` and `git export`.
 
 use std::fmt::Write;
-use std::fs::File;
-use std::io::{BufReader, BufWriter, Read};
+use std::io::{BufReader, BufWriter};
 use std::path::{Path, PathBuf};
 
 use clap::{Args, Subcommand};
@@ -82,21 +81,12 @@ fn run_import(
     context: &Context,
 ) -> ApiResult<Outcome> {
     let options = ImportOptions { main_branch: arguments.main_branch };
-    let import_stream = |input: &mut dyn Read| {
-        bridge.import_stream(
-            &mut BufReader::with_capacity(STREAM_BUFFER_BYTES, input),
-            &options,
-            &session.sink,
-        )
-    };
     let path = context.resolve_path(&arguments.source);
-    let result = if arguments.source == Path::new("-") {
-        import_stream(&mut context.get_stdin())
-    } else if path.is_dir() {
+    let result = if arguments.source != Path::new("-") && path.is_dir() {
         bridge.import_repository(&path, &options, &session.sink)
     } else {
-        let to_error = |error| ApiError::new(ErrorCode::NotFound, format!("cannot open {path:?}: {error}"));
-        import_stream(&mut File::open(&path).map_err(to_error)?)
+        let mut input = BufReader::with_capacity(STREAM_BUFFER_BYTES, context.open_input(&arguments.source)?);
+        bridge.import_stream(&mut input, &options, &session.sink)
     };
     let report = result.map_err(convert_error)?;
 

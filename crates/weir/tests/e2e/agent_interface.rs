@@ -41,7 +41,7 @@ fn s17_every_command_prints_one_document_on_success_and_on_failure() {
         ("files main", "files", &format!("files {UNKNOWN_ID}"), 4, "unknown_id"),
         ("cat main file", "content", "cat main absent", 1, "not_found"),
         ("deferred", "deferred", &format!("deferred {UNKNOWN_ID}"), 4, "unknown_id"),
-        ("blob put file", "ids", "blob put absent", 1, "io"),
+        ("blob put file", "ids", "blob put absent", 1, "not_found"),
         ("worktree add ../second", "id", "worktree add ../second", 1, "already_exists"),
         ("worktree list", "worktrees", "worktree list extra", 2, "usage"),
         ("worktree remove ../second", "directory", "worktree remove ../second", 1, "not_found"),

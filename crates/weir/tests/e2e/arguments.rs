@@ -121,3 +121,32 @@ fn wrong_directory_arguments_get_the_next_step() {
         assert!(outcome.exit_status != Some(0) && outcome.stderr.contains(expected_text), "{outcome:?}");
     }
 }
+
+#[test]
+fn input_files_are_the_callers_and_never_the_daemons() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.write_file("file", "content");
+    let expected_ids = agent.run_json(&["blob", "put", "file"])["ids"].clone();
+    for path in ["-", "/dev/stdin"] {
+        let outcome = agent.build_command(&["--json", "blob", "put", path]).run_with_input(b"content");
+        assert_eq!(outcome.expect_json()["ids"], expected_ids);
+    }
+    let mut import = agent.build_command(&["--json", "git", "import", "/dev/stdin"]);
+    import.run_with_input(b"garbage\n").expect_error(1, "invalid_input");
+    for path in ["/dev/fd/2", "/dev/zero", "."] {
+        agent.try_json(&["blob", "put", path]).expect_error(1, "invalid_input");
+    }
+}
+
+#[test]
+fn worktree_that_contains_another_leaf_is_removed_only_by_force() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.run_json(&["worktree", "add", "../outer"]);
+    let inner = cluster.clone_agent("outer/vendor/inner", &["--no-daemon"]);
+    inner.write_file("file", "unpushed");
+    agent.try_json(&["worktree", "remove", "../outer"]).expect_error(1, "invalid_state");
+    assert_eq!(inner.read_file("file"), "unpushed");
+    agent.run_json(&["worktree", "remove", "../outer", "--force"]);
+}
