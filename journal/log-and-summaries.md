@@ -16,7 +16,7 @@ These were compared on paper. Sizes are for the benchmark store of 10 million ma
 | Option | Proves the last frame durable | Survives a zeroed 4 KiB block | Cost |
 |---|---|---|---|
 | A summary at the end of each segment | No | Only in sealed segments | The active segment, which a restart replays, has no second copy |
-| A summary inside each frame, and a copy in another file | Yes | Yes, even after a power loss | Three copies of each manifest: about 21 GB against 15 |
+| A summary inside each frame, and a copy in another file | Yes | Yes, even after a power loss | Three copies of each manifest: an estimated 21 GB against 15 (which came out at 13.6) |
 | Each frame's summary right after it, in the log | Yes | No: a small frame and its summary share the block | One file; a rebuild seeks through all the blobs |
 | Logging promotions instead of references | Only one flush later | Depends on where it is | A second kind of truth that the gate must agree with |
 | **A summary in its own file, written after the fsync** | **Yes** | **Yes** | One more buffered write for each flush |
@@ -70,8 +70,14 @@ about them, so 13 bugs were planted, one at a time.
 The last two survived because recovery hid them: a missing run only causes a rebuild, which is correct, and takes minutes
 at scale. The crash tests now also assert that no crash costs a rebuild and that a second recovery finds no torn tail.
 
-The simulator found one bug that these tests missed: a transient read error during a replay left a manifest deferred that
+CI runs 100 seeds of the interleaving test; 10,000 passed once (`WEIR_STORE_SEED_COUNT`). The simulator found one bug that
+these tests missed: a transient read error during a replay left a manifest deferred that
 had been visible. Opening now fails instead.
+
+It also found that the scrub passed silently over a frame that both files had lost before a checkpoint, so the hub went on
+counting as a copy of artifacts that it no longer had. Rebuilding the index would fetch the batches again, but hides
+manifests until it has. So the scrub scans the index for the lost range, has those artifacts repaired by id, and logs the
+batches that it cannot forward.
 
 ## Removed
 

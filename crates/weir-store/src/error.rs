@@ -20,7 +20,9 @@ pub enum StoreError {
     #[error("the stored copy of {0} is damaged and awaits repair")]
     Damaged(Reference),
     /// A batch and its summary are both damaged, so this node cannot forward it.
-    #[error("batch {sequence} of origin {origin} is damaged, and so is its summary")]
+    #[error(
+        "batch {sequence} of origin {origin} is damaged, and so is its summary: to receive it again, stop the node and delete its store's `checkpoint` file"
+    )]
     UnreadableBatch { origin: Origin, sequence: u64 },
     /// Writes are refused until a flush succeeds. Reads still work.
     #[error("the disk is full")]

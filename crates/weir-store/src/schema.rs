@@ -82,6 +82,13 @@ pub(crate) fn make_batch_key(origin: Origin, sequence: u64) -> Key {
     concatenate_key(&[&sequence.to_be_bytes(), &origin.0.to_be_bytes()])
 }
 
+pub(crate) fn parse_batch_key(key: &[u8]) -> (Origin, u64) {
+    decode(key, |reader| {
+        let sequence = u64::from_be_bytes(reader.read_array("sequence number")?);
+        Ok((Origin(u64::from_be_bytes(reader.read_array("origin")?)), sequence))
+    })
+}
+
 /// Where a batch's body is.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct BatchLocation {

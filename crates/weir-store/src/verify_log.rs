@@ -24,7 +24,7 @@ pub struct VerifyReport {
 }
 
 /// Rehashes every artifact and recomputes the closure from the log alone. It writes nothing, and may run while the
-/// store is open. It needs about 150 bytes of memory for each artifact.
+/// store is open. It needs about 170 bytes of memory for each artifact.
 pub fn verify_log(disk: &dyn Disk) -> Result<VerifyReport, StoreError> {
     if !check_format(disk)? {
         return Err(StoreError::UnsupportedFormat { reason: "the directory holds no store".to_owned() });

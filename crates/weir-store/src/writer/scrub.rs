@@ -1,10 +1,14 @@
 //! The scrub: reads the log, the summaries and the index from the device, a step at a time, to find damage early.
 
 use std::io;
+use std::ops::Range;
+
+use weir_format::Reference;
 
 use super::jobs::sync_summary;
-use crate::index::IndexDamage;
-use crate::log::{Frame, LogCursor, LogScanner, Part, is_media_error};
+use crate::index::{END_KEY, IndexDamage, Table};
+use crate::log::{Entry, Extent, Frame, LogCursor, LogScanner, Part, is_media_error};
+use crate::schema::{ArtifactLocation, BatchLocation, parse_batch_key, parse_reference_key};
 use crate::{Store, StoreError};
 
 /// Where the next step starts. A pass covers the log, then the runs in order of their numbers.
@@ -18,25 +22,43 @@ impl ScrubPosition {
     pub const START: Self = Self::Log(LogCursor::START);
 }
 
-/// Checks about `scrub_step_bytes` from `position`, and returns the next position.
-pub(super) fn scrub_step(store: &Store, position: ScrubPosition) -> Result<ScrubPosition, StoreError> {
-    match position {
-        ScrubPosition::Log(cursor) => scrub_log(store, cursor),
-        ScrubPosition::Index { run_number, offset } => scrub_index(store, run_number, offset),
-    }
+/// The result of one step.
+#[derive(Debug)]
+pub(super) struct ScrubProgress {
+    pub next_position: ScrubPosition,
+    /// Damage that no repair by id ends, for the operator.
+    pub warning: Option<StoreError>,
 }
 
-fn scrub_log(store: &Store, start: LogCursor) -> Result<ScrubPosition, StoreError> {
-    let end_position = store.shared.state.read().ledger.cursor.position;
+/// Checks about `scrub_step_bytes` from `position`.
+pub(super) fn scrub_step(store: &Store, position: ScrubPosition) -> Result<ScrubProgress, StoreError> {
+    let mut warning = None;
+    let next_position = match position {
+        ScrubPosition::Log(cursor) => scrub_log(store, cursor, &mut warning)?,
+        ScrubPosition::Index { run_number, offset } => scrub_index(store, run_number, offset)?,
+    };
+    Ok(ScrubProgress { next_position, warning })
+}
+
+fn scrub_log(
+    store: &Store,
+    start: LogCursor,
+    warning: &mut Option<StoreError>,
+) -> Result<ScrubPosition, StoreError> {
+    let end = store.shared.state.read().ledger.cursor;
     let step_bytes = store.shared.options.scrub_step_bytes;
     let mut scanner = LogScanner::new(&store.shared.segments, start);
     let mut checked_bytes = 0;
     let mut evicted_segment = start.segment;
     evict_cache(store, start, step_bytes)?;
-    while scanner.cursor.position < end_position
-        && let Some(scanned) = scanner.read_next()?
-        && scanner.cursor.position <= end_position
-    {
+    while scanner.cursor.position < end.position {
+        let expected = scanner.cursor;
+        let scanned = scanner.read_next()?.filter(|_| scanner.cursor.position <= end.position);
+        let actual = scanned.as_ref().map_or(end, |scanned| scanned.frame.header.start);
+        if actual.position > expected.position {
+            *warning = check_lost_frames(store, expected..actual)?.or(warning.take());
+        }
+        let Some(scanned) = scanned else { break };
         let frame = &scanned.frame;
         if frame.header.start.segment != evicted_segment {
             evicted_segment = frame.header.start.segment;
@@ -79,16 +101,34 @@ fn check_frame(store: &Store, frame: &Frame) -> Result<(), StoreError> {
     if log_bytes.is_ok_and(|bytes| frame.header.matches(Part::Log, &bytes)) {
         return Ok(());
     }
-    // A read records the damage of the copy in use. If that is a later one, the artifact was repaired already.
-    for entry in frame.parse_entries()? {
-        for record in entry.get_records() {
-            match store.read_artifact(record.reference) {
-                Ok(_) | Err(StoreError::Damaged(_)) => {}
-                Err(error) => return Err(error),
-            }
-        }
+    let entries = frame.parse_entries()?;
+    entries.iter().flat_map(Entry::get_records).try_for_each(|record| check_artifact(store, record.reference))
+}
+
+/// A read records the damage of the copy in use. If that is a later one, the artifact was repaired already.
+fn check_artifact(store: &Store, reference: Reference) -> Result<(), StoreError> {
+    match store.read_artifact(reference) {
+        Ok(_) | Err(StoreError::Damaged(_)) => Ok(()),
+        Err(error) => Err(error),
     }
-    Ok(())
+}
+
+/// Checks the artifacts of frames that both files have lost. Only a scan of the whole index can still list them.
+/// Returns the error for one of their batches, if the version vector includes any.
+fn check_lost_frames(store: &Store, cursors: Range<LogCursor>) -> Result<Option<StoreError>, StoreError> {
+    let [start, end] =
+        [cursors.start, cursors.end].map(|cursor| (cursor.segment, cursor.get_offset(Part::Log)));
+    let is_lost = |extent: Extent| (start..end).contains(&(extent.segment, extent.offset));
+    let references = store.scan_table(Table::Artifacts, &[]..END_KEY, usize::MAX, |key, value| {
+        is_lost(ArtifactLocation::decode(value).extent).then(|| parse_reference_key(key))
+    })?;
+    references.into_iter().try_for_each(|reference| check_artifact(store, reference))?;
+    let batches = store.scan_table(Table::Batches, &[]..END_KEY, usize::MAX, |key, value| {
+        is_lost(BatchLocation::decode(value).extent).then(|| parse_batch_key(key))
+    })?;
+    let mut errors =
+        batches.into_iter().filter_map(|(origin, sequence)| store.read_batch(origin, sequence).err());
+    Ok(errors.next())
 }
 
 fn scrub_index(store: &Store, run_number: u64, offset: u64) -> Result<ScrubPosition, StoreError> {

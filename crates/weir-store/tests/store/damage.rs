@@ -140,6 +140,36 @@ fn a_frame_that_both_files_lose_is_reported_and_received_again() {
 }
 
 #[test]
+fn the_scrub_finds_the_artifacts_of_frames_that_both_files_lose_before_a_checkpoint() {
+    let workload = Workload::generate(10, 30);
+    let original = create_synced_disk(&workload);
+    let mut writer = open(&original);
+    writer.request_checkpoint();
+    writer.run_jobs().unwrap();
+    for name in list_files(&original, ".log") {
+        let disk = original.snapshot(0);
+        for name in [name.replace(".log", ".summary"), name] {
+            let file = disk.open(&name).unwrap();
+            file.write_all_at(&vec![0; file.get_size().unwrap() as usize], 0).unwrap();
+        }
+        let mut writer = open(&disk);
+        let mut warning_count = 0;
+        while let Err(error) = scrub_store(&mut writer) {
+            assert!(matches!(error, StoreError::UnreadableBatch { .. }), "{error}");
+            warning_count += 1;
+        }
+        assert_eq!(warning_count, 1);
+        assert!(writer.store().get_status().damaged_count > 0);
+        workload.check_visible_index(writer.store());
+        // A delta on a lost base is readable again once the base is repaired.
+        repair_store(&workload, &mut writer);
+        for (&reference, artifact) in &workload.artifacts {
+            assert_eq!(writer.store().read_artifact(reference).unwrap().as_ref(), Some(artifact));
+        }
+    }
+}
+
+#[test]
 fn a_log_that_ends_before_its_checkpoint_is_reported_as_loss() {
     let workload = Workload::generate(9, 30);
     let disk = create_synced_disk(&workload);
