@@ -68,6 +68,9 @@ seeds had 18 failures. We changed the simulator for all of them and the product 
 | 1 | The simulator judged a rollback evident by log position, where the product compares vectors | It compares vectors |
 | 1 | A leaf recovered on a full disk, had no space for a summary, and then had a bit flipped in the only copy of that frame | No flips in the log of such a node |
 
+Running the same seeds again left one failure. A lost frame held a chain of 35 deltas, the scrub does not look into such a
+frame, and the check of P5 stopped at its first failed read, so each poll started the repair of one link. It now reads everything.
+
 The first row is still a weakness of the product: nothing replaces a lost batch that the index lists, so its second copy
 is not restored. The scrub could discard the index, but a false positive would then take a hub down for a whole rebuild, and
 a lost last frame would look like a torn write afterwards. Requesting the one batch from a peer is the right fix, and is not built.

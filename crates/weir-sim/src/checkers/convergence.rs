@@ -85,15 +85,16 @@ impl Simulation<'_> {
             }
         }
         for &(node, store) in &stores {
-            if node.is_hub() {
-                self.check_acknowledged_survival(node, store)?;
-            }
             if node.disk_faults.is_unreliable {
-                for &reference in self.model.list_artifacts() {
-                    require_read(node, store.read_artifact(reference))?;
-                }
+                // A read is what reports damage, so all are made before the first error is returned.
+                let results: Vec<_> =
+                    self.model.list_artifacts().iter().map(|&part| store.read_artifact(part)).collect();
+                results.into_iter().try_for_each(|result| require_read(node, result).map(drop))?;
                 let damaged = store.list_damaged(None, 10);
                 require!(damaged.is_empty(), P5, "{} does not repair {damaged:?}", node.name);
+            }
+            if node.is_hub() {
+                self.check_acknowledged_survival(node, store)?;
             }
         }
         Ok(())
