@@ -113,6 +113,11 @@ impl<M: StateMachine> Driver<M> {
         let mut timer = std::pin::pin!(tokio::time::sleep_until(self.start_time.into()));
         loop {
             self.run_iteration(&mut received, &mut actions);
+            // A hub publishes a frame in the poll after the one that starts the next flush. Its acknowledgements
+            // must not wait for the connections' tasks and new events (journal/small-push-throughput.md).
+            if self.machine.get_next_timeout() <= self.start_time.elapsed() {
+                self.run_iteration(&mut received, &mut actions);
+            }
             if let Some(reason) = self.stop_reason.clone() {
                 self.connections.clear();
                 self.replies.clear();
