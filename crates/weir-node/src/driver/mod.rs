@@ -78,8 +78,7 @@ pub(crate) fn start_driver(
         permits: Vec::new(),
         stop_reason: None,
     };
-    let runtime = tokio::runtime::Handle::current();
-    let task = tokio::task::spawn_blocking(move || runtime.block_on(driver.run(events)));
+    let task = tokio::spawn(driver.run(events));
     let stopped_handle = handle.clone();
     tokio::spawn(async move { stopped_handle.set_stopped(task.await.unwrap_or(StopReason::Panicked)) });
     Ok(handle)
