@@ -140,13 +140,6 @@ impl DiskFile for OpenFile {
         Ok(Bytes::from_owner(map))
     }
 
-    fn evict(&self, range: Range<u64>) {
-        let [start, end] = [range.start, range.end].map(|offset| offset - offset % EVICTION_ALIGNMENT_BYTES);
-        if let Some(length) = NonZeroU64::new(end - start) {
-            let _ = rustix::fs::fadvise(&self.0, start, Some(length), rustix::fs::Advice::DontNeed);
-        }
-    }
-
     fn prefetch(&self, range: Range<u64>) {
         for start in range.clone().step_by(PREFETCH_STEP_BYTES as usize) {
             let length = NonZeroU64::new((range.end - start).min(PREFETCH_STEP_BYTES));

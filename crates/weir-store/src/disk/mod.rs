@@ -87,7 +87,4 @@ pub trait DiskFile: Debug + Send + Sync {
 
     /// Starts to read `range` into the page cache, and returns at once. It is only a hint.
     fn prefetch(&self, _range: Range<u64>) {}
-
-    /// Drops the synced `range` from the page cache. It is only a hint.
-    fn evict(&self, _range: Range<u64>) {}
 }

@@ -199,8 +199,6 @@ impl FlushJob {
             .map_err(make_write_error)?;
         // The kernel may have dropped the pages of a failed fsync, so even `ENOSPC` is not retried here.
         log_file.sync_data().map_err(|error| make_failure("fsync", error))?;
-        let offset = u64::from(self.start.get_offset(Part::Log));
-        log_file.evict(offset..offset + log_bytes.len() as u64);
         frame.write_summary(&self.segments).map_err(make_write_error)?;
         if log_bytes.capacity() <= self.buffer.max_bytes {
             *self.buffer.bytes.lock() = log_bytes;
