@@ -1,0 +1,94 @@
+# The throughput of small pushes
+
+T8 asks for 16,000 pushes a second from 512 agents on three hubs with 12 cores, at a p99 of 100 ms. The first run reached
+11,158, on a busy machine. On a quiet one the same code had a p99 of 115 to 131 ms at that rate, and saturated at 19,000 to 20,000.
+[docs/performance/small-pushes.md](../docs/performance/small-pushes.md) has the current figures.
+
+## The roofline
+
+A push is 11.8 KB, and every hub stores every push, so nothing divides by three except the clients' TLS.
+
+| Resource | Cost of a push | Capacity | Limit, pushes a second |
+|---|---|---|---|
+| The disk, which the hubs share | 35 KB of log, 38 to 39 KB with summaries and index | 0.87 to 1.1 GB/s from three files with fdatasync | 22,000 to 29,000 |
+| The busiest hub's state machine | 40 to 55 µs | One core | 18,000 to 25,000 |
+| All cores | 340 to 480 µs over three hubs | 12 | 25,000 to 35,000 |
+
+The estimate before any code was 70 µs on each hub, or 57,000 a second. It left out the kernel, which is 37% of the profile, and the
+allocator and copies, 17%. BLAKE3 is 7% and AES 2%.
+
+The agents add a fourth limit. Each has one push in flight and Poisson arrivals, and the busiest hub has 279 of them. At 16,000 a
+second an agent pushes every 32 ms, so it is a queue of its own: with acknowledgements that take 20 ms it is busy 63% of the time,
+and the p99 from the scheduled start passes 100 ms. **The target is really an acknowledgement in about 15 ms at 16,000 a second.**
+
+## What was wrong
+
+The profile was flat, with no function above 9%, and the hubs used 4 of their 12 cores at saturation. The stage timers explained it.
+On the busiest hub a push cost 46 µs of state machine and 49 µs of flush, and the rate was 13,000 a second, or 77 µs a push:
+**the two mostly took turns.** `finish_flush` indexed a frame and ran the gate, which is half of the state machine's work, and only the
+poll after that started the next flush.
+
+## Each change by itself
+
+The machine was shared, and the same binary gave 6,640 and 13,051 a second within two minutes. So the variants were switches in one
+binary, run in rotation, and each figure has its load average (of 32 cores) in parentheses. Counts such as page faults can be trusted;
+differences in rate under 20% cannot.
+
+Saturation, in pushes a second, with 80,000 pushes offered in 2 s:
+
+| Variant | First round | Second round | Other effect | Kept |
+|---|---|---|---|---|
+| None | 13,051 (28) | 6,640 (69) | 280,000 page faults on the busiest hub | |
+| **Overlap:** start the next flush, then publish the last frame | 16,998 (27) | 9,949 (65) | | Yes |
+| **Keep the frame buffer** up to 8 MiB, not 2 | 8,378 (60) | 13,502 (57) | 105,000 to 163,000 page faults | Yes |
+| The state machine on its own thread | 8,309 (50) | 12,376 (61) | | No |
+| Evict the log from the page cache after each flush | 8,397 (61) | 15,754 (55) | | No |
+| glibc's default thresholds | 8,624 (64) | 13,337 (48) | 60,000 page faults, and 30 to 60 MB more RSS | No |
+| All five | 9,843 (65) | 23,229 (41) | 15% less CPU | |
+
+With the first two in place, for 4 s at each rate:
+
+| Variant | p50 and p99 at 16,000, ms | Reached of 18,000 | Again | Kept |
+|---|---|---|---|---|
+| Without those two | 1,963 and 3,353 (42) | | | |
+| Nothing more | 107 and 837 (42) | 7,813 (57) | 13,541 (44) | |
+| **Poll again at once** | 12 and 77 (38) | 15,111 (53) | 15,632 (42) | Yes |
+| Own thread | 11 and 62 (37) | 15,391 (48) | 14,953 (42) | No |
+| Eviction | 11 and 64 (34) | | | No |
+| Eviction, and poll again | | 13,198 (46) | 13,611 (43) | No |
+
+**Overlap.** `finish_flush` is now `complete_flush`, which moves the log's tail, and `publish_frame`. If entries are staged when a
+flush returns, a hub starts the next one first. A frame is still written only after the previous fsync has returned, which recovery
+relies on, so two fsyncs in flight were not tried. With nothing staged, as at 83 a second, the frame is published at once as before.
+
+**Poll again.** Overlap moved the publication to the next poll, and the driver yielded before that poll. The yield ran the connection
+tasks that the previous poll had woken, and then took up to 512 new events, all ahead of the acknowledgements. A thread of its own cures
+the same delay, but took 4 to 8% more CPU, adds a thread switch to every message at low load, and must be stopped before the
+runtime is. It is the commit "Try the state machine on a thread of its own".
+
+**Eviction** was the wrong guess. `init_pages_in_batches` was the top symbol, at 8%: the virtual machine returns free memory to its
+host, so a growing page cache faults there. In isolation, 2 MB writes ran at 483 MB/s buffered and 1,031 MB/s with `O_DIRECT`. But
+once flushes overlap, the flush thread is no longer the limit, and frames are small enough (869 against 958 MB/s at 256 KB). Eviction
+would also send every read of a recent blob to the disk, and so would `O_DIRECT`, which was not built. It is the commit "Try evicting
+the log from the page cache after each flush".
+
+**The allocator.** The hub's thresholds are there for T11. Most of the page faults that they caused were the frame buffer's.
+
+**Certificates.** The first profile had 12% in `bn_mul_mont_nohw`. It was the agents connecting: rcgen generates P-384 keys by
+default, for which ring has no assembly. They are P-256 now. That does nothing for T8, but a failover brings hundreds of handshakes at once.
+
+## What is left
+
+The state machine is the limit, with the disk close behind. Of its time, 55% is publishing: cache misses in the memtable (6.5
+insertions and about 20 lookups a push), the gate, and the head and timeline entries. A quarter is in libc, mostly freeing what other threads allocated.
+Computing the index entries on the flush thread would take a third off it, at a guess, and the shared disk would then be the limit.
+
+## Two faults that the change exposed
+
+Overlap changes the timing of every simulated run, so known seeds took new paths. Neither fault came from the change.
+
+- A hub that had made up for a lost log frame found the same gap at every start, until its next checkpoint, and each time waited for
+  every peer, even a dead one. It now checkpoints when such a recovery ends.
+- A scoped leaf sends a commit to its hub before its own fsync. With a full disk, the commit got children on the hub, the leaf listed the
+  heads, and only then did the commit become visible locally. Nothing connected it to its descendants, so it stayed a head. The leaf now treats its
+  own invisible commits like any manifest that was incomplete during a listing.
