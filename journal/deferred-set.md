@@ -3,7 +3,7 @@
 ## The problem
 
 A manifest stays deferred until all that it references is closed. The obvious implementation checks every deferred
-manifest on each arrival, and the user named that as a way in which such a system fails. I4 asks for a cost in
+manifest on each arrival, so that everything slows down as the set grows. I4 asks for a cost in
 proportion to the waiting manifests, and T11 for 200,000 deferred deltas plus 1,000 deferred manifests of 60,000 files
 in 256 MB. The second half is 60 million missing references, so even four bytes for each is 240 MB.
 

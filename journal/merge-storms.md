@@ -2,7 +2,7 @@
 
 ## Problem
 
-Sixteen agents fork, and each runs `merge --all-heads` until it sees one head. The design said that deterministic merges solve this:
+Sixteen agents fork, and each runs `merge --all-heads` until it sees one head. Deterministic merges were meant to solve this:
 equal heads give one manifest. I wrote the test with staggered views expecting to count a few rounds. It never settled.
 
 Determinism helps only agents that see *the same* heads. If a manifest takes one or two rounds to arrive, each agent merges its own

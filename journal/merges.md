@@ -62,7 +62,7 @@ is untried.
 
 ## The line merge
 
-The library survey picked diffy. Its source has a plain Myers diff with no cost limit, which is quadratic on a rewritten file, and
+My first choice of library was diffy. Its source has a plain Myers diff with no cost limit, which is quadratic on a rewritten file, and
 `git merge` uses the histogram diff. I used imara-diff's histogram and wrote the three-way step, about 40 lines. In the comparison
 with git, every merge with one base is clean in both or in neither, and the clean trees are equal.
 

@@ -17,7 +17,7 @@ written, which read the four systems' sources and ran Fossil and git. We did not
 | Mononoke | Clients fetch on demand | The server holds everything | A bookmark cache that waits for derived data | The server rebases, one at a time |
 
 **Fossil** is closest to our shape: a grow-only set of artifacts, and forks instead of refusals. It also has the very
-defect that our user cannot live with. With one blob removed, a pull succeeds and the check-in is the timeline's only
+defect that weir exists to prevent (P2). With one blob removed, a pull succeeds and the check-in is the timeline's only
 tip, but cannot be checked out. Worse, a delta whose base is absent counts as present, and the checkout writes an empty
 file and succeeds. Its sixteen concurrent pushers reached 4.2 pushes a second, because one SQLite transaction covers a
 whole sync request.

@@ -1,6 +1,6 @@
 # Making exit status 4 safe to retry
 
-Agents run `weir` in loops with nobody watching. The interface promises that exit status 4 is always safe to retry, and
+Agents run `weir` in loops with nobody watching. The command line promises that exit status 4 is always safe to retry, and
 that a repeated `commit --push` returns the commit that it made the first time. A command can end with 4 because a hub
 is slow, because the daemon stopped, or because the daemon was killed at any instruction.
 
@@ -35,7 +35,16 @@ guess that it then never ends with 4. It does, whenever the daemon dies or pause
 The record is a symlink named by a hash of the parsed command, without global options. It counts only while the working
 tree is at the recorded manifest, or at the revert of the recorded target on top of it. `revert` and `close` fsync its
 creation and deletion; a merge does not, since repeating one is harmless. The tests need no timing: a proxy on the
-daemon's socket lets the command finish and drops its answer.
+daemon's socket lets the command finish and drops its exit status.
+
+Those tests passed, and a run with real kills still found two faults. Four agents looped over `commit`, `revert`, `close`,
+`checkout HEAD~2` and `land` for 40 s while their daemon was killed 231 times. No revert or checkout went wrong, but:
+
+- A plain `commit` was retried into "nothing to commit", four times. It now keeps a record too.
+- A kill between the daemon's result and its exit status gave the caller two JSON documents, a success and an error. The
+  client now holds a document back until the status has arrived. My proxy had dropped the result too, and so hid this.
+
+After both fixes the same loop ran 4,137 commands through 142 kills and 252 retries, with no failure, wrong file or duplicate.
 
 ## The duplicate that the test found
 

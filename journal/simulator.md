@@ -12,7 +12,7 @@ price of handshakes in every run and of finding every source of nondeterminism i
 The store and the state machines take no clock, thread or socket, so the simulator's driver is about 300 lines, and a run
 of about 6,600 events costs about 40 ms. The real driver is left to the end-to-end tests.
 
-**Shrink the sizes, not the timeouts.** Segments of 16 KB, checkpoints every 24 entries and credit windows of 512 bytes
+**Shrink the sizes, not the timeouts.** Segments of 16 KB, checkpoints as often as every 24 entries and credit windows of 512 bytes
 make 40 commits cross every boundary. The timeouts are the product's, so the 60 s of P5 means what it says.
 
 **A random subset of fault kinds for each seed.** With all 17 kinds in every run, crashes would reset the state that the

@@ -20,7 +20,12 @@ use crate::context::Context;
 use crate::leaf::Session;
 
 /// Runs `commit`.
-pub fn run_commit(arguments: &CommitArguments, session: &Session, context: &Context) -> ApiResult<()> {
+pub fn run_commit(
+    arguments: &CommitArguments,
+    record: &RetryRecord,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<()> {
     let start_time = Instant::now();
     arguments.branch.as_deref().map(validate_new_branch).transpose()?;
     let paths = session.to_tree_paths(&arguments.paths, context)?;
@@ -32,6 +37,11 @@ pub fn run_commit(arguments: &CommitArguments, session: &Session, context: &Cont
             format_changes(&changes)
         });
     }
+    // With `--push`, a repeat always has work to do, so it needs no record to be told from a new command.
+    let is_repeatable = arguments.push || record.read_attempt().is_some();
+    if !is_repeatable {
+        record.write_attempt(Attempt { start_id: None, target_id: None })?;
+    }
     let result = select_message(arguments, session, context).and_then(|message| {
         let intent = CommitIntent::record(&message, session, context)?;
         let request = CommitRequest {
@@ -42,18 +52,19 @@ pub fn run_commit(arguments: &CommitArguments, session: &Session, context: &Cont
         session.use_tree(context, "Reading files", |tree, tree_context| tree.commit(tree_context, request))
     });
     let (id, changed_file_count) = match result {
-        Ok(commit) => (commit.id, commit.changes.len()),
+        Ok(commit) => Ok((commit.id, commit.changes.len())),
         Err(error)
-            if arguments.push
+            if is_repeatable
                 && matches!(
                     error.code,
                     ErrorCode::NothingToCommit | ErrorCode::NotFound | ErrorCode::Usage
                 ) =>
         {
-            find_repeated_commit(arguments, paths, session, context)?.ok_or(error)?
+            find_repeated_commit(arguments, paths, session, context)?.ok_or(error)
         }
-        Err(error) => return Err(error),
-    };
+        Err(error) => Err(error),
+    }
+    .inspect_err(|error| record.remove_after(error))?;
     CommitOutcome { verb: "Committed", id, changed_file_count, start_time }.finish(
         arguments.push,
         session,

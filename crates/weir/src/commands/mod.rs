@@ -119,7 +119,7 @@ fn dispatch_command(command: &LeafCommand, session: &Session, context: &Context)
     let locate_record = || RetryRecord::locate(command, session.tree_root, context);
     match command {
         LeafCommand::Status(hub) => status::run_status(hub, session, context),
-        LeafCommand::Commit(arguments) => commit::run_commit(arguments, session, context),
+        LeafCommand::Commit(arguments) => commit::run_commit(arguments, &locate_record(), session, context),
         LeafCommand::Push => sync::run_push(session, context),
         LeafCommand::Pull => sync::run_pull(session, context),
         LeafCommand::Wait { id } => sync::run_wait(id, session, context),

@@ -1,6 +1,6 @@
-//! What `revert`, `close`, `merge`, `land` and `checkout HEAD~N` remember until their caller has seen their outcome.
+//! What the commands that commit, and `checkout HEAD~N`, remember until their caller has seen their outcome.
 //!
-//! These commands change the meaning of their own arguments: after `revert HEAD`, `HEAD` is the revert. The process
+//! Some of them change the meaning of their own arguments: after `revert HEAD`, `HEAD` is the revert. The process
 //! that runs one records its starting point, and the calling process deletes the record once it has the outcome. So a
 //! command that finds its own record is a retry, whichever process was killed and when.
 
@@ -34,9 +34,10 @@ pub struct Attempt {
 impl RetryRecord {
     /// Returns whether `command` keeps a record.
     pub fn is_kept_by(command: &LeafCommand) -> bool {
-        use LeafCommand::{Checkout, Close, Land, Merge, Revert};
+        use LeafCommand::{Checkout, Close, Commit, Land, Merge, Revert};
         match command {
             Checkout(arguments) => arguments.revision.as_deref().is_some_and(is_relative_to_current),
+            Commit(arguments) => !arguments.push,
             _ => matches!(command, Revert(_) | Close(_) | Merge(_) | Land(_)),
         }
     }
@@ -68,7 +69,7 @@ impl RetryRecord {
             let _ = fs::remove_file(&self.link_path);
             symlink(target, &self.link_path).with_path(&self.link_path)?;
         }
-        // Repeating a merge without its record is harmless, so a merge does not pay for an fsync.
+        // Repeating a commit or a merge without its record is harmless, so those do not pay for an fsync.
         attempt.target_id.map_or(Ok(()), |_| self.sync_directory())
     }
 

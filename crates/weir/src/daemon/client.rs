@@ -18,6 +18,8 @@ use crate::output::PathContext;
 
 /// The least silence after which a daemon counts as paused, however small `--timeout` is.
 const MIN_SILENCE_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(4);
+/// With `--json`, this much output is held back until the exit status has arrived, so that an error can take its place.
+const MAX_HELD_OUTPUT_BYTES: usize = 16 << 20;
 const MIN_LOCK_RETRY_INTERVAL: Duration = Duration::from_micros(500);
 const MAX_LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -116,11 +118,18 @@ impl Exchange {
         stream.set_read_timeout(silence_timeout)?;
         let console = context.get_console();
         let mut reader = BufReader::new(stream);
+        let mut held_output = Vec::new();
         loop {
             let (tag, payload) = read_frame(&mut reader)?;
             self.is_started = true;
             match (tag, &payload[..]) {
                 (Tag::Heartbeat, _) => {}
+                (Tag::Stdout, bytes) if context.json => {
+                    held_output.extend_from_slice(bytes);
+                    if held_output.len() > MAX_HELD_OUTPUT_BYTES {
+                        console.write_stdout(&std::mem::take(&mut held_output))?;
+                    }
+                }
                 (Tag::Stdout, bytes) => console.write_stdout(bytes)?,
                 (Tag::Stderr, bytes) => drop(console.write_stderr(bytes)),
                 (Tag::Stdin, &[a, b, c, d]) => {
@@ -129,7 +138,9 @@ impl Exchange {
                     write_frame(stream, Tag::Stdin, &buffer[..byte_count])?;
                 }
                 (Tag::Committed, bytes) => self.committed_id = bytes.try_into().ok().map(Id),
-                (Tag::Exit, &[exit_status]) => return Ok(exit_status),
+                (Tag::Exit, &[exit_status]) => {
+                    return console.write_stdout(&held_output).map(|()| exit_status);
+                }
                 _ => return Err(build_malformed_error("reply")),
             }
         }

@@ -8,10 +8,10 @@ use serde_json::Value;
 
 use crate::support::{Agent, Cluster, collect_field, get_string};
 
-/// Runs a command to its end in the daemon, but loses all that follows the daemon's first frame. The caller sees
-/// what it would if the daemon were killed just before it answered.
+/// Runs a command to its end in the daemon, but loses the daemon's last frame, the exit status. The caller sees
+/// what it would if the daemon were killed just before that.
 fn run_and_lose_outcome(agent: &Agent, arguments: &[&str]) {
-    const FRAME_HEADER_BYTES: usize = 5;
+    const EXIT_FRAME_BYTES: usize = 6;
     let [socket_path, moved_path] =
         [".weir/daemon.sock", ".weir/moved.sock"].map(|path| agent.directory.join(path));
     fs::rename(&socket_path, &moved_path).unwrap();
@@ -25,7 +25,7 @@ fn run_and_lose_outcome(agent: &Agent, arguments: &[&str]) {
             daemon.write_all(&request[..length]).unwrap();
             let mut replies = Vec::new();
             daemon.read_to_end(&mut replies).unwrap();
-            client.write_all(&replies[..FRAME_HEADER_BYTES]).unwrap();
+            client.write_all(&replies[..replies.len() - EXIT_FRAME_BYTES]).unwrap();
         });
         agent.try_json(arguments).expect_error(4, "unavailable");
     });
@@ -48,6 +48,18 @@ fn retry_lost_command(agent: &Agent, arguments: &[&str]) -> Value {
 fn commit_file(agent: &Agent, path: &str, content: &str) -> String {
     agent.write_file(path, content);
     agent.commit_and_push(&format!("Write {content}"))
+}
+
+#[test]
+fn retried_commit_returns_its_id_once() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.write_file("file", "content");
+    let arguments = ["commit", "-m", "Add"];
+    assert_eq!(retry_lost_command(&agent, &arguments)["id"], agent.run_json(&["status"])["id"]);
+    for _ in 0..2 {
+        agent.try_json(&arguments).expect_error(1, "nothing_to_commit");
+    }
 }
 
 #[test]
