@@ -19,6 +19,8 @@ use crate::machine::{LeafMachine, LeafOptions, Phase, Session, join_threads, run
 use crate::process::Process;
 use crate::record::{Event, Fault, Recorder, read_records};
 
+const LEAF_KILL_COUNT: usize = 6;
+
 /// The parameters of a run on one machine.
 #[derive(clap::Args)]
 pub struct LocalOptions {
@@ -41,6 +43,8 @@ enum Step {
     KillAllHubs,
     PauseHub,
     KillLeaf,
+    /// Kills every daemon several times, so that some kills interrupt a command.
+    KillAllLeaves,
     PauseLeaf,
     EmptyDisk,
     OldDisk,
@@ -169,6 +173,14 @@ impl Injector<'_> {
                 self.sleep_randomly();
                 leaf.start_daemon()?;
             }
+            Step::KillAllLeaves => {
+                for leaf in machine.leaves.iter().cycle().take(machine.leaves.len() * LEAF_KILL_COUNT) {
+                    self.record_fault(Fault::Kill, &leaf.cli.node);
+                    *leaf.daemon.lock() = None;
+                    leaf.start_daemon()?;
+                    thread::sleep(Duration::from_millis(self.random.random_range(0..150)));
+                }
+            }
             Step::EmptyDisk => {
                 self.wait_until_serving()?;
                 self.hubs[index].process = None;
@@ -218,7 +230,17 @@ impl Injector<'_> {
 
     fn run_rounds(&mut self, round_count: usize, machine: &LeafMachine) -> Result<()> {
         use Step::*;
-        let mut steps = [KillHub, KillAllHubs, PauseHub, KillLeaf, PauseLeaf, EmptyDisk, OldDisk, ReplaceHub];
+        let mut steps = [
+            KillHub,
+            KillAllHubs,
+            PauseHub,
+            KillLeaf,
+            KillAllLeaves,
+            PauseLeaf,
+            EmptyDisk,
+            OldDisk,
+            ReplaceHub,
+        ];
         thread::sleep(Duration::from_secs(1));
         for _ in 0..round_count {
             steps.shuffle(&mut self.random);
