@@ -3,7 +3,7 @@
 use std::ops::Bound;
 
 use bytes::Bytes;
-use weir_format::{Artifact, ChunkList, Id, Manifest, Record, Reference};
+use weir_format::{Artifact, Id, Manifest, Record, Reference};
 
 use super::Store;
 use crate::chain::reconstruct_artifact;
@@ -47,14 +47,6 @@ impl Store {
         Ok(self
             .load_artifact(Reference::blob(id))?
             .map(|loaded| (loaded.artifact.content().clone(), loaded.depth)))
-    }
-
-    /// Reads and hash-checks a chunk list.
-    pub fn read_chunk_list(&self, id: Id) -> Result<Option<ChunkList>, StoreError> {
-        Ok(match self.read_artifact(Reference::chunk_list(id))? {
-            Some(Artifact::ChunkList(chunk_list)) => Some(chunk_list),
-            _ => None,
-        })
     }
 
     /// Reads and hash-checks a manifest, if it is visible.
