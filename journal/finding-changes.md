@@ -63,6 +63,9 @@ about twelve times more, in the background, makes loading "the last one wins", a
 Work runs on scoped threads, started only above a size. A shared pool would keep threads in every idle leaf, and a commit that is blocked on the store's
 back-pressure would hold up another tree's command.
 
+Each wave of untracked directories first started with empty caches, so it opened every ancestor and read its ignore files again. `status` on 1,000
+nested directories took 6.7 s, and on 2,200 over 40 s. Small waves now share their caches, and the first takes 0.2 s.
+
 Patterns come from `gix-ignore`. The `ignore` crate compiles globs to regular expressions, takes `{a,b}` for an alternation where git does not, and needs UTF-8
 patterns. Rules are loaded only for a directory with an untracked name. On the crate sources that cargo had downloaded (18,958 files, with their own
 `.gitignore` files), weir selected the same 18,845 files as `git ls-files --others --exclude-standard`.

@@ -57,7 +57,10 @@ struct Task<'a> {
     names: Option<Vec<&'a [u8]>>,
 }
 
-impl Scanner<'_> {
+/// What a thread caches between directories.
+type ThreadState<'root> = (DirectoryCursor<'root>, IgnoreMatcher<'root>);
+
+impl<'root> Scanner<'root> {
     /// Examines everything in `scope`.
     pub fn scan(&self, scope: &Scope) -> Result<ScanResult> {
         self.scan_and_watch(scope, None)
@@ -66,13 +69,18 @@ impl Scanner<'_> {
     /// Also adds a watch to each directory before listing it.
     fn scan_and_watch(&self, scope: &Scope, watches: Option<&WatchRegistry>) -> Result<ScanResult> {
         let mut result = ScanResult::default();
-        let mut prefixes = self.run_wave(&self.plan_first_wave(scope), watches, &mut result)?;
+        let mut state = self.create_thread_state();
+        let mut prefixes = self.run_wave(&self.plan_first_wave(scope), watches, &mut state, &mut result)?;
         while !prefixes.is_empty() {
             let tasks: Vec<Task<'_>> = prefixes.iter().map(|prefix| Task { prefix, names: None }).collect();
-            prefixes = self.run_wave(&tasks, watches, &mut result)?;
+            prefixes = self.run_wave(&tasks, watches, &mut state, &mut result)?;
         }
         result.candidates.sort_unstable_by(|left, right| left.path.cmp(&right.path));
         Ok(result)
+    }
+
+    fn create_thread_state(&self) -> ThreadState<'root> {
+        (DirectoryCursor::new(self.root), IgnoreMatcher::new(self.root))
     }
 
     fn plan_first_wave<'a>(&'a self, scope: &'a Scope) -> Vec<Task<'a>> {
@@ -94,15 +102,17 @@ impl Scanner<'_> {
     }
 
     /// Adds the findings of `tasks` to `result`, and returns the directories of the next wave.
+    ///
+    /// A small wave uses `state`, so that a deep, narrow tree does not load the rules of all ancestors at each level.
     fn run_wave(
         &self,
         tasks: &[Task<'_>],
         watches: Option<&WatchRegistry>,
+        state: &mut ThreadState<'root>,
         result: &mut ScanResult,
     ) -> Result<Vec<Vec<u8>>> {
-        let make_state = || (DirectoryCursor::new(self.root), IgnoreMatcher::new(self.root));
         let tasks_per_thread = if self.should_stop.is_some() { usize::MAX } else { DIRECTORIES_PER_THREAD };
-        let task_results = map_parallel(tasks, tasks_per_thread, make_state, |(cursor, ignore), task| {
+        let run_task = |(cursor, ignore): &mut ThreadState<'root>, task: &Task<'_>| {
             if self.should_stop.is_some_and(|should_stop| should_stop()) {
                 return Err(Error::Interrupted);
             }
@@ -118,7 +128,11 @@ impl Scanner<'_> {
                 None => scan.examine_all(cursor, watches)?,
             }
             Ok(scan.result)
-        })?;
+        };
+        let task_results: Vec<ScanResult> = match tasks.len() < DIRECTORIES_PER_THREAD {
+            true => tasks.iter().map(|task| run_task(state, task)).collect::<Result<_>>()?,
+            false => map_parallel(tasks, tasks_per_thread, || self.create_thread_state(), run_task)?,
+        };
         let mut prefixes = Vec::new();
         for task_result in task_results {
             result.candidates.extend(task_result.candidates);

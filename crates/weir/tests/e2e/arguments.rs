@@ -150,3 +150,16 @@ fn worktree_that_contains_another_leaf_is_removed_only_by_force() {
     assert_eq!(inner.read_file("file"), "unpushed");
     agent.run_json(&["worktree", "remove", "../outer", "--force"]);
 }
+
+#[test]
+fn deeply_nested_file_is_committed_and_ignore_rules_reach_it() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    let prefix = "d/".repeat(500);
+    agent.write_file("d/.gitignore", "*.log");
+    for name in ["file", "ignored.log"] {
+        agent.write_file(format!("{prefix}{name}"), "content");
+    }
+    let files = agent.run_json(&["files", &agent.commit_and_push("Add")]);
+    assert_eq!(collect_field(&files["files"], "path"), ["d/.gitignore".to_owned(), format!("{prefix}file")]);
+}
