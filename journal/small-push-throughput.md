@@ -1,7 +1,7 @@
 # The throughput of small pushes
 
 T8 asks for 16,000 pushes a second from 512 agents on three hubs with 12 cores, at a p99 of 100 ms. The first run reached
-11,158, on a busy machine. On a quiet one the same code had a p99 of 115 to 131 ms at that rate, and saturated at 19,000 to 20,000.
+11,158, on a busy machine. On a quiet one an earlier commit had a p99 of 115 to 131 ms at that rate, and saturated at 19,000 to 20,000.
 [docs/performance/small-pushes.md](../docs/performance/small-pushes.md) has the current figures.
 
 ## The roofline
@@ -23,9 +23,9 @@ and the p99 from the scheduled start passes 100 ms. **The target is really an ac
 
 ## What was wrong
 
-The profile was flat, with no function above 9%, and the hubs used 4 of their 12 cores at saturation. The stage timers explained it.
+The profile was flat, with no function above 9%, and the hubs used 6 of their 12 cores at saturation. The stage timers explained it.
 On the busiest hub a push cost 46 µs of state machine and 49 µs of flush, and the rate was 13,000 a second, or 77 µs a push:
-**the two mostly took turns.** `finish_flush` indexed a frame and ran the gate, which is half of the state machine's work, and only the
+the flush plus half of the state machine. **Those two ran in series.** `finish_flush` indexed a frame and ran the gate, and only the
 poll after that started the next flush.
 
 ## Each change by itself
@@ -44,7 +44,7 @@ Saturation, in pushes a second, with 80,000 pushes offered in 2 s:
 | The state machine on its own thread | 8,309 (50) | 12,376 (61) | | No |
 | Evict the log from the page cache after each flush | 8,397 (61) | 15,754 (55) | | No |
 | glibc's default thresholds | 8,624 (64) | 13,337 (48) | 60,000 page faults, and 30 to 60 MB more RSS | No |
-| All five | 9,843 (65) | 23,229 (41) | 15% less CPU | |
+| All five | 9,843 (65) | 23,229 (41) | About 20% less CPU | |
 
 With the first two in place, for 4 s at each rate:
 
@@ -79,13 +79,13 @@ default, for which ring has no assembly. They are P-256 now. That does nothing f
 
 ## What is left
 
-The state machine is the limit, with the disk close behind. Of its time, 55% is publishing: cache misses in the memtable (6.5
-insertions and about 20 lookups a push), the gate, and the head and timeline entries. A quarter is in libc, mostly freeing what other threads allocated.
+The state machine is the limit, with the disk close behind. Of its time, 55% is publishing: cache misses in the memtable (a push
+has 6.5 artifacts), the gate, and the head and timeline entries. A quarter is in libc, mostly freeing what other threads allocated.
 Computing the index entries on the flush thread would take a third off it, at a guess, and the shared disk would then be the limit.
 
-## Two faults that the change exposed
+## Two faults that the work exposed
 
-Overlap changes the timing of every simulated run, so known seeds took new paths. Neither fault came from the change.
+Each change of timing sent the simulator's known seeds along new paths. Both faults were older.
 
 - A hub that had made up for a lost log frame found the same gap at every start, until its next checkpoint, and each time waited for
   every peer, even a dead one. It now checkpoints when such a recovery ends.
