@@ -9,8 +9,8 @@ reach a few of those windows a minute, cannot drop unsynced writes, and cannot r
 
 **Drive the state machines, not an asynchronous runtime.** A simulated tokio would also cover TLS and the driver, at the
 price of handshakes in every run and of finding every source of nondeterminism in the dependencies. We did not build it.
-The store and the state machines take no clock, thread or socket, so the simulator's driver is about 300 lines, and a run
-of about 6,600 events costs about 40 ms. The real driver is left to the end-to-end tests.
+The store and the state machines take no clock, thread or socket, so the simulator's driver is about 350 lines, and a run
+of about 7,500 events costs about 40 ms. The real driver is left to the end-to-end tests.
 
 **Shrink the sizes, not the timeouts.** Segments of 16 KB, checkpoints as often as every 24 entries and credit windows of 512 bytes
 make 40 commits cross every boundary. The timeouts are the product's, so the 60 s of P5 means what it says.
@@ -68,8 +68,9 @@ seeds had 18 failures. We changed the simulator for all of them and the product 
 | 1 | The simulator judged a rollback evident by log position, where the product compares vectors | It compares vectors |
 | 1 | A leaf recovered on a full disk, had no space for a summary, and then had a bit flipped in the only copy of that frame | No flips in the log of such a node |
 
-Running the same seeds again left one failure. A lost frame held a chain of 35 deltas, the scrub does not look into such a
-frame, and the check of P5 stopped at its first failed read, so each poll started the repair of one link. It now reads everything.
+Running the same seeds again left one failure. A lost frame held a chain of 35 deltas, the scrub did not look into such a
+frame, and the check of P5 stopped at its first failed read, so each poll started the repair of one link. The check now reads
+everything, and the scrub now marks the artifacts of such a frame as damaged.
 
 The first row is still a weakness of the product: nothing replaces a lost batch that the index lists, so its second copy
 is not restored. The scrub could discard the index, but a false positive would then take a hub down for a whole rebuild, and
