@@ -39,6 +39,7 @@ Appending, flushing and indexing take another 85 µs throughout.
   hundreds of diverging agents it builds on any of hundreds, so raising the old cache from 4 MB to 32 MB gained only 12%.
   All versions share the whole record at the start of their chain. The cache memoizes its decompression, keyed by a
   checksum of the stored bytes, so it needs no invalidation and cannot hide damage. That also removed a presence check.
+  A leaf has 6 MB of it, a compromise with its memory that we did not measure separately.
 - **Chains of 8.** An earlier microbenchmark had made a chain of 32 look nearly free (48 µs for 10 KB), but it ran in
   memory. In a store each link costs an index lookup and a `pread` with cold caches. At 4, compressing the whole copies
   costs more than the walk saves. The copies are local, so the wire is unaffected.

@@ -75,3 +75,9 @@ everything, and the scrub now marks the artifacts of such a frame as damaged.
 The first row is still a weakness of the product: nothing replaces a lost batch that the index lists, so its second copy
 is not restored. The scrub could discard the index, but a false positive would then take a hub down for a whole rebuild, and
 a lost last frame would look like a torn write afterwards. Requesting the one batch from a peer is the right fix, and is not built.
+
+**Second review.** A model that did not write these changes read their reasons. Rows 2 and 5 exclude runs with two losses at once, row 3
+leaves the case to P3, and row 4 makes the model match the documented rule; none narrows what the promises cover. Row 1 does make the test
+weaker: it waits for a repair that the product never performs, so a second loss never follows. It was accepted because the first fault
+(both copies of a frame on one hub) was added beyond the promises and the result is a wait, not a wrong answer. Once a lost batch is
+requested again, that wait ends by itself and those runs return.
