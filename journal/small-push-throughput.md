@@ -77,11 +77,36 @@ the log from the page cache after each flush".
 **Certificates.** The first profile had 12% in `bn_mul_mont_nohw`. It was the agents connecting: rcgen generates P-384 keys by
 default, for which ring has no assembly. They are P-256 now. That does nothing for T8, but a failover brings hundreds of handshakes at once.
 
+## Together, on a quieter machine
+
+At load averages of 7 to 23, the old and the new binary in turn:
+
+| | Before | After |
+|---|---|---|
+| Saturation, pushes a second | 13,935, 10,952, 11,798 | 17,757, 16,848, 15,639 |
+| p99 at 16,000, ms | 4,927, 1,857, 4,634 | 1,108, 46, 211 |
+
+The old binary was built without link-time optimization, but so was the first row below, which is the new code. That is a gain of about 40%, and
+**T8 is still missed in two runs of three.** I had expected a quiet machine to close the gap, because of the 23,229 above. It did not: a run at load
+60 had a p99 of 50 ms and one at load 17 had 515, so the guest's load average does not explain the spread, and I did not find what does.
+
+The rejected variants again, at saturation and load 10 to 12:
+
+| Variant | Pushes a second | State machine, µs a push | Flush, µs a push |
+|---|---|---|---|
+| As kept | 17,942, 17,161, 18,371 | 49 to 52 | 31 to 35 |
+| With eviction | 17,989, 17,485, 18,982 | 49 to 53 | 28 to 32 |
+| With eviction, glibc's defaults, and its own thread in place of the second poll | 19,647, 19,227, 19,763 | 47 to 50 | 28 to 29 |
+
+So eviction is worth 0 to 3%. The thread and the allocator together are worth 4 to 10%, which the busy machine had hidden. They were not
+measured apart, and the allocator's defaults would miss T11.
+
 ## What is left
 
 The state machine is the limit, with the disk close behind. Of its time, 55% is publishing: cache misses in the memtable (a push
 has 6.5 artifacts), the gate, and the head and timeline entries. A quarter is in libc, mostly freeing what other threads allocated.
-Computing the index entries on the flush thread would take a third off it, at a guess, and the shared disk would then be the limit.
+The first things to try are the thread by itself, and an allocator with cheap frees across threads: preloading mimalloc took 11% off the state
+machine's time in one trial, but its effect on T11 and T14 is unmeasured. Computing the index entries on the flush thread would take a third off it, at a guess, and the shared disk would then be the limit.
 
 ## Two faults that the work exposed
 
