@@ -25,5 +25,5 @@ timing and a profile, and did not isolate them.
 
 With both, the 80 slowest fsyncs of a run had at most 8 in one second, against 11 and 18 before, and the burst after 60 s was gone.
 The fsync's own p99 barely moved: 30 and 34 ms before; 23, 26 and 32 ms after, against a median of 1.4 ms. Other changes landed
-between those runs, so we cannot credit even that. The remaining tail is unexplained. A machine with one leaf is the comparison to
-make: see the worktree row in [fan-out.md](fan-out.md).
+between those runs, so we cannot credit even that. With one leaf a machine it is 8 ms, so the rest comes from sharing the disk
+([fan-out.md](fan-out.md)).

@@ -102,6 +102,14 @@ impl Agent<'_> {
         Ok(Head { id: push.id.clone(), overlay: overlay.into() })
     }
 
+    /// Removes the files that a failed commit left untracked, which a checkout keeps.
+    fn remove_untracked_files(&self) -> Result<()> {
+        let status = self.run_command(&["status"])?;
+        let mut added =
+            status["changes"].as_array().into_iter().flatten().filter(|change| change["kind"] == "added");
+        added.try_for_each(|change| Ok(fs::remove_file(self.root.join(get_text(change, "path")?))?))
+    }
+
     /// Waits for `id` and checks it out.
     pub fn check_out(&self, id: &str) -> Result<Measurements> {
         let output = self.run_command(&["checkout", id])?;
@@ -121,7 +129,8 @@ impl Agent<'_> {
     /// Discards whatever the agent was doing, and checks out `id`. It leaves `main`, whose head must stay the
     /// initial tree for later runs.
     pub fn reset(&self, id: &str) -> Result<()> {
-        self.run_command(&["checkout", "--force", id, "--new-branch", "agent"]).map(drop)
+        self.run_command(&["checkout", "--force", id, "--new-branch", "agent"])?;
+        self.remove_untracked_files()
     }
 
     fn run_command(&self, arguments: &[&str]) -> Result<Value> {
