@@ -81,3 +81,9 @@ leaves the case to P3, and row 4 makes the model match the documented rule; none
 weaker: it waits for a repair that the product never performs, so a second loss never follows. It was accepted because the first fault
 (both copies of a frame on one hub) was added beyond the promises and the result is a wait, not a wrong answer. Once a lost batch is
 requested again, that wait ends by itself and those runs return.
+
+## The last sweep
+
+100,000 new seeds on the frozen code had one failure, a real one. A scope widening failed on a full disk but stayed in the leaf's memory. Its
+retry found the scope covered and succeeded without saving it, so a restart forgot it and the leaf lacked two heads (P5). A failed widening now
+changes nothing. It took a full disk, the same widening twice and a crash, in that order, and earlier sweeps of that size had not met it.

@@ -223,3 +223,27 @@ fn an_own_commit_that_becomes_visible_after_the_listing_does_not_stay_a_head() {
     cluster.run_for(seconds(2.0));
     assert_eq!(list_heads(&cluster, "scoped", "main"), [line[2]]);
 }
+
+#[test]
+fn a_widening_that_is_retried_after_a_full_disk_survives_a_restart() {
+    let mut cluster = Cluster::start(2);
+    let scope = make_scope(&["main"], None, &[]);
+    start_scoped_leaf(&mut cluster, &scope);
+    pull(&mut cluster);
+    cluster.network.get_node("scoped").disk.set_capacity(Some(0));
+    push_line(&mut cluster, "main", None, None, 1);
+    cluster.run_for(seconds(0.5));
+    let widen = |cluster: &mut Cluster| {
+        cluster.request("scoped", Request::WidenScope { scope: make_scope(&["other"], None, &[]) })
+    };
+    assert_eq!(widen(&mut cluster).unwrap_err().code, ErrorCode::StorageFailure);
+    cluster.network.get_node("scoped").disk.set_capacity(None);
+    cluster.run_for(seconds(1.0));
+    assert_eq!(widen(&mut cluster), Ok(Response::Done));
+
+    cluster.network.kill("scoped");
+    let ids = push_line(&mut cluster, "other", None, None, 1);
+    start_scoped_leaf(&mut cluster, &scope);
+    pull(&mut cluster);
+    assert!(cluster.is_visible("scoped", ids[0]));
+}

@@ -61,6 +61,7 @@ impl Rules {
         if (scope.branches.is_empty() && scope.revisions.is_empty()) || self.0.contains(&scope) {
             return Ok(());
         }
+        let previous_rules = self.0.clone();
         self.0.push(scope);
         let revision_rules = || (1..self.0.len()).filter(|&index| self.0[index].branches.is_empty());
         if let Some(oldest) =
@@ -68,7 +69,12 @@ impl Rules {
         {
             self.0.remove(oldest);
         }
-        self.save(replica).then_some(()).ok_or_else(|| StoreError::DiskFull.into())
+        if !self.save(replica) {
+            // Otherwise a retry would find the scope covered, and succeed without saving it.
+            self.0 = previous_rules;
+            return Err(StoreError::DiskFull.into());
+        }
+        Ok(())
     }
 
     /// Returns whether `id` is one of the revisions. A widening forgets it, so that it fails only one request.
