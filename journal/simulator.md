@@ -87,3 +87,13 @@ requested again, that wait ends by itself and those runs return.
 100,000 new seeds on the frozen code had one failure, a real one. A scope widening failed on a full disk but stayed in the leaf's memory. Its
 retry found the scope covered and succeeded without saving it, so a restart forgot it and the leaf lacked two heads (P5). A failed widening now
 changes nothing. It took a full disk, the same widening twice and a crash, in that order, and earlier sweeps of that size had not met it.
+
+We expected that to be the last. Another 100,000 seeds found two more, both in scoped leaves and both real:
+
+| Fault | Fix |
+|---|---|
+| A hub that was behind lacked an ancestor, so the leaf dropped it. The leaf remembered the descendants as held to their depth, and never asked again | Dropping a target forgets the remembered depths |
+| A hub served a deferred manifest by id. The leaf exempted its absent parent and showed it, an agent committed on it, and no hub could ever acknowledge that commit | A scoped leaf is served visible manifests only |
+
+All three were in the newest and most intricate part of the protocol, at a rate of about one in 70,000 seeds, so more may remain there. None lost
+data or showed a manifest with a missing file.

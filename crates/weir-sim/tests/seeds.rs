@@ -4,6 +4,8 @@ use rayon::prelude::*;
 use weir_sim::{Scenario, list_crash_scenarios, run_scenario};
 
 const SEED_COUNT: u64 = 250;
+/// Seeds that found a bug in a large sweep.
+const REGRESSION_SEEDS: [u64; 3] = [5_047_525, 6_007_779, 6_033_996];
 
 /// Returns a description of each of `scenarios` that has a violation.
 fn list_failures(scenarios: impl ParallelIterator<Item = Scenario>) -> Vec<String> {
@@ -16,7 +18,8 @@ fn list_failures(scenarios: impl ParallelIterator<Item = Scenario>) -> Vec<Strin
 
 #[test]
 fn random_faults_break_no_promise() {
-    let failures = list_failures((0..SEED_COUNT).into_par_iter().map(Scenario::from_seed));
+    let failures =
+        list_failures((0..SEED_COUNT).into_par_iter().chain(REGRESSION_SEEDS).map(Scenario::from_seed));
     assert!(failures.is_empty(), "run `cargo run --release -p weir-sim -- replay SEED` on {failures:#?}");
 }
 

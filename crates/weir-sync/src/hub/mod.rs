@@ -121,7 +121,10 @@ impl Hub {
                 let vector = self.replica.storage.staged.clone();
                 self.replica.send(id, &Message::Position { request_id, vector });
             }
-            Message::List { request_id, query } => self.handle_listing_query(id, request_id, query),
+            Message::List { request_id, query } => {
+                self.replica.connections.entry(id).and_modify(|connection| connection.is_scoped = true);
+                self.handle_listing_query(id, request_id, query);
+            }
             _ if !is_peer => self.replica.refuse_message(id),
             Message::Synchronize(state) => self.handle_synchronize(&name, state),
             Message::Progress(progress) => self.handle_peer_progress(id, &name, &progress),

@@ -43,6 +43,8 @@ pub(crate) struct Connection {
     pub lane: Lane,
     /// Whether the client follows the feed or the timeline, and so needs frequent heartbeats.
     pub is_following: bool,
+    /// Whether the client has asked for a listing, as only a scoped leaf does.
+    pub is_scoped: bool,
     pub last_receive_time: Time,
     /// When records last arrived, or received batches were last consumed.
     pub last_data_time: Time,
@@ -70,6 +72,7 @@ impl Connection {
             name: Arc::default(),
             lane: Lane::Small,
             is_following: false,
+            is_scoped: false,
             last_receive_time: now,
             last_data_time: now,
             announced: VersionVector::default(),

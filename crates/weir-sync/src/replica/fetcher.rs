@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use weir_format::limits::{MAX_DECODED_BATCH_BYTES, MAX_FETCH_REFERENCE_COUNT, MAX_PENDING_FETCH_COUNT};
-use weir_format::{FormatError, Lane, Origin, Record, Reference, encode_records};
+use weir_format::{FormatError, Kind, Lane, Origin, Record, Reference, encode_records};
 use weir_store::{Presence, Store, StoreError, VerifiedRecords};
 
 use super::{Event, Replica};
@@ -42,10 +42,21 @@ pub(crate) struct FetchReply {
 }
 
 /// Reads `references` in order until the reply has `budget_bytes`. A damaged artifact counts as not found.
-fn read_artifacts(store: &Store, request_id: u64, references: &[Reference], budget_bytes: usize) -> Message {
+///
+/// So does a deferred manifest if the receiver `is_scoped`: that would exempt its absent parents and show it, and no
+/// hub could ever acknowledge a commit on it.
+fn read_artifacts(
+    store: &Store,
+    request_id: u64,
+    references: &[Reference],
+    budget_bytes: usize,
+    is_scoped: bool,
+) -> Message {
     let (mut records, mut total_bytes, mut decoded_bytes, mut searched_count) = (Vec::new(), 0, 0, 0);
     for &reference in references {
-        if let Ok(Some(record)) = store.read_whole_record(reference) {
+        let is_withheld =
+            is_scoped && reference.kind == Kind::Manifest && store.is_visible(reference.id) != Ok(true);
+        if !is_withheld && let Ok(Some(record)) = store.read_whole_record(reference) {
             total_bytes += record.get_encoded_length();
             decoded_bytes += record.content_length as usize;
             if (total_bytes > budget_bytes || decoded_bytes > MAX_DECODED_BATCH_BYTES) && !records.is_empty()
@@ -82,7 +93,10 @@ impl Replica {
             return self.refuse(id, error.into());
         }
         let budget_bytes = self.tuning.bulk_threshold_bytes;
-        self.spawn_reply(id, move |store| read_artifacts(store, request_id, &references, budget_bytes));
+        let is_scoped = self.connections.get(&id).is_some_and(|connection| connection.is_scoped);
+        self.spawn_reply(id, move |store| {
+            read_artifacts(store, request_id, &references, budget_bytes, is_scoped)
+        });
     }
 
     /// Sends the message that `read` makes off this thread.

@@ -247,3 +247,19 @@ fn a_widening_that_is_retried_after_a_full_disk_survives_a_restart() {
     pull(&mut cluster);
     assert!(cluster.is_visible("scoped", ids[0]));
 }
+
+#[test]
+fn a_manifest_that_is_deferred_on_the_hub_is_not_shown_by_a_scoped_leaf() {
+    let mut cluster = Cluster::start(2);
+    start_scoped_leaf(&mut cluster, &make_scope(&["main"], Some(1), &[]));
+    pull(&mut cluster);
+    let parent = make_manifest("main", &[], None, &[]);
+    let child = make_manifest("main", &[parent.id], None, &[]);
+    cluster.begin_hub_push("hub-b", std::slice::from_ref(&child));
+    cluster.begin_request("scoped", Request::WaitUntilVisible { id: child.id });
+    cluster.run_for(seconds(2.0));
+    assert!(!cluster.is_visible("scoped", child.id));
+
+    cluster.push_to_hub("hub-b", &[parent]).unwrap();
+    cluster.wait_until_visible("scoped", child.id);
+}

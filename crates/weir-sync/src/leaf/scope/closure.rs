@@ -106,6 +106,8 @@ impl Closure {
         self.absent.remove(&id);
         self.handle_visible(id);
         self.retries.remove(&Reference::manifest(id));
+        // Its descendants are not held to their depth after all, so the next listing must walk them again.
+        self.depths.clear();
     }
 
     pub fn handle_visible(&mut self, id: Id) {
