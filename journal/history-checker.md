@@ -50,6 +50,7 @@ These are bugs of the simulator's `planted/bugs.toml`, built into the real binar
 | The same | 5 rounds, polling it every 3 ms | Caught: 5,184 manifests disappeared |
 | Publish before the fsync | Real power loss of one machine with five leaves | Caught on all five: 127 manifests disappeared |
 | The same | Real power loss of one hub | **Missed**: the bug exposes only the newest frame, and this hub lost none |
+| The same | Real power loss of all 12 hubs | Caught by P1 and P3: one acknowledged push was on neither named disk |
 | Skip deduplicated artifacts in the acknowledgement | 2 rounds | **Missed** |
 
 A small repository catches up in milliseconds, so the first observer nearly always arrived after the wrong answers had
@@ -70,6 +71,11 @@ The check assumed that they reach other hubs together. But a hub that lacks the 
 holds the parent and truthfully lists the blob. We confirmed on the running cluster that the listed ids and paths were the
 parents'. The check now accepts that blob in place of the parent, never both, and only between the parent's supply and that
 hub's confirmation. The load did not change, and a second model reviewed the new check for strictness.
+
+Those two were the only reports. The three partitions of that run healed in 1.9, 1.7 and 1.7 s. The same schedules were then
+run again on the fixed code; [testing.md](../docs/testing.md#results) has the counts. The simulator meanwhile found three faults of
+scoped leaves that this checker's runs had passed. Its load never widens a scope or fills a leaf's disk, so zero violations here
+says little about those paths.
 
 ## Wrong guesses
 
