@@ -95,5 +95,9 @@ We expected that to be the last. Another 100,000 seeds found two more, both in s
 | A hub that was behind lacked an ancestor, so the leaf dropped it. The leaf remembered the descendants as held to their depth, and never asked again | Dropping a target forgets the remembered depths |
 | A hub served a deferred manifest by id. The leaf exempted its absent parent and showed it, an agent committed on it, and no hub could ever acknowledge that commit | A scoped leaf is served visible manifests only |
 
-All three were in the newest and most intricate part of the protocol, at a rate of about one in 70,000 seeds, so more may remain there. None lost
-data or showed a manifest with a missing file.
+A third 100,000 found one on a full leaf: `pull` reported success with manifests still deferred. A bit flip in the index had failed the store, a failed
+store reports no promotion work, and the pull took that for "all promoted". A failed store now never counts as idle. Our first guess was a damaged
+deferred manifest that awaited its repair; fixing that changed nothing in this seed, but it is the same kind of gap, so a pull waits for that too.
+
+That is four bugs in 300,000 new seeds, each needing two or three coinciding faults, so more probably remain at that depth. None lost data or showed
+a manifest with a missing file. The four seeds are now part of the fixed set.

@@ -5,7 +5,7 @@ use weir_sim::{Scenario, list_crash_scenarios, run_scenario};
 
 const SEED_COUNT: u64 = 250;
 /// Seeds that found a bug in a large sweep.
-const REGRESSION_SEEDS: [u64; 3] = [5_047_525, 6_007_779, 6_033_996];
+const REGRESSION_SEEDS: [u64; 4] = [5_047_525, 6_007_779, 6_033_996, 7_095_429];
 
 /// Returns a description of each of `scenarios` that has a violation.
 fn list_failures(scenarios: impl ParallelIterator<Item = Scenario>) -> Vec<String> {

@@ -197,6 +197,16 @@ impl StoreWriter {
         self.store.find_stalled_promotion().is_some()
     }
 
+    /// Whether the store must be reopened. It then promotes nothing, whatever is waiting.
+    pub fn has_failed(&self) -> bool {
+        self.store.check_failure().is_err()
+    }
+
+    /// Whether a deferred artifact cannot be promoted until it is readable again, after a repair or a retry.
+    pub fn has_unreadable_deferral(&self) -> bool {
+        self.store.shared.gate.lock().list_unreadable().next().is_some()
+    }
+
     /// Runs one bounded step of a large promotion.
     pub fn promote(&mut self) -> Result<Published, StoreError> {
         let visible = visibility::promote(&self.store, self.store.shared.options.promotion_step_size, &[])?;

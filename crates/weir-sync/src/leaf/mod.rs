@@ -201,7 +201,7 @@ impl Leaf {
                 true
             }
             (Pull::Waiting(vector), _)
-                if replica.storage.durable.includes(vector) && replica.storage.is_gate_idle() =>
+                if replica.storage.durable.includes(vector) && replica.storage.is_fully_promoted() =>
             {
                 replica.reply(request_id, Ok(Response::Done));
                 false

@@ -83,7 +83,12 @@ impl Storage {
 
     /// Whether the gate has processed every durable artifact.
     pub fn is_gate_idle(&self) -> bool {
-        !self.writer.has_promotion_work()
+        !self.writer.has_promotion_work() && !self.writer.has_failed()
+    }
+
+    /// Whether every manifest whose references are all durable is visible. A damaged one is not, until its repair.
+    pub fn is_fully_promoted(&self) -> bool {
+        self.is_gate_idle() && !self.writer.has_unreadable_deferral()
     }
 
     /// Whether a transient read error keeps a manifest deferred, until the next scrub step retries it.
