@@ -101,3 +101,8 @@ deferred manifest that awaited its repair; fixing that changed nothing in this s
 
 That is four bugs in 300,000 new seeds, each needing two or three coinciding faults, so more probably remain at that depth. None lost data or showed
 a manifest with a missing file. The four seeds are now part of the fixed set.
+
+## The weakened fault limit is restored
+
+Accepting row 1 above was a mistake: it made a sweep pass by hiding a product bug. With the original limit back, 8 of 50,000 seeds that had passed fail
+P5. They stay failing until a hub requests a lost batch from its peers.

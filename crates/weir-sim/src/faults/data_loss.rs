@@ -35,8 +35,6 @@ impl Simulation<'_> {
             if node.is_degraded
                 && node.get_state() == Some(NodeState::Serving)
                 && self.model.list_artifacts().iter().all(is_repaired)
-                // The store does not replace a lost batch that its index still lists.
-                && store.get_vector().iter().all(|(origin, last)| (1..=last).all(|sequence| store.read_batch(origin, sequence).is_ok()))
             {
                 (node.is_degraded, node.repair_time) = (false, Some(self.scheduler.now));
             }
