@@ -3,6 +3,7 @@
 mod administration;
 mod agent_interface;
 mod arguments;
+mod compatibility;
 mod concurrency;
 mod daemon;
 mod deferral;
