@@ -45,6 +45,26 @@ nor a successor needs it, so a restart costs at most one fsync for each segment 
 Dropping the staged batches would be simplest, but peers may already hold their sequence numbers. So the same frame is
 retried at the same offset. Its bytes are identical, so a partial earlier attempt is harmless.
 
+**A restart on a full disk published frames that had no summary.** Recovery skipped a summary that did not fit and left it to
+the scrub, so the log was the only copy, and the simulator hid visible manifests with one flipped bit (P3). There are two ways
+into that state, and recovery cannot tell them apart: the summary did not fit when the frame was flushed, and nothing was
+visible yet; or a power loss dropped it, everything was visible, and the disk has filled since.
+
+| Option | Why not |
+|---|---|
+| Do not publish such a frame | Breaks P3 in the second case |
+| Refuse to open | A leaf on a full disk could no longer be read |
+| Keep the summary in memory and retry | A flipped bit and another restart before there is space still lose it |
+| A ballast file that recovery removes | Another process can take the space first |
+| Extend the summary file with zeros | Writes every summary twice, and a replay must search the zeros |
+| **Reserve the summary's blocks before the frame is written** | Chosen |
+
+The reservation is `fallocate` with `FALLOC_FL_KEEP_SIZE`, so the file's bytes and size are as before and the format is unchanged.
+It must be durable, which costs an fsync: in the background for a pre-written segment, and otherwise at a process's first flush and
+whenever the reservation doubles. The unused rest is released when the segment ends. A copy-on-write file system may not keep such a
+reservation, and there the scrub still writes the summary later. Two tests restart on a full disk, after a refused flush and after a
+power loss at every write, then zero every log file and expect the same visible set. Both fail without the reservation.
+
 ## Do the tests detect bugs?
 
 The store's tests crash at every write and fsync (and again during the recovery), fail writes and fsyncs, fill the disk,

@@ -9,6 +9,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use rustix::fs::FallocateFlags;
+use rustix::io::Errno;
 
 use super::{Access, Disk, DiskFile};
 
@@ -121,6 +123,14 @@ impl DiskFile for OpenFile {
 
     fn get_size(&self) -> io::Result<u64> {
         Ok(self.0.metadata()?.len())
+    }
+
+    fn reserve(&self, size_bytes: u64) -> io::Result<()> {
+        let allocate = || rustix::fs::fallocate(&self.0, FallocateFlags::KEEP_SIZE, 0, size_bytes);
+        match rustix::io::retry_on_intr(allocate) {
+            Err(Errno::OPNOTSUPP | Errno::NOSYS) => Ok(()),
+            result => Ok(result?),
+        }
     }
 
     fn set_size(&self, size_bytes: u64) -> io::Result<()> {

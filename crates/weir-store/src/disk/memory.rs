@@ -61,8 +61,21 @@ impl State {
     }
 
     fn get_available_bytes(&self) -> u64 {
-        let used_bytes: usize = self.directory.values().map(|content| content.lock().cached.len()).sum();
-        self.capacity_bytes.saturating_sub(used_bytes as u64)
+        self.capacity_bytes.saturating_sub(self.get_used_bytes())
+    }
+
+    fn get_used_bytes(&self) -> u64 {
+        self.directory.values().map(|content| content.lock().get_allocated_bytes()).sum()
+    }
+
+    /// Fails unless `content` can grow to `size_bytes`.
+    fn check_space(&self, content: &SharedContent, size_bytes: u64) -> io::Result<()> {
+        let growth_bytes = size_bytes.saturating_sub(content.lock().get_allocated_bytes());
+        if growth_bytes > self.get_available_bytes() {
+            Err(io::ErrorKind::StorageFull.into())
+        } else {
+            Ok(())
+        }
     }
 
     fn find_file(&self, name: &str) -> io::Result<SharedContent> {
@@ -124,6 +137,7 @@ impl MemoryDisk {
             let content = &mut *content.lock();
             content.sync_partially(&mut state.random);
             content.cached.clone_from(&content.durable);
+            content.reserved_bytes = content.durable_reserved_bytes;
         }
     }
 
@@ -140,6 +154,8 @@ impl MemoryDisk {
             let mut copy = Content::default();
             copy.durable.clone_from(&content.lock().durable);
             copy.cached.clone_from(&copy.durable);
+            copy.durable_reserved_bytes = content.lock().durable_reserved_bytes;
+            copy.reserved_bytes = copy.durable_reserved_bytes;
             (name.clone(), Arc::new(Mutex::new(copy)))
         };
         Self::with_directory(seed, state.directory_history[0].iter().map(copy_file).collect())
@@ -171,6 +187,11 @@ impl MemoryDisk {
     /// Cancels the errors scheduled by [`MemoryDisk::fail_next`].
     pub fn clear_failures(&self) {
         self.state.lock().pending_failures.clear();
+    }
+
+    /// Returns the space that all files take, reserved space included.
+    pub fn get_used_bytes(&self) -> u64 {
+        self.state.lock().get_used_bytes()
     }
 
     /// Limits the total size of all files. `Some(0)` stops all growth; `None` lifts the limit.
@@ -293,7 +314,7 @@ impl DiskFile for MemoryFile {
         };
         let available_bytes = state.get_available_bytes();
         let mut content = self.content.lock();
-        let size_limit = available_bytes.saturating_add(content.cached.len() as u64);
+        let size_limit = available_bytes.saturating_add(content.get_allocated_bytes());
         if offset + written_count as u64 > size_limit {
             written_count = size_limit.saturating_sub(offset) as usize;
             result = Err(io::ErrorKind::StorageFull.into());
@@ -317,13 +338,23 @@ impl DiskFile for MemoryFile {
         Ok(self.content.lock().cached.len() as u64)
     }
 
+    fn reserve(&self, size_bytes: u64) -> io::Result<()> {
+        let mut state = self.lock_disk()?;
+        state.begin_operation(DiskOperation::Write)?;
+        state.check_space(&self.content, size_bytes)?;
+        let mut content = self.content.lock();
+        content.reserved_bytes = content.reserved_bytes.max(size_bytes);
+        Ok(())
+    }
+
     fn set_size(&self, size_bytes: u64) -> io::Result<()> {
         let mut state = self.lock_disk()?;
         state.begin_operation(DiskOperation::Write)?;
-        if size_bytes.saturating_sub(self.get_size()?) > state.get_available_bytes() {
-            return Err(io::ErrorKind::StorageFull.into());
-        }
-        self.content.lock().resize(size_bytes as usize);
+        state.check_space(&self.content, size_bytes)?;
+        let mut content = self.content.lock();
+        content.resize(size_bytes as usize);
+        content.reserved_bytes = content.reserved_bytes.min(size_bytes);
+        content.durable_reserved_bytes = content.durable_reserved_bytes.min(size_bytes);
         Ok(())
     }
 

@@ -14,11 +14,19 @@ pub(super) struct Content {
     pub cached: Vec<u8>,
     /// What survives a power loss.
     pub durable: Vec<u8>,
+    /// The bytes from the start for which space is allocated, whatever the size, and how many survive a power loss.
+    pub reserved_bytes: u64,
+    pub durable_reserved_bytes: u64,
     /// The ranges of `cached` that were modified since the last sync, in order of modification.
     dirty_ranges: Vec<Range<usize>>,
 }
 
 impl Content {
+    /// Returns the space that the file takes on the disk.
+    pub fn get_allocated_bytes(&self) -> u64 {
+        self.reserved_bytes.max(self.cached.len() as u64)
+    }
+
     pub fn read(&self, buffer: &mut [u8], offset: usize) -> io::Result<()> {
         let source = self.cached.get(offset..offset.saturating_add(buffer.len()));
         buffer.copy_from_slice(source.ok_or(io::ErrorKind::UnexpectedEof)?);
@@ -47,6 +55,7 @@ impl Content {
 
     /// Writes all dirty ranges to the device.
     pub fn sync(&mut self) {
+        self.durable_reserved_bytes = self.reserved_bytes;
         self.write_back(self.cached.len(), || true);
     }
 

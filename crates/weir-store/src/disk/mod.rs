@@ -79,7 +79,11 @@ pub trait DiskFile: Debug + Send + Sync {
     /// Returns the size in bytes.
     fn get_size(&self) -> io::Result<u64>;
 
-    /// Truncates the file, or extends it with zeros.
+    /// Allocates space for the first `size_bytes` without changing the size, so that no write within them fails with
+    /// `StorageFull`. It is durable after a sync. A file system that cannot do this reserves nothing.
+    fn reserve(&self, size_bytes: u64) -> io::Result<()>;
+
+    /// Truncates the file, or extends it with zeros. Space that was reserved past `size_bytes` is released.
     fn set_size(&self, size_bytes: u64) -> io::Result<()>;
 
     /// Maps the whole file into memory. The caller must never modify the file afterwards.

@@ -8,6 +8,7 @@ use super::*;
 fn check_contract(disk: &dyn Disk) {
     let file = disk.create("b").unwrap();
     file.write_all_at(b"abc", 2).unwrap();
+    file.reserve(8192).unwrap();
     file.sync_data().unwrap();
     let mut buffer = [1; 5];
     file.read_uncached_at(&mut buffer, 0).unwrap();
@@ -92,4 +93,18 @@ fn full_disk_refuses_growth_and_scheduled_crash_stops_everything() {
     disk.crash();
     assert_eq!(disk.read_file("log").unwrap()[0], 3);
     assert_eq!(disk.snapshot(0).read_file("log").unwrap()[0], 1);
+}
+
+#[test]
+fn only_a_synced_reservation_survives_a_power_loss() {
+    let disk = MemoryDisk::new(0);
+    let file = create_synced_file(&disk);
+    file.reserve(2000).unwrap();
+    file.sync_data().unwrap();
+    file.reserve(3000).unwrap();
+    disk.lose_power();
+    disk.set_capacity(Some(0));
+    let file = disk.open("log").unwrap();
+    file.write_all_at(&[2; 10], 1990).unwrap();
+    assert_eq!(file.write_all_at(&[2], 2000).unwrap_err().kind(), ErrorKind::StorageFull);
 }

@@ -6,6 +6,7 @@
 
 mod entry;
 mod frame;
+mod reservation;
 mod scanner;
 mod segments;
 mod tail;

@@ -25,6 +25,19 @@ pub(super) fn is_absence(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::NotFound)
 }
 
+/// Returns the error that stops the store after `operation` failed on a file of `segment`.
+pub(super) fn make_failure(operation: &str, segment: u32, error: io::Error) -> StoreError {
+    StoreError::Failed { reason: format!("cannot {operation} log segment {segment}: {error}") }
+}
+
+/// Only a write that found the disk full may be retried.
+pub(super) fn make_write_error(segment: u32, error: io::Error) -> StoreError {
+    match StoreError::from_io("write", &error) {
+        StoreError::DiskFull => StoreError::DiskFull,
+        _ => make_failure("write", segment, error),
+    }
+}
+
 /// Opens segment files on demand. `D` is an owned or borrowed disk.
 #[derive(Debug)]
 pub(crate) struct Segments<D = Arc<dyn Disk>> {

@@ -9,6 +9,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
+use super::reservation::SummaryReservation;
+use super::segments::{make_failure, make_write_error};
 use super::{Entry, Frame, LogCursor, Part, Segments};
 use crate::{StoreError, StoreOptions};
 
@@ -40,6 +42,7 @@ pub(crate) struct Tail {
     max_prewritten_bytes: u32,
     max_segment_bytes: u32,
     buffer: Arc<FrameBuffer>,
+    reservation: Arc<Mutex<SummaryReservation>>,
 }
 
 impl Tail {
@@ -65,7 +68,9 @@ impl Tail {
                 file.sync_data()?;
             }
         }
+        let reservation = SummaryReservation::new(cursor.segment, cursor.get_offset(Part::Summary), options);
         Ok(Self {
+            reservation: Arc::new(Mutex::new(reservation)),
             cursor,
             is_created,
             prewritten_bytes: segments.get_size(cursor.segment, Part::Log)? as u32,
@@ -104,8 +109,10 @@ impl Tail {
             segments: self.segments.clone(),
             start: self.cursor,
             is_created: self.is_created,
+            prewritten_bytes: self.prewritten_bytes,
             entries,
             buffer: self.buffer.clone(),
+            reservation: self.reservation.clone(),
         }
     }
 
@@ -158,8 +165,10 @@ pub struct FlushJob {
     segments: Arc<Segments>,
     start: LogCursor,
     is_created: bool,
+    prewritten_bytes: u32,
     entries: Vec<Entry<Bytes>>,
     buffer: Arc<FrameBuffer>,
+    reservation: Arc<Mutex<SummaryReservation>>,
 }
 
 /// The input of [`crate::StoreWriter::finish_flush`].
@@ -175,30 +184,24 @@ impl FlushJob {
     }
 
     fn write_frame(&self) -> Result<Frame, StoreError> {
-        let make_failure = |operation: &str, error: io::Error| StoreError::Failed {
-            reason: format!("cannot {operation} log segment {}: {error}", self.start.segment),
-        };
-        let make_write_error = |error| match StoreError::from_io("write", &error) {
-            StoreError::DiskFull => StoreError::DiskFull,
-            _ => make_failure("write", error),
-        };
+        let segment = self.start.segment;
+        let make_write_error = |error| make_write_error(segment, error);
         let (frame, log_bytes) =
             Frame::build(self.start, &self.entries, std::mem::take(&mut self.buffer.bytes.lock()));
-        let open_file =
-            |part| self.segments.open_or_create(self.start.segment, part).map_err(make_write_error);
-        let log_file = open_file(Part::Log)?;
+        let mut reservation = self.reservation.lock();
+        reservation.enter_segment(&self.segments, segment, self.prewritten_bytes)?;
+        let open_file = |part| self.segments.open_or_create(segment, part).map_err(make_write_error);
+        let (log_file, summary_file) = (open_file(Part::Log)?, open_file(Part::Summary)?);
         if !self.is_created {
-            open_file(Part::Summary)?;
-            self.segments
-                .disk
-                .sync_directory()
-                .map_err(|error| make_failure("fsync the directory of", error))?;
+            let result = self.segments.disk.sync_directory();
+            result.map_err(|error| make_failure("fsync the directory of", segment, error))?;
         }
+        reservation.reserve_frame(&*summary_file, &frame)?;
         log_file
             .write_all_at(&log_bytes, self.start.get_offset(Part::Log).into())
             .map_err(make_write_error)?;
         // The kernel may have dropped the pages of a failed fsync, so even `ENOSPC` is not retried here.
-        log_file.sync_data().map_err(|error| make_failure("fsync", error))?;
+        log_file.sync_data().map_err(|error| make_failure("fsync", segment, error))?;
         frame.write_summary(&self.segments).map_err(make_write_error)?;
         if log_bytes.capacity() <= self.buffer.max_bytes {
             *self.buffer.bytes.lock() = log_bytes;
@@ -207,7 +210,7 @@ impl FlushJob {
     }
 }
 
-/// Creates a segment whose log file is full of zeros.
+/// Creates a segment whose log file is full of zeros, with as much space reserved for its summaries.
 #[derive(Debug)]
 pub(crate) struct PrewriteJob {
     segments: Arc<Segments>,
@@ -234,7 +237,9 @@ impl PrewriteJob {
                 file.sync_data()?;
             }
         }
-        disk.create(&Part::Summary.format_name(self.segment))?;
+        let summary_file = disk.create(&Part::Summary.format_name(self.segment))?;
+        summary_file.reserve(self.size_bytes.into())?;
+        summary_file.sync_data()?;
         disk.sync_directory()
     }
 }

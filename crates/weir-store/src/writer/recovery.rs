@@ -156,7 +156,7 @@ fn restore_summary(
         file.sync_data()?;
     }
     match frame.write_summary(segments) {
-        // The scrub writes it when there is space.
+        // The file system did not keep the reservation, or the file was damaged. The scrub writes it when there is space.
         Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(()),
         result => result.map(drop),
     }

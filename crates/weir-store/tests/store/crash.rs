@@ -1,10 +1,10 @@
 //! I3 and I5 under a fault at every write and fsync.
 
 use weir_format::Origin;
-use weir_store::disk::{DiskOperation, MemoryDisk};
+use weir_store::disk::{Disk, DiskOperation, MemoryDisk};
 use weir_store::{Presence, StoreError};
 
-use crate::support::{ORIGIN, Workload, append, open, try_open};
+use crate::support::{ORIGIN, Workload, append, open, remove_index, try_open};
 
 const COMMIT_COUNT: usize = 36;
 
@@ -147,4 +147,65 @@ fn a_full_disk_refuses_writes_serves_reads_and_resumes() {
             check_recovery(&workload, &disk, workload.batches.len() as u64);
         }
     }
+}
+
+/// Restarts on a full disk, and checks that the summaries alone then hold every frame that the restart published.
+fn check_redundancy_on_full_disk(workload: &Workload, disk: &MemoryDisk) {
+    disk.set_capacity(Some(0));
+    let expected_sequence = open(disk).store().get_durable_sequence(ORIGIN);
+    disk.write_back();
+    for name in disk.list().unwrap().iter().filter(|name| name.ends_with(".log")) {
+        let file = disk.open(name).unwrap();
+        file.write_all_at(&vec![0; file.get_size().unwrap() as usize], 0).unwrap();
+    }
+    remove_index(disk);
+    let (writer, report) = try_open(disk).unwrap();
+    assert_eq!(
+        (writer.store().get_durable_sequence(ORIGIN), report.lost_entry_count),
+        (expected_sequence, 0)
+    );
+    workload.check_visible_index(writer.store());
+}
+
+#[test]
+fn a_restart_on_a_full_disk_keeps_two_copies_of_every_published_frame() {
+    let workload = Workload::generate(5, COMMIT_COUNT);
+    for capacity_bytes in (0..120_000).step_by(499) {
+        for is_power_lost in [false, true] {
+            let disk = MemoryDisk::new(capacity_bytes);
+            let mut writer = open(&disk);
+            disk.set_capacity(Some(capacity_bytes));
+            while workload.try_deliver(&mut writer) == Err(StoreError::DiskFull)
+                && !writer.store().get_status().is_disk_full
+            {}
+            if is_power_lost {
+                disk.lose_power()
+            } else {
+                disk.crash()
+            }
+            check_redundancy_on_full_disk(&workload, &disk);
+        }
+    }
+}
+
+#[test]
+fn a_disk_that_fills_during_a_power_loss_has_space_for_the_lost_summaries() {
+    let workload = Workload::generate(6, COMMIT_COUNT);
+    for mutation_count in 10..300 {
+        let disk = MemoryDisk::new(mutation_count);
+        disk.crash_after(mutation_count);
+        deliver_until_error(&workload, &disk);
+        disk.lose_power();
+        check_redundancy_on_full_disk(&workload, &disk);
+    }
+}
+
+#[test]
+fn a_finished_segment_keeps_no_unused_reservation() {
+    let disk = MemoryDisk::new(0);
+    Workload::generate(7, 4 * COMMIT_COUNT).deliver(&mut open(&disk));
+    let sizes = disk.list().unwrap().into_iter().map(|name| disk.read_file(&name).unwrap().len() as u64);
+    let unused_bytes = disk.get_used_bytes() - sizes.sum::<u64>();
+    let options = weir_store::StoreOptions::for_simulation();
+    assert!(unused_bytes <= 2 * u64::from(options.max_prewritten_bytes), "{unused_bytes} bytes are unused");
 }
