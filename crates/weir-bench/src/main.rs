@@ -136,9 +136,7 @@ fn main() -> Result<()> {
             let mut records: Vec<MachineRecord> =
                 sample_files.iter().map(read_record).collect::<Result<_>>()?;
             if let Some(start) = window_start {
-                records
-                    .iter_mut()
-                    .for_each(|record| record.samples.retain(|sample| sample.is_in_window(start)));
+                records.iter_mut().for_each(|record| record.retain_window(start));
             }
             print_report(&records)
         }

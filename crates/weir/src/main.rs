@@ -12,6 +12,7 @@ mod demo;
 mod git;
 mod leaf;
 mod location;
+mod logging;
 mod memory;
 mod output;
 mod process;

@@ -28,6 +28,11 @@ impl Overlay {
         self.0.insert(key, content.map(compute_fingerprint));
     }
 
+    /// Returns the number of files that may differ from the initial tree.
+    pub fn count_files(&self) -> usize {
+        self.0.len()
+    }
+
     /// Returns the files in which the two trees may differ.
     pub fn find_differences(&self, other: &Self) -> BTreeSet<FileKey> {
         let keys = self.0.keys().chain(other.0.keys());

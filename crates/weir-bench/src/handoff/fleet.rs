@@ -155,6 +155,11 @@ impl Fleet {
         self.directory.join(format!("leaf-{index}"))
     }
 
+    /// Returns the directory of the leaf that the agent at `index` uses.
+    pub fn get_leaf_root(&self, index: usize) -> PathBuf {
+        self.get_root(index % self.get_leaf_indices().len())
+    }
+
     /// Returns the index of the hub that the leaf or agent at `index` prefers.
     pub fn get_hub_index(&self, index: usize) -> usize {
         (self.options.machine_index + index % self.get_leaf_indices().len()) % self.options.hubs

@@ -9,5 +9,6 @@ mod expectation;
 pub mod fleet;
 mod peer;
 mod pool;
+mod propagation;
 pub mod report;
 pub mod run;

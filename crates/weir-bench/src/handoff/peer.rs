@@ -16,6 +16,14 @@ use serde::{Deserialize, Serialize};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(300);
 const READ_TIMEOUT: Duration = Duration::from_secs(600);
 
+/// The first message of an exchange.
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    Handoff(Notice),
+    /// Answered with the wall clock in Unix seconds.
+    ReadClock,
+}
+
 /// Names an acknowledged push.
 #[derive(Serialize, Deserialize)]
 pub struct Notice {

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::agent::Measurements;
+use super::propagation::{Role, Visibility, compute_propagation_ms};
 use crate::statistics::{Summary, summarize_samples};
 
 const WINDOW_SECONDS: f64 = 10.0;
@@ -22,26 +23,8 @@ pub struct Sample {
 }
 
 impl Sample {
-    /// Whether the handoff was scheduled in the 10 s from `start_unix_seconds`.
-    pub fn is_in_window(&self, start_unix_seconds: f64) -> bool {
-        (start_unix_seconds..start_unix_seconds + WINDOW_SECONDS).contains(&self.start_unix_seconds)
-    }
-
     fn get_handoff_ms(&self) -> f64 {
         self.measurements.get("handoff_ms").copied().unwrap_or(f64::INFINITY)
-    }
-
-    /// An upper bound on the time from the commit being durable on the sender until it is visible on the receiver:
-    /// the handoff, less the sender's stages before that and the receiver's after it.
-    fn get_propagation_bound_ms(&self) -> Option<f64> {
-        let get_stage = |name: &str| self.measurements.get(name).copied();
-        let after_durable_ms =
-            self.get_handoff_ms() - get_stage("sender_commit_ms")? + get_stage("commit_acknowledged_ms")?;
-        Some(
-            after_durable_ms
-                - get_stage("checkout_write_ms").unwrap_or(0.0)
-                - get_stage("receiver_queue_ms").unwrap_or(0.0),
-        )
     }
 }
 
@@ -49,10 +32,26 @@ impl Sample {
 #[derive(Serialize, Deserialize)]
 pub struct MachineRecord {
     pub samples: Vec<Sample>,
+    pub visibilities: Vec<Visibility>,
+    pub clock_error_ms: f64,
     /// The digest on which the machine's leaves and a hub agreed at the end.
     pub visible_digest: Option<String>,
     /// Wrong checkouts, and leaves that did not converge.
     pub violations: Vec<String>,
+}
+
+impl MachineRecord {
+    /// Keeps only what started in the 10 s from `start_unix_seconds`.
+    pub fn retain_window(&mut self, start_unix_seconds: f64) {
+        self.samples.retain(|sample| is_in_window(sample.start_unix_seconds, start_unix_seconds));
+        self.visibilities.retain(|visibility| {
+            visibility.role == Role::Receiver || is_in_window(visibility.unix_seconds, start_unix_seconds)
+        });
+    }
+}
+
+fn is_in_window(unix_seconds: f64, start_unix_seconds: f64) -> bool {
+    (start_unix_seconds..start_unix_seconds + WINDOW_SECONDS).contains(&unix_seconds)
 }
 
 /// The result of a run.
@@ -67,7 +66,10 @@ pub struct Report {
     pub handoff_ms: Summary,
     /// The 10 s window of scheduled starts with the highest p99, among windows that start every second.
     pub worst_window_handoff_ms: Summary,
-    pub propagation_bound_ms: Summary,
+    /// T2, of commits. It has no samples unless the daemons run with `WEIR_LOG_LEVEL=debug`.
+    pub propagation_ms: Summary,
+    /// The bound on each machine's clock error. A sample of `propagation_ms` has two machines' errors.
+    pub clock_error_ms: Summary,
     pub stages: BTreeMap<String, Summary>,
 }
 
@@ -97,9 +99,10 @@ pub fn build_report(records: &[MachineRecord]) -> Report {
         busiest_hub_share: hub_counts.into_values().max().unwrap_or(0) as f64 / samples.len() as f64,
         handoff_ms: summarize_samples(samples.iter().map(|sample| sample.get_handoff_ms())),
         worst_window_handoff_ms: find_worst_window(&samples),
-        propagation_bound_ms: summarize_samples(
-            samples.iter().filter_map(|sample| sample.get_propagation_bound_ms()),
-        ),
+        propagation_ms: summarize_samples(compute_propagation_ms(
+            records.iter().flat_map(|record| &record.visibilities),
+        )),
+        clock_error_ms: summarize_samples(records.iter().map(|record| record.clock_error_ms)),
         stages: stages.into_iter().map(|(name, values)| (name.clone(), summarize_samples(values))).collect(),
     }
 }
@@ -108,7 +111,9 @@ fn find_worst_window(samples: &[&Sample]) -> Summary {
     let starts = samples.iter().map(|sample| sample.start_unix_seconds);
     let (first, last) = (starts.clone().fold(f64::MAX, f64::min), starts.fold(0.0, f64::max));
     let summarize_window = |second: u32| {
-        let samples = samples.iter().filter(|sample| sample.is_in_window(first + f64::from(second)));
+        let samples = samples
+            .iter()
+            .filter(|sample| is_in_window(sample.start_unix_seconds, first + f64::from(second)));
         summarize_samples(samples.map(|sample| sample.get_handoff_ms()))
     };
     let windows = (0..=(last - first - WINDOW_SECONDS).ceil() as u32).map(summarize_window);

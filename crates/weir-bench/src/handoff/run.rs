@@ -15,8 +15,11 @@ use rayon::prelude::*;
 use super::agent::{Agent, Head, Measurements};
 use super::expectation::{Expectation, Overlay};
 use super::fleet::{Fleet, Topology};
-use super::peer::{Notice, Peer, configure_stream, receive_message, send_message};
+use super::peer::{Notice, Peer, Request, configure_stream, receive_message, send_message};
 use super::pool::{AgentPool, Lease};
+use super::propagation::{
+    ClockOffset, Role, Transfer, get_unix_seconds, measure_clock_offset, read_visibilities,
+};
 use super::report::{MachineRecord, Sample};
 use crate::process::Weir;
 use crate::statistics::to_milliseconds;
@@ -36,12 +39,18 @@ pub struct LoadOptions {
     /// The seed of the arrivals and edits
     #[arg(long)]
     pub seed: u64,
+    /// An agent whose tree differs from the initial tree in more files than this starts a new task from the
+    /// initial tree, which gives a run a steady state [default: agents diverge without limit]
+    #[arg(long)]
+    pub task_files: Option<usize>,
 }
 
 struct Machine<'a> {
     fleet: &'a Fleet,
+    load: &'a LoadOptions,
     agents: Vec<Agent<'a>>,
     pool: AgentPool,
+    transfers: Mutex<Vec<Transfer>>,
     violations: Mutex<Vec<String>>,
 }
 
@@ -57,21 +66,22 @@ pub fn run_load(
     let make_agent = |index| Agent { weir, expectation: &expectation, root: fleet.get_root(index) };
     let agents: Vec<Agent<'_>> = (0..fleet.options.agents).map(make_agent).collect();
     agents.par_iter().try_for_each(|agent| agent.reset(&fleet.initial_id))?;
-    let initial_head = Head { id: fleet.initial_id.clone(), overlay: Default::default() };
     let machine = Machine {
         fleet,
-        pool: AgentPool::new(agents.len(), initial_head),
+        pool: AgentPool::new(agents.len(), get_initial_head(fleet)),
+        load,
+        transfers: Mutex::default(),
         agents,
         violations: Mutex::default(),
     };
 
     let (listener, addresses) = bind_listener(addresses, fleet.options.machine_index)?;
     let is_finished = AtomicBool::new(false);
-    let samples = thread::scope(|scope| {
+    let (samples, clock_offsets) = thread::scope(|scope| {
         scope.spawn(|| machine.serve_peers(&listener, addresses.len(), &is_finished));
-        let samples = machine.send_handoffs(load, &addresses);
+        let result = machine.send_handoffs(&addresses);
         is_finished.store(true, Ordering::Relaxed);
-        samples
+        result
     })?;
     // A faster machine's next run must not mistake this listener for the start of that run.
     drop(listener);
@@ -80,7 +90,17 @@ pub fn run_load(
     for (index, agent) in machine.agents.iter().enumerate() {
         machine.record_violation(expectation.check_tree(&agent.root, &machine.pool.get_head(index).overlay));
     }
-    Ok(MachineRecord { samples, visible_digest, violations: machine.violations.into_inner() })
+    Ok(MachineRecord {
+        samples,
+        visibilities: read_visibilities(machine.transfers.into_inner(), clock_offsets)?,
+        clock_error_ms: clock_offsets[0].error_seconds.max(clock_offsets[1].error_seconds) * 1000.0,
+        visible_digest,
+        violations: machine.violations.into_inner(),
+    })
+}
+
+fn get_initial_head(fleet: &Fleet) -> Head {
+    Head { id: fleet.initial_id.clone(), overlay: Default::default() }
 }
 
 fn bind_listener(addresses: &[String], machine_index: usize) -> Result<(TcpListener, Vec<String>)> {
@@ -126,7 +146,10 @@ impl Machine<'_> {
 
     fn serve_stream(&self, stream: &TcpStream) -> Result<()> {
         loop {
-            let notice: Notice = receive_message(stream)?;
+            let Request::Handoff(notice) = receive_message(stream)? else {
+                send_message(stream, &get_unix_seconds())?;
+                continue;
+            };
             // With worktrees a machine has one hub, and the sender chose a machine on another.
             let is_eligible = |index| {
                 self.fleet.options.topology == Topology::Worktrees
@@ -144,23 +167,41 @@ impl Machine<'_> {
                         .insert("receiver_command_ms".into(), to_milliseconds(started.elapsed()) - queue_ms);
                     measurements
                 });
+            self.record_transfer(&lease, &notice.id, Role::Receiver);
             let overlay = send_message(stream, &result).and_then(|()| receive_message::<Overlay>(stream));
             match (result, overlay) {
                 (Ok(_), Ok(overlay)) => {
                     let head = Head { id: notice.id, overlay: overlay.into() };
                     self.record_violation(agent.verify_checkout(&self.pool.get_head(lease.index), &head));
-                    lease.set_head(head);
+                    self.advance_agent(&lease, head);
                 }
                 _ => self.reset_agent(&lease),
             }
         }
     }
 
+    fn record_transfer(&self, lease: &Lease<'_>, id: &str, role: Role) {
+        let leaf_root = self.fleet.get_leaf_root(lease.index);
+        self.transfers.lock().push(Transfer { leaf_root, id: id.to_owned(), role });
+    }
+
+    /// Records that the agent is at `head`, and starts its next task if `head` is past `--task-files`.
+    fn advance_agent(&self, lease: &Lease<'_>, head: Head) {
+        if self.load.task_files.is_none_or(|limit| head.overlay.count_files() <= limit) {
+            return lease.set_head(head);
+        }
+        let initial_head = get_initial_head(self.fleet);
+        lease.set_head(initial_head.clone());
+        self.reset_agent(lease);
+        self.record_violation(self.agents[lease.index].verify_checkout(&head, &initial_head));
+    }
+
     fn reset_agent(&self, lease: &Lease<'_>) {
         self.record_violation(self.agents[lease.index].reset(&self.pool.get_head(lease.index).id));
     }
 
-    fn send_handoffs(&self, load: &LoadOptions, addresses: &[String]) -> Result<Vec<Sample>> {
+    fn send_handoffs(&self, addresses: &[String]) -> Result<(Vec<Sample>, [ClockOffset; 2])> {
+        let load = self.load;
         let peers: Vec<Peer> =
             addresses.iter().map(|address| Peer::connect(address)).collect::<Result<_>>()?;
         let options = &self.fleet.options;
@@ -173,6 +214,7 @@ impl Machine<'_> {
             (0..peers.len()).filter(|&index| is_receiver(index)).map(|index| &peers[index]).collect();
         let mut random = make_random(load.seed, options.machine_index as u64);
         let arrivals = generate_arrivals(&mut random, load.rate / 60.0 / peers.len() as f64, load.duration);
+        let first_offset = measure_clock_offset(&peers[0])?;
         let (started, started_unix) = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?);
         let samples = Mutex::new(Vec::new());
         thread::scope(|scope| {
@@ -192,7 +234,7 @@ impl Machine<'_> {
                 });
             }
         });
-        Ok(samples.into_inner())
+        Ok((samples.into_inner(), [first_offset, measure_clock_offset(&peers[0])?]))
     }
 
     fn send_handoff(&self, scheduled: Instant, peer: &Peer, seed: u64, sample: &mut Sample) -> Result<()> {
@@ -215,13 +257,17 @@ impl Machine<'_> {
         let name = if is_merge { "sender_merge_ms" } else { "sender_commit_ms" };
         measurements.insert(name.into(), to_milliseconds(scheduled.elapsed()));
         measurements.append(&mut push.measurements);
+        if !is_merge {
+            self.record_transfer(&lease, &push.id, Role::Sender);
+        }
 
         peer.use_stream(|stream| {
-            send_message(stream, &Notice { id: push.id.clone(), sender_hub_index: sample.hub_index })?;
+            let notice = Notice { id: push.id.clone(), sender_hub_index: sample.hub_index };
+            send_message(stream, &Request::Handoff(notice))?;
             thread::scope(|scope| {
                 let expectation_sender = scope.spawn(move || {
                     let head = agent.read_head(&ours, &push)?;
-                    lease.set_head(head.clone());
+                    self.advance_agent(&lease, head.clone());
                     drop(lease);
                     send_message(stream, &*head.overlay)
                 });

@@ -221,7 +221,10 @@ impl<M: StateMachine> Driver<M> {
                     reply(result);
                 }
             }
-            Action::Visible(_) => self.handle.publish_visible_count(),
+            Action::Visible(ids) => {
+                ids.iter().for_each(|id| tracing::debug!("manifest {id} is visible"));
+                self.handle.publish_visible_count();
+            }
             Action::RecordPosition(position) => {
                 if let Some(sender) = &self.recorded_position {
                     sender.send_replace(position);

@@ -38,15 +38,6 @@ impl HubArguments {
     }
 }
 
-/// Sends this process's log events to stderr: one JSON object a line with `json`, and otherwise text.
-pub fn initialize_logging(json: bool) {
-    // A closed or full stderr must not stop a node, and the subscriber would report it with a panicking macro.
-    let builder =
-        tracing_subscriber::fmt().with_writer(std::io::stderr).with_target(false).log_internal_errors(false);
-    // This fails only if logging is initialized already.
-    let _ = if json { builder.json().flatten_event(true).try_init() } else { builder.try_init() };
-}
-
 pub(super) fn run_hub_command(arguments: HubArguments, context: &Context) -> ApiResult<()> {
     let config = arguments.load_config(context)?;
     crate::memory::configure_hub_allocator();
@@ -67,7 +58,7 @@ async fn run_until_signal(config: &HubConfig, json: bool) -> ApiResult<()> {
     // With a handler, a write past `ulimit -f` fails like any other instead of ending the process.
     let _file_size_signal = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
     lock_pid_file(config)?;
-    initialize_logging(json);
+    crate::logging::initialize_logging(json)?;
     let (stop_sender, stop_receiver) = tokio::sync::oneshot::channel();
     let stop_on_signal = async {
         tokio::select! {

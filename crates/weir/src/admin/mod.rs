@@ -13,8 +13,6 @@ mod token;
 use clap::Subcommand;
 use weir_api::ApiResult;
 
-pub use hub::initialize_logging;
-
 use crate::context::Context;
 
 /// The administration commands. They run in the calling process.

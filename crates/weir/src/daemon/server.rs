@@ -29,7 +29,7 @@ const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Opens the leaf, prints that the daemon is running, and serves until it is stopped or the leaf is deleted.
 pub fn run_daemon(location: &Location, lock: &LeafLock, context: &Context) -> ApiResult<()> {
-    crate::admin::initialize_logging(false);
+    crate::logging::initialize_logging(false)?;
     let (stop_receiver, stop_sender) = UnixStream::pair()?;
     for signal in [SIGINT, SIGTERM] {
         signal_hook::low_level::pipe::register(signal, stop_sender.try_clone()?)?;

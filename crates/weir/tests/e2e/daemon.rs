@@ -3,7 +3,9 @@
 use std::fs;
 use std::process::Stdio;
 
-use crate::support::{Agent, Cluster, Signal, get_string, is_process_running, send_signal, wait_until};
+use crate::support::{
+    Agent, Cluster, CommandExt, Signal, get_string, is_process_running, send_signal, wait_until,
+};
 
 const UNKNOWN_ID: &str = "1111111111111111111111111111111111111111111111111111111111111111";
 
@@ -94,4 +96,18 @@ fn commit_that_loses_its_daemon_reports_its_id() {
     });
     cluster.restart();
     assert_eq!(agent.commit_and_push("Add"), get_string(&error, "id"));
+}
+
+#[test]
+fn debug_log_level_records_visible_manifests_and_an_unknown_level_is_refused() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("alice", &["--no-daemon"]);
+    let start_daemon =
+        |level| agent.build_command(&["--json", "daemon", "start"]).env("WEIR_LOG_LEVEL", level).run();
+    let error = start_daemon("loud").expect_error(2, "usage");
+    assert!(get_string(&error, "message").contains(r#"WEIR_LOG_LEVEL is "loud""#), "{error}");
+    start_daemon("debug").expect_success();
+    agent.write_file("file", "content");
+    let id = agent.commit_and_push("Add a file");
+    assert!(agent.read_file(".weir/daemon.log").contains(&format!(" DEBUG manifest {id} is visible\n")));
 }
