@@ -16,7 +16,7 @@ use weir_sync::{
 
 use crate::membership::ADMIN_KEY;
 use crate::network::{Delivery, Direction, Packet};
-use crate::node::{NodeIndex, Process, Role};
+use crate::node::{DurablePosition, NodeIndex, Process, Role};
 use crate::report::{CheckResult, require};
 use crate::scenario::{LeafKind, choose};
 use crate::scheduler::{Event, ProcessEvent};
@@ -36,11 +36,6 @@ impl Simulation<'_> {
             return Ok(());
         }
         self.nodes[node_index].has_power = true;
-        let faults = &mut self.nodes[node_index].disk_faults;
-        if faults.is_full {
-            // Recovery has no space for a summary that it lacks, so the log may be the only copy of a frame.
-            faults.flipped_extensions.insert("summary".to_owned());
-        }
         self.network.retry_stalled(&mut self.scheduler);
         let result = self.run_with_disk_errors(node_index, |simulation| simulation.open_machine(node_index));
         if self.stop_if_crashed(node_index) {
@@ -88,7 +83,7 @@ impl Simulation<'_> {
                         expiry_time: None,
                     }],
                     admin_public_key: ADMIN_KEY.get_public_key(),
-                    recorded_position: node.recorded_position.clone().map(|(bytes, _)| bytes),
+                    recorded_position: node.recorded_position.as_ref().map(|(bytes, _)| bytes.clone()),
                     seed,
                     unix_time,
                     tuning,
@@ -278,8 +273,8 @@ impl Simulation<'_> {
             Action::Reply { request_id, result } => self.handle_reply(node_index, request_id, result)?,
             Action::Visible(ids) => self.check_announced(node_index, &ids)?,
             Action::RecordPosition(bytes) => {
-                let vector = self.get_process(node_index).machine.store().get_vector();
-                self.nodes[node_index].recorded_position = Some((bytes, vector));
+                let position = DurablePosition::of_store(self.get_process(node_index).machine.store());
+                self.nodes[node_index].recorded_position = Some((bytes, position));
             }
             Action::HubsChanged(_) | Action::Log { .. } => {}
             Action::Stop { reason } => self.handle_store_failure(node_index, &reason)?,

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use clap::Parser;
+use clap::{Parser, ValueEnum};
 use rayon::prelude::*;
-use weir_sim::{Report, Scenario, Statistics, list_crash_scenarios, run_scenario};
+use weir_sim::{Focus, Report, Scenario, Statistics, list_crash_scenarios, run_scenario};
 
 /// Runs weir's store and replication code over a simulated network and disk, and checks P1 to P5.
 #[derive(Parser)]
@@ -17,6 +17,9 @@ enum Command {
         first_seed: u64,
         #[arg(long, default_value_t = 1000)]
         count: u64,
+        /// Draws only scenarios of one kind
+        #[arg(long, value_enum, default_value_t)]
+        focus: Focus,
     },
     /// Crashes each node at each write and fsync of short storms, with and without power loss
     Crashes {
@@ -31,6 +34,9 @@ enum Command {
         /// Replays this run of `crashes` instead
         #[arg(long)]
         crash_index: Option<usize>,
+        /// The focus of the sweep that the seed is from
+        #[arg(long, value_enum, default_value_t, conflicts_with = "crash_index")]
+        focus: Focus,
     },
 }
 
@@ -89,30 +95,42 @@ fn summarize_runs(scenarios: impl ParallelIterator<Item = (String, Scenario)>) -
     reports.fold(Summary::default, Summary::add_report).reduce(Summary::default, Summary::merge)
 }
 
+fn format_replay_arguments(seed: u64, focus: Focus) -> String {
+    match focus.to_possible_value().filter(|_| focus != Focus::All) {
+        Some(value) => format!("{seed} --focus {}", value.get_name()),
+        None => seed.to_string(),
+    }
+}
+
 fn main() -> ExitCode {
     let start = Instant::now();
     let mut summary = match Command::parse() {
-        Command::Run { first_seed, count } => {
+        Command::Run { first_seed, count, focus } => {
             let seeds = (first_seed..first_seed.saturating_add(count)).into_par_iter();
-            summarize_runs(seeds.map(|seed| (seed.to_string(), Scenario::from_seed(seed))))
+            summarize_runs(
+                seeds.map(|seed| {
+                    (format_replay_arguments(seed, focus), Scenario::from_focused_seed(seed, focus))
+                }),
+            )
         }
         Command::Crashes { first_seed, count } => {
             let seeds = (first_seed..first_seed.saturating_add(count)).into_par_iter();
             let scenarios = seeds.flat_map(|seed| list_crash_scenarios(seed).into_par_iter().enumerate());
             summarize_runs(scenarios.map(|(index, run)| (format!("{} --crash-index {index}", run.seed), run)))
         }
-        Command::Replay { seed, crash_index } => {
+        Command::Replay { seed, crash_index, focus } => {
             let scenario = match crash_index {
                 Some(index) => list_crash_scenarios(seed).into_iter().nth(index),
-                None => Some(Scenario::from_seed(seed)),
+                None => Some(Scenario::from_focused_seed(seed, focus)),
             };
             let Some(scenario) = scenario else {
                 eprintln!("error: --crash-index exceeds the number of crash points of seed {seed}");
                 return ExitCode::from(2);
             };
             println!("{scenario:?}");
-            let arguments =
-                crash_index.map_or(seed.to_string(), |index| format!("{seed} --crash-index {index}"));
+            let arguments = crash_index.map_or(format_replay_arguments(seed, focus), |index| {
+                format!("{seed} --crash-index {index}")
+            });
             Summary::default().add_report((arguments, run_scenario(&scenario, true)))
         }
     };

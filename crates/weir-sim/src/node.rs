@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_format::{Id, Reference, VersionVector};
-use weir_store::disk::MemoryDisk;
-use weir_store::{Presence, Store, StoreOptions, StoreWriter};
+use weir_store::disk::{Disk, MemoryDisk};
+use weir_store::{LogPosition, Presence, RecoveryReport, Store, StoreOptions, StoreWriter};
 use weir_sync::{HubAddress, Input, NodeState, Scope, StateMachine, Time};
 
 use crate::report::CheckResult;
@@ -57,16 +57,38 @@ pub struct DiskFaults {
     pub flipped_extensions: BTreeSet<String>,
 }
 
+/// How far the log of a store has come.
+pub struct DurablePosition {
+    vector: VersionVector,
+    log_position: LogPosition,
+}
+
+impl DurablePosition {
+    pub fn of_store(store: &Store) -> Self {
+        Self { vector: store.get_vector(), log_position: store.get_status().durable_position }
+    }
+
+    pub fn is_behind(&self, other: &Self) -> bool {
+        self.log_position < other.log_position || !self.vector.includes(&other.vector)
+    }
+}
+
+/// A copy of a node's disk from an earlier time.
+pub struct OldDisk {
+    pub disk: MemoryDisk,
+    pub position: DurablePosition,
+    pub has_lost_frame: bool,
+}
+
 pub struct Node {
     pub name: String,
     pub role: Role,
     pub configured_hubs: Vec<HubAddress>,
     pub disk: MemoryDisk,
     pub disk_faults: DiskFaults,
-    /// A copy of the disk from an earlier time, with its version vector.
-    pub old_disk: Option<(MemoryDisk, VersionVector)>,
-    /// The file outside the data directory (I9), with the version vector at which it was written.
-    pub recorded_position: Option<(Bytes, VersionVector)>,
+    pub old_disk: Option<OldDisk>,
+    /// The file outside the data directory (I9), with the position at which it was written.
+    pub recorded_position: Option<(Bytes, DurablePosition)>,
     pub process: Option<Process>,
     pub process_number: u64,
     pub has_power: bool,
@@ -138,10 +160,28 @@ impl Node {
         self.get_store().filter(|_| self.get_state() != Some(NodeState::Recovering))
     }
 
+    /// Whether a lost frame is not replaced yet, and the index, which is its last description, may be damaged too.
+    pub fn has_unindexed_loss(&self) -> bool {
+        let faults = &self.disk_faults;
+        faults.has_lost_frame
+            && ["run", "checkpoint"].iter().any(|&file| faults.flipped_extensions.contains(file))
+            && {
+                let disk = self.disk.snapshot(0);
+                let _ = disk.remove("checkpoint");
+                StoreWriter::open(Arc::new(disk), StoreOptions::for_simulation())
+                    .is_ok_and(|(_, report)| report.lost_entry_count > 0)
+            }
+    }
+
     /// Returns the store that the node would recover if it lost every unsynced write now.
     pub fn recover_synced_store(&self) -> CheckResult<Store> {
+        Ok(self.recover_synced_state()?.0)
+    }
+
+    /// Like [`Node::recover_synced_store`], with the report of that recovery.
+    pub fn recover_synced_state(&self) -> CheckResult<(Store, RecoveryReport)> {
         match StoreWriter::open(Arc::new(self.disk.snapshot(0)), StoreOptions::for_simulation()) {
-            Ok((writer, _)) => Ok(writer.store().clone()),
+            Ok((writer, report)) => Ok((writer.store().clone(), report)),
             Err(error) => Err(Violation {
                 check: Check::Fault,
                 message: format!("the synced state of {} does not open: {error}", self.name),

@@ -30,6 +30,17 @@ pub struct CrashPoint {
     pub is_power_loss: bool,
 }
 
+/// The part of the space of scenarios that a sweep draws from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Focus {
+    #[default]
+    All,
+    /// Several scoped leaves, and many faults
+    Scoped,
+    /// Few hubs, and many faults that destroy stored data
+    DataLoss,
+}
+
 /// Everything that determines a run.
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -108,6 +119,33 @@ impl Scenario {
         }
     }
 
+    /// Draws the scenario of `seed`, and moves it into `focus`.
+    pub fn from_focused_seed(seed: u64, focus: Focus) -> Self {
+        let mut scenario = Self::from_seed(seed);
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        match focus {
+            Focus::All => return scenario,
+            Focus::Scoped => {
+                scenario.leaves.truncate(1);
+                scenario.leaves.extend((0..3).map(|_| draw_scoped_leaf(random)));
+                scenario.commit_count += 8;
+            }
+            Focus::DataLoss => {
+                use FaultKind::{BitFlip, EmptyDisk, LostFrame, OldDisk};
+                scenario.hub_count = choose(random, &[2, 2, 3]);
+                scenario.leaves.truncate(2);
+                scenario.has_dead_hub = scenario.hub_count > 2 && scenario.membership_change_count == 0;
+                scenario.fault_kinds.retain(|_| random.random());
+                scenario.fault_kinds.extend([BitFlip, BitFlip, LostFrame, LostFrame, OldDisk, EmptyDisk]);
+                scenario.duration = scenario.duration.max(Duration::from_millis(1500));
+                (scenario.may_lose_data, scenario.tuning.digest_interval) =
+                    (true, Tuning::default().digest_interval);
+            }
+        }
+        scenario.fault_count = choose(random, &[10, 20, 40]);
+        scenario
+    }
+
     /// Returns one storm on three hubs and two leaves, with no random faults.
     pub fn make_short_storm(seed: u64) -> Self {
         Self {
@@ -144,16 +182,16 @@ pub fn list_crash_scenarios(seed: u64) -> Vec<Scenario> {
 fn draw_leaf_kind(random: &mut ChaCha8Rng) -> LeafKind {
     match random.random_range(0..4) {
         0 => LeafKind::Relayed,
-        1 => {
-            let (branches, depth) = choose(
-                random,
-                &[(&[][..], Some(1)), (&[], Some(3)), (&["main"], None), (&["topic-*"], Some(2))],
-            );
-            let branches = branches.iter().map(|&branch: &&str| branch.to_owned()).collect();
-            LeafKind::Scoped(Scope { branches, depth, revisions: Vec::new() })
-        }
+        1 => draw_scoped_leaf(random),
         _ => LeafKind::Full,
     }
+}
+
+fn draw_scoped_leaf(random: &mut ChaCha8Rng) -> LeafKind {
+    let (branches, depth) =
+        choose(random, &[(&[][..], Some(1)), (&[], Some(3)), (&["main"], None), (&["topic-*"], Some(2))]);
+    let branches = branches.iter().map(|&branch: &&str| branch.to_owned()).collect();
+    LeafKind::Scoped(Scope { branches, depth, revisions: Vec::new() })
 }
 
 /// Returns a random item of `items`, which must not be empty.

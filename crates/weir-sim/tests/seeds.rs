@@ -5,7 +5,10 @@ use weir_sim::{Scenario, list_crash_scenarios, run_scenario};
 
 const SEED_COUNT: u64 = 250;
 /// Seeds that found a bug in a large sweep.
-const REGRESSION_SEEDS: [u64; 4] = [5_047_525, 6_007_779, 6_033_996, 7_095_429];
+const REGRESSION_SEEDS: [u64; 12] = [
+    5_047_525, 6_007_779, 6_033_996, 7_007_621, 7_011_494, 7_023_597, 7_027_029, 7_037_170, 7_037_694,
+    7_038_503, 7_039_542, 7_095_429,
+];
 
 /// Returns a description of each of `scenarios` that has a violation.
 fn list_failures(scenarios: impl ParallelIterator<Item = Scenario>) -> Vec<String> {

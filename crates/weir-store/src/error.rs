@@ -19,10 +19,8 @@ pub enum StoreError {
     /// The stored copy fails its check. It is in [`crate::Store::list_damaged`] until a whole record replaces it.
     #[error("the stored copy of {0} is damaged and awaits repair")]
     Damaged(Reference),
-    /// A batch and its summary are both damaged, so this node cannot forward it.
-    #[error(
-        "batch {sequence} of origin {origin} is damaged, and so is its summary: to receive it again, stop the node and delete its store's `checkpoint` file"
-    )]
+    /// A batch is damaged and cannot be rebuilt, so this node cannot forward it until it is replaced.
+    #[error("batch {sequence} of origin {origin} is damaged, and cannot be rebuilt from its summary")]
     UnreadableBatch { origin: Origin, sequence: u64 },
     /// Writes are refused until a flush succeeds. Reads still work.
     #[error("the disk is full")]

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use weir_format::{Batch, Lane, Origin};
 use weir_store::{FlushResult, JobResult, StoreError, VerifiedRecords};
 
-use crate::hub::Ticket;
+use crate::hub::{SalvageStep, Ticket};
 use crate::inbound::{PreparedPush, WirePush};
 use crate::replica::{AbsentReferences, FetchRequest, HealingTarget};
 use crate::{ConnectionId, Listing, Message};
@@ -38,6 +38,12 @@ pub(crate) enum Output {
         batches: Vec<Batch>,
         error: Option<StoreError>,
     },
+    /// The reply to a [`Message::FetchBatches`].
+    BatchCopiesRead {
+        connection: ConnectionId,
+        batches: Vec<Batch>,
+    },
+    Salvaged(Result<SalvageStep, StoreError>),
     /// The reply to a fetch or a listing.
     ReplyRead {
         connection: ConnectionId,

@@ -62,11 +62,12 @@ impl Simulation<'_> {
             return Ok(());
         }
         let node = &self.nodes[node_index];
-        if node.disk_faults.has_lost_frame {
-            // Such a hub may have to catch up from its peers after a restart. P3 checks it then.
+        let (store, report) = node.recover_synced_state()?;
+        if report.lost_entry_count > 0 {
+            // The bytes are gone, and this report makes a hub catch up before it answers. P3 checks it then.
+            require!(node.disk_faults.has_lost_frame, P2, "{} would recover with {report:?}", node.name);
             return Ok(());
         }
-        let store = node.recover_synced_store()?;
         for &id in ids {
             let is_visible = accept_read(node, store.is_visible(id))?;
             require!(

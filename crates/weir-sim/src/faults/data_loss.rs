@@ -35,6 +35,7 @@ impl Simulation<'_> {
             if node.is_degraded
                 && node.get_state() == Some(NodeState::Serving)
                 && self.model.list_artifacts().iter().all(is_repaired)
+                && !node.has_unindexed_loss()
             {
                 (node.is_degraded, node.repair_time) = (false, Some(self.scheduler.now));
             }
@@ -137,10 +138,12 @@ impl Simulation<'_> {
         let (disk, is_evident) = match (kind, &node.old_disk) {
             _ if node.is_hub() && !self.can_lose_data(node_index) => return false,
             (FaultKind::EmptyDisk, _) => (MemoryDisk::new(self.scheduler.random.random()), true),
-            (_, Some((disk, vector))) => {
-                let is_evident =
-                    node.recorded_position.as_ref().is_some_and(|recorded| !vector.includes(&recorded.1));
-                (disk.snapshot(self.scheduler.random.random()), is_evident)
+            (_, Some(old)) => {
+                let is_evident = node
+                    .recorded_position
+                    .as_ref()
+                    .is_some_and(|recorded| old.position.is_behind(&recorded.1));
+                (old.disk.snapshot(self.scheduler.random.random()), is_evident)
             }
             _ => return false,
         };
@@ -155,8 +158,13 @@ impl Simulation<'_> {
         node.shown.retain(|id| must_catch_up && self.acknowledged.visible.contains(id));
         node.unacknowledged.clear();
         node.widenings.clear();
-        node.disk_faults =
-            DiskFaults { is_unreliable: node.disk_faults.is_unreliable, ..DiskFaults::default() };
+        let has_lost_frame =
+            kind == FaultKind::OldDisk && node.old_disk.as_ref().is_some_and(|old| old.has_lost_frame);
+        node.disk_faults = DiskFaults {
+            is_unreliable: node.disk_faults.is_unreliable,
+            has_lost_frame,
+            ..DiskFaults::default()
+        };
         (node.disk, node.old_disk, node.is_degraded) = (disk, None, true);
         true
     }

@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 use weir_store::disk::{Disk, MemoryDisk};
 use weir_sync::Input;
 
-use crate::node::{Node, NodeIndex};
+use crate::node::{DurablePosition, Node, NodeIndex, OldDisk};
 use crate::report::CheckResult;
 use crate::scenario::choose;
 use crate::scheduler::Event;
@@ -137,9 +137,12 @@ impl Simulation<'_> {
             FaultEvent::ChangeMembership => self.begin_membership_change(),
             FaultEvent::SaveOldDisk(node_index) => {
                 let node = &mut self.nodes[node_index];
-                if node.get_store().is_some() && !node.is_degraded && !node.disk_faults.has_lost_frame {
-                    let vector = node.recover_synced_store()?.get_vector();
-                    node.old_disk = Some((node.disk.snapshot(self.scheduler.random.random()), vector));
+                if node.get_store().is_some() && !node.is_degraded {
+                    node.old_disk = Some(OldDisk {
+                        position: DurablePosition::of_store(&node.recover_synced_store()?),
+                        disk: node.disk.snapshot(self.scheduler.random.random()),
+                        has_lost_frame: node.disk_faults.has_lost_frame,
+                    });
                 }
             }
             FaultEvent::Inject { kind, attempt_count } => {
@@ -224,7 +227,7 @@ impl Simulation<'_> {
                 node.disk_faults.is_unreliable = true;
             }
             FaultKind::FullDisk => {
-                let used_bytes = list_file_sizes(&node.disk).iter().map(|file| file.1).sum::<u64>();
+                let used_bytes = node.disk.get_used_bytes();
                 node.disk.set_capacity(Some(used_bytes + choose(random, &[0, 100, 3000])));
                 node.disk_faults.is_full = true;
                 end_event = Some(FaultEvent::FreeSpace(node_index));
@@ -274,7 +277,7 @@ impl Simulation<'_> {
         let hubs = self.select_nodes(Node::is_hub);
         let is_sound = |&index: &NodeIndex| {
             let node = &self.nodes[index];
-            node.has_ever_answered && !node.is_degraded && !node.disk_faults.has_lost_frame
+            node.has_ever_answered && !node.is_degraded
         };
         if self.scenario.has_dead_hub && hubs.iter().all(is_sound) {
             self.statistics.count("faults: hubs dead for good");

@@ -3,7 +3,7 @@
 use std::ops::Bound;
 
 use bytes::Bytes;
-use weir_format::{Artifact, Id, Manifest, Record, Reference};
+use weir_format::{Artifact, Id, Kind, Manifest, Record, Reference};
 
 use super::Store;
 use crate::chain::reconstruct_artifact;
@@ -87,8 +87,9 @@ impl Store {
     /// Returns the unverified record that the store would use for `reference`.
     pub(crate) fn load_record(&self, reference: Reference) -> Result<Option<Record>, StoreError> {
         // A staged delta never overrides a durable record: its base may be a delta on this very artifact.
+        // Nor does a staged manifest or chunk list, or the gate could close it before its repair is durable.
         let staged = self.shared.staged_records.read().get(&reference).cloned();
-        if staged.as_ref().is_some_and(|record| record.base().is_none()) {
+        if reference.kind == Kind::Blob && staged.as_ref().is_some_and(|record| record.base().is_none()) {
             return Ok(staged);
         }
         match self.find_location(reference)? {

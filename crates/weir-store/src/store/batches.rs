@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use weir_format::limits::MAX_FRAME_BYTES;
 use weir_format::{Batch, Origin, Record, encode_records};
 
 use super::Store;
@@ -15,6 +16,8 @@ use crate::{LogPosition, StoreError};
 
 /// The memory of an entry apart from its body.
 const ENTRY_OVERHEAD_BYTES: usize = 160;
+/// The most bytes of a batch's message apart from its body.
+const BATCH_HEADER_BYTES: usize = 32;
 
 /// Every staged batch, and the latest durable ones.
 pub(crate) struct BatchCache {
@@ -49,6 +52,7 @@ impl BatchCache {
 
 impl Store {
     /// Returns a durable or staged batch. A damaged one is rebuilt from its artifacts, once they are repaired.
+    /// One that cannot be rebuilt is in [`Store::list_lost_batches`] until it is replaced.
     pub fn read_batch(&self, origin: Origin, sequence: u64) -> Result<Option<Batch>, StoreError> {
         if let Some((_, body)) = self.shared.batch_cache.read().batches.get(&(origin, sequence)) {
             return Ok(Some(Batch { origin, sequence, body: body.clone() }));
@@ -57,10 +61,11 @@ impl Store {
         let body = match self.shared.segments.read(Part::Log, location.extent) {
             Ok(body) if crc32fast::hash(&body) == location.checksum => body,
             Err(error) if !is_media_error(&error) => return Err(StoreError::from_io("read a batch", &error)),
-            _ => {
-                let records = self.find_record_summaries(location)?;
-                self.rebuild_body(&records.ok_or(StoreError::UnreadableBatch { origin, sequence })?)?
-            }
+            _ => self.rebuild_batch(origin, sequence, location).inspect_err(|error| {
+                if matches!(error, StoreError::Damaged(_) | StoreError::UnreadableBatch { .. }) {
+                    self.record_lost_batch(origin, sequence);
+                }
+            })?,
         };
         Ok(Some(Batch { origin, sequence, body }))
     }
@@ -79,6 +84,19 @@ impl Store {
 
     fn find_batch(&self, origin: Origin, sequence: u64) -> Result<Option<BatchLocation>, StoreError> {
         self.get_value(Table::Batches, &make_batch_key(origin, sequence), BatchLocation::decode)
+    }
+
+    fn rebuild_batch(
+        &self,
+        origin: Origin,
+        sequence: u64,
+        location: BatchLocation,
+    ) -> Result<Bytes, StoreError> {
+        let body =
+            self.find_record_summaries(location)?.map(|records| self.rebuild_body(&records)).transpose()?;
+        // Whole records in place of deltas can exceed what a receiver takes.
+        body.filter(|body| body.len() <= MAX_FRAME_BYTES - BATCH_HEADER_BYTES)
+            .ok_or(StoreError::UnreadableBatch { origin, sequence })
     }
 
     /// Searches the summary of the batch's segment. This is slow, and only damage needs it.

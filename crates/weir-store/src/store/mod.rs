@@ -3,6 +3,7 @@
 mod artifacts;
 mod batches;
 mod deferred;
+mod loss;
 mod visible;
 
 use std::collections::BTreeSet;
@@ -17,6 +18,8 @@ use parking_lot::{Mutex, RwLock};
 use weir_format::{Origin, Record, Reference, VersionVector};
 
 use self::batches::BatchCache;
+use self::loss::Loss;
+pub(crate) use self::loss::SETTLED_LOSS_NOTE_KEY;
 use crate::chain::BaseCache;
 use crate::checkpoint::{CHECKPOINT_NAME, Ledger};
 use crate::gate::Gate;
@@ -45,6 +48,7 @@ pub(crate) struct Shared {
     pub staged_records: RwLock<HashMap<Reference, Record>>,
     pub batch_cache: RwLock<BatchCache>,
     pub base_cache: BaseCache,
+    pub loss: Mutex<Loss>,
     pub is_disk_full: AtomicBool,
     failure: OnceLock<String>,
 }
@@ -67,6 +71,7 @@ impl Store {
             staged_records: RwLock::default(),
             batch_cache: RwLock::new(BatchCache::new(options.batch_cache_bytes)),
             base_cache: BaseCache::new(options.base_cache_bytes),
+            loss: Mutex::default(),
             is_disk_full: AtomicBool::new(false),
             failure: OnceLock::new(),
             options,

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use super::scrub::{ScrubPosition, ScrubProgress, scrub_step};
+use super::scrub::{ScrubPosition, scrub_step};
 use crate::checkpoint::Checkpoint;
 use crate::disk::{Access, DiskFile};
 use crate::gate::GateSnapshot;
@@ -64,7 +64,7 @@ pub(super) enum Outcome {
         result: Result<Run, StoreError>,
     },
     Prewrite(PrewriteJob, Result<(), StoreError>),
-    Scrub(Result<ScrubProgress, StoreError>),
+    Scrub(Result<ScrubPosition, StoreError>),
     Remove(Result<(), StoreError>),
 }
 

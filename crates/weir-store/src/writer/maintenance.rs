@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::jobs::{BackgroundJob, CheckpointTask, JobResult, Outcome, Task};
-use super::scrub::{ScrubPosition, ScrubProgress};
+use super::scrub::ScrubPosition;
 use crate::checkpoint::Checkpoint;
 use crate::index::{Layers, Memtable, Run};
 use crate::log::Tail;
@@ -248,16 +248,15 @@ impl Maintenance {
     fn finish_scrub(
         &mut self,
         store: &Store,
-        result: Result<ScrubProgress, StoreError>,
+        result: Result<ScrubPosition, StoreError>,
     ) -> Result<(), StoreError> {
         let ledger = &mut store.shared.state.write().ledger;
-        let position =
-            result.as_ref().map_or(ScrubPosition::Log(ledger.scrub_cursor), |step| step.next_position);
+        let position = result.clone().unwrap_or(ScrubPosition::Log(ledger.scrub_cursor));
         if let ScrubPosition::Log(cursor) = position {
             ledger.scrub_cursor = cursor;
         }
         ledger.scrub_pass_count += u64::from(result.is_ok() && position == ScrubPosition::START);
         self.scrub_position = Some(position);
-        result?.warning.map_or(Ok(()), Err)
+        result.map(drop)
     }
 }

@@ -4,6 +4,7 @@ mod jobs;
 mod maintenance;
 mod publish;
 mod recovery;
+mod replacement;
 mod scrub;
 mod view;
 mod visibility;
@@ -96,11 +97,21 @@ impl StoreWriter {
         records: VerifiedRecords,
         arrival: Arrival,
     ) -> Result<LogPosition, StoreError> {
-        self.check_writable(records.body.len())?;
         let expected = if origin == Origin::LOCAL { 0 } else { self.get_last_sequence(origin) + 1 };
         if sequence != expected {
             return Err(StoreError::OutOfOrder { origin, sequence, expected });
         }
+        self.stage_records(origin, sequence, records, arrival)
+    }
+
+    fn stage_records(
+        &mut self,
+        origin: Origin,
+        sequence: u64,
+        records: VerifiedRecords,
+        arrival: Arrival,
+    ) -> Result<LogPosition, StoreError> {
+        self.check_writable(records.body.len())?;
         self.check_bases(&records.records)?;
         let VerifiedRecords { body, records, artifacts, whole_copies } = records;
         if !whole_copies.is_empty() {
@@ -301,8 +312,8 @@ impl StoreWriter {
         let Batch { origin, sequence, body } = batch.clone();
         let position =
             self.stage_entry(Entry::Batch { origin, sequence, arrival, body }, record_count, artifacts);
-        if origin != Origin::LOCAL {
-            self.last_sequences.advance(origin, sequence);
+        // A replacement is not cached, because it must not be read before it is durable.
+        if origin != Origin::LOCAL && self.last_sequences.advance(origin, sequence) {
             self.store.shared.batch_cache.write().insert(position, batch);
         }
         position

@@ -78,12 +78,17 @@ impl Publisher<'_> {
     }
 
     /// After a lost frame, a replicated stream stops at the gap until a peer sends the rest again. No one can fill
-    /// a gap in the outbox, so it continues after one.
+    /// a gap in the outbox, so it continues after one. The index lists the latest copy of each batch, even past a gap.
     fn extend_stream(&mut self, origin: Origin, sequence: u64, location: BatchLocation) {
+        if origin == Origin::LOCAL {
+            return;
+        }
         let mut state = self.store.shared.state.write();
         let expected = state.ledger.streams.get(origin).max(self.streams.get(origin)) + 1;
-        if sequence == expected || (sequence > expected && !origin.is_replicated()) {
-            state.memtable.insert(Table::Batches, make_batch_key(origin, sequence), location.encode());
+        state.memtable.insert(Table::Batches, make_batch_key(origin, sequence), location.encode());
+        if sequence < expected {
+            self.store.shared.loss.lock().batches.remove(&(origin, sequence));
+        } else if sequence == expected || !origin.is_replicated() {
             self.streams.advance(origin, sequence);
             self.published.batches.push((origin, sequence));
         }

@@ -58,7 +58,11 @@ impl StoreWriter {
         let mut maintenance = Maintenance::new(&store);
         let mut scanner = LogScanner::new(segments, start);
         promote_all(&store)?;
+        let (mut lost_ranges, mut position) = (Vec::new(), start.position);
         while let Some(scanned) = scanner.read_next()? {
+            let skipped = position..scanned.frame.header.start.position;
+            lost_ranges.extend((!skipped.is_empty()).then_some(skipped));
+            position = scanner.cursor.position;
             if let Some(log_bytes) = &scanned.log_bytes {
                 let is_proven_durable = scanner.has_next_header()?;
                 restore_summary(segments, &scanned.frame, (!is_proven_durable).then_some(log_bytes))
@@ -75,12 +79,15 @@ impl StoreWriter {
         let LogScanner { cursor, lost_entry_count, torn_tail_bytes, .. } = scanner;
         let tail = Tail::open(segments.clone(), cursor, torn_tail_bytes > 0, &store.shared.options)
             .map_err(make_recovery_error)?;
+        join_streams(&store)?;
         let last_sequences = {
             let ledger = &mut store.shared.state.write().ledger;
             ledger.cursor = cursor;
             ledger.streams.clone()
         };
         let replayed_entry_count = cursor.position - start.position - lost_entry_count;
+        lost_ranges.push(position..cursor.position);
+        let lost_entry_count = store.record_replayed_loss(lost_ranges);
         let writer = Self {
             store: store.clone(),
             tail,
@@ -160,6 +167,17 @@ fn restore_summary(
         Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(()),
         result => result.map(drop),
     }
+}
+
+/// Extends each stream over the batches that follow a gap, if a replacement has filled that gap.
+fn join_streams(store: &Store) -> Result<(), StoreError> {
+    for (origin, mut sequence) in store.get_vector().iter() {
+        while store.get_batch_position(origin, sequence + 1)?.is_some() {
+            sequence += 1;
+        }
+        store.shared.state.write().ledger.streams.advance(origin, sequence);
+    }
+    Ok(())
 }
 
 fn promote_all(store: &Store) -> Result<(), StoreError> {

@@ -6,9 +6,8 @@ use std::ops::Range;
 use weir_format::Reference;
 
 use super::jobs::sync_summary;
-use crate::index::{END_KEY, IndexDamage, Table};
-use crate::log::{Entry, Extent, Frame, LogCursor, LogScanner, Part, is_media_error};
-use crate::schema::{ArtifactLocation, BatchLocation, parse_batch_key, parse_reference_key};
+use crate::index::IndexDamage;
+use crate::log::{Entry, Frame, LogCursor, LogScanner, Part, is_media_error};
 use crate::{Store, StoreError};
 
 /// Where the next step starts. A pass covers the log, then the runs in order of their numbers.
@@ -22,29 +21,15 @@ impl ScrubPosition {
     pub const START: Self = Self::Log(LogCursor::START);
 }
 
-/// The result of one step.
-#[derive(Debug)]
-pub(super) struct ScrubProgress {
-    pub next_position: ScrubPosition,
-    /// Damage that no repair by id ends, for the operator.
-    pub warning: Option<StoreError>,
+/// Checks about `scrub_step_bytes` from `position`, and returns where the next step starts.
+pub(super) fn scrub_step(store: &Store, position: ScrubPosition) -> Result<ScrubPosition, StoreError> {
+    match position {
+        ScrubPosition::Log(cursor) => scrub_log(store, cursor),
+        ScrubPosition::Index { run_number, offset } => scrub_index(store, run_number, offset),
+    }
 }
 
-/// Checks about `scrub_step_bytes` from `position`.
-pub(super) fn scrub_step(store: &Store, position: ScrubPosition) -> Result<ScrubProgress, StoreError> {
-    let mut warning = None;
-    let next_position = match position {
-        ScrubPosition::Log(cursor) => scrub_log(store, cursor, &mut warning)?,
-        ScrubPosition::Index { run_number, offset } => scrub_index(store, run_number, offset)?,
-    };
-    Ok(ScrubProgress { next_position, warning })
-}
-
-fn scrub_log(
-    store: &Store,
-    start: LogCursor,
-    warning: &mut Option<StoreError>,
-) -> Result<ScrubPosition, StoreError> {
+fn scrub_log(store: &Store, start: LogCursor) -> Result<ScrubPosition, StoreError> {
     let end = store.shared.state.read().ledger.cursor;
     let step_bytes = store.shared.options.scrub_step_bytes;
     let mut scanner = LogScanner::new(&store.shared.segments, start);
@@ -56,7 +41,7 @@ fn scrub_log(
         let scanned = scanner.read_next()?.filter(|_| scanner.cursor.position <= end.position);
         let actual = scanned.as_ref().map_or(end, |scanned| scanned.frame.header.start);
         if actual.position > expected.position {
-            *warning = check_lost_frames(store, expected..actual)?.or(warning.take());
+            check_lost_frames(store, expected..actual)?;
         }
         let Some(scanned) = scanned else { break };
         let frame = &scanned.frame;
@@ -113,22 +98,11 @@ fn check_artifact(store: &Store, reference: Reference) -> Result<(), StoreError>
     }
 }
 
-/// Checks the artifacts of frames that both files have lost. Only a scan of the whole index can still list them.
-/// Returns the error for one of their batches, if the version vector includes any.
-fn check_lost_frames(store: &Store, cursors: Range<LogCursor>) -> Result<Option<StoreError>, StoreError> {
-    let [start, end] =
-        [cursors.start, cursors.end].map(|cursor| (cursor.segment, cursor.get_offset(Part::Log)));
-    let is_lost = |extent: Extent| (start..end).contains(&(extent.segment, extent.offset));
-    let references = store.scan_table(Table::Artifacts, &[]..END_KEY, usize::MAX, |key, value| {
-        is_lost(ArtifactLocation::decode(value).extent).then(|| parse_reference_key(key))
-    })?;
+/// Records the damaged artifacts and the batches of frames that both files have lost.
+fn check_lost_frames(store: &Store, cursors: Range<LogCursor>) -> Result<(), StoreError> {
+    let references = store.list_artifacts_in(std::slice::from_ref(&cursors))?;
     references.into_iter().try_for_each(|reference| check_artifact(store, reference))?;
-    let batches = store.scan_table(Table::Batches, &[]..END_KEY, usize::MAX, |key, value| {
-        is_lost(BatchLocation::decode(value).extent).then(|| parse_batch_key(key))
-    })?;
-    let mut errors =
-        batches.into_iter().filter_map(|(origin, sequence)| store.read_batch(origin, sequence).err());
-    Ok(errors.next())
+    store.record_lost_entries(cursors.start.position..cursors.end.position)
 }
 
 fn scrub_index(store: &Store, run_number: u64, offset: u64) -> Result<ScrubPosition, StoreError> {

@@ -5,7 +5,8 @@ use weir_store::disk::{Disk, MemoryDisk};
 use weir_store::{Presence, StoreError, StoreWriter, verify_log};
 
 use crate::support::{
-    ORIGIN, Workload, append, commit, make_blob, open, remove_index, sync_all_files, try_open,
+    ORIGIN, Workload, append, commit, make_blob, make_header, make_manifest, open, remove_index,
+    sync_all_files, try_open,
 };
 
 fn create_synced_disk(workload: &Workload) -> MemoryDisk {
@@ -140,7 +141,7 @@ fn a_frame_that_both_files_lose_is_reported_and_received_again() {
 }
 
 #[test]
-fn the_scrub_finds_the_artifacts_of_frames_that_both_files_lose_before_a_checkpoint() {
+fn the_scrub_finds_the_artifacts_and_batches_of_frames_that_both_files_lose_before_a_checkpoint() {
     let workload = Workload::generate(10, 30);
     let original = create_synced_disk(&workload);
     let mut writer = open(&original);
@@ -153,12 +154,7 @@ fn the_scrub_finds_the_artifacts_of_frames_that_both_files_lose_before_a_checkpo
             file.write_all_at(&vec![0; file.get_size().unwrap() as usize], 0).unwrap();
         }
         let mut writer = open(&disk);
-        let mut warning_count = 0;
-        while let Err(error) = scrub_store(&mut writer) {
-            assert!(matches!(error, StoreError::UnreadableBatch { .. }), "{error}");
-            warning_count += 1;
-        }
-        assert_eq!(warning_count, 1);
+        scrub_store(&mut writer).unwrap();
         assert!(writer.store().get_status().damaged_count > 0);
         workload.check_visible_index(writer.store());
         // A delta on a lost base is readable again once the base is repaired.
@@ -166,6 +162,32 @@ fn the_scrub_finds_the_artifacts_of_frames_that_both_files_lose_before_a_checkpo
         for (&reference, artifact) in &workload.artifacts {
             assert_eq!(writer.store().read_artifact(reference).unwrap().as_ref(), Some(artifact));
         }
+        let lost_batches = writer.store().list_lost_batches(usize::MAX);
+        assert!(!lost_batches.is_empty() && !writer.can_settle_loss());
+        let stranded =
+            writer.store().list_stranded_artifacts(&lost_batches.iter().copied().collect()).unwrap();
+        let peer = open(&original.snapshot(0));
+        let (lost, kept): (Vec<_>, Vec<_>) = (1..=peer.get_last_sequence(ORIGIN))
+            .map(|sequence| peer.store().read_batch(ORIGIN, sequence).unwrap().unwrap())
+            .partition(|batch| lost_batches.contains(&(ORIGIN, batch.sequence)));
+        let kept_records: Vec<_> = kept.iter().flat_map(|batch| batch.parse_records().unwrap()).collect();
+        for batch in lost {
+            for reference in batch.parse_records().unwrap().iter().map(Record::reference) {
+                let is_carried = kept_records.iter().any(|record| record.reference() == reference);
+                assert!(is_carried || stranded.contains(&reference), "{reference} is in no batch");
+            }
+            let records = writer.store().verify_body(batch.body.clone()).unwrap();
+            writer.replace_batch(ORIGIN, batch.sequence, records, Default::default()).unwrap();
+            writer.flush().unwrap();
+            assert_eq!(writer.store().read_batch(ORIGIN, batch.sequence), Ok(Some(batch)));
+        }
+        assert_eq!(writer.store().list_lost_batches(1), []);
+        writer.settle_loss().unwrap();
+        writer.flush().unwrap();
+        remove_index(&disk);
+        let (writer, report) = try_open(&disk).unwrap();
+        assert_eq!((report.lost_entry_count, writer.store().get_vector()), (0, peer.store().get_vector()));
+        workload.check_visible_index(writer.store());
     }
 }
 
@@ -199,6 +221,26 @@ fn recorded_damage_survives_a_restart_and_blocks_its_batch_until_the_repair() {
     assert_eq!(writer.store().list_damaged(None, 10), [records[1].reference()]);
     commit(&mut writer, &records[1..]);
     assert_eq!(writer.store().read_batch(ORIGIN, 1).unwrap().unwrap().parse_records().unwrap(), records);
+}
+
+#[test]
+fn a_damaged_manifest_stays_deferred_until_its_repair_is_durable() {
+    let disk = MemoryDisk::new(0);
+    let mut writer = open(&disk);
+    let blob = make_blob("content");
+    let manifest = Record::from_artifact(&make_manifest(&make_header("main", 0, &[]), &[blob.reference()]));
+    commit(&mut writer, std::slice::from_ref(&manifest));
+    disk.write_back();
+    for name in [".log", ".summary"].map(|suffix| list_files(&disk, suffix).remove(0)) {
+        let content = disk.read_file(&name).unwrap();
+        let offset = content.windows(32).position(|window| window == manifest.id.0).unwrap();
+        disk.flip_bit(&name, offset as u64, 0).unwrap();
+    }
+    append(&mut writer, Origin::LOCAL, &[Record::from_artifact(&blob)]).unwrap();
+    let job = writer.begin_flush().unwrap();
+    append(&mut writer, Origin::LOCAL, std::slice::from_ref(&manifest)).unwrap();
+    assert_eq!(writer.finish_flush(job.run()).unwrap().visible, []);
+    assert_eq!(writer.flush().unwrap().visible, [manifest.id]);
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod membership;
 mod peers;
 mod pushes;
 mod recovery;
+mod salvage;
 mod sources;
 
 use std::collections::BTreeMap;
@@ -20,6 +21,7 @@ use weir_store::{Published, RecoveryReport, Store, StoreError, StoreWriter};
 
 use self::peers::Peer;
 pub(crate) use self::pushes::Ticket;
+pub(crate) use self::salvage::SalvageStep;
 use crate::job::Output;
 use crate::replica::{Event, Replica, Role};
 use crate::{
@@ -41,6 +43,7 @@ pub struct Hub {
     listings: listings::Listings,
     quotas: clients::Quotas,
     recovery: recovery::Recovery,
+    salvage: salvage::Salvage,
 }
 
 impl Hub {
@@ -60,6 +63,7 @@ impl Hub {
         replica.set_state(NodeState::Recovering);
         let mut hub = Self {
             recovery: recovery::Recovery::new(&replica),
+            salvage: salvage::Salvage::load(&replica),
             replica,
             origins,
             peers: BTreeMap::new(),
@@ -90,6 +94,7 @@ impl Hub {
                 Event::JobFinished(Output::PushVerified { ticket, push, result }) => {
                     self.finish_push_verification(ticket, push, result);
                 }
+                Event::JobFinished(Output::Salvaged(result)) => self.finish_salvage_job(result),
                 Event::JobFinished(Output::QuotasCounted(tokens)) => self.quotas.finish_count(tokens),
                 Event::JobFinished(Output::Listed { connection, request_id, result }) => {
                     self.finish_listing(connection, request_id, result)
@@ -130,7 +135,8 @@ impl Hub {
             Message::Progress(progress) => self.handle_peer_progress(id, &name, &progress),
             Message::SubscribeOrigin { origin, after } => self.replica.mesh.add_origin(id, origin, after),
             Message::UnsubscribeOrigin { origin } => self.replica.mesh.remove_origin(id, origin),
-            Message::Position { vector, .. } => self.handle_probe_reply(&name, &vector),
+            Message::Position { request_id: 0, vector } => self.handle_probe_reply(&name, &vector),
+            Message::Position { vector, .. } => self.renew_recovery_target(id, name, vector),
             Message::Confirm(conditions) => self.handle_confirm(id, conditions),
             Message::Confirmed(numbers) => self.handle_confirmed(&name, &numbers),
             _ => self.replica.refuse_message(id),
@@ -224,6 +230,7 @@ impl StateMachine for Hub {
             self.tick_pushes();
             self.tick_clients();
             self.measure_lag();
+            self.tick_salvage();
             self.conditions.remove_expired(self.replica.now);
         }
         if is_tick || self.recovery.is_stopping {

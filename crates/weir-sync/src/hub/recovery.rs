@@ -4,17 +4,17 @@
 //! disk shows loss must catch up with every peer, since any one of them may hold the only other copy of a push that
 //! this hub confirmed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use weir_format::VersionVector;
-use weir_format::codec::Reader;
+use weir_format::codec::{Reader, write_varint};
+use weir_format::{Lane, VersionVector};
 use weir_store::{LogPosition, RecoveryReport};
 
 use super::Hub;
 use super::peers::Peer;
 use crate::replica::Replica;
-use crate::{Action, PeerState, Time};
+use crate::{Action, ConnectionId, Message, PeerState, Time};
 
 /// The note that says whether the store holds all that the hub ever confirmed.
 const NOTE_KEY: &str = "recovery";
@@ -31,8 +31,10 @@ pub(super) struct Recovery {
     start_vector: VersionVector,
     /// What each peer held when it connected to this process.
     targets: BTreeMap<Arc<str>, VersionVector>,
-    /// The vector in the last [`Action::RecordPosition`], and its time.
-    recorded: Option<(VersionVector, Time)>,
+    /// The connections whose peers were asked for a new target and have not answered.
+    renewals: BTreeSet<ConnectionId>,
+    /// The log position in the last [`Action::RecordPosition`], and its time.
+    recorded: Option<(LogPosition, Time)>,
     /// Whether the driver has asked for its last flush, after which no later tick would record the position.
     pub is_stopping: bool,
 }
@@ -46,6 +48,7 @@ impl Recovery {
             start_time: replica.now,
             start_vector: replica.storage.durable.clone(),
             targets: BTreeMap::new(),
+            renewals: BTreeSet::new(),
             recorded: None,
             is_stopping: false,
         }
@@ -55,8 +58,11 @@ impl Recovery {
 impl Hub {
     pub(super) fn detect_local_loss(&mut self, recorded_position: Option<&[u8]>, report: &RecoveryReport) {
         let is_behind = |position: &[u8]| {
-            !VersionVector::read_from(&mut Reader::new(position))
-                .is_ok_and(|recorded| self.recovery.start_vector.includes(&recorded))
+            let reader = &mut Reader::new(position);
+            let log_position = self.replica.store.get_status().durable_position;
+            !VersionVector::read_from(reader).is_ok_and(|recorded| self.recovery.start_vector.includes(&recorded))
+                // An older position file ends after the vector.
+                || reader.read_varint("log position").is_ok_and(|recorded| recorded > log_position)
         };
         let loss = match self.replica.store.get_note(NOTE_KEY).as_deref() {
             None => "its disk is new or empty",
@@ -92,14 +98,39 @@ impl Hub {
         }
     }
 
+    /// Asks every peer for its vector again after an empty batch. The artifacts that the batch had are in a stream of
+    /// the hub that salvaged it, possibly past that hub's target. Returns whether any answer is outstanding.
+    fn renew_recovery_targets(&mut self) -> bool {
+        self.recovery.renewals.retain(|&id| self.replica.is_established(id));
+        if self.recovery.renewals.is_empty()
+            && self.recovery.loss.is_some()
+            && std::mem::take(&mut self.replica.batch_repair.has_received_empty_batch)
+        {
+            self.recovery.targets.clear();
+            let peers = self.peers.values();
+            self.recovery.renewals =
+                peers.filter_map(|peer| peer.get_connection(&self.replica, Lane::Small)).collect();
+            for &id in &self.recovery.renewals {
+                self.replica.send(id, &Message::Pull { request_id: 1 });
+            }
+        }
+        !self.recovery.renewals.is_empty()
+    }
+
+    pub(super) fn renew_recovery_target(&mut self, id: ConnectionId, name: Arc<str>, vector: VersionVector) {
+        if self.recovery.renewals.remove(&id) {
+            self.recovery.targets.insert(name, vector);
+        }
+    }
+
     fn is_waiting_for(&self, name: &str, peer: &Peer) -> bool {
         let is_early = self.replica.get_age(self.recovery.start_time) < self.replica.tuning.recovery_timeout;
         let target = self.recovery.targets.get(name);
         let is_caught_up = target.is_some_and(|target| self.replica.storage.durable.includes(target));
         // A peer that is connected but briefly silent is still alive: only the connection timeout gives it up.
-        let is_alive = peer.get_connection(&self.replica, weir_format::Lane::Small).is_some();
+        let is_alive = peer.get_connection(&self.replica, Lane::Small).is_some();
         // A removed peer that still has both connections is draining, and may hold what no member has yet.
-        let is_draining = is_alive && peer.get_connection(&self.replica, weir_format::Lane::Bulk).is_some();
+        let is_draining = is_alive && peer.get_connection(&self.replica, Lane::Bulk).is_some();
         !is_caught_up
             && (is_draining || (peer.is_member && (self.recovery.loss.is_some() || is_early || is_alive)))
     }
@@ -115,6 +146,7 @@ impl Hub {
             return false;
         }
         if !self.recovery.is_complete
+            && !self.renew_recovery_targets()
             && self.replica.storage.is_gate_idle()
             && !self.replica.storage.has_stalled_promotion()
             && !self.peers.iter().any(|(name, peer)| self.is_waiting_for(name, peer))
@@ -123,7 +155,7 @@ impl Hub {
             self.recovery.is_complete = true;
             if self.recovery.loss.take().is_some() {
                 (self.recovery.recorded, self.recovery.completion_position) = (None, None);
-                // Until a checkpoint passes a lost frame, every start finds it again and waits for every peer.
+                // A checkpoint spares the next start a replay of the catch-up.
                 self.replica.storage.request_checkpoint();
             }
             self.record_position();
@@ -153,17 +185,18 @@ impl Hub {
         }
     }
 
-    /// Records the durable vector outside the data directory, where it reveals a rollback of the disk.
+    /// Records the durable vector and log position outside the data directory, where they reveal a rollback of the disk.
     pub(super) fn record_position(&mut self) {
-        let durable = &self.replica.storage.durable;
-        let is_due = self.recovery.recorded.as_ref().is_none_or(|(vector, time)| {
-            (self.recovery.is_stopping || self.replica.get_age(*time) >= self.replica.tuning.recovery_timeout)
-                && vector != durable
+        let log_position = self.replica.store.get_status().durable_position;
+        let is_due = self.recovery.recorded.is_none_or(|(recorded_position, time)| {
+            (self.recovery.is_stopping || self.replica.get_age(time) >= self.replica.tuning.recovery_timeout)
+                && recorded_position != log_position
         });
         if self.recovery.is_complete && is_due {
             let mut position = Vec::new();
-            durable.write_to(&mut position);
-            self.recovery.recorded = Some((durable.clone(), self.replica.now));
+            self.replica.storage.durable.write_to(&mut position);
+            write_varint(&mut position, log_position);
+            self.recovery.recorded = Some((log_position, self.replica.now));
             self.replica.push_action(Action::RecordPosition(position.into()));
         }
     }

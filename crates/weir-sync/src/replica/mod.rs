@@ -2,6 +2,7 @@
 //!
 //! A [`Replica`] handles the inputs that it can, and queues the rest as [`Event`]s for the hub or leaf that owns it.
 
+mod batch_repair;
 mod bulk_throttle;
 mod connection;
 mod digest;
@@ -76,6 +77,7 @@ pub(crate) struct Replica {
     /// Sends batches that are durable on two hubs to clients.
     pub feed: publisher::Publisher,
     pub healer: healer::Healer,
+    pub batch_repair: batch_repair::BatchRepair,
     receiver: receiver::Receiver,
     cache: publisher::BatchCache,
     digests: digest::DigestChecker,
@@ -119,6 +121,7 @@ impl Replica {
             feed: publisher::Publisher::default(),
             storage: storage::Storage::new(writer, now + tuning.scrub_interval),
             healer: healer::Healer::default(),
+            batch_repair: batch_repair::BatchRepair::default(),
             receiver: receiver::Receiver::default(),
             cache: publisher::BatchCache::default(),
             digests: digest::DigestChecker::default(),
@@ -226,6 +229,7 @@ impl Replica {
             Content::Other(Message::Artifacts { request_id, searched_count, records }) => {
                 self.receive_artifacts(id, request_id, searched_count, records);
             }
+            Content::Other(Message::FetchBatches(ranges)) => self.serve_batch_fetch(id, ranges),
             Content::Other(Message::Digest(digest)) => self.compare_digest(id, digest),
             Content::Other(Message::ListVisible { cursor }) => self.serve_visible_list(id, cursor),
             Content::Other(Message::VisibleList { next_cursor, ids }) => self.reconcile(id, next_cursor, ids),
@@ -243,6 +247,7 @@ impl Replica {
             Output::BatchesRead { connection, batches, error } => {
                 self.finish_read(connection, batches, error)
             }
+            Output::BatchCopiesRead { connection, batches } => self.send_batch_copies(connection, &batches),
             Output::ReplyRead { connection, message } => self.finish_reply(connection, &message),
             Output::FetchVerified { connection, request, searched_count, result } => {
                 self.finish_fetch(connection, request, searched_count, result);
@@ -275,6 +280,7 @@ impl Replica {
             self.tick_receiver();
             self.tick_publishers();
             self.tick_healer();
+            self.tick_batch_repair();
             self.tick_digests();
         }
         self.advance_queues();

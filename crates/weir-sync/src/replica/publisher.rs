@@ -214,7 +214,7 @@ impl BatchCache {
 
 /// The frames of the last list of batches that was encoded. Subscribers that are up to date all share them.
 #[derive(Default)]
-struct EncodedBatches {
+pub(super) struct EncodedBatches {
     keys: Vec<(Origin, u64)>,
     parts: Vec<Bytes>,
 }
@@ -243,7 +243,7 @@ impl EncodedBatches {
 
 /// Reads the batches in `ranges` (origin, first, last) in log order, up to `budget_bytes`. An origin whose next
 /// batch cannot be read is left out.
-fn read_batches(
+pub(super) fn read_batches(
     store: &Store,
     ranges: &[(Origin, u64, u64)],
     budget_bytes: usize,
@@ -312,7 +312,7 @@ impl Replica {
         self.feed.remove_subscription(id);
     }
 
-    fn get_publisher(&mut self, id: ConnectionId) -> &mut Publisher {
+    pub(super) fn get_publisher(&mut self, id: ConnectionId) -> &mut Publisher {
         match self.connections.get(&id) {
             Some(connection) if connection.role == Role::Peer => &mut self.mesh,
             _ => &mut self.feed,
@@ -403,7 +403,7 @@ impl Replica {
         self.send_batches(id, &batches, encoded);
     }
 
-    fn send_batches(&mut self, id: ConnectionId, batches: &[Batch], encoded: &mut EncodedBatches) {
+    pub(super) fn send_batches(&mut self, id: ConnectionId, batches: &[Batch], encoded: &mut EncodedBatches) {
         let Some(connection) = self.connections.get_mut(&id).filter(|_| !batches.is_empty()) else { return };
         connection.sent_bytes += batches.iter().map(|batch| batch.body.len() as u64).sum::<u64>();
         self.counters.sent_batch_count += batches.len() as u64;

@@ -63,9 +63,11 @@ impl Replica {
         let Batch { origin, sequence, body } = batch;
         self.record_data(id);
         self.counters.received_batch_count += 1;
+        self.batch_repair.has_received_empty_batch |= body.is_empty();
         let is_queued = self.receiver.queues.get(&origin).is_some_and(|queue| queue.contains_key(&sequence));
         if is_queued || sequence <= self.storage.staged.get(origin) {
             self.counters.duplicate_batch_count += 1;
+            self.receive_batch_copy(id, origin, sequence, records);
             return self.consume_bytes(id, body.len());
         }
         if self.origins.is_some_and(|origins| origins.contains(&origin)) {

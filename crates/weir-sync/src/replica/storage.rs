@@ -76,6 +76,10 @@ impl Storage {
         position <= self.durable_position
     }
 
+    pub fn can_settle_loss(&self) -> bool {
+        self.writer.can_settle_loss()
+    }
+
     pub fn request_checkpoint(&mut self) {
         self.writer.request_checkpoint();
         self.may_have_jobs = true;

@@ -183,6 +183,13 @@ impl Message {
                 listing.write_to(output);
             }
             Self::Pace { interval_milliseconds } => output.extend_from_slice(&[25, *interval_milliseconds]),
+            Self::FetchBatches(ranges) => {
+                output.push(26);
+                write_list(output, ranges, |output, &(origin, first, last)| {
+                    write_position(output, origin, first);
+                    write_varint(output, last);
+                });
+            }
         }
     }
 
@@ -262,6 +269,9 @@ impl Message {
                 Self::Listing { request_id: read_request_id(reader)?, listing: Listing::read_from(reader)? }
             }
             25 => Self::Pace { interval_milliseconds: reader.read_byte("feed interval")? },
+            26 => Self::FetchBatches(read_list(reader, |reader| {
+                Ok((read_origin(reader)?, read_sequence(reader)?, read_sequence(reader)?))
+            })?),
             tag => return Err(FormatError::malformed("message tag", format!("unknown tag {tag}")).into()),
         };
         reader.finish("message")?;

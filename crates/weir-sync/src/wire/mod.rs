@@ -80,6 +80,9 @@ pub enum Message {
     /// After a [`Message::Subscribe`]: lets the feed hold new batches for up to this long, to send many in one write.
     /// 0, which is the default, also releases those that it holds.
     Pace { interval_milliseconds: u8 },
+    /// Asks for copies of batches that the sender has lost, as origins with a first and a last sequence number. Those
+    /// that the receiver can read and that fit one reply come as [`Message::Batch`].
+    FetchBatches(Vec<(Origin, u64, u64)>),
 }
 
 /// The introduction of the side that connects.

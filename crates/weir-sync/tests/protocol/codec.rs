@@ -66,6 +66,7 @@ fn list_examples() -> Vec<Message> {
             listing: Listing { entries: vec![(blob.id, u32::MAX)], cursor: 4, last_id: None },
         },
         Message::Pace { interval_milliseconds: 100 },
+        Message::FetchBatches(vec![(origin, 3, 7)]),
     ]
 }
 

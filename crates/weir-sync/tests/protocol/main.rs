@@ -5,6 +5,7 @@ mod administration;
 mod codec;
 mod failover;
 mod healing;
+mod lost_batches;
 mod measurements;
 mod recovery;
 mod refusal;

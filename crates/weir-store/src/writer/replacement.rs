@@ -1,0 +1,45 @@
+//! Replaces lost batches, and notes which lost frames no longer matter.
+
+use weir_format::Origin;
+
+use super::StoreWriter;
+use crate::store::SETTLED_LOSS_NOTE_KEY;
+use crate::{Arrival, LogPosition, StoreError, VerifiedRecords};
+
+impl StoreWriter {
+    /// Stages `records` as the new body of a durable batch. Readers get it once it is durable.
+    pub fn replace_batch(
+        &mut self,
+        origin: Origin,
+        sequence: u64,
+        records: VerifiedRecords,
+        arrival: Arrival,
+    ) -> Result<LogPosition, StoreError> {
+        let last_sequence = self.store.get_durable_sequence(origin);
+        if !(1..=last_sequence).contains(&sequence) {
+            return Err(StoreError::OutOfOrder { origin, sequence, expected: last_sequence + 1 });
+        }
+        let position = self.stage_records(origin, sequence, records, arrival)?;
+        self.store.shared.loss.lock().batches.insert((origin, sequence), true);
+        Ok(position)
+    }
+
+    /// Whether frames have been lost since the last [`StoreWriter::settle_loss`], and all their batches are replaced.
+    pub fn can_settle_loss(&self) -> bool {
+        let loss = self.store.shared.loss.lock();
+        loss.has_unsettled_range && loss.batches.values().all(|&is_staged| is_staged)
+    }
+
+    /// Stages a note after which no start reports the frames that are known to be lost. A caller that must act on
+    /// [`crate::RecoveryReport::lost_entry_count`] stages its own record of that first.
+    pub fn settle_loss(&mut self) -> Result<LogPosition, StoreError> {
+        if !self.can_settle_loss() {
+            return Ok(self.last_position);
+        }
+        let store = self.store.clone();
+        let mut loss = store.shared.loss.lock();
+        let position = self.set_note(SETTLED_LOSS_NOTE_KEY, loss.encode_ranges().into())?;
+        loss.has_unsettled_range = false;
+        Ok(position)
+    }
+}

@@ -1,0 +1,197 @@
+//! Going on when no hub can supply a lost batch, which would otherwise block the rest of its stream for good.
+//!
+//! The hub appends the artifacts that only that batch carried to its own stream, and then replaces the batch with an
+//! empty one. An artifact that it cannot read is given up only when every member has had time to supply it. It stays
+//! in a note, and is appended if it is ever repaired.
+
+use std::collections::BTreeSet;
+
+use weir_format::codec::{Reader, write_reference};
+use weir_format::{Lane, Origin, Reference};
+use weir_store::{Store, StoreError, VerifiedRecords};
+
+use super::Hub;
+use crate::Time;
+use crate::job::Output;
+use crate::replica::Replica;
+
+/// The note that lists the unreadable artifacts of batches that were replaced with empty ones.
+const NOTE_KEY: &str = "stranded artifacts";
+/// The most artifacts that one job reads.
+const PAGE_SIZE: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct Salvage {
+    /// The batches that are replaced once their artifacts are appended.
+    batches: BTreeSet<(Origin, u64)>,
+    /// The artifacts that the current pass has yet to read, and those that it could not read.
+    unread: Vec<Reference>,
+    unreadable: BTreeSet<Reference>,
+    /// The content of the note.
+    noted: BTreeSet<Reference>,
+    is_job_running: bool,
+    next_pass_time: Time,
+    /// The last time at which no batch was lost, or no peer could have supplied one.
+    wait_start_time: Time,
+    /// The last time at which `batches` was empty, or a member could not have supplied an artifact.
+    all_responsive_time: Time,
+}
+
+/// The result of a salvage job.
+#[derive(Debug)]
+pub(crate) enum SalvageStep {
+    Listed {
+        batches: BTreeSet<(Origin, u64)>,
+        artifacts: Vec<Reference>,
+    },
+    /// The job examined the last `read_count` of the unread artifacts.
+    Read {
+        read_count: usize,
+        records: VerifiedRecords,
+        unreadable: Vec<Reference>,
+    },
+}
+
+/// Reads `references` from the end, until the records have `budget_bytes` of content.
+fn read_page(
+    store: &Store,
+    references: &[Reference],
+    budget_bytes: usize,
+) -> Result<SalvageStep, StoreError> {
+    let (mut records, mut unreadable, mut total_bytes, mut read_count) = (Vec::new(), Vec::new(), 0, 0);
+    for &reference in references.iter().rev() {
+        match store.read_whole_record(reference) {
+            Ok(Some(record)) => {
+                total_bytes += record.content_length as usize;
+                if total_bytes > budget_bytes && !records.is_empty() {
+                    break;
+                }
+                records.push(record);
+            }
+            // A rebuilt index no longer lists it, so a copy that arrives is appended like any new artifact.
+            Ok(None) => {}
+            Err(StoreError::Damaged(_)) => unreadable.push(reference),
+            Err(error) => return Err(error),
+        }
+        read_count += 1;
+    }
+    Ok(SalvageStep::Read { read_count, records: store.verify_records(&records)?, unreadable })
+}
+
+impl Salvage {
+    pub fn load(replica: &Replica) -> Self {
+        let note = replica.store.get_note(NOTE_KEY).unwrap_or_default();
+        let mut reader = Reader::new(&note);
+        let noted: BTreeSet<_> = std::iter::from_fn(|| reader.read_reference("artifact").ok()).collect();
+        Self { unreadable: noted.clone(), noted, wait_start_time: replica.now, ..Self::default() }
+    }
+}
+
+impl Hub {
+    pub(super) fn tick_salvage(&mut self) {
+        let (replica, salvage) = (&self.replica, &mut self.salvage);
+        let members = self.peers.values().filter(|peer| peer.is_member);
+        if replica.store.list_lost_batches(1).is_empty()
+            || !members.clone().any(|peer| peer.is_responsive(replica))
+        {
+            salvage.wait_start_time = replica.now;
+        }
+        if salvage.batches.is_empty() || !members.clone().all(|peer| peer.is_responsive(replica)) {
+            salvage.all_responsive_time = replica.now;
+        }
+        if salvage.is_job_running || !replica.can_append(Lane::Bulk) {
+            return;
+        }
+        if !salvage.unread.is_empty() {
+            let page = salvage.unread[salvage.unread.len().saturating_sub(PAGE_SIZE)..].to_vec();
+            let budget_bytes = replica.tuning.bulk_threshold_bytes;
+            return self.spawn_salvage_job(move |store| read_page(store, &page, budget_bytes));
+        }
+        self.replace_salvaged_batches();
+        if self.replica.now >= self.salvage.next_pass_time {
+            self.begin_salvage_pass();
+        }
+    }
+
+    fn spawn_salvage_job(
+        &mut self,
+        work: impl FnOnce(&Store) -> Result<SalvageStep, StoreError> + Send + 'static,
+    ) {
+        self.salvage.is_job_running = true;
+        self.replica.spawn_job(move |store| Output::Salvaged(work(store)));
+    }
+
+    /// Reads the unreadable artifacts again, and takes on the lost batches that peers have not supplied in time.
+    fn begin_salvage_pass(&mut self) {
+        let (salvage, interval) = (&mut self.salvage, self.replica.tuning.max_fetch_interval);
+        salvage.next_pass_time = self.replica.now + interval / 8;
+        salvage.unread.extend(std::mem::take(&mut salvage.unreadable));
+        let wait_start_time = salvage.wait_start_time.max(self.replica.batch_repair.last_replacement_time);
+        if !salvage.batches.is_empty() || self.replica.get_age(wait_start_time) < interval / 4 {
+            return;
+        }
+        let batches: BTreeSet<_> = self.replica.store.list_lost_batches(usize::MAX).into_iter().collect();
+        if let Some((origin, sequence)) = batches.iter().find(|(origin, _)| self.origins.contains(origin)) {
+            // A peer would confirm the empty batch for a push that still waits here. A restart ends those pushes.
+            let reason =
+                format!("batch {sequence} of origin {origin}, which this process writes, is damaged");
+            return self.replica.stop_if_failed(&StoreError::Failed { reason });
+        }
+        self.replica.log_warning(format!(
+            "no peer has supplied {} lost batches: sending their artifacts in new ones",
+            batches.len()
+        ));
+        self.spawn_salvage_job(move |store| {
+            Ok(SalvageStep::Listed { artifacts: store.list_stranded_artifacts(&batches)?, batches })
+        });
+    }
+
+    pub(super) fn finish_salvage_job(&mut self, result: Result<SalvageStep, StoreError>) {
+        let salvage = &mut self.salvage;
+        salvage.is_job_running = false;
+        match result {
+            Ok(SalvageStep::Listed { batches, artifacts }) => {
+                salvage.batches = batches;
+                salvage.unread.extend(artifacts);
+            }
+            Ok(SalvageStep::Read { read_count, records, unreadable }) => {
+                let (origin, sender) = (self.origins[Lane::Bulk as usize], self.replica.name.clone());
+                if records.records().is_empty() || self.replica.append(origin, records, sender).is_ok() {
+                    salvage.unread.truncate(salvage.unread.len() - read_count);
+                    salvage.unreadable.extend(unreadable);
+                }
+            }
+            Err(error) => {
+                self.replica.log_warning(format!("the salvage of lost batches will be retried: {error}"));
+                self.replica.stop_if_failed(&error);
+            }
+        }
+    }
+
+    /// Ends a pass. The empty batches follow the artifacts and the note in the log, so they are durable last.
+    fn replace_salvaged_batches(&mut self) {
+        let (replica, salvage) = (&mut self.replica, &mut self.salvage);
+        salvage.batches.retain(|&(origin, sequence)| replica.store.is_batch_lost(origin, sequence));
+        if !salvage.unreadable.is_subset(&salvage.noted)
+            && replica.get_age(salvage.all_responsive_time) < replica.tuning.max_fetch_interval
+        {
+            return;
+        }
+        if salvage.unreadable != salvage.noted {
+            let mut note = Vec::new();
+            salvage.unreadable.iter().for_each(|&reference| write_reference(&mut note, reference));
+            if !replica.set_note(NOTE_KEY, note) {
+                return;
+            }
+            for reference in salvage.unreadable.difference(&salvage.noted) {
+                replica.log_warning(format!(
+                    "no hub has a readable copy of {reference}: replicating without it"
+                ));
+            }
+            salvage.noted = salvage.unreadable.clone();
+        }
+        salvage.batches.retain(|&(origin, sequence)| {
+            replica.replace_batch(origin, sequence, VerifiedRecords::default(), replica.name.clone()).is_err()
+        });
+    }
+}

@@ -1,0 +1,156 @@
+//! Hubs whose index lists a batch that their log has lost.
+
+use std::sync::Arc;
+
+use weir_format::{Id, Record};
+use weir_store::disk::{Disk, MemoryDisk};
+use weir_store::{Presence, StoreOptions, StoreWriter};
+use weir_sync::NodeState;
+
+use crate::support::*;
+
+/// Three pushes to one stream: a blob, a blob with its manifest, and another blob.
+struct History {
+    blobs: [Record; 3],
+    manifest_id: Id,
+}
+
+fn push_history(cluster: &mut Cluster) -> History {
+    let blobs = [1, 2, 3].map(|seed| make_blob(seed, 200));
+    let manifest = make_manifest("main", &[], None, &[blobs[1].reference()]);
+    for records in [&blobs[..1], &[blobs[1].clone(), manifest.clone()], &blobs[2..]] {
+        cluster.push_to_hub("hub-b", records).unwrap();
+        cluster.run_for(seconds(0.2));
+    }
+    History { blobs, manifest_id: manifest.id }
+}
+
+/// Stops `hub`, writes a checkpoint, and flips a bit of each of `patterns` in each file whose name has one of `suffixes`.
+fn damage_hub(cluster: &mut Cluster, hub: &str, suffixes: &[&str], patterns: &[&[u8]]) -> MemoryDisk {
+    let disk = cluster.network.get_node(hub).disk.clone();
+    cluster.network.kill(hub);
+    let (mut writer, _) = StoreWriter::open(Arc::new(disk.clone()), StoreOptions::for_leaf()).unwrap();
+    writer.request_checkpoint();
+    writer.run_jobs().unwrap();
+    flip_patterns(&disk, suffixes, patterns);
+    disk
+}
+
+fn flip_patterns(disk: &MemoryDisk, suffixes: &[&str], patterns: &[&[u8]]) {
+    disk.write_back();
+    for name in
+        disk.list().unwrap().iter().filter(|name| suffixes.iter().any(|suffix| name.ends_with(suffix)))
+    {
+        let content = disk.read_file(name).unwrap();
+        for pattern in patterns {
+            if let Some(offset) = content.windows(pattern.len()).position(|window| window == *pattern) {
+                disk.flip_bit(name, offset as u64, 0).unwrap();
+            }
+        }
+    }
+}
+
+/// Destroys both copies of the frame that holds the second push.
+fn lose_frame(cluster: &mut Cluster, hub: &str, history: &History) -> MemoryDisk {
+    damage_hub(cluster, hub, &[".log", ".summary"], &[&history.blobs[1].id.0, &history.manifest_id.0])
+}
+
+fn restart_with_empty_disk(cluster: &mut Cluster, hub: &str) {
+    cluster.replace_machine(hub);
+    cluster.start_hub(hub);
+}
+
+#[track_caller]
+fn check_history(cluster: &Cluster, hub: &str, history: &History) {
+    assert!(cluster.is_visible(hub, history.manifest_id));
+    for blob in &history.blobs {
+        assert_eq!(cluster.get_store(hub).read_blob(blob.id), Ok(Some(blob.payload.clone())));
+    }
+}
+
+#[test]
+fn a_lost_batch_is_replaced_with_the_copy_of_a_peer() {
+    let mut cluster = Cluster::start(2);
+    let history = push_history(&mut cluster);
+    let (origin, _) = cluster.get_store("hub-a").get_vector().iter().next().unwrap();
+    let batch = cluster.get_store("hub-a").read_batch(origin, 2);
+    lose_frame(&mut cluster, "hub-a", &history);
+    cluster.start_hub("hub-a");
+    // Nothing but the scrub reads the batch.
+    cluster.run_for(seconds(3.0));
+    assert_eq!(cluster.get_store("hub-a").read_batch(origin, 2), batch);
+    restart_with_empty_disk(&mut cluster, "hub-b");
+    cluster.wait_for_state("hub-b", NodeState::Serving);
+    check_history(&cluster, "hub-b", &history);
+}
+
+#[test]
+fn a_replaced_frame_is_no_loss_when_the_index_is_rebuilt() {
+    let mut cluster = Cluster::start(3);
+    let history = push_history(&mut cluster);
+    let disk = lose_frame(&mut cluster, "hub-a", &history);
+    cluster.start_hub("hub-a");
+    cluster.run_for(seconds(3.0));
+    ["hub-a", "hub-b", "hub-c"].iter().for_each(|hub| cluster.network.kill(hub));
+    disk.remove("checkpoint").unwrap();
+    cluster.start_hub("hub-a");
+    cluster.wait_for_state("hub-a", NodeState::Isolated);
+    check_history(&cluster, "hub-a", &history);
+}
+
+#[test]
+fn a_batch_that_no_hub_has_is_salvaged_from_its_repaired_artifacts() {
+    let mut cluster = Cluster::start(2);
+    let history = push_history(&mut cluster);
+    let manifest = make_manifest("main", &[], None, &[history.blobs[1].reference()]);
+    let disk = lose_frame(&mut cluster, "hub-a", &history);
+    // Repairs by id move the artifacts out of the lost frame.
+    let (mut writer, _) = StoreWriter::open(Arc::new(disk), StoreOptions::for_leaf()).unwrap();
+    let records = writer.store().verify_records(&[history.blobs[1].clone(), manifest]).unwrap();
+    writer.append(weir_format::Origin::LOCAL, 0, records, Default::default()).unwrap();
+    writer.flush().unwrap();
+    restart_with_empty_disk(&mut cluster, "hub-b");
+    cluster.start_hub("hub-a");
+    cluster.wait_for_state("hub-b", NodeState::Serving);
+    check_history(&cluster, "hub-b", &history);
+    assert_eq!(cluster.get_store("hub-a").get_vector(), cluster.get_store("hub-b").get_vector());
+}
+
+#[test]
+fn an_artifact_that_no_hub_can_read_blocks_nothing_else_and_is_replicated_after_its_repair() {
+    let mut cluster = Cluster::start(2);
+    let history = push_history(&mut cluster);
+    let [first, second, third] = &history.blobs;
+    let mut patterns = [first, second].map(|blob| blob.payload[..32].to_vec());
+    let disk = damage_hub(&mut cluster, "hub-a", &[".log"], &[&patterns[0], &patterns[1]]);
+    restart_with_empty_disk(&mut cluster, "hub-b");
+    cluster.start_hub("hub-a");
+    cluster.wait_for_state("hub-b", NodeState::Serving);
+    let store = cluster.get_store("hub-b");
+    assert_eq!(store.read_blob(third.id), Ok(Some(third.payload.clone())));
+    assert_eq!(store.get_presence(first.reference()), Ok(Presence::Absent));
+    assert_eq!(store.get_status().deferred_count, 1);
+    cluster.network.kill("hub-a");
+    // No manifest refers to the first blob, so only the note of hub-a can bring it to hub-b.
+    patterns.iter_mut().for_each(|pattern| pattern[0] ^= 1);
+    flip_patterns(&disk, &[".log"], &[&patterns[0], &patterns[1]]);
+    cluster.start_hub("hub-a");
+    cluster.wait_until(|_| store.get_presence(first.reference()) == Ok(Presence::Durable));
+    cluster.wait_until_visible("hub-b", history.manifest_id);
+    check_history(&cluster, "hub-b", &history);
+}
+
+#[test]
+fn an_artifact_is_not_given_up_while_a_member_is_absent() {
+    let mut cluster = Cluster::start(3);
+    let history = push_history(&mut cluster);
+    lose_frame(&mut cluster, "hub-a", &history);
+    cluster.network.kill("hub-c");
+    restart_with_empty_disk(&mut cluster, "hub-b");
+    cluster.start_hub("hub-a");
+    cluster.run_for(seconds(90.0));
+    assert_eq!(cluster.get_store("hub-a").list_lost_batches(9).len(), 1);
+    cluster.start_hub("hub-c");
+    cluster.wait_for_state("hub-b", NodeState::Serving);
+    check_history(&cluster, "hub-b", &history);
+}
