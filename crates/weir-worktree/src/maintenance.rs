@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::MutexGuard;
 
 use crate::open_tree::OpenTree;
-use crate::scan::{Scanner, Watcher};
+use crate::scan::Scanner;
 use crate::working_tree::Shared;
 use crate::{Error, Result};
 
@@ -21,18 +21,17 @@ const FLUSH_DELAY: Duration = Duration::from_secs(20);
 const MAX_TRANSITION_COUNT: usize = 48;
 /// How long a flush that is due waits for the previous one before it checks again.
 const FLUSH_RETRY_DELAY: Duration = Duration::from_millis(200);
-/// The time between two steps of the audit, which looks for edits that had no event.
-const AUDIT_INTERVAL: Duration = Duration::from_secs(2);
-/// After a command the audit runs until it has passed the end of the tree twice, so that it has seen every file.
-const AUDIT_PASS_COUNT: u8 = 2;
+/// How often the watcher's queue is checked between commands. A file that a build or a search opened loses its watch.
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The next check waits this many times as long as a refresh took, which bounds its CPU time under endless events.
+const POLL_DELAY_FACTOR: u32 = 10;
 
 /// When each task is due.
 #[derive(Default)]
 pub struct Schedule {
     refresh_time: Option<Instant>,
     flush_time: Option<Instant>,
-    audit_time: Option<Instant>,
-    remaining_audit_pass_count: u8,
+    poll_time: Option<Instant>,
     pub is_stopping: bool,
 }
 
@@ -40,8 +39,6 @@ impl Schedule {
     pub fn handle_command_finished(&mut self, transition_count: usize) {
         let now = Instant::now();
         self.refresh_time = Some(now + REFRESH_DELAY);
-        self.audit_time.get_or_insert(now + AUDIT_INTERVAL);
-        self.remaining_audit_pass_count = AUDIT_PASS_COUNT;
         self.flush_time = if transition_count >= MAX_TRANSITION_COUNT {
             Some(now)
         } else {
@@ -76,21 +73,19 @@ pub fn run_maintenance(shared: &Shared) {
                     Some(thread) => flush_thread = Some(thread),
                     None => schedule.flush_time = Some(now + FLUSH_RETRY_DELAY),
                 }
-            } else if schedule.refresh_time.take_if(|time| *time <= now).is_some() {
-                // A command that interrupts the scan schedules the next one.
-                MutexGuard::unlocked(&mut schedule, || {
-                    use_watcher(shared, |watcher, scanner| watcher.scan(scanner).map(drop))
-                });
-            } else if schedule.audit_time.take_if(|time| *time <= now).is_some() {
-                let is_pass_finished =
-                    MutexGuard::unlocked(&mut schedule, || use_watcher(shared, Watcher::audit_next_files));
-                if is_pass_finished != Some(false) {
-                    schedule.remaining_audit_pass_count =
-                        schedule.remaining_audit_pass_count.saturating_sub(1);
-                }
-                schedule.audit_time = (schedule.remaining_audit_pass_count > 0).then(|| now + AUDIT_INTERVAL);
+            } else if [schedule.refresh_time, schedule.poll_time]
+                .into_iter()
+                .flatten()
+                .any(|time| time <= now)
+            {
+                // A command that interrupts the refresh schedules the next one.
+                let is_after_command = schedule.refresh_time.take().is_some();
+                let is_watching =
+                    MutexGuard::unlocked(&mut schedule, || refresh_watcher(shared, is_after_command));
+                schedule.poll_time =
+                    is_watching.then(|| now + POLL_INTERVAL.max(now.elapsed() * POLL_DELAY_FACTOR));
             } else if let Some(deadline) =
-                [schedule.refresh_time, schedule.flush_time, schedule.audit_time].into_iter().flatten().min()
+                [schedule.refresh_time, schedule.flush_time, schedule.poll_time].into_iter().flatten().min()
             {
                 shared.schedule_changed.wait_until(&mut schedule, deadline);
             } else {
@@ -100,21 +95,23 @@ pub fn run_maintenance(shared: &Shared) {
     });
 }
 
-fn log_failure<T>(result: Result<T>) -> Option<T> {
-    match &result {
-        Ok(_) | Err(Error::Interrupted) => {}
+fn log_failure(result: Result<()>) {
+    match result {
+        Ok(()) | Err(Error::Interrupted) => {}
         Err(error) => tracing::warn!(%error, "working tree maintenance failed"),
     }
-    result.ok()
 }
 
-/// Runs `scan` with a scanner that gives way to commands. Returns `None` if it fails or the tree has no watcher.
-fn use_watcher<T>(shared: &Shared, scan: impl FnOnce(&mut Watcher, Scanner<'_>) -> Result<T>) -> Option<T> {
+/// Refreshes the watcher if there is a reason to, giving way to commands. Returns false if the tree has no watcher.
+fn refresh_watcher(shared: &Shared, is_after_command: bool) -> bool {
     let tree: &mut OpenTree = &mut shared.tree.lock();
     if !tree.is_recovered || tree.is_stale || !tree.watcher.is_enabled() {
-        return None;
+        return false;
     }
-    let should_stop = || shared.waiting_count.load(Ordering::Relaxed) > 0;
-    let (scanner, watcher) = tree.create_scanner();
-    log_failure(scan(watcher, Scanner { should_stop: Some(&should_stop), ..scanner }))
+    if is_after_command || tree.watcher.has_queued_events() {
+        let should_stop = || shared.waiting_count.load(Ordering::Relaxed) > 0;
+        let (scanner, watcher) = tree.create_scanner();
+        log_failure(watcher.refresh(Scanner { should_stop: Some(&should_stop), ..scanner }));
+    }
+    true
 }

@@ -88,7 +88,7 @@ impl OpenTree {
         &mut self,
         context: Context<'_>,
         paths: &[Vec<u8>],
-        process: impl Fn(&mut Self, Vec<Candidate>) -> Result<(usize, Output)>,
+        process: impl FnOnce(&mut Self, Vec<Candidate>) -> Result<(usize, Output)>,
     ) -> Result<Output> {
         let is_whole_tree = paths.is_empty() || paths.iter().any(Vec::is_empty);
         if let Some(merge) = &self.state().merge {
@@ -97,19 +97,13 @@ impl OpenTree {
             }
             self.check_conflict_markers(context, merge)?;
         }
-        let mut may_rescan = is_whole_tree && self.watcher.is_enabled();
-        loop {
-            let candidates = context.measure("detect", || self.find_candidates(paths))?;
-            self.check_paths(paths, &candidates)?;
-            let (change_count, output) = context.measure("read", || process(self, candidates))?;
-            if change_count > 0 || self.state().merge.is_some() {
-                return Ok(output);
-            }
-            if !std::mem::take(&mut may_rescan) {
-                return Err(Error::NothingToCommit);
-            }
-            // The caller expects a change, so look for one that had no event.
-            self.watcher.mark_dirty(b"");
+        let candidates = context.measure("detect", || self.find_candidates(paths))?;
+        self.check_paths(paths, &candidates)?;
+        let (change_count, output) = context.measure("read", || process(self, candidates))?;
+        if change_count > 0 || self.state().merge.is_some() {
+            Ok(output)
+        } else {
+            Err(Error::NothingToCommit)
         }
     }
 

@@ -2,13 +2,14 @@
 
 use std::fs::File;
 use std::io::{self, Cursor, Read};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use rustix::fs::{OFlags, SeekFrom};
 use rustix::io::Errno;
 use weir_format::{FileState, Mode, Reference};
 use weir_history::{HistoryError, hash_file};
 
-use super::{DirectoryCursor, FileStat, Fingerprint, Timestamp, stat_at};
+use super::{DirectoryCursor, FileStat, Fingerprint, Timestamp, has_writer, stat_at};
 use crate::error::IoContext;
 use crate::path::split_path;
 use crate::{Error, Result};
@@ -34,6 +35,12 @@ impl OpenFile {
             let _ = rustix::fs::seek(file, SeekFrom::Data(i64::MAX as u64));
         }
     }
+
+    /// A store into a mapped page that is already dirty changes no timestamp, so while a file has a writer, its
+    /// metadata proves nothing. A new mapping's first store does change them.
+    fn is_known_to_have_writer(&self) -> bool {
+        matches!(&self.source, Source::File(file) if has_writer(file.as_fd()).unwrap_or(false))
+    }
 }
 
 impl Read for OpenFile {
@@ -45,13 +52,18 @@ impl Read for OpenFile {
     }
 }
 
+/// Opens `name` in `directory`. A symlink fails with `ELOOP`.
+pub fn open_for_reading(directory: BorrowedFd<'_>, name: &[u8]) -> rustix::io::Result<OwnedFd> {
+    // Without O_NONBLOCK, a FIFO that took the file's place would block the command.
+    let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
+    rustix::fs::openat(directory, name, flags, rustix::fs::Mode::empty())
+}
+
 /// Opens `path`. Returns `None` if it is absent, a directory or a special file.
 pub fn open_file(cursor: &mut DirectoryCursor<'_>, path: &[u8]) -> Result<Option<OpenFile>> {
     let (prefix, name) = split_path(path);
     let Some(directory) = cursor.find(prefix)? else { return Ok(None) };
-    // Without O_NONBLOCK, a FIFO that took the file's place would block the command.
-    let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
-    let (stat, source) = match rustix::fs::openat(directory, name, flags, rustix::fs::Mode::empty()) {
+    let (stat, source) = match open_for_reading(directory, name) {
         Ok(file) => (rustix::fs::fstat(&file).in_operation("stat", path)?.into(), Source::File(file.into())),
         Err(Errno::NOENT | Errno::NXIO) => return Ok(None),
         Err(Errno::LOOP) => {
@@ -84,6 +96,8 @@ pub fn read_path(
 ) -> Result<Option<(FileState, Option<Fingerprint>)>> {
     let Some(mut file) = open_file(cursor, path)? else { return Ok(None) };
     file.wait_for_running_write();
+    let fingerprint =
+        file.stat.get_fingerprint_after_read(read_time).filter(|_| !file.is_known_to_have_writer());
     let content = compute_content(&mut file).map_err(|error| Error::from_file_read(path, error))?;
-    Ok(Some((FileState { mode: file.mode, content }, file.stat.get_fingerprint_after_read(read_time))))
+    Ok(Some((FileState { mode: file.mode, content }, fingerprint)))
 }

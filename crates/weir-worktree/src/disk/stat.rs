@@ -24,7 +24,7 @@ pub struct Fingerprint(pub NonZeroU64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FileStat {
     pub size: u64,
-    inode: u64,
+    pub inode: u64,
     raw_mode: u32,
     is_hard_linked: bool,
     modified: Timestamp,

@@ -71,12 +71,8 @@ impl Index {
 
     /// Iterates over the prefixes of the directories at and below `prefix` that directly hold a tracked file.
     pub fn iterate_directories<'a>(&'a self, prefix: &[u8]) -> impl Iterator<Item = &'a [u8]> {
-        self.iterate_directories_from(prefix).take_while(move |key| key.starts_with(prefix))
-    }
-
-    /// As [`Self::iterate_directories`], for every prefix that is not less than `start`.
-    pub fn iterate_directories_from<'a>(&'a self, start: &[u8]) -> impl Iterator<Item = &'a [u8]> + use<'a> {
-        self.directories.range::<[u8], _>((Bound::Included(start), Bound::Unbounded)).map(|(key, _)| &**key)
+        let directories = self.directories.range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded));
+        directories.map(|(key, _)| &**key).take_while(move |key| key.starts_with(prefix))
     }
 
     /// Whether any tracked file lies below `prefix`.

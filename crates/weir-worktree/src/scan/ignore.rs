@@ -25,6 +25,29 @@ pub fn affects_ignore_rules(name: &[u8]) -> bool {
     name == NESTED_TREE_MARKER || IGNORE_FILE_NAMES.contains(&name)
 }
 
+/// Identifies the content of an ignore file as it was read.
+#[derive(PartialEq, Eq)]
+pub struct IgnoreFileVersion {
+    pub inode: u64,
+    content_hash: u64,
+}
+
+/// Returns the content of the ignore file at `path`. Like git, this does not follow a symlink.
+pub fn read_ignore_file(
+    cursor: &mut DirectoryCursor<'_>,
+    path: &[u8],
+) -> Result<Option<(Vec<u8>, IgnoreFileVersion)>> {
+    let Some(mut file) = open_file(cursor, path)?.filter(|file| file.mode != Mode::Symlink) else {
+        return Ok(None);
+    };
+    FormatError::check_limit("ignore file size", file.stat.size, MAX_IGNORE_FILE_BYTES)?;
+    let mut text = Vec::new();
+    file.read_to_end(&mut text).in_operation("read", path)?;
+    let version =
+        IgnoreFileVersion { inode: file.stat.inode, content_hash: xxhash_rust::xxh3::xxh3_64(&text) };
+    Ok(Some((text, version)))
+}
+
 /// The rules that apply in one directory.
 struct Rules {
     parent: Option<Rc<Rules>>,
@@ -61,11 +84,13 @@ impl Rules {
 pub struct IgnoreMatcher<'a> {
     cursor: DirectoryCursor<'a>,
     rules_by_prefix: HashMap<Vec<u8>, Rc<Rules>>,
+    /// Each ignore file that was read, with its path.
+    pub loaded_files: Vec<(Vec<u8>, IgnoreFileVersion)>,
 }
 
 impl<'a> IgnoreMatcher<'a> {
     pub fn new(root: BorrowedFd<'a>) -> Self {
-        Self { cursor: DirectoryCursor::new(root), rules_by_prefix: HashMap::new() }
+        Self { cursor: DirectoryCursor::new(root), rules_by_prefix: HashMap::new(), loaded_files: Vec::new() }
     }
 
     /// Whether `path` is ignored or belongs to a nested working tree.
@@ -102,13 +127,9 @@ impl<'a> IgnoreMatcher<'a> {
         Ok(rules)
     }
 
-    /// Like git, this does not follow an ignore file that is a symlink.
     fn read_patterns(&mut self, path: &[u8], patterns: &mut Vec<Pattern>) -> Result<()> {
-        let file = open_file(&mut self.cursor, path)?;
-        if let Some(mut file) = file.filter(|file| file.mode != Mode::Symlink) {
-            FormatError::check_limit("ignore file size", file.stat.size, MAX_IGNORE_FILE_BYTES)?;
-            let mut text = Vec::new();
-            file.read_to_end(&mut text).in_operation("read", path)?;
+        if let Some((text, version)) = read_ignore_file(&mut self.cursor, path)? {
+            self.loaded_files.push((path.to_vec(), version));
             patterns
                 .extend(gix_ignore::parse(&normalize_encoding(&text), false).map(|(pattern, ..)| pattern));
         }

@@ -4,19 +4,22 @@
 //! [`Scope`]. The scan runs in waves: the first takes every tracked directory from the index, and each later one the
 //! untracked directories that the previous one found.
 
+mod file_watches;
 mod ignore;
 mod scope;
+mod watch_quota;
 mod watcher;
 
 use std::collections::BTreeMap;
 use std::os::fd::{AsFd, BorrowedFd};
 
 use rustix::fs::FileType;
+use weir_format::Mode;
 
-use self::ignore::IgnoreMatcher;
+use self::ignore::{IgnoreFileVersion, IgnoreMatcher};
 pub use self::scope::Scope;
-use self::watcher::WatchRegistry;
 pub use self::watcher::Watcher;
+use self::watcher::{UnwatchedFile, UnwatchedFiles, WatchRegistry};
 use crate::disk::{DirectoryCursor, FileStat, list_directory, open_directory, stat_at};
 use crate::error::IoContext;
 use crate::index::{Directory, Index, IndexEntry};
@@ -37,8 +40,9 @@ pub struct Candidate {
 pub struct ScanResult {
     /// In path order.
     pub candidates: Vec<Candidate>,
-    /// Files that can change without an event in their directory, since they have another name.
-    hard_linked_paths: Vec<Vec<u8>>,
+    /// With the prefix of their directory. Only a scan that watches lists them.
+    unwatched_files: Vec<(Vec<u8>, UnwatchedFiles)>,
+    ignore_files: Vec<(Vec<u8>, IgnoreFileVersion)>,
     subdirectory_prefixes: Vec<Vec<u8>>,
 }
 
@@ -79,6 +83,14 @@ impl<'root> Scanner<'root> {
         Ok(result)
     }
 
+    fn check_interruption(&self) -> Result<()> {
+        if self.should_stop.is_some_and(|should_stop| should_stop()) {
+            Err(Error::Interrupted)
+        } else {
+            Ok(())
+        }
+    }
+
     fn create_thread_state(&self) -> ThreadState<'root> {
         (DirectoryCursor::new(self.root), IgnoreMatcher::new(self.root))
     }
@@ -113,20 +125,24 @@ impl<'root> Scanner<'root> {
     ) -> Result<Vec<Vec<u8>>> {
         let tasks_per_thread = if self.should_stop.is_some() { usize::MAX } else { DIRECTORIES_PER_THREAD };
         let run_task = |(cursor, ignore): &mut ThreadState<'root>, task: &Task<'_>| {
-            if self.should_stop.is_some_and(|should_stop| should_stop()) {
-                return Err(Error::Interrupted);
-            }
+            self.check_interruption()?;
             let mut scan = DirectoryScan {
                 index: self.index,
                 prefix: task.prefix,
                 tracked: self.index.get_directory(task.prefix),
                 ignore,
+                watches,
+                unwatched_files: UnwatchedFiles::new(),
                 result: ScanResult::default(),
             };
             match &task.names {
                 Some(names) => scan.examine_names(cursor, names)?,
-                None => scan.examine_all(cursor, watches)?,
+                None => scan.examine_all(cursor)?,
             }
+            if !scan.unwatched_files.is_empty() {
+                scan.result.unwatched_files.push((task.prefix.to_vec(), scan.unwatched_files));
+            }
+            scan.result.ignore_files = std::mem::take(&mut scan.ignore.loaded_files);
             Ok(scan.result)
         };
         let task_results: Vec<ScanResult> = match tasks.len() < DIRECTORIES_PER_THREAD {
@@ -136,7 +152,8 @@ impl<'root> Scanner<'root> {
         let mut prefixes = Vec::new();
         for task_result in task_results {
             result.candidates.extend(task_result.candidates);
-            result.hard_linked_paths.extend(task_result.hard_linked_paths);
+            result.unwatched_files.extend(task_result.unwatched_files);
+            result.ignore_files.extend(task_result.ignore_files);
             prefixes.extend(task_result.subdirectory_prefixes);
         }
         Ok(prefixes)
@@ -149,6 +166,8 @@ struct DirectoryScan<'a, 'root> {
     prefix: &'a [u8],
     tracked: Option<&'a Directory>,
     ignore: &'a mut IgnoreMatcher<'root>,
+    watches: Option<&'a WatchRegistry>,
+    unwatched_files: UnwatchedFiles,
     result: ScanResult,
 }
 
@@ -165,11 +184,7 @@ impl DirectoryScan<'_, '_> {
         Ok(())
     }
 
-    fn examine_all(
-        &mut self,
-        cursor: &mut DirectoryCursor<'_>,
-        watches: Option<&WatchRegistry>,
-    ) -> Result<()> {
+    fn examine_all(&mut self, cursor: &mut DirectoryCursor<'_>) -> Result<()> {
         let path = to_path(self.prefix);
         let (parent_prefix, name) = split_path(path);
         let directory = match cursor.find(parent_prefix)? {
@@ -178,8 +193,8 @@ impl DirectoryScan<'_, '_> {
         };
         let directory = directory.as_ref().map(AsFd::as_fd);
         if let Some(directory) = directory {
-            if let Some(watches) = watches {
-                watches.add_watch(directory, self.prefix);
+            if let Some(watches) = self.watches {
+                watches.watch_directory(directory, self.prefix);
             }
             list_directory(directory, self.prefix, |name, file_type| {
                 if self.tracked.is_some_and(|tracked| tracked.contains_key(name)) {
@@ -202,10 +217,9 @@ impl DirectoryScan<'_, '_> {
             Some(directory) => self.stat_name(directory, name)?,
             None => None,
         };
-        if stat.is_some_and(|stat| stat.is_hard_linked()) {
-            self.result.hard_linked_paths.push([self.prefix, name].concat());
-        }
-        if !stat.is_some_and(|stat| entry.matches(&stat)) {
+        if let Some(stat) = stat.filter(|stat| entry.matches(stat)) {
+            self.record_unchanged_file(name, &stat);
+        } else {
             let path = [self.prefix, name].concat();
             if stat.is_some_and(|stat| stat.is_directory()) {
                 self.examine_subdirectory(&path)?;
@@ -215,6 +229,19 @@ impl DirectoryScan<'_, '_> {
                 .push(Candidate { path, stat: stat.filter(|stat| stat.get_mode().is_some()) });
         }
         Ok(())
+    }
+
+    fn record_unchanged_file(&mut self, name: &[u8], stat: &FileStat) {
+        // A symlink cannot change in place.
+        if let Some(watches) = self.watches
+            && stat.get_mode() != Some(Mode::Symlink)
+            && !watches.files.contains(&[self.prefix, name].concat(), stat.inode)
+        {
+            // An inode has one watch, which cannot stand for two paths.
+            let file =
+                UnwatchedFile { fingerprint: stat.get_fingerprint(), is_watchable: !stat.is_hard_linked() };
+            self.unwatched_files.insert(name.into(), file);
+        }
     }
 
     fn examine_untracked(
@@ -240,9 +267,6 @@ impl DirectoryScan<'_, '_> {
         if stat.get_mode().is_some()
             && (file_type != FileType::Unknown || !self.ignore.is_ignored(&path, false)?)
         {
-            if stat.is_hard_linked() {
-                self.result.hard_linked_paths.push(path.clone());
-            }
             self.result.candidates.push(Candidate { path, stat: Some(stat) });
         }
         Ok(())

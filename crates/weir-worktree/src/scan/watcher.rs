@@ -1,68 +1,108 @@
-//! Narrows a scan to the paths that inotify reported.
+//! Narrows a scan to the paths that can have changed.
+//!
+//! Directory watches report names that appear and disappear, and [`FileWatches`] report files that may have a writer.
+//! A tracked file without a watch is examined by every scan, so a missing watch costs time and never an answer.
 //!
 //! The kernel queues an event before the system call that caused it returns, and each scan starts by draining the
 //! queue, so the watcher cannot lag. An event only ever widens the next scan. An overflow widens it to the whole
 //! tree, and a directory that cannot be watched turns the watcher off.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::OnceLock;
 
 use parking_lot::Mutex;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use rustix::io::Errno;
 
-use super::ignore::affects_ignore_rules;
-use super::{ScanResult, Scanner, Scope};
+use super::file_watches::{FileWatches, WatchOutcome, add_watch};
+use super::ignore::{IgnoreFileVersion, affects_ignore_rules, read_ignore_file};
+use super::{DIRECTORIES_PER_THREAD, ScanResult, Scanner, Scope};
 use crate::Result;
-use crate::index::Directory;
-use crate::path::{is_reserved, to_path};
+use crate::disk::{DirectoryCursor, Fingerprint, check_file_system_is_local, stat_at};
+use crate::parallel::map_parallel;
+use crate::path::{is_reserved, split_path, to_path};
 
-/// The `statfs` types on which every change passes through this kernel: ext2 to ext4, XFS, Btrfs, tmpfs, overlayfs,
-/// F2FS, ZFS and bcachefs. NFS, FUSE, 9p and virtiofs are changed from elsewhere without events.
-const LOCAL_FILE_SYSTEM_TYPES: [u32; 8] =
-    [0xef53, 0x5846_5342, 0x9123_683e, 0x0102_1994, 0x794c_7630, 0xf2f5_2010, 0x2fc1_2fc1, 0xca45_1a4e];
+/// Adding a file's watch can queue two events, so the queue is drained after this many.
+const FILES_PER_QUEUE_DRAIN: usize = 1024;
 
-/// One step of the audit examines whole directories until it has this many files.
-const AUDIT_FILE_COUNT: usize = 256;
+/// A tracked file that matched the index when it was last examined, and has no watch.
+pub struct UnwatchedFile {
+    pub fingerprint: Fingerprint,
+    pub is_watchable: bool,
+}
 
-/// The inotify instance and the directory of each of its watches.
+/// The unwatched files directly in one directory, by name.
+pub type UnwatchedFiles = BTreeMap<Box<[u8]>, UnwatchedFile>;
+
+/// The inotify instance and what each of its watches stands for.
 pub struct WatchRegistry {
     inotify: OwnedFd,
     prefixes: Mutex<HashMap<i32, Vec<u8>>>,
+    pub files: FileWatches,
     /// Why a directory could not be watched.
     failure: OnceLock<Errno>,
 }
 
 impl WatchRegistry {
     /// Watches `directory`. A renamed directory keeps its watch, which is mapped to the new `prefix`.
-    pub fn add_watch(&self, directory: BorrowedFd<'_>, prefix: &[u8]) {
-        if self.failure.get().is_none()
-            && let Err(error) = self.try_add_watch(directory, prefix)
-        {
-            self.failure.get_or_init(|| error);
+    pub fn watch_directory(&self, directory: BorrowedFd<'_>, prefix: &[u8]) {
+        if self.failure.get().is_some() {
+            return;
         }
-    }
-
-    fn try_add_watch(&self, directory: BorrowedFd<'_>, prefix: &[u8]) -> rustix::io::Result<()> {
-        #[cfg(test)]
-        crate::tests::faults::consume_watch()?;
-        if !LOCAL_FILE_SYSTEM_TYPES.contains(&(rustix::fs::fstatfs(directory)?.f_type as u32)) {
-            return Err(Errno::NOTSUP);
-        }
-        // CLOSE_WRITE reports writes through a memory mapping, which have no MODIFY event.
         let flags = WatchFlags::CREATE
             | WatchFlags::DELETE
             | WatchFlags::MOVE
             | WatchFlags::MODIFY
             | WatchFlags::ATTRIB
-            | WatchFlags::CLOSE_WRITE
             | WatchFlags::ONLYDIR;
-        let watch =
-            inotify::add_watch(&self.inotify, format!("/proc/self/fd/{}", directory.as_raw_fd()), flags)?;
-        self.prefixes.lock().insert(watch, prefix.to_vec());
-        Ok(())
+        let result = check_file_system_is_local(directory)
+            .and_then(|()| add_watch(self.inotify.as_fd(), directory, flags));
+        match result {
+            Ok(descriptor) => drop(self.prefixes.lock().insert(descriptor, prefix.to_vec())),
+            Err(error) => drop(self.failure.set(error)),
+        }
+    }
+
+    /// Adds the paths of the queued events to `dirty`.
+    fn read_events(&mut self, dirty: &mut Scope) {
+        if self.try_read_events(dirty).is_err() {
+            dirty.insert(b"");
+            self.files.forget_all();
+        }
+    }
+
+    /// Fails if an event may have been lost.
+    fn try_read_events(&mut self, dirty: &mut Scope) -> rustix::io::Result<()> {
+        let prefixes = self.prefixes.get_mut();
+        let mut buffer = [MaybeUninit::uninit(); 32 << 10];
+        let mut events = inotify::Reader::new(&self.inotify, &mut buffer);
+        // Events that arrive during the loop belong to the next scan, so a busy writer cannot prolong it.
+        let mut remaining_event_count = rustix::io::ioctl_fionread(&self.inotify)? / 16;
+        let mut result = Ok(());
+        while remaining_event_count > 0 || !events.is_buffer_empty() {
+            remaining_event_count = remaining_event_count.saturating_sub(1);
+            let event = match events.next() {
+                Err(Errno::AGAIN) => break,
+                event => event?,
+            };
+            if event.events().intersects(ReadFlags::QUEUE_OVERFLOW | ReadFlags::UNMOUNT) {
+                result = Err(Errno::OVERFLOW);
+            } else if let Some(path) = self.files.take_path(event.wd()) {
+                dirty.insert(&path);
+            } else if event.events().contains(ReadFlags::IGNORED) {
+                prefixes.remove(&event.wd());
+            } else if let (Some(prefix), Some(name)) = (prefixes.get(&event.wd()), event.file_name()) {
+                let name = name.to_bytes();
+                if affects_ignore_rules(name) {
+                    dirty.insert(to_path(prefix));
+                } else if !is_reserved(name) {
+                    dirty.insert(&[prefix, name].concat());
+                }
+            }
+        }
+        result
     }
 }
 
@@ -71,30 +111,42 @@ pub struct Watcher {
     watches: Option<WatchRegistry>,
     /// Everything outside this scope matched the index when it was last examined, and has had no event since.
     dirty: Scope,
-    hard_linked_paths: BTreeSet<Vec<u8>>,
-    /// The directory at which the audit continues.
-    audit_prefix: Vec<u8>,
+    /// By directory prefix.
+    unwatched_files: BTreeMap<Vec<u8>, UnwatchedFiles>,
+    /// The ignore files whose rules earlier scans applied, by path.
+    ignore_files: HashMap<Vec<u8>, IgnoreFileVersion>,
 }
 
 impl Watcher {
-    /// Creates a watcher whose first scan is full and adds the watches.
+    /// Creates a watcher whose first scan is full and watches the directories.
     pub fn new(is_enabled: bool) -> Self {
         let inotify = is_enabled.then(|| inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK));
-        let watches = inotify.and_then(|inotify| inotify.inspect_err(|&error| log_fallback(error)).ok());
+        let inotify = inotify.and_then(|inotify| inotify.inspect_err(|&error| log_fallback(error)).ok());
         Self {
-            watches: watches.map(|inotify| WatchRegistry {
+            watches: inotify.map(|inotify| WatchRegistry {
                 inotify,
                 prefixes: Mutex::default(),
+                files: FileWatches::new(),
                 failure: OnceLock::new(),
             }),
             dirty: Scope::all(),
-            hard_linked_paths: BTreeSet::new(),
-            audit_prefix: Vec::new(),
+            unwatched_files: BTreeMap::new(),
+            ignore_files: HashMap::new(),
         }
     }
 
     pub fn is_enabled(&self) -> bool {
         self.watches.is_some()
+    }
+
+    pub fn has_queued_events(&self) -> bool {
+        self.watches.as_ref().is_some_and(|watches| rustix::io::ioctl_fionread(&watches.inotify) != Ok(0))
+    }
+
+    /// How many unchanged files every scan examines.
+    #[cfg(test)]
+    pub fn count_unwatched_files(&self) -> usize {
+        self.unwatched_files.values().map(BTreeMap::len).sum()
     }
 
     /// Makes the next scan examine everything at and below `path`.
@@ -104,81 +156,111 @@ impl Watcher {
 
     /// Returns the candidates of the whole tree.
     pub fn scan(&mut self, scanner: Scanner<'_>) -> Result<ScanResult> {
-        self.read_events();
-        if !self.dirty.is_all() {
-            let result = scanner.scan_and_watch(&self.dirty, self.watches.as_ref())?;
-            // A new hard link may be another name of any tracked file.
-            if result.hard_linked_paths.iter().all(|path| self.hard_linked_paths.contains(path)) {
-                return Ok(self.finish_scan(result));
-            }
-        }
-        let result = scanner.scan_and_watch(&Scope::all(), self.watches.as_ref())?;
-        Ok(self.finish_scan(result))
+        self.read_events(scanner.root);
+        self.check_unwatched_files(scanner.root)?;
+        self.scan_dirty_paths(scanner)
     }
 
-    /// Examines the next few tracked files whether or not they had an event, and returns whether they were the last.
-    /// A write has no event if it goes through a mapping that stays open, or a new hard link in an unwatched directory.
-    pub fn audit_next_files(&mut self, scanner: Scanner<'_>) -> Result<bool> {
-        let mut prefixes = scanner.index.iterate_directories_from(&self.audit_prefix);
-        let mut paths = Vec::new();
-        while paths.len() < AUDIT_FILE_COUNT
-            && let Some(prefix) = prefixes.next()
-        {
-            let names = scanner.index.get_directory(prefix).into_iter().flat_map(Directory::keys);
-            paths.extend(names.map(|name| [prefix, name].concat()));
-        }
-        let next_prefix = prefixes.next().unwrap_or_default();
-        let result = scanner.scan(&paths.into_iter().collect())?;
-        let candidate_paths = result.candidates.iter().map(|candidate| &candidate.path);
-        candidate_paths.chain(&result.hard_linked_paths).for_each(|path| self.dirty.insert(path));
-        self.audit_prefix = next_prefix.to_vec();
-        Ok(next_prefix.is_empty())
-    }
-
-    fn finish_scan(&mut self, result: ScanResult) -> ScanResult {
-        if let Some(watches) = self.watches.take_if(|watches| watches.failure.get().is_some()) {
-            watches.failure.into_inner().into_iter().for_each(log_fallback);
-        }
-        self.dirty = if self.is_enabled() {
-            self.hard_linked_paths = result.hard_linked_paths.iter().cloned().collect();
-            let candidate_paths = result.candidates.iter().map(|candidate| &candidate.path);
-            candidate_paths.chain(&result.hard_linked_paths).cloned().collect()
-        } else {
-            Scope::all()
-        };
+    /// Makes the next scan cheaper: examines the paths that had events, and watches the files that are unchanged.
+    pub fn refresh(&mut self, scanner: Scanner<'_>) -> Result<()> {
+        self.read_events(scanner.root);
+        self.scan_dirty_paths(scanner)?;
+        let result = self.watch_files(scanner);
+        self.unwatched_files.retain(|_, files| !files.is_empty());
         result
     }
 
-    fn read_events(&mut self) {
+    /// Also marks the directories dirty whose ignore files changed without an event.
+    fn read_events(&mut self, root: BorrowedFd<'_>) {
         let Some(watches) = &mut self.watches else { return };
-        let prefixes = watches.prefixes.get_mut();
-        let mut buffer = [MaybeUninit::uninit(); 32 << 10];
-        let mut events = inotify::Reader::new(&watches.inotify, &mut buffer);
-        // Events that arrive during the loop belong to the next scan, so a busy writer cannot prolong it.
-        let Ok(queued_byte_count) = rustix::io::ioctl_fionread(&watches.inotify) else {
-            return self.dirty.insert(b"");
-        };
-        let mut remaining_event_count = queued_byte_count / 16;
-        while remaining_event_count > 0 || !events.is_buffer_empty() {
-            remaining_event_count = remaining_event_count.saturating_sub(1);
-            let event = match events.next() {
-                Ok(event) => event,
-                Err(Errno::AGAIN) => return,
-                Err(_) => return self.dirty.insert(b""),
+        watches.read_events(&mut self.dirty);
+        let mut cursor = DirectoryCursor::new(root);
+        self.ignore_files.retain(|path, version| {
+            let directory_path = to_path(split_path(path).0);
+            let is_current = !self.dirty.contains(directory_path)
+                && (watches.files.contains(path, version.inode)
+                    || matches!(read_ignore_file(&mut cursor, path), Ok(Some((_, found))) if found == *version));
+            if !is_current {
+                self.dirty.insert(directory_path);
+            }
+            is_current
+        });
+        if self.dirty.is_all() {
+            self.unwatched_files.clear();
+        }
+    }
+
+    /// Marks the unwatched files dirty whose metadata changed.
+    fn check_unwatched_files(&mut self, root: BorrowedFd<'_>) -> Result<()> {
+        let list_changed_paths =
+            |cursor: &mut DirectoryCursor<'_>, &(prefix, files): &(&Vec<u8>, &UnwatchedFiles)| {
+                let directory = cursor.find(prefix).ok().flatten();
+                let changed_files = files.iter().filter(|(name, file)| {
+                    let stat = directory.and_then(|directory| stat_at(directory, name).ok()?);
+                    stat.is_none_or(|stat| stat.get_fingerprint() != file.fingerprint)
+                });
+                Ok(changed_files.map(|(name, _)| [prefix, &**name].concat()).collect::<Vec<_>>())
             };
-            if event.events().intersects(ReadFlags::QUEUE_OVERFLOW | ReadFlags::UNMOUNT) {
-                self.dirty.insert(b"");
-            } else if event.events().contains(ReadFlags::IGNORED) {
-                prefixes.remove(&event.wd());
-            } else if let (Some(prefix), Some(name)) = (prefixes.get(&event.wd()), event.file_name()) {
-                let name = name.to_bytes();
-                if affects_ignore_rules(name) {
-                    self.dirty.insert(to_path(prefix));
-                } else if !is_reserved(name) {
-                    self.dirty.insert(&[prefix, name].concat());
+        let directories: Vec<_> = self.unwatched_files.iter().collect();
+        let create_cursor = || DirectoryCursor::new(root);
+        let paths = map_parallel(&directories, DIRECTORIES_PER_THREAD, create_cursor, list_changed_paths)?;
+        for path in paths.iter().flatten() {
+            let (prefix, name) = split_path(path);
+            self.unwatched_files.get_mut(prefix).and_then(|files| files.remove(name));
+            self.dirty.insert(path);
+        }
+        Ok(())
+    }
+
+    fn scan_dirty_paths(&mut self, scanner: Scanner<'_>) -> Result<ScanResult> {
+        let mut result = scanner.scan_and_watch(&self.dirty, self.watches.as_ref())?;
+        if let Some(&error) = self.watches.as_ref().and_then(|watches| watches.failure.get()) {
+            log_fallback(error);
+            *self = Self::new(false);
+        }
+        if self.is_enabled() {
+            self.dirty = result.candidates.iter().map(|candidate| candidate.path.clone()).collect();
+            for (prefix, mut files) in result.unwatched_files.drain(..) {
+                self.unwatched_files.entry(prefix).or_default().append(&mut files);
+            }
+            for (path, version) in result.ignore_files.drain(..) {
+                self.ignore_files.entry(path).or_insert(version);
+            }
+        }
+        Ok(result)
+    }
+
+    fn watch_files(&mut self, scanner: Scanner<'_>) -> Result<()> {
+        let Some(watches) = &mut self.watches else { return Ok(()) };
+        let mut cursor = DirectoryCursor::new(scanner.root);
+        let mut attempt_count = 0;
+        for (prefix, files) in &mut self.unwatched_files {
+            let watchable_files = files.iter().filter(|(_, file)| file.is_watchable);
+            for name in watchable_files.map(|(name, _)| name.clone()).collect::<Vec<_>>() {
+                scanner.check_interruption()?;
+                let (Some(directory), Some(file)) = (cursor.find(prefix)?, files.get_mut(&name)) else {
+                    break;
+                };
+                let path = [prefix, &*name].concat();
+                match watches.files.add(watches.inotify.as_fd(), directory, &path, file.fingerprint) {
+                    WatchOutcome::Added => drop(files.remove(&name)),
+                    WatchOutcome::Busy => {}
+                    WatchOutcome::Unsupported => file.is_watchable = false,
+                    WatchOutcome::QuotaReached => return Ok(()),
+                    WatchOutcome::LimitReached => {
+                        tracing::info!("fs.inotify.max_user_watches is used up, so fewer files are watched");
+                        watches.files.halve_quota(watches.inotify.as_fd());
+                        self.dirty.insert(b"");
+                        return Ok(());
+                    }
+                }
+                attempt_count += 1;
+                if attempt_count % FILES_PER_QUEUE_DRAIN == 0 {
+                    watches.read_events(&mut self.dirty);
                 }
             }
         }
+        Ok(())
     }
 }
 

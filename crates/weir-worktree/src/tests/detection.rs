@@ -82,20 +82,6 @@ fn a_write_through_another_hard_link_is_found() {
 }
 
 #[test]
-fn the_audit_finds_a_write_that_had_no_event() {
-    let paths: Vec<String> = (0..600).map(|index| format!("{}/{index}", index / 100)).collect();
-    let mut fixture =
-        Fixture::with_files(true, &paths.iter().map(|path| (path.as_str(), "old")).collect::<Vec<_>>());
-    assert_eq!(fixture.get_status_lines(), NO_CHANGES);
-    let outside_path = fixture.directory.path().join("outside");
-    fs::hard_link(fixture.get_path("5/599"), &outside_path).unwrap();
-    fs::write(&outside_path, "new").unwrap();
-    let (scanner, watcher) = fixture.tree.create_scanner();
-    assert_eq!([(); 2].map(|()| watcher.audit_next_files(scanner).unwrap()), [false, true]);
-    assert_eq!(fixture.get_status_lines(), ["modified 5/599"]);
-}
-
-#[test]
 fn a_tracked_file_in_an_ignored_directory_is_watched() {
     let mut fixture = Fixture::with_files(true, &[(".gitignore", "build/\n")]);
     fixture.write("build/deep/output", "");

@@ -32,7 +32,7 @@ pub struct Faults {
     /// A fault, and how many fault points pass before it.
     pub scheduled: Option<(usize, Fault)>,
     pub boot_count: u64,
-    /// How many more directories can be watched.
+    /// How many more directories and files can be watched.
     pub remaining_watch_count: Option<usize>,
     /// The granularity of file timestamps.
     pub tick_nanoseconds: Option<Timestamp>,
@@ -100,6 +100,14 @@ pub fn consume_watch() -> rustix::io::Result<()> {
         }
         Ok(())
     })
+}
+
+/// Returns a private copy, so that the machine's other working trees take nothing from a test's quota.
+pub fn copy_watch_limit_file(mut limit_file: File) -> io::Result<File> {
+    let mut copy = File::from(rustix::fs::memfd_create("watch-limit", rustix::fs::MemfdFlags::CLOEXEC)?);
+    copy.write_all(io::read_to_string(&mut limit_file)?.as_bytes())?;
+    io::Seek::rewind(&mut copy)?;
+    Ok(copy)
 }
 
 pub fn round_timestamp(timestamp: Timestamp) -> Timestamp {

@@ -7,3 +7,4 @@ pub mod faults;
 mod fixture;
 mod model;
 mod operation;
+mod silent_writes;

@@ -137,7 +137,7 @@ fn write_file(
         blob => blob,
     };
     let directory = cursor.create(split_path(path).0)?;
-    if let Found::File { stat, file: found_file, .. } = action.found {
+    if let Found::File { stat, file: found_file, fingerprint } = action.found {
         // Overwriting frees no blocks and no inode, which makes it 3 to 25 times faster than replacing
         // (journal/checkout-writes.md). A running script or another hard link would see it, so those are replaced.
         // So is content that the repository lacks, since recovery could not recognize its remains.
@@ -148,7 +148,8 @@ fn write_file(
             && let Ok(output) = open_for_writing(directory, path, OFlags::NONBLOCK, 0)
         {
             return Ok(Outcome {
-                fingerprint: overwrite_file(output, path, &stat, blob)?,
+                // A file without a fingerprint may have a writer, whose mapping stays valid.
+                fingerprint: fingerprint.and(overwrite_file(output, path, &stat, blob)?),
                 was_overwritten: true,
             });
         }

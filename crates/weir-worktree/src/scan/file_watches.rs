@@ -1,0 +1,120 @@
+//! One-shot inotify watches on the inodes of tracked files.
+//!
+//! A directory's watch misses writes through a mapping, and through a hard link in another directory. But a new writer
+//! must first open the file, and a watch on the inode reports that through any name. So a file that had no writer
+//! once its watch existed is unchanged until the watch fires.
+
+use std::collections::HashMap;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+
+use rustix::fs::inotify::{self, WatchFlags};
+use rustix::io::Errno;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::watch_quota::WatchQuota;
+use crate::disk::{FileStat, Fingerprint, has_writer, open_for_reading};
+use crate::path::split_path;
+
+/// The result of [`FileWatches::add`].
+pub enum WatchOutcome {
+    Added,
+    /// The file has a writer or has changed, so another attempt may succeed.
+    Busy,
+    /// The kernel does not tell whether the file has a writer.
+    Unsupported,
+    /// The tree's quota is used up.
+    QuotaReached,
+    /// The user has no watches left.
+    LimitReached,
+}
+
+pub struct FileWatches {
+    /// The path and key of each watch descriptor.
+    files: HashMap<i32, (Box<[u8]>, u64)>,
+    /// The newest watch descriptor of each key, which is a hash of a path and an inode number.
+    descriptors: HashMap<u64, i32>,
+    quota: Option<WatchQuota>,
+}
+
+impl FileWatches {
+    pub fn new() -> Self {
+        let quota = WatchQuota::open().ok();
+        Self { files: HashMap::new(), descriptors: HashMap::new(), quota }
+    }
+
+    /// Whether the file with `inode` has been watched as `path`, and no event has been read since.
+    pub fn contains(&self, path: &[u8], inode: u64) -> bool {
+        self.descriptors.contains_key(&xxh3_64_with_seed(path, inode))
+    }
+
+    /// Watches `path`, which is in `directory`, if it has `fingerprint` and no writer.
+    pub fn add(
+        &mut self,
+        inotify: BorrowedFd<'_>,
+        directory: BorrowedFd<'_>,
+        path: &[u8],
+        fingerprint: Fingerprint,
+    ) -> WatchOutcome {
+        if !self.quota.as_mut().is_some_and(|quota| quota.try_reserve(self.files.len() + 1)) {
+            return WatchOutcome::QuotaReached;
+        }
+        // The file is opened first, since that would fire the watch.
+        let Ok(file) = open_for_reading(directory, split_path(path).1) else { return WatchOutcome::Busy };
+        // A file that is opened often, such as a header in a build, queues one event instead of one each time.
+        let flags = WatchFlags::OPEN | WatchFlags::MODIFY | WatchFlags::ATTRIB | WatchFlags::ONESHOT;
+        let descriptor = match add_watch(inotify, file.as_fd(), flags) {
+            Ok(descriptor) => descriptor,
+            Err(Errno::NOSPC) => return WatchOutcome::LimitReached,
+            Err(_) => return WatchOutcome::Unsupported,
+        };
+        // The metadata is read last: a writer may have come and gone before the watch existed.
+        let outcome = match (has_writer(file.as_fd()), rustix::fs::fstat(&file).map(FileStat::from)) {
+            (Ok(false), Ok(stat)) if stat.get_fingerprint() == fingerprint => {
+                let key = xxh3_64_with_seed(path, stat.inode);
+                self.files.insert(descriptor, (path.into(), key));
+                self.descriptors.insert(key, descriptor);
+                return WatchOutcome::Added;
+            }
+            (Ok(_), _) => WatchOutcome::Busy,
+            (Err(_), _) => WatchOutcome::Unsupported,
+        };
+        // This fails only if the watch has fired, which also removes it.
+        let _ = inotify::remove_watch(inotify, descriptor);
+        outcome
+    }
+
+    /// Forgets the watch with `descriptor`, which has fired, and returns its path.
+    pub fn take_path(&mut self, descriptor: i32) -> Option<Box<[u8]>> {
+        let (path, key) = self.files.remove(&descriptor)?;
+        if self.descriptors.get(&key) == Some(&descriptor) {
+            self.descriptors.remove(&key);
+        }
+        Some(path)
+    }
+
+    /// Forgets every watch, since any may have fired. Watching a file again ends its old watch.
+    pub fn forget_all(&mut self) {
+        self.files.clear();
+        self.descriptors.clear();
+    }
+
+    /// Removes every watch, and from now on uses half as many, so that other programs get some.
+    pub fn halve_quota(&mut self, inotify: BorrowedFd<'_>) {
+        self.quota.iter_mut().for_each(|quota| quota.restrict(self.files.len() / 2));
+        for &descriptor in self.files.keys() {
+            let _ = inotify::remove_watch(inotify, descriptor);
+        }
+        self.forget_all();
+    }
+}
+
+/// Watches the inode of the open file or directory `target`.
+pub fn add_watch(
+    inotify: BorrowedFd<'_>,
+    target: BorrowedFd<'_>,
+    flags: WatchFlags,
+) -> rustix::io::Result<i32> {
+    #[cfg(test)]
+    crate::tests::faults::consume_watch()?;
+    inotify::add_watch(inotify, format!("/proc/self/fd/{}", target.as_raw_fd()), flags)
+}

@@ -1,0 +1,112 @@
+//! Divides half of the user's inotify watches among that user's working trees, in any number of processes.
+//!
+//! The kernel does not report how many watches are in use. So a tree claims each block of watches by locking one
+//! byte of the file that holds the limit. That needs no state on disk, and a claim ends with its process.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::fd::AsRawFd;
+
+const WATCH_LIMIT_PATH: &str = "/proc/sys/fs/inotify/max_user_watches";
+const WATCHES_PER_BLOCK: usize = 512;
+
+/// How many files one tree may watch. The other half of the limit is left to directories and to other programs.
+pub struct WatchQuota {
+    limit_file: File,
+    /// The byte offsets that stand for this user's blocks.
+    block_offsets: std::ops::Range<i64>,
+    claimed_offsets: Vec<i64>,
+    max_watch_count: usize,
+}
+
+impl WatchQuota {
+    pub fn open() -> io::Result<Self> {
+        let limit_file = File::open(WATCH_LIMIT_PATH);
+        #[cfg(test)]
+        let limit_file = limit_file.and_then(crate::tests::faults::copy_watch_limit_file);
+        Self::from_limit_file(limit_file?)
+    }
+
+    fn from_limit_file(mut limit_file: File) -> io::Result<Self> {
+        let mut text = String::new();
+        limit_file.read_to_string(&mut text)?;
+        let user_watch_count: u32 = text.trim().parse().map_err(io::Error::other)?;
+        let first_offset = i64::from(rustix::process::geteuid().as_raw()) << 24;
+        let block_count = i64::from(user_watch_count) / 2 / WATCHES_PER_BLOCK as i64;
+        Ok(Self {
+            limit_file,
+            block_offsets: first_offset..first_offset + block_count,
+            claimed_offsets: Vec::new(),
+            max_watch_count: usize::MAX,
+        })
+    }
+
+    /// Returns whether the tree may have `watch_count` watches, and claims a block if that takes one.
+    pub fn try_reserve(&mut self, watch_count: usize) -> bool {
+        watch_count <= self.max_watch_count
+            && (watch_count <= self.claimed_offsets.len() * WATCHES_PER_BLOCK
+                || self.claim_block().unwrap_or(false))
+    }
+
+    /// Refuses more than `max_watch_count` watches from now on.
+    pub fn restrict(&mut self, max_watch_count: usize) {
+        self.max_watch_count = max_watch_count;
+    }
+
+    fn claim_block(&mut self) -> io::Result<bool> {
+        let mut offset = self.block_offsets.start;
+        while offset < self.block_offsets.end {
+            if self.claimed_offsets.binary_search(&offset).is_ok() {
+                offset += 1;
+                continue;
+            }
+            // A read-only file takes only shared locks. Locking before testing lets no two trees keep one block.
+            self.run_lock_command(libc::F_OFD_SETLK, libc::F_RDLCK, offset)?;
+            let other_lock = self.run_lock_command(libc::F_OFD_GETLK, libc::F_WRLCK, offset)?;
+            if libc::c_int::from(other_lock.l_type) == libc::F_UNLCK {
+                let index = self.claimed_offsets.partition_point(|&claimed| claimed < offset);
+                self.claimed_offsets.insert(index, offset);
+                return Ok(true);
+            }
+            self.run_lock_command(libc::F_OFD_SETLK, libc::F_UNLCK, offset)?;
+            offset = (offset + 1).max(other_lock.l_start + other_lock.l_len);
+        }
+        Ok(false)
+    }
+
+    fn run_lock_command(
+        &self,
+        command: libc::c_int,
+        lock_type: libc::c_int,
+        offset: i64,
+    ) -> io::Result<libc::flock> {
+        let (l_type, l_whence) = (lock_type as libc::c_short, libc::SEEK_SET as libc::c_short);
+        let mut lock = libc::flock { l_type, l_whence, l_start: offset, l_len: 1, l_pid: 0 };
+        // SAFETY: the file is open, and the lock commands take a pointer to one `flock`.
+        let status = unsafe { libc::fcntl(self.limit_file.as_raw_fd(), command, &raw mut lock) };
+        if status == 0 { Ok(lock) } else { Err(io::Error::last_os_error()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn reserve_up_to(quota: &mut WatchQuota, max_count: usize) -> usize {
+        (1..=max_count).take_while(|&count| quota.try_reserve(count)).count()
+    }
+
+    #[test]
+    fn trees_share_half_of_the_limit_and_a_closed_tree_returns_its_blocks() {
+        let limit_file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&limit_file, "8192\n").unwrap();
+        let [mut first, mut second, mut third] =
+            [(); 3].map(|()| WatchQuota::from_limit_file(limit_file.reopen().unwrap()).unwrap());
+        assert_eq!(reserve_up_to(&mut first, 1000), 1000);
+        assert_eq!(reserve_up_to(&mut second, 10_000), 3072);
+        assert_eq!(reserve_up_to(&mut third, 10_000), 0);
+        drop(first);
+        assert_eq!(reserve_up_to(&mut second, 3500), 3500);
+        assert_eq!(reserve_up_to(&mut third, 10_000), 512);
+    }
+}
