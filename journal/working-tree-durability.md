@@ -39,6 +39,33 @@ detached and mounted again.
 If the agent edits a file of a killed update, I first meant to finish the update around it. But the edit may be based on the old version, and
 on top of the new manifest it would revert other agents' changes without a conflict. Now the update is undone. It never reported success.
 
+## A deletion that was silently undone
+
+The first release stopped there, with a known wrong answer: delete a file within 20 s of its checkout, fsync the directory, lose power, and
+recovery put the file back without a word. The crash test hid it, since its agent deleted only after a flush.
+
+| Evidence | Verdict |
+|---|---|
+| **The file was only overwritten in place** | Used. No directory entry changed, so absence is the agent's doing. That covers nearly every file of a handoff. The journal lists the exceptions (up to 256 paths, then "unknown"), and a file that it says is overwritten is never replaced as a fallback |
+| **For a commit: no directory above the file changed since the tree was last clean** | Used. The agent then edited in place. It costs a `stat` for each directory |
+| **A later scan saw the edit** | Used. `status`, `diff` and the daemon's poll, once a second, journal the state of an unsynced path, with one fsync, only if it is new. Recovery keeps a file that is exactly in that state, so a torn edit is still repaired |
+| The file's mtime or ctime is later than the update | Rejected, though it was my first plan. ext4 commits an inode every 5 s and its overwritten data after 30 s. A `touch` after a checkout then leaves the old content under a new time, and the next commit would publish a revert |
+| The inode number changed | Rejected: ext4 gives a new file the number that was just freed |
+| A rename is atomic | Rejected: without a file system journal, the entry can reach the disk before its inode |
+| Sync the committed files or their directories in the commit | Not built: one more disk flush for each, on the path of T3, and it does nothing for a checkout |
+
+What remains is ambiguous in fact: both histories leave the same bytes on the disk. Leaving such a file and refusing to commit would make
+every power loss need manual repair. So it is repaired, and first listed in a durable report, with a copy of any content that the repository lacks.
+Commands print a notice until the next commit. The report lists certain damage too, since a second classification could only be wrong silently.
+
+A repair replaces its file, so it must be journaled as a replacement first. Otherwise a recovery that is killed after the unlink leaves an absence
+that the next one takes for the agent's deletion.
+
+One test changed with this. The simulated power loss removed any unsynced file, also one that was only overwritten, which is the very case that the
+evidence rules out. It now removes a file only if its inode changed, which it observes with `stat` and not from the journal; where it would have
+removed another, it tears it. A new test makes the edits that the old one avoided, without a flush. At seed 1932 it found that a status missed one kind: a
+file that `restore --source` had changed and the agent put back is no change, and yet differs from what weir wrote.
+
 ## Syncing later
 
 The first version called `syncfs` 5 s after a checkout. It was off the command's path, and I took it for free. On real machines a commit

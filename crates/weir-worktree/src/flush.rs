@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 
-use crate::Result;
+use crate::{Error, Result};
 use crate::disk::DirectoryCursor;
 use crate::error::IoContext;
 use crate::index::IndexWrite;
@@ -66,6 +66,20 @@ pub struct FlushJob {
 }
 
 impl OpenTree {
+    /// Returns those of `paths` that may belong to a transition in the journal.
+    pub fn select_unsynced_paths<'a>(&self, paths: impl Iterator<Item = &'a [u8]>) -> BTreeSet<&'a [u8]> {
+        if self.journal.transitions.is_empty() {
+            return BTreeSet::new();
+        }
+        let paths: BTreeSet<&[u8]> = paths.collect();
+        match &self.unsynced_paths {
+            UnsyncedPaths::Listed(files) if !self.is_flushing && !paths.is_empty() => {
+                files.iter().filter_map(|(path, _)| paths.get(&**path).copied()).collect()
+            }
+            _ => paths,
+        }
+    }
+
     /// Returns `None` if recovery must come first.
     pub fn begin_flush(&mut self) -> Option<FlushJob> {
         if !self.is_recovered || self.is_stale {
@@ -75,6 +89,7 @@ impl OpenTree {
             UnsyncedPaths::Failed => (UnsyncedPaths::default(), 0),
             _ => (std::mem::take(&mut self.unsynced_paths), self.journal.transitions.len()),
         };
+        self.is_flushing = true;
         let index_write = self.index_file.prepare_write(&mut self.index);
         Some(FlushJob { root: Arc::clone(&self.root), paths, transition_count, index_write })
     }
@@ -82,6 +97,7 @@ impl OpenTree {
     /// Drops the transitions that `job` made durable. The write is fsynced: otherwise a torn write hours later
     /// could bring them back, and a recovery would undo the deletions that the agent made since.
     pub fn finish_flush(&mut self, job: FlushJob, result: Result<()>) -> Result<()> {
+        self.is_flushing = false;
         let was_reopened = !Arc::ptr_eq(&job.root, &self.root);
         if result.is_err() {
             self.unsynced_paths = UnsyncedPaths::Failed;
@@ -93,10 +109,20 @@ impl OpenTree {
     }
 }
 
+/// Who waits for a flush.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Urgency {
+    Background,
+    /// Speed matters more than other processes' I/O.
+    Awaited,
+    /// The flush fails with [`Error::Interrupted`].
+    Canceled,
+}
+
 impl FlushJob {
     /// Syncs one path at a time, so that the log's fsync never queues behind more than one file, and other
-    /// processes' unsynced data stays unsynced (journal/working-tree-durability.md). Once `is_awaited`, speed matters more.
-    pub fn run(&self, is_awaited: impl Fn() -> bool) -> Result<()> {
+    /// processes' unsynced data stays unsynced (journal/working-tree-durability.md).
+    pub fn run(&self, get_urgency: impl Fn() -> Urgency) -> Result<()> {
         self.index_write.iter().for_each(IndexWrite::run);
         #[cfg(test)]
         if crate::tests::faults::is_simulating() {
@@ -113,7 +139,12 @@ impl FlushJob {
         let mut cursor = DirectoryCursor::new(self.root.as_fd());
         // A directory comes after its files: a later command may have replaced one of them before it was synced.
         for (remaining_count, path) in paths.into_iter().enumerate().rev() {
-            if (remaining_count > MAX_AWAITED_FSYNC_COUNT && is_awaited()) || !sync_path(&mut cursor, path)? {
+            let urgency = get_urgency();
+            if urgency == Urgency::Canceled {
+                return Err(Error::Interrupted);
+            }
+            let is_slow = remaining_count > MAX_AWAITED_FSYNC_COUNT && urgency == Urgency::Awaited;
+            if is_slow || !sync_path(&mut cursor, path)? {
                 return self.sync_file_system();
             }
         }

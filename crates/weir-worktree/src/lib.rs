@@ -44,4 +44,5 @@ pub use commands::{
 pub use context::{Context, StageTimings};
 pub use error::{Error, Result};
 pub use journal::{PendingMerge, TreeState};
+pub use update::REPAIR_REPORT_PATH;
 pub use working_tree::{Options, WorkingTree};

@@ -33,6 +33,8 @@ pub struct Schedule {
     flush_time: Option<Instant>,
     poll_time: Option<Instant>,
     pub is_stopping: bool,
+    /// Whether syncing stops too. The journal then keeps its transitions.
+    pub is_discarded: bool,
 }
 
 impl Schedule {
@@ -56,6 +58,7 @@ fn draw_flush_delay() -> Duration {
 pub fn run_maintenance(shared: &Shared) {
     thread::scope(|scope| {
         let mut flush_thread: Option<ScopedJoinHandle<'_, _>> = None;
+        let mut was_after_command = false;
 
         let mut schedule = shared.schedule.lock();
         while !schedule.is_stopping {
@@ -80,8 +83,9 @@ pub fn run_maintenance(shared: &Shared) {
             {
                 // A command that interrupts the refresh schedules the next one.
                 let is_after_command = schedule.refresh_time.take().is_some();
+                let is_due = std::mem::replace(&mut was_after_command, is_after_command) || is_after_command;
                 let is_watching =
-                    MutexGuard::unlocked(&mut schedule, || refresh_watcher(shared, is_after_command));
+                    MutexGuard::unlocked(&mut schedule, || refresh_watcher(shared, is_due, !is_after_command));
                 schedule.poll_time =
                     is_watching.then(|| now + POLL_INTERVAL.max(now.elapsed() * POLL_DELAY_FACTOR));
             } else if let Some(deadline) =
@@ -103,15 +107,21 @@ fn log_failure(result: Result<()>) {
 }
 
 /// Refreshes the watcher if there is a reason to, giving way to commands. Returns false if the tree has no watcher.
-fn refresh_watcher(shared: &Shared, is_after_command: bool) -> bool {
+///
+/// `should_record_edits` journals edits to unsynced files, so that a recovery keeps them. That can take an fsync.
+fn refresh_watcher(shared: &Shared, is_due: bool, should_record_edits: bool) -> bool {
     let tree: &mut OpenTree = &mut shared.tree.lock();
     if !tree.is_recovered || tree.is_stale || !tree.watcher.is_enabled() {
         return false;
     }
-    if is_after_command || tree.watcher.has_queued_events() {
+    if is_due || tree.watcher.has_queued_events() {
         let should_stop = || shared.waiting_count.load(Ordering::Relaxed) > 0;
         let (scanner, watcher) = tree.create_scanner();
-        log_failure(watcher.refresh(Scanner { should_stop: Some(&should_stop), ..scanner }));
+        let result = watcher.refresh(Scanner { should_stop: Some(&should_stop), ..scanner });
+        log_failure(result.and_then(|result| match should_record_edits && !should_stop() {
+            true => tree.record_recent_edits(result.candidates),
+            false => Ok(()),
+        }));
     }
     true
 }

@@ -30,7 +30,7 @@ const UNIQUE_MOUNT_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
 pub type Observations = HashMap<Vec<u8>, (FileState, Fingerprint)>;
 
 pub struct OpenTree {
-    root_path: PathBuf,
+    pub root_path: PathBuf,
     pub root: Arc<File>,
     state_directory: File,
     pub journal: Journal,
@@ -42,6 +42,10 @@ pub struct OpenTree {
     pub modified_files: Observations,
     /// The paths of the journal's transitions.
     pub unsynced_paths: UnsyncedPaths,
+    /// Whether a flush has taken paths from `unsynced_paths` and has not finished.
+    pub is_flushing: bool,
+    /// When the agent last had no uncommitted change to a tracked file, as far as is known.
+    pub clean_time: Option<Timestamp>,
     /// Whether the journal has no unfinished transition, and the files and the index agree with it.
     pub is_recovered: bool,
     /// Whether a journal write failed or a command panicked, so that the state must be read from disk again.
@@ -92,6 +96,8 @@ impl OpenTree {
             index_file,
             watcher: Watcher::new(should_watch),
             modified_files: Observations::new(),
+            is_flushing: false,
+            clean_time: None,
             is_recovered: false,
             is_stale: false,
         })

@@ -13,6 +13,7 @@ use weir_history::Change;
 
 use crate::disk::open_file;
 use crate::error::IoContext;
+use crate::flush::Urgency;
 use crate::maintenance::{Schedule, run_maintenance};
 use crate::open_tree::{OpenTree, STATE_DIRECTORY};
 use crate::{
@@ -42,6 +43,8 @@ pub(crate) struct Shared {
     pub tree: Mutex<OpenTree>,
     /// How many commands wait for `tree`. A background scan stops when it is not zero.
     pub waiting_count: AtomicUsize,
+    /// The journal's count at the start of the last command.
+    repaired_file_count: AtomicUsize,
     pub schedule: Mutex<Schedule>,
     pub schedule_changed: Condvar,
 }
@@ -50,7 +53,11 @@ impl Shared {
     /// Syncs the files of all earlier commands, and saves the stat cache. Calls must not overlap.
     pub fn flush(&self) -> Result<()> {
         let Some(job) = self.tree.lock().begin_flush() else { return Ok(()) };
-        let result = job.run(|| self.schedule.lock().is_stopping);
+        let result = job.run(|| match *self.schedule.lock() {
+            Schedule { is_discarded: true, .. } => Urgency::Canceled,
+            Schedule { is_stopping: true, .. } => Urgency::Awaited,
+            _ => Urgency::Background,
+        });
         self.tree.lock().finish_flush(job, result)
     }
 }
@@ -72,6 +79,7 @@ impl WorkingTree {
         let shared = Arc::new(Shared {
             tree: Mutex::new(OpenTree::open(root, options.background)?),
             waiting_count: AtomicUsize::new(0),
+            repaired_file_count: AtomicUsize::new(0),
             schedule: Mutex::default(),
             schedule_changed: Condvar::new(),
         });
@@ -87,6 +95,12 @@ impl WorkingTree {
     /// Returns what is checked out, without looking at the files.
     pub fn get_state(&self, context: Context<'_>) -> Result<TreeState> {
         self.run_command(context, |tree| Ok(tree.state().clone()))
+    }
+
+    /// Returns how many files were rewritten after a power loss, with no commit between that and the start of the
+    /// last command. The caller must tell the user. [`crate::REPAIR_REPORT_PATH`] lists them.
+    pub fn get_repaired_file_count(&self) -> usize {
+        self.shared.repaired_file_count.load(Ordering::Relaxed)
     }
 
     /// Returns what is checked out and how the files differ from it.
@@ -155,6 +169,12 @@ impl WorkingTree {
         self.run_command(context, |tree| tree.restore(context, paths, source))
     }
 
+    /// Stops syncing files, now and when the handle is dropped, for a tree that is deleted or moved. The journal
+    /// still lists them, so the next handle of a moved tree syncs or repairs them.
+    pub fn discard(&self) {
+        self.shared.schedule.lock().is_discarded = true;
+    }
+
     fn run_command<T>(
         &self,
         context: Context<'_>,
@@ -165,10 +185,9 @@ impl WorkingTree {
         self.shared.waiting_count.fetch_sub(1, Ordering::Relaxed);
         let tree = &mut *guard.0;
         let is_background = self.maintenance_thread.is_some();
-        let result = tree
-            .reopen_if_needed(is_background)
-            .and_then(|()| tree.recover(context))
-            .and_then(|()| command(tree));
+        let result = tree.reopen_if_needed(is_background).and_then(|()| tree.recover(context));
+        self.shared.repaired_file_count.store(tree.journal.repaired_file_count, Ordering::Relaxed);
+        let result = result.and_then(|()| command(tree));
         if is_background {
             self.shared.schedule.lock().handle_command_finished(tree.journal.transitions.len());
             self.shared.schedule_changed.notify_one();
@@ -186,7 +205,8 @@ impl Drop for WorkingTree {
             // The panic hook has already reported a panic of the thread.
             let _ = thread.join();
         }
-        if let Err(error) = self.shared.flush() {
+        let is_discarded = self.shared.schedule.lock().is_discarded;
+        if !is_discarded && let Err(error) = self.shared.flush() {
             tracing::warn!(%error, "cannot sync the working tree");
         }
     }

@@ -66,6 +66,7 @@ impl OpenTree {
         let parents =
             state.merge.as_ref().map_or(state.id.into_iter().collect(), |merge| merge.parents.clone());
         let header = request.description.to_header(parents, request.branch.unwrap_or(&state.branch))?;
+        let start_time = self.read_clock()?;
         let (changes, fingerprints) = self.collect_changes(context, request.paths, |tree, candidates| {
             tree.store_candidates(context, candidates).map(|stored| (stored.0.len(), stored))
         })?;
@@ -73,6 +74,9 @@ impl OpenTree {
         let manifest = context
             .measure("manifest", || context.history.build_manifest(header, self.state().id, entries))?;
         self.apply_commit(context, &manifest, &changes, &fingerprints)?;
+        if request.paths.is_empty() {
+            self.clean_time = Some(start_time);
+        }
         let changes = changes.into_iter().map(PathChange::from).collect();
         Ok(Commit { id: manifest.id(), branch: self.state().branch.clone(), changes })
     }

@@ -1,9 +1,11 @@
 //! Compares the files with the checked-out manifest.
 
+use std::os::fd::AsFd;
+
 use weir_format::{FileState, validate_path};
 use weir_history::Change;
 
-use crate::disk::{Fingerprint, hash_path};
+use crate::disk::{DirectoryCursor, Fingerprint, hash_path};
 use crate::open_tree::OpenTree;
 use crate::parallel::map_parallel;
 use crate::path::iterate_ancestors;
@@ -11,6 +13,9 @@ use crate::scan::{Candidate, Scope};
 use crate::{Result, TreeState};
 
 const FILES_PER_THREAD: usize = 16;
+/// How many files, and how many bytes of each, the background thread hashes at once. A command may wait for it.
+const MAX_BACKGROUND_FILE_COUNT: usize = 64;
+const MAX_BACKGROUND_FILE_BYTES: u64 = 256 << 10;
 
 /// A working tree's state and its uncommitted changes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,7 +68,41 @@ pub(super) type Observation = Option<(FileState, Option<Fingerprint>)>;
 impl OpenTree {
     pub fn get_status(&mut self) -> Result<Status> {
         let candidates = self.find_candidates(&[])?;
-        Ok(Status { state: self.state().clone(), changes: self.classify_candidates(candidates)? })
+        let (state, changes) = (self.state().clone(), self.classify_candidates(candidates)?);
+        // A merged or restored file that the agent has reset is no change, and differs from what was written.
+        let overrides = self.journal.transitions.iter().flat_map(|transition| &transition.overrides);
+        let reset_files: Vec<_> = overrides
+            .map(|written| (written, self.index.get_file(&written.path)))
+            .filter(|(written, tracked)| written.new != *tracked)
+            .filter(|(written, _)| changes.binary_search_by(|change| change.path.cmp(&written.path)).is_err())
+            .map(|(written, tracked)| (written.path.clone(), tracked))
+            .collect();
+        self.record_edits(reset_files.iter().map(|(path, file)| (path.as_slice(), *file)))?;
+        Ok(Status { state, changes })
+    }
+
+    /// Journals the agent's edits to unsynced files, as a status does, with a bounded amount of reading.
+    pub fn record_recent_edits(&mut self, mut candidates: Vec<Candidate>) -> Result<()> {
+        candidates.retain(|candidate| {
+            let is_small = candidate.stat.is_none_or(|stat| stat.size <= MAX_BACKGROUND_FILE_BYTES);
+            is_small && self.recall_observation(candidate).is_none()
+        });
+        let (mut unsynced, _) = self.partition_unsynced(candidates);
+        let mut file_count = 0;
+        unsynced.retain(|candidate| {
+            file_count += usize::from(candidate.stat.is_some());
+            candidate.stat.is_none() || file_count <= MAX_BACKGROUND_FILE_COUNT
+        });
+        self.hash_candidates(unsynced).map(drop)
+    }
+
+    /// Returns the candidates that a recovery would check, and the others.
+    fn partition_unsynced(&self, candidates: Vec<Candidate>) -> (Vec<Candidate>, Vec<Candidate>) {
+        let unsynced_paths = self.select_unsynced_paths(candidates.iter().map(|candidate| &*candidate.path));
+        let flags: Vec<bool> =
+            candidates.iter().map(|candidate| unsynced_paths.contains(&*candidate.path)).collect();
+        let mut flags = flags.into_iter();
+        candidates.into_iter().partition(|_| flags.next() == Some(true))
     }
 
     pub fn list_changes(&mut self, paths: &[Vec<u8>]) -> Result<Vec<Change>> {
@@ -79,7 +118,7 @@ impl OpenTree {
         let mut candidates =
             if scope.is_all() { watcher.scan(scanner) } else { scanner.scan(&scope) }?.candidates;
 
-        let mut cursor = self.create_cursor();
+        let mut cursor = DirectoryCursor::new(self.root.as_fd());
         let scanned_count = candidates.len();
         // A file that a merge added belongs to the merge even if it is ignored.
         let merged_paths = self.state().merge.iter().flat_map(|merge| &merge.paths);
@@ -100,13 +139,20 @@ impl OpenTree {
             candidates.sort_by(|left, right| left.path.cmp(&right.path));
             candidates.dedup_by(|left, right| left.path == right.path);
         }
+        if scope.is_all() {
+            self.modified_files
+                .retain(|path, _| candidates.binary_search_by(|candidate| candidate.path.cmp(path)).is_ok());
+        }
         Ok(candidates)
     }
 
-    /// Returns the candidates that are changes. Untracked files are not read.
+    /// Returns the candidates that are changes. Untracked files are not read, unless an update has just
+    /// written or deleted their path.
     pub(super) fn classify_candidates(&mut self, candidates: Vec<Candidate>) -> Result<Vec<PathChange>> {
-        let (tracked, untracked): (Vec<_>, Vec<_>) =
+        let (mut tracked, untracked): (Vec<_>, Vec<_>) =
             candidates.into_iter().partition(|candidate| self.index.get(&candidate.path).is_some());
+        let (unsynced, untracked) = self.partition_unsynced(untracked);
+        tracked.extend(unsynced);
         let mut changes: Vec<PathChange> =
             self.hash_candidates(tracked)?.into_iter().map(PathChange::from).collect();
         changes.extend(
@@ -127,10 +173,12 @@ impl OpenTree {
         };
         let observations = map_parallel(&candidates, FILES_PER_THREAD, || self.create_cursor(), observe)?;
         let (changes, fingerprints) = self.record_observations(candidates, observations);
+        self.record_edits(changes.iter().map(|change| (&*change.path, change.new)))?;
         let modified_files = changes.iter().zip(fingerprints);
-        self.modified_files = modified_files
-            .filter_map(|(change, fingerprint)| Some((change.path.clone(), (change.new?, fingerprint?))))
-            .collect();
+        self.modified_files
+            .extend(modified_files.filter_map(|(change, fingerprint)| {
+                Some((change.path.clone(), (change.new?, fingerprint?)))
+            }));
         Ok(changes)
     }
 

@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU64;
 use std::os::fd::BorrowedFd;
+use std::sync::LazyLock;
 
 use rustix::fs::{AtFlags, FileType, Stat};
 use rustix::io::Errno;
@@ -27,6 +28,7 @@ pub struct FileStat {
     pub inode: u64,
     raw_mode: u32,
     is_hard_linked: bool,
+    owner_id: u32,
     modified: Timestamp,
     pub changed: Timestamp,
 }
@@ -38,6 +40,7 @@ impl From<Stat> for FileStat {
             inode: stat.st_ino,
             raw_mode: stat.st_mode,
             is_hard_linked: stat.st_nlink > 1,
+            owner_id: stat.st_uid,
             modified: stat.st_mtime as Timestamp * NANOSECONDS_PER_SECOND + stat.st_mtime_nsec as Timestamp,
             changed: stat.st_ctime as Timestamp * NANOSECONDS_PER_SECOND + stat.st_ctime_nsec as Timestamp,
         };
@@ -69,6 +72,12 @@ impl FileStat {
     /// Whether this is a file with more than one name.
     pub fn is_hard_linked(&self) -> bool {
         self.is_hard_linked && !self.is_directory()
+    }
+
+    /// Whether this process owns the file and the owner may write it.
+    pub fn is_writable_as_owner(&self) -> bool {
+        static USER_ID: LazyLock<u32> = LazyLock::new(|| rustix::process::geteuid().as_raw());
+        self.raw_mode & 0o200 != 0 && self.owner_id == *USER_ID
     }
 
     pub fn get_fingerprint(&self) -> Fingerprint {

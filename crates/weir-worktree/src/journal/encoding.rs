@@ -5,7 +5,7 @@ use weir_format::limits::{MAX_BRANCH_BYTES, MAX_PATH_BYTES};
 use weir_format::{Entry, FormatError, Id};
 use weir_history::{Change, Conflict, ConflictKind};
 
-use super::{Journal, PendingMerge, Phase, Transition, TreeState};
+use super::{Journal, PendingMerge, Phase, ReplacedPaths, Transition, TreeState};
 
 type Result<T> = std::result::Result<T, FormatError>;
 
@@ -30,10 +30,13 @@ impl Journal {
         };
         output.push(tag);
         previous.into_iter().for_each(|previous| write_state(output, previous));
+        write_varint(output, self.repaired_file_count as u64);
+        self.transitions.iter().for_each(|transition| write_evidence(output, transition));
     }
 
     pub(super) fn read_from(reader: &mut Reader<'_>) -> Result<Self> {
-        Ok(Self {
+        let mut journal = Self {
+            repaired_file_count: 0,
             state: read_state(reader)?,
             transitions: read_list(reader, read_transition)?,
             cache_epoch: reader.read_varint("cache epoch")?,
@@ -44,8 +47,39 @@ impl Journal {
                 3 => Phase::Undoing,
                 tag => return Err(FormatError::malformed("phase", format!("unknown tag {tag}"))),
             },
-        })
+        };
+        // A journal of the first release ends here.
+        if !reader.is_empty() {
+            journal.repaired_file_count = reader.read_varint("repaired file count")? as usize;
+            journal.transitions.iter_mut().try_for_each(|transition| read_evidence(reader, transition))?;
+        }
+        Ok(journal)
     }
+}
+
+fn write_evidence(output: &mut Vec<u8>, transition: &Transition) {
+    output.push(u8::from(transition.replaced_paths != ReplacedPaths::Unknown));
+    if let ReplacedPaths::Listed(paths) = &transition.replaced_paths {
+        write_list(output, &Vec::from_iter(paths), |output, path| write_bytes(output, path));
+    }
+    write_list(output, &Vec::from_iter(&transition.edits), |output, &(path, &file)| {
+        Entry { path, file }.write_to(output)
+    });
+}
+
+fn read_evidence(reader: &mut Reader<'_>, transition: &mut Transition) -> Result<()> {
+    if reader.read_byte("replaced paths")? != 0 {
+        transition.replaced_paths =
+            ReplacedPaths::Listed(read_list(reader, read_path)?.into_iter().collect());
+    }
+    let edits =
+        read_list(reader, |reader| Entry::read_from(reader).map(|entry| (entry.path.to_vec(), entry.file)))?;
+    transition.edits = edits.into_iter().collect();
+    Ok(())
+}
+
+fn read_path(reader: &mut Reader<'_>) -> Result<Vec<u8>> {
+    Ok(reader.read_bytes("path", MAX_PATH_BYTES)?.to_vec())
 }
 
 fn write_state(output: &mut Vec<u8>, state: &TreeState) {
@@ -63,7 +97,6 @@ fn write_state(output: &mut Vec<u8>, state: &TreeState) {
 }
 
 fn read_state(reader: &mut Reader<'_>) -> Result<TreeState> {
-    let read_path = |reader: &mut Reader<'_>| Ok(reader.read_bytes("path", MAX_PATH_BYTES)?.to_vec());
     let read_branch =
         |reader: &mut Reader<'_>| reader.read_text("branch", MAX_BRANCH_BYTES).map(str::to_owned);
     let read_merge = |reader: &mut Reader<'_>| {
@@ -114,6 +147,8 @@ fn read_transition(reader: &mut Reader<'_>) -> Result<Transition> {
             Entry { path, file: Some(file) } => Ok((path.to_vec(), file)),
             _ => Err(FormatError::malformed("discarded file", "it is a deletion")),
         })?,
+        replaced_paths: ReplacedPaths::Unknown,
+        edits: Default::default(),
     })
 }
 

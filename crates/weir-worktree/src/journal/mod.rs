@@ -3,11 +3,16 @@
 mod encoding;
 mod file;
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use weir_format::{FileState, Id};
 use weir_history::{Change, Conflict};
 
 pub use self::encoding::{read_optional_id, write_optional_id};
 pub use self::file::JournalFile;
+
+/// Beyond this many, a transition does not list its replaced paths, so that the journal stays small.
+const MAX_REPLACED_PATH_COUNT: usize = 256;
 
 /// What a working tree has checked out.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -40,17 +45,59 @@ impl PendingMerge {
 }
 
 /// An update or commit whose files were not fsynced yet.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Transition {
     pub from: Option<Id>,
     pub to: Option<Id>,
-    /// The paths at which the change on disk is not the one in the diff of `from` and `to`.
+    /// The paths at which the change on disk is not the one in the diff of `from` and `to`, sorted.
     pub overrides: Vec<Change>,
     /// The uncommitted files that the update was told to overwrite.
     pub discarded: Vec<(Vec<u8>, FileState)>,
+    pub replaced_paths: ReplacedPaths,
+    /// What the agent was seen to leave at unsynced paths, after this transition and before the next.
+    pub edits: BTreeMap<Vec<u8>, Option<FileState>>,
+}
+
+/// The paths that were not overwritten in place, apart from those added or deleted. A crash can remove their files.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ReplacedPaths {
+    Listed(BTreeSet<Vec<u8>>),
+    Unknown,
+}
+
+impl Default for ReplacedPaths {
+    fn default() -> Self {
+        Self::Listed(BTreeSet::new())
+    }
+}
+
+impl ReplacedPaths {
+    pub fn extend<'a>(&mut self, new_paths: impl Iterator<Item = &'a [u8]>) {
+        if let Self::Listed(paths) = self {
+            paths.extend(new_paths.take(MAX_REPLACED_PATH_COUNT + 1).map(<[u8]>::to_vec));
+            if paths.len() > MAX_REPLACED_PATH_COUNT {
+                *self = Self::Unknown;
+            }
+        }
+    }
+
+    pub fn may_contain(&self, path: &[u8]) -> bool {
+        match self {
+            Self::Listed(paths) => paths.contains(path),
+            Self::Unknown => true,
+        }
+    }
 }
 
 impl Transition {
+    /// Returns the last state that [`Self::edits`] or [`Self::overrides`] gives `path`.
+    pub fn find_listed_state(&self, path: &[u8]) -> Option<Option<FileState>> {
+        self.edits.get(path).copied().or_else(|| {
+            let index = self.overrides.binary_search_by(|change| (*change.path).cmp(path)).ok()?;
+            Some(self.overrides[index].new)
+        })
+    }
+
     /// Turns this into the transition that undoes it.
     pub fn reverse(&mut self) {
         std::mem::swap(&mut self.from, &mut self.to);
@@ -81,4 +128,6 @@ pub struct Journal {
     pub phase: Phase,
     /// Identifies the page cache that holds the files of `transitions`. If it changed, they may be lost.
     pub cache_epoch: u64,
+    /// How many files recoveries have rewritten after a power loss, since the last commit.
+    pub repaired_file_count: usize,
 }

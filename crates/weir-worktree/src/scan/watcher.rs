@@ -162,12 +162,12 @@ impl Watcher {
     }
 
     /// Makes the next scan cheaper: examines the paths that had events, and watches the files that are unchanged.
-    pub fn refresh(&mut self, scanner: Scanner<'_>) -> Result<()> {
+    pub fn refresh(&mut self, scanner: Scanner<'_>) -> Result<ScanResult> {
         self.read_events(scanner.root);
-        self.scan_dirty_paths(scanner)?;
+        let scan_result = self.scan_dirty_paths(scanner)?;
         let result = self.watch_files(scanner);
         self.unwatched_files.retain(|_, files| !files.is_empty());
-        result
+        result.map(|()| scan_result)
     }
 
     /// Also marks the directories dirty whose ignore files changed without an event.

@@ -13,6 +13,7 @@ use weir_format::{Entry, FileState, Id, Mode};
 use weir_history::{History, MemoryRepository, RecordSink};
 
 use super::faults::{FAULTS, Faults};
+use crate::flush::Urgency;
 use crate::open_tree::OpenTree;
 use crate::path::{is_within, iterate_ancestors};
 use crate::{CheckoutRequest, CommitRequest, Context, Description, Result, TreeState};
@@ -101,7 +102,7 @@ impl Fixture {
     pub fn flush(&mut self) {
         self.get_state();
         let job = self.tree.begin_flush().unwrap();
-        let result = job.run(|| true);
+        let result = job.run(|| Urgency::Awaited);
         self.tree.finish_flush(job, result).unwrap();
     }
 

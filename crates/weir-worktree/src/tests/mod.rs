@@ -1,5 +1,6 @@
 //! These tests are inside the crate because they use its fault injection points.
 
+mod ambiguous_edits;
 mod behavior;
 mod crash;
 mod detection;
@@ -8,3 +9,4 @@ mod fixture;
 mod model;
 mod operation;
 mod silent_writes;
+mod simulation;

@@ -8,8 +8,10 @@
 //! If step 3 fails, [`recovery`] undoes it. After a crash it finishes the update, and after a power loss it also
 //! checks the files of every transition that [`crate::flush`] has not made durable.
 
+mod evidence;
 mod plan;
 mod recovery;
+mod report;
 mod torn;
 mod write;
 
@@ -22,6 +24,7 @@ use weir_history::Change;
 
 pub use self::plan::Overwrite;
 use self::plan::{Found, Plan, Step};
+pub use self::report::REPAIR_REPORT_PATH;
 use self::write::{Outcome, Prefetched, execute_plan, prefetch_content};
 use crate::disk::Fingerprint;
 use crate::journal::{Phase, Transition, TreeState};
@@ -82,6 +85,7 @@ impl OpenTree {
             Ok((plan, prefetched))
         })?;
         let transition = self.describe_transition(&update, &plan);
+        let is_first_checkout = transition.from.is_none();
         self.begin_transition(update.state.clone(), transition, |previous| Phase::Updating { previous })?;
         context.measure("sync", || match update.new_manifest {
             Some(manifest) => self.sync_journal_and_store(context, manifest),
@@ -96,6 +100,9 @@ impl OpenTree {
         self.unsynced_paths.extend(paths.zip(outcomes.iter().map(|outcome| !outcome.was_overwritten)));
         context.measure("index", || self.update_index(&update, &plan, &outcomes));
         self.finish_transition()?;
+        if is_first_checkout {
+            self.clean_time = self.read_clock().ok();
+        }
         Ok(plan.count_changed_files())
     }
 
@@ -117,23 +124,28 @@ impl OpenTree {
             .collect();
         self.unsynced_paths
             .extend(changes.iter().chain(&overrides).map(|change| (change.path.as_slice(), true)));
-        let transition = Transition { from: self.state().id, to: id, overrides, discarded: Vec::new() };
+        let replaced_paths = self.list_replaced_paths(changes);
+        let transition =
+            Transition { from: self.state().id, to: id, overrides, replaced_paths, ..Transition::default() };
         self.begin_transition(state, transition, |previous| Phase::Committing { previous })?;
         context.measure("sync", || self.sync_journal_and_store(context, manifest))?;
         self.move_index(id, changes.iter().zip(fingerprints.iter().copied()));
         self.modified_files
             .retain(|path, _| changes.binary_search_by(|change| change.path.cmp(path)).is_err());
+        self.journal.repaired_file_count = 0;
         self.finish_transition()
     }
 
     /// Lists what recovery cannot derive from the diff of the two manifests.
     fn describe_transition(&self, update: &Update<'_>, plan: &Plan<'_>) -> Transition {
-        let mut transition = Transition {
-            from: self.state().id,
-            to: update.state.id,
-            overrides: Vec::new(),
-            discarded: Vec::new(),
-        };
+        let mut transition =
+            Transition { from: self.state().id, to: update.state.id, ..Transition::default() };
+        // A file that is not the tracked version may have been replaced by the agent.
+        let modifications = plan.actions.iter().filter(|action| action.old.is_some() && action.new.is_some());
+        let replacements = modifications.filter(|action| {
+            action.old != self.index.get_file(&action.path) || action.is_needed() && !action.must_overwrite()
+        });
+        transition.replaced_paths.extend(replacements.map(|action| &*action.path));
         let mut changes = update.changes.iter().peekable();
         for action in &plan.actions {
             let is_override = match changes.next_if(|change| *change.path == *action.path) {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::os::fd::AsFd;
 
 use rustix::fs::FileType;
-use weir_format::{FileState, Kind, Reference};
+use weir_format::{FileState, Kind, Mode, Reference};
 use weir_history::{History, HistoryError};
 
 use crate::disk::{
@@ -62,6 +62,13 @@ pub struct Action<'a> {
     pub new: Option<FileState>,
 }
 
+impl Found {
+    /// Returns the regular file or symlink that was found.
+    pub fn get_file(&self) -> Option<FileState> {
+        if let Self::File { file, .. } = self { *file } else { None }
+    }
+}
+
 impl Action<'_> {
     /// Whether the disk differs from [`Self::new`].
     pub fn is_needed(&self) -> bool {
@@ -69,6 +76,24 @@ impl Action<'_> {
             Found::File { file, .. } => file.is_none() || file != self.new,
             _ => self.new.is_some(),
         }
+    }
+
+    /// Whether the file is overwritten in place if it can be opened.
+    ///
+    /// Overwriting frees no blocks and no inode, which makes it 3 to 25 times faster than replacing
+    /// (journal/checkout-writes.md). A running script or another hard link would see it, so those are replaced.
+    /// So is content that the repository lacks, since recovery could not recognize its remains.
+    pub fn may_overwrite(&self) -> bool {
+        let (Found::File { stat, file: Some(found), .. }, Some(new)) = (self.found, self.new) else {
+            return false;
+        };
+        let is_plain = new.mode == Mode::File && found.mode == Mode::File && !stat.is_hard_linked();
+        is_plain && new.content.kind == Kind::Blob && self.old == Some(found)
+    }
+
+    /// Whether the journal says that the file is overwritten in place, so that it must not be replaced.
+    pub fn must_overwrite(&self) -> bool {
+        self.may_overwrite() && matches!(self.found, Found::File { stat, .. } if stat.is_writable_as_owner())
     }
 }
 
@@ -94,7 +119,7 @@ impl Plan<'_> {
     }
 }
 
-fn check_is_stored(history: &History, content: Reference) -> Result<(), HistoryError> {
+pub fn check_is_stored(history: &History, content: Reference) -> Result<(), HistoryError> {
     let repository = history.repository();
     if content.kind == Kind::Blob {
         return repository.contains_artifact(content)?.then_some(()).ok_or(HistoryError::Missing(content));

@@ -1,6 +1,6 @@
 //! Brings the files in line with the journal after a crash, a power loss or a failed update.
 //!
-//! Recovery is idempotent, and changes the journal only when it is done or when it gives an update up.
+//! Recovery is idempotent, and keeps every transition in the journal.
 
 use std::collections::BTreeMap;
 use std::os::fd::AsFd;
@@ -24,6 +24,10 @@ struct PathHistory {
     /// Every file that the path has held, or was about to.
     versions: Vec<FileState>,
     target: Option<FileState>,
+    /// Whether a transition created, replaced or deleted the file, so that a crash can leave the path without one.
+    is_entry_changed: bool,
+    /// What the agent was seen to leave at the path after its last transition.
+    edit: Option<Option<FileState>>,
 }
 
 impl OpenTree {
@@ -103,6 +107,9 @@ impl OpenTree {
         {
             return Err(Error::UncommittedChanges(edited_paths));
         }
+        if plan.count_changed_files() > 0 {
+            self.begin_repairs(context, &plan, was_cache_lost)?;
+        }
         let outcomes = execute_plan(context, self.root.as_fd(), &plan, &[])?;
         tracing::info!(file_count = plan.count_changed_files(), was_cache_lost, "repaired the working tree");
         self.catch_up_index(context)?;
@@ -113,6 +120,18 @@ impl OpenTree {
                 .for_each(|file| self.index.confirm(&action.path, file, outcome.fingerprint));
         }
         Ok(())
+    }
+
+    /// Durably records that `plan` replaces its files. After a power loss it also reports them.
+    fn begin_repairs(&mut self, context: Context<'_>, plan: &Plan<'_>, was_cache_lost: bool) -> Result<()> {
+        if was_cache_lost {
+            self.report_repairs(context, plan)?;
+        }
+        let paths = plan.actions.iter().filter(|action| action.is_needed()).map(|action| &*action.path);
+        if let Some(transition) = self.journal.transitions.last_mut() {
+            transition.replaced_paths.extend(paths);
+        }
+        self.save_journal_durably()
     }
 
     /// Returns the plan, and the paths that it leaves out because the agent's work is in the way.
@@ -150,12 +169,14 @@ impl OpenTree {
         let found = inspect_path(cursor, path, read_time, |_| None)?;
         let is_repairable = match found {
             Found::File { file: None, .. } => false,
+            _ if found.get_file() == history.target => true,
+            _ if history.edit == Some(found.get_file()) => false,
             Found::File { file: Some(file), stat, .. } => {
                 history.versions.contains(&file)
                     || self.index.get(path).is_some_and(|entry| entry.matches(&stat))
                     || is_torn(context.history, cursor, path, &history.versions)?
             }
-            _ => true,
+            _ => history.is_entry_changed,
         };
         Ok(is_repairable.then_some(Action { path: path.into(), found, old: None, new: history.target }))
     }
@@ -171,13 +192,19 @@ fn collect_path_histories(
         for change in changes.into_iter().chain(transition.overrides.iter().cloned()) {
             let history = histories.entry(change.path).or_default();
             history.versions.extend([change.old, change.new].into_iter().flatten());
-            history.target = change.new;
+            history.is_entry_changed |= change.old.is_none() || change.new.is_none();
+            (history.target, history.edit) = (change.new, None);
+        }
+        for (path, file) in &transition.edits {
+            histories.get_mut(path).into_iter().for_each(|history| history.edit = Some(*file));
         }
         for (path, file) in &transition.discarded {
             histories.entry(path.clone()).or_default().versions.push(*file);
         }
     }
-    for history in histories.values_mut() {
+    for (path, history) in &mut histories {
+        history.is_entry_changed |=
+            transitions.iter().any(|transition| transition.replaced_paths.may_contain(path));
         history.versions.sort_unstable();
         history.versions.dedup();
     }

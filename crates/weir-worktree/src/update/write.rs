@@ -137,21 +137,20 @@ fn write_file(
         blob => blob,
     };
     let directory = cursor.create(split_path(path).0)?;
-    if let Found::File { stat, file: found_file, fingerprint } = action.found {
-        // Overwriting frees no blocks and no inode, which makes it 3 to 25 times faster than replacing
-        // (journal/checkout-writes.md). A running script or another hard link would see it, so those are replaced.
-        // So is content that the repository lacks, since recovery could not recognize its remains.
-        let is_plain =
-            file.mode == Mode::File && stat.get_mode() == Some(Mode::File) && !stat.is_hard_linked();
-        if let Some(blob) =
-            blob.as_ref().filter(|_| is_plain && found_file.is_some() && found_file == action.old)
-            && let Ok(output) = open_for_writing(directory, path, OFlags::NONBLOCK, 0)
-        {
-            return Ok(Outcome {
-                // A file without a fingerprint may have a writer, whose mapping stays valid.
-                fingerprint: fingerprint.and(overwrite_file(output, path, &stat, blob)?),
-                was_overwritten: true,
-            });
+    if let Found::File { stat, fingerprint, .. } = action.found {
+        if let Some(blob) = blob.as_ref().filter(|_| action.may_overwrite()) {
+            match open_for_writing(directory, path, OFlags::NONBLOCK, 0) {
+                Ok(output) => {
+                    // A file without a fingerprint may have a writer, whose mapping stays valid.
+let fingerprint = fingerprint.and(overwrite_file(output, path, &stat, blob)?);
+                    return Ok(Outcome { fingerprint, was_overwritten: true });
+                }
+                Err(Errno::NOENT | Errno::LOOP | Errno::ISDIR | Errno::NXIO) => {
+                    return Err(Error::ConcurrentModification(path.to_vec()));
+                }
+                Err(error) if action.must_overwrite() => return Err(error).in_operation("open", path),
+                Err(_) => {}
+            }
         }
         unlink_file(directory, path, &stat)?;
     }

@@ -33,6 +33,7 @@ pub fn run_status(hub: &HubOption, session: &Session, context: &Context) -> ApiR
         "changes": build_change_records(changes),
         "merge_parents": state.merge.as_ref().map(|merge| &merge.parents),
         "conflicts": build_conflict_records(state.merge.as_ref().map_or(&[], |merge| &merge.conflicts)),
+        "repaired_file_count": session.get_repaired_file_count(),
         "visible_count": summary.visible_count,
         "visible_digest": summary.visible_digest,
         "deferred_count": summary.deferred_count,

@@ -3,16 +3,17 @@
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
+use std::sync::OnceLock;
 
 use weir_api::{ApiError, ApiResult, ErrorCode, Queries};
 use weir_format::{Id, escape_path, unescape_path, validate_path};
 use weir_history::RecordSink;
-use weir_worktree::{StageTimings, TreeState, WorkingTree};
+use weir_worktree::{REPAIR_REPORT_PATH, StageTimings, TreeState, WorkingTree};
 
 use super::{Leaf, OutboxSink};
 use crate::arguments::HubOption;
 use crate::context::Context;
-use crate::output::to_microseconds;
+use crate::output::{format_count, to_microseconds};
 use crate::progress::Progress;
 
 /// An open leaf, and the working tree that a command runs in.
@@ -23,12 +24,20 @@ pub struct Session<'a> {
     /// Receives the command's new artifacts.
     pub sink: OutboxSink<'a>,
     tree_timings: StageTimings,
+    /// How many files were rewritten after a power loss, once the user has been told.
+    repaired_file_count: OnceLock<usize>,
 }
 
 impl<'a> Session<'a> {
     /// Starts a command in the tree at `tree_root`. The tree is opened only if the command uses it.
     pub fn new(leaf: &'a Leaf, tree_root: &'a Path) -> Self {
-        Session { leaf, tree_root, sink: OutboxSink::new(leaf), tree_timings: StageTimings::default() }
+        Session {
+            leaf,
+            tree_root,
+            sink: OutboxSink::new(leaf),
+            tree_timings: StageTimings::default(),
+            repaired_file_count: OnceLock::new(),
+        }
     }
 
     /// Runs `operation` on the working tree, with a progress line that says `progress_label`.
@@ -47,7 +56,23 @@ impl<'a> Session<'a> {
             progress: Some(&update_progress),
             timings: Some(&self.tree_timings),
         };
-        Ok(operation(&tree, tree_context)?)
+        let result = operation(&tree, tree_context);
+        drop(progress);
+        let file_count = tree.get_repaired_file_count();
+        if file_count > 0 && self.repaired_file_count.set(file_count).is_ok() {
+            context.print_notice(&format!(
+                "notice: {} repaired after a power loss, listed in {}. If you had just deleted, truncated or \
+                 reverted one of them, do that again",
+                format_count(file_count, "file"),
+                self.tree_root.join(REPAIR_REPORT_PATH).display(),
+            ));
+        }
+        Ok(result?)
+    }
+
+    /// Returns how many files were rewritten after a power loss, since the last commit before this command.
+    pub fn get_repaired_file_count(&self) -> usize {
+        self.repaired_file_count.get().copied().unwrap_or(0)
     }
 
     /// Adds the working tree's stages so far to the JSON object `timings`.

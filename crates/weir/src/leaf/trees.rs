@@ -60,9 +60,10 @@ impl TreeCache {
         let entries: Vec<_> = self.entries.lock().clone().into_iter().collect();
         for (identity, entry) in entries {
             if let Some(mut entry) = entry.try_lock() {
-                entry.take_if(|open_tree| {
+                let released = entry.take_if(|open_tree| {
                     FileIdentity::read(&open_tree.root.join(LEAF_DIRECTORY)) != Some(identity)
                 });
+                released.into_iter().for_each(|open_tree| open_tree.tree.discard());
             }
         }
         self.entries

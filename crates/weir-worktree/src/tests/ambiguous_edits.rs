@@ -1,0 +1,175 @@
+//! An agent durably deletes, reverts or truncates unsynced files, and then the power fails.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use weir_format::{Id, Kind, Mode};
+
+use super::faults::{FAULTS, Fault, PAGE_BYTES};
+use super::fixture::{Fixture, list_different_paths, make_files};
+use super::operation::get_seed_count;
+use super::simulation::Simulation;
+use crate::REPAIR_REPORT_PATH;
+use crate::disk::FileStat;
+use crate::path::is_within;
+
+fn reboot(fixture: &mut Fixture) {
+    FAULTS.with_borrow_mut(|faults| faults.boot_count += 1);
+    fixture.reopen();
+}
+
+/// Returns what was found at each path, if the user is told of a report.
+fn read_report(fixture: &Fixture) -> BTreeMap<Vec<u8>, String> {
+    if fixture.tree.journal.repaired_file_count == 0 {
+        return BTreeMap::new();
+    }
+    let report = fs::read_to_string(fixture.get_path(REPAIR_REPORT_PATH)).unwrap();
+    let lines = report.lines().map(|line| line.split_once('\t').unwrap());
+    lines.map(|(path, found)| (path.into(), found.to_owned())).collect()
+}
+
+/// Returns a tree whose `a` and `b` a checkout has just overwritten.
+fn create_overwritten_tree(should_watch: bool) -> Fixture {
+    let mut fixture = Fixture::with_files(should_watch, &[("a", "old"), ("b", "old")]);
+    fixture.flush();
+    let id = fixture.store_files(None, &make_files(&[("a", "new"), ("b", "new")]));
+    fixture.checkout(id).unwrap();
+    fixture
+}
+
+#[test]
+fn the_deletion_of_an_overwritten_file_survives_a_power_loss() {
+    let mut fixture = create_overwritten_tree(false);
+    fixture.remove(b"a");
+    fixture.write("b", "old");
+    for _ in 0..2 {
+        reboot(&mut fixture);
+        assert_eq!(fixture.get_status_lines(), ["deleted a"]);
+        let expected = (b"b".to_vec(), format!("stored {}", Id::compute(Kind::Blob, b"old")));
+        assert_eq!(read_report(&fixture), [expected].into());
+    }
+    fixture.commit(&[]).unwrap();
+    assert_eq!(fixture.tree.journal.repaired_file_count, 0);
+}
+
+#[test]
+fn the_deletion_of_a_file_that_was_edited_in_place_and_committed_survives_a_power_loss() {
+    let mut fixture = Fixture::with_files(false, &[("a/edited", "old"), ("b/replaced", "old"), ("c", "old")]);
+    let read_change_time = |name| FileStat::from(rustix::fs::stat(fixture.get_path(name)).unwrap()).changed;
+    while fixture.tree.read_clock().unwrap() <= read_change_time("c") {}
+    fixture.write("c", "new");
+    fixture.commit(&[]).unwrap();
+    fixture.flush();
+    fixture.write("a/edited", "new");
+    fixture.put(b"b/replaced", &(Mode::File, b"new".to_vec()));
+    fixture.commit(&[]).unwrap();
+    fixture.remove(b"a/edited");
+    fixture.remove(b"b/replaced");
+    reboot(&mut fixture);
+    assert_eq!(fixture.get_status_lines(), ["deleted a/edited"]);
+    assert_eq!(read_report(&fixture), [(b"b/replaced".to_vec(), "absent".to_owned())].into());
+}
+
+#[test]
+fn edits_that_the_background_thread_saw_survive_a_power_loss() {
+    let mut fixture = create_overwritten_tree(true);
+    fixture.write("a", "old");
+    fixture.write("b", "");
+    let (scanner, watcher) = fixture.tree.create_scanner();
+    let candidates = watcher.scan(scanner).unwrap().candidates;
+    fixture.tree.record_recent_edits(candidates).unwrap();
+    reboot(&mut fixture);
+    assert_eq!(fixture.get_status_lines(), ["modified a", "modified b"]);
+    assert_eq!(read_report(&fixture), BTreeMap::new());
+}
+
+#[test]
+fn a_journal_of_the_first_release_is_read() {
+    let mut fixture = create_overwritten_tree(false);
+    // That release wrote no repair count, and for the one transition no flag, replaced path count or edit count.
+    for name in ["journal-0", "journal-1"] {
+        let path = fixture.root.join(crate::open_tree::STATE_DIRECTORY).join(name);
+        let (bytes, seed) = (fs::read(&path).unwrap(), u64::from_le_bytes(*b"WEIRJNL1"));
+        let body = crate::frame::read_frame(&mut weir_format::codec::Reader::new(&bytes), seed).unwrap().0;
+        let old_body = body.strip_suffix(&[0, 1, 0, 0]).unwrap();
+        fs::write(path, crate::frame::encode_frame(old_body, seed).0).unwrap();
+    }
+    fixture.remove(b"a");
+    reboot(&mut fixture);
+    assert_eq!(fixture.get_status_lines(), [""; 0]);
+    assert_eq!(read_report(&fixture), [(b"a".to_vec(), "absent".to_owned())].into());
+}
+
+/// An edit stays if a status saw it. Otherwise it stays, or is reversed and reported with its content. No damage stays.
+#[test]
+fn an_edit_that_looks_like_damage_is_kept_or_reported() {
+    let (mut kept_count, mut reported_count) = (0, 0);
+    for seed in 0..get_seed_count(600) {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let (mut simulation, command) = Simulation::prepare(seed);
+        simulation.track_writes(|fixture| drop(command.run(fixture)));
+        let written_files = simulation.fixture.read_disk();
+        for (path, versions) in simulation.unsynced_versions.clone() {
+            let is_blocked =
+                |other: &Vec<u8>| *other != path && (is_within(other, &path) || is_within(&path, other));
+            // An ignored file that is not tracked is in no status.
+            let is_ignored = path.split(|&byte| byte == b'/').any(|name| name == b"a.o");
+            if random.random_bool(0.5) || is_ignored || simulation.fixture.read_disk().keys().any(is_blocked)
+            {
+                continue;
+            }
+            let (mode, content) = versions.choose(&mut random).unwrap();
+            let length = if *mode == Mode::Symlink {
+                None
+            } else {
+                [None, Some(0), Some(PAGE_BYTES)][random.random_range(0..3)]
+            };
+            match random.random_bool(0.4) {
+                true => simulation.fixture.remove(&path),
+                false => simulation.fixture.put(
+                    &path,
+                    &(*mode, content[..length.unwrap_or(usize::MAX).min(content.len())].to_vec()),
+                ),
+            }
+            simulation.unsynced_versions.remove(&path);
+        }
+        let edited_files = simulation.fixture.read_disk();
+        let was_seen = random.random_bool(0.5);
+        if was_seen {
+            simulation.fixture.get_status_lines();
+        }
+        for _ in 0..2 {
+            simulation.cut_power(&mut random);
+            simulation.inject(random.random_range(0..20), Fault::Kill, |fixture| drop(fixture.get_state()));
+        }
+        let (_, files, _) = simulation.observe();
+        let report = read_report(&simulation.fixture);
+        kept_count += list_different_paths(&files, &written_files).len();
+        for path in list_different_paths(&files, &edited_files) {
+            let description = format!("seed {seed}, {}", path.escape_ascii());
+            assert!(!was_seen, "{description}");
+            assert_eq!(files.get(&path), written_files.get(&path), "{description}");
+            let found = &report[&path];
+            match edited_files.get(&path) {
+                None => assert_eq!(found, "absent", "{description}"),
+                Some((_, content)) if content.is_empty() => assert_eq!(found, "empty", "{description}"),
+                Some((_, content)) => {
+                    let id = Id::compute(Kind::Blob, content);
+                    let copy_path =
+                        simulation.fixture.get_path(REPAIR_REPORT_PATH).with_file_name(id.to_string());
+                    let saved = match *found == format!("stored {id}") {
+                        true => simulation.fixture.history.read_blob(id).unwrap().to_vec(),
+                        false => fs::read(copy_path).unwrap(),
+                    };
+                    assert!(saved == *content, "{description}");
+                }
+            }
+            reported_count += 1;
+        }
+    }
+    println!("{kept_count} edits kept, {reported_count} reversed and reported");
+    assert!(kept_count >= 30 && reported_count >= 30);
+}
