@@ -8,10 +8,10 @@ use std::sync::Arc;
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 
-use crate::{Error, Result};
 use crate::disk::DirectoryCursor;
 use crate::error::IoContext;
 use crate::index::IndexWrite;
+use crate::{Error, Result};
 
 use crate::open_tree::OpenTree;
 use crate::path::{iterate_ancestors, split_path};

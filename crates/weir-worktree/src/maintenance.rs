@@ -84,8 +84,9 @@ pub fn run_maintenance(shared: &Shared) {
                 // A command that interrupts the refresh schedules the next one.
                 let is_after_command = schedule.refresh_time.take().is_some();
                 let is_due = std::mem::replace(&mut was_after_command, is_after_command) || is_after_command;
-                let is_watching =
-                    MutexGuard::unlocked(&mut schedule, || refresh_watcher(shared, is_due, !is_after_command));
+                let is_watching = MutexGuard::unlocked(&mut schedule, || {
+                    refresh_watcher(shared, is_due, !is_after_command)
+                });
                 schedule.poll_time =
                     is_watching.then(|| now + POLL_INTERVAL.max(now.elapsed() * POLL_DELAY_FACTOR));
             } else if let Some(deadline) =

@@ -142,7 +142,7 @@ fn write_file(
             match open_for_writing(directory, path, OFlags::NONBLOCK, 0) {
                 Ok(output) => {
                     // A file without a fingerprint may have a writer, whose mapping stays valid.
-let fingerprint = fingerprint.and(overwrite_file(output, path, &stat, blob)?);
+                    let fingerprint = fingerprint.and(overwrite_file(output, path, &stat, blob)?);
                     return Ok(Outcome { fingerprint, was_overwritten: true });
                 }
                 Err(Errno::NOENT | Errno::LOOP | Errno::ISDIR | Errno::NXIO) => {
