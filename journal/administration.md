@@ -24,6 +24,21 @@ name is never used again. Wire protocol and HTTPS share a port through ALPN, so 
 A change goes to every hub directly instead of to one. A recovering hub takes nothing else from clients, and it may be
 waiting for exactly this removal. Each step is idempotent, so "run it again" is the only recovery procedure.
 
+## A removed hub that restarts
+
+One record both ended a hub's membership and revoked its certificate, so a hub that restarted while it drained stayed `draining`
+for ever. I had called that harmless, since every push that it confirmed is on another hub too. It is not if that other hub loses its
+disk: the only copy is then on a live machine that no member admits, and the empty hub serves without it.
+
+| Option | Verdict |
+|---|---|
+| Admit every removed hub | A stolen machine could read and write for ever |
+| Admit it for some time after the removal | Needs clocks that agree, and a slow drain outlasts any limit |
+| The members revoke it when it reports `removed` | They cannot sign, and a dead hub never reports |
+| **Two records: drain, then revoke** | Two reserved generations of the existing record, so stored removals keep their meaning |
+
+The draining hub dials every member, whatever the order of their names, because `remove-hub` has already taken its address out of their files.
+
 ## Backups
 
 | Option | Verdict |

@@ -55,6 +55,21 @@ repository (4 GB at full size, or 40 s on a 100 MB/s disk), and the restart must
 Merges map their inputs a second time with sequential advice. Warming the whole index in the background would recover the
 difference on a fast disk, and would compete with the log's fsyncs on a slow one; it is not built.
 
+## Unreadable pages
+
+A device error or a truncation under a memory map is `SIGBUS`. A truncated run was rebuilt at the next start, but a bad sector
+in the middle of one was not: the start read only the last page, so every process died at the same lookup, until someone deleted `checkpoint`.
+
+| Option | Verdict |
+|---|---|
+| A signal handler maps zeros over the page and continues | The lookup in progress would read zeros from a page that was verified, and could answer "absent" |
+| A signal handler deletes `checkpoint` | Process-wide state and unsafe code in a library, and every error still costs the process |
+| `pread` for every lookup | A system call for each run's filter, where a mapped probe is one cache miss |
+| **`pread` of one byte before a page's first use** | It returns the error that the fault would have raised, and the store handles it as it does a bad checksum |
+
+The cost is one system call for each page and process. A page that was used, evicted and then fails still raises the signal, but only
+once: for the next process it is a first use. The test truncates real files, which takes the same path in the kernel; no test has a failing device.
+
 ## What did not help
 
 Probing the Bloom filters of all runs without branches before using any result should overlap their cache misses. On 12

@@ -15,7 +15,10 @@ mod replica;
 mod status;
 mod wire;
 
-pub use admin::{Access, AdminChange, AdminKey, HubAddress, Membership, Token, hash_token};
+pub use admin::{
+    Access, AdminChange, AdminKey, DRAINING_GENERATION, HubAddress, Membership, REVOKED_GENERATION, Token,
+    hash_token,
+};
 pub use driver::{Action, ConnectionId, Endpoint, Input, LogLevel, Request, Response, StateMachine, Time};
 pub use error::{ErrorCode, SyncError};
 pub use hub::Hub;

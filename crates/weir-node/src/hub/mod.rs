@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use weir_format::Id;
-use weir_store::{Store, StoreOptions, VerifiedRecords};
+use weir_store::{Store, StoreError, StoreOptions, VerifiedRecords};
 use weir_sync::{Hub, HubOptions, Request, Response, SharedState, Status, Token, Tuning};
 
 pub use recent::RecentPushes;
@@ -39,7 +39,13 @@ pub async fn run_hub(
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), NodeError> {
     let mut shutdown = pin!(shutdown);
-    let mut hub = RunningHub::start(config, http_handler.clone()).await?;
+    let mut hub = match RunningHub::start(config, http_handler.clone()).await {
+        // The hub's first reads found the index damaged, so the second start rebuilds it.
+        Err(NodeError::Store(StoreError::Failed { .. })) => {
+            RunningHub::start(config, http_handler.clone()).await?
+        }
+        result => result?,
+    };
     let mut reopen_delay = REOPEN_DELAYS.0;
     loop {
         let start_time = Instant::now();

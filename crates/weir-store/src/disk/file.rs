@@ -147,7 +147,17 @@ impl DiskFile for OpenFile {
                 Access::Sequential => memmap2::Advice::Sequential,
             })?;
         }
+        let advice = match access {
+            Access::Random => rustix::fs::Advice::Random,
+            Access::Sequential => rustix::fs::Advice::Sequential,
+        };
+        // The same for `load_page`.
+        rustix::fs::fadvise(&self.0, 0, None, advice)?;
         Ok(Bytes::from_owner(map))
+    }
+
+    fn load_page(&self, end_offset: u64) -> io::Result<()> {
+        self.0.read_exact_at(&mut [0], end_offset - 1)
     }
 
     fn prefetch(&self, range: Range<u64>) {

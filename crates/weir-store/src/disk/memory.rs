@@ -362,4 +362,8 @@ impl DiskFile for MemoryFile {
         self.lock_disk()?.begin_operation(DiskOperation::Read)?;
         Ok(Bytes::copy_from_slice(&self.content.lock().cached))
     }
+
+    fn load_page(&self, end_offset: u64) -> io::Result<()> {
+        self.content.lock().read(&mut [0], end_offset as usize - 1)
+    }
 }

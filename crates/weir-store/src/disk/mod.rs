@@ -89,6 +89,10 @@ pub trait DiskFile: Debug + Send + Sync {
     /// Maps the whole file into memory. The caller must never modify the file afterwards.
     fn map(&self, access: Access) -> io::Result<Bytes>;
 
+    /// Reads the page that ends at `end_offset` into the page cache. It fails where a read through a memory map
+    /// would raise `SIGBUS`: on a device error, or past the end of a truncated file.
+    fn load_page(&self, end_offset: u64) -> io::Result<()>;
+
     /// Starts to read `range` into the page cache, and returns at once. It is only a hint.
     fn prefetch(&self, _range: Range<u64>) {}
 }

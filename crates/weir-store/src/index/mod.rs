@@ -77,7 +77,7 @@ impl Table {
     }
 }
 
-/// A run failed its checksum.
+/// A page of a run is unreadable, or failed its checksum.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("page {page_index} of index run {run_number} is damaged")]
 pub(crate) struct IndexDamage {

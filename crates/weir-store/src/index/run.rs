@@ -3,10 +3,14 @@
 //! For each table, a run has data pages, then fence pages (the first eight key bytes of each data page), then Bloom
 //! filter pages. The last page lists these sections. A page's checksum is verified when it is first used, so opening
 //! a run reads one page.
+//!
+//! That first use goes through a system call, so an unreadable page is damage and not `SIGBUS`. The signal remains
+//! possible for a page that becomes unreadable later, and the next process then finds the damage in the same way.
 
 use std::fmt;
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
@@ -19,7 +23,7 @@ use super::page::{
     get_key_prefix,
 };
 use super::{IndexDamage, Table, bloom};
-use crate::disk::{Access, Disk};
+use crate::disk::{Access, Disk, DiskFile};
 
 /// The pages of one table in a run.
 #[derive(Clone, Copy, Debug, Default)]
@@ -59,6 +63,7 @@ impl Section {
 /// An open run.
 pub(crate) struct Run {
     number: u64,
+    file: Arc<dyn DiskFile>,
     bytes: Bytes,
     /// One bit for each page whose checksum was verified.
     verified_pages: Box<[AtomicU64]>,
@@ -80,7 +85,7 @@ impl Run {
         let bytes = file.map(access)?;
         let page_count = (bytes.len() / PAGE_BYTES).max(1);
         let verified_pages = (0..page_count.div_ceil(64)).map(|_| AtomicU64::new(0)).collect();
-        let mut run = Self { number, bytes, verified_pages, sections: Default::default() };
+        let mut run = Self { number, file, bytes, verified_pages, sections: Default::default() };
         let footer = run
             .get_page(page_count - 1)
             .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
@@ -98,7 +103,7 @@ impl Run {
         for section in &sections {
             let end_page =
                 section.get_first_bloom_page() + section.bloom_block_count.div_ceil(bloom::BLOCKS_PER_PAGE);
-            file.prefetch(
+            run.file.prefetch(
                 (section.get_first_fence_page() * PAGE_BYTES) as u64..(end_page * PAGE_BYTES) as u64,
             );
         }
@@ -182,9 +187,11 @@ impl Run {
     #[inline]
     fn get_page(&self, page_index: usize) -> Result<&[u8], IndexDamage> {
         let page = self.bytes.get(page_index * PAGE_BYTES..(page_index + 1) * PAGE_BYTES);
-        let page = page.ok_or(IndexDamage { run_number: self.number, page_index })?;
+        let damage = IndexDamage { run_number: self.number, page_index };
+        let page = page.ok_or(damage)?;
         let (word, bit) = (&self.verified_pages[page_index / 64], 1 << (page_index % 64));
         if word.load(Ordering::Relaxed) & bit == 0 {
+            self.file.load_page(((page_index + 1) * PAGE_BYTES) as u64).map_err(|_| damage)?;
             self.verify_page(page_index, page)?;
             word.fetch_or(bit, Ordering::Relaxed);
         }

@@ -133,6 +133,9 @@ fn merge_runs(store: &Store, run_number: u64, input_numbers: &[u64]) -> Result<R
     let open_input = |&number: &u64| match Run::open(&*store.shared.segments.disk, number, Access::Sequential)
     {
         Ok(run) => Ok(Arc::new(run)),
+        Err(error) if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::NotFound) => {
+            Err(store.discard_index(format!("cannot open index run {number}: {error}")))
+        }
         Err(error) => Err(StoreError::from_io("open an index run", &error)),
     };
     let runs: Vec<_> = input_numbers.iter().map(open_input).collect::<Result<_, _>>()?;

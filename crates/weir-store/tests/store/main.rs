@@ -3,6 +3,7 @@
 mod crash;
 mod damage;
 mod deltas;
+mod mapped_runs;
 mod model;
 mod queries;
 mod scope;

@@ -10,6 +10,11 @@ pub use record::{Access, AdminChange, AdminKey, HubAddress, Token, hash_token};
 
 use crate::{ErrorCode, SyncError};
 
+/// A removal of this generation ends a hub's membership, but lets it connect to the members to hand over its data.
+pub const DRAINING_GENERATION: u64 = u64::MAX - 1;
+/// A removal of this generation overrides every other change to the name, and so revokes its certificate.
+pub const REVOKED_GENERATION: u64 = u64::MAX;
+
 /// The hubs and tokens of a cluster. It depends on the set of applied changes, never on their order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Membership {
@@ -67,6 +72,21 @@ impl Membership {
         self.added_hubs.get(name).is_some_and(|(generation, _)| {
             self.removed_hubs.get(name).is_none_or(|removed_generation| removed_generation < generation)
         })
+    }
+
+    /// Whether `name` has been removed with [`DRAINING_GENERATION`], and has not been revoked.
+    pub fn is_draining(&self, name: &str) -> bool {
+        self.removed_hubs.get(name) == Some(&DRAINING_GENERATION) && !self.is_member(name)
+    }
+
+    /// Returns the members and the draining hubs. The address of a draining hub is empty if no configuration has it.
+    pub(crate) fn list_peers(&self) -> impl Iterator<Item = HubAddress> {
+        let draining_hubs =
+            self.removed_hubs.keys().filter(|name| self.is_draining(name)).map(|name| HubAddress {
+                name: name.clone(),
+                address: self.added_hubs.get(name).map(|(_, address)| address.clone()).unwrap_or_default(),
+            });
+        self.list_hubs().into_iter().chain(draining_hubs)
     }
 
     /// Returns the current members, sorted by name.

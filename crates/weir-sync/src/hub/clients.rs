@@ -48,7 +48,7 @@ impl Hub {
         let Some(secret) = &hello.token else {
             let reason = if certified_hub.as_ref() != Some(&hello.name) {
                 format!("the connection has no token, and no certificate for the hub {:?}", hello.name)
-            } else if !self.peers.get(hello.name.as_str()).is_some_and(|peer| peer.is_member) {
+            } else if !self.peers.get(hello.name.as_str()).is_some_and(|peer| peer.may_connect()) {
                 format!("the hub {:?} is not a member of this cluster", hello.name)
             } else {
                 self.replica.welcome(id, Role::Peer, hello.name.into(), hello.lane);

@@ -74,12 +74,14 @@ impl Hub {
 
     fn update_peers(&mut self) {
         let membership = self.administration.membership.clone();
-        self.peers.iter_mut().for_each(|(name, peer)| peer.is_member = membership.is_member(name));
-        for hub in membership.list_hubs().into_iter().filter(|hub| *hub.name != *self.replica.name) {
+        for hub in membership.list_peers().filter(|hub| *hub.name != *self.replica.name) {
             let now = self.replica.now;
             let peer =
                 self.peers.entry(hub.name.as_str().into()).or_insert_with(|| Peer::new(hub.clone(), now));
             peer.address = hub;
+        }
+        for (name, peer) in &mut self.peers {
+            (peer.is_member, peer.is_draining) = (membership.is_member(name), membership.is_draining(name));
         }
     }
 
@@ -95,9 +97,9 @@ impl Hub {
         if !unreadable_ids.is_empty() {
             self.apply_admin_records(&unreadable_ids);
         }
-        // A removed hub keeps the connections that it has until it has drained, and can make no new one.
+        // A hub that may not connect again keeps the connections that it has, until it has drained.
         let is_gone =
-            |peer: &mut Peer| !peer.is_member && matches!(peer.state, None | Some(NodeState::Removed));
+            |peer: &mut Peer| !peer.may_connect() && matches!(peer.state, None | Some(NodeState::Removed));
         for (_, peer) in self.peers.extract_if(.., |_, peer| is_gone(peer)) {
             for id in peer.list_connections() {
                 self.replica.close(id, SyncError::new(ErrorCode::Unauthenticated, "the hub was removed"));

@@ -14,8 +14,10 @@ use crate::{
 /// Another hub.
 pub(super) struct Peer {
     pub address: HubAddress,
-    /// A removed hub keeps its connections while it drains, but counts for nothing.
+    /// A removed hub is a source of batches while it is connected, but counts for nothing.
     pub is_member: bool,
+    /// Whether it is a removed hub that may still connect.
+    pub is_draining: bool,
     /// The connection of each lane, established or not.
     connections: [Option<ConnectionId>; 2],
     /// The last reported state, while the peer is connected.
@@ -44,6 +46,7 @@ impl Peer {
         Self {
             address,
             is_member: true,
+            is_draining: false,
             connections: [None; 2],
             state: None,
             origins: None,
@@ -58,6 +61,11 @@ impl Peer {
             is_late: false,
             probe: None,
         }
+    }
+
+    /// Whether this hub accepts the peer's certificate.
+    pub fn may_connect(&self) -> bool {
+        self.is_member || self.is_draining
     }
 
     /// Returns the established connection of `lane`.
@@ -93,14 +101,16 @@ impl Peer {
 }
 
 impl Hub {
-    /// Connects to the peers whose names sort after this hub's. The others connect to it.
+    /// Connects to the peers whose names sort after this hub's. The others connect to it. A draining hub connects
+    /// to every member, because their configurations may no longer have its address.
     pub(super) fn dial_peers(&mut self) {
+        let is_draining = self.administration.membership.is_draining(&self.replica.name);
         for (name, peer) in &mut self.peers {
             for lane in [Lane::Small, Lane::Bulk] {
                 let index = lane as usize;
                 let is_due =
                     peer.connections[index].is_none() && self.replica.now >= peer.next_dial_times[index];
-                if is_due && peer.is_member && self.replica.name < *name {
+                if is_due && peer.is_member && (is_draining || self.replica.name < *name) {
                     peer.connections[index] =
                         Some(self.replica.connect(Endpoint::Hub(peer.address.clone()), lane));
                 }

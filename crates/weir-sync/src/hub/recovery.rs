@@ -132,7 +132,7 @@ impl Hub {
         // A removed peer that still has both connections is draining, and may hold what no member has yet.
         let is_draining = is_alive && peer.get_connection(&self.replica, Lane::Bulk).is_some();
         !is_caught_up
-            && (is_draining || (peer.is_member && (self.recovery.loss.is_some() || is_early || is_alive)))
+            && (is_draining || (peer.may_connect() && (self.recovery.loss.is_some() || is_early || is_alive)))
     }
 
     pub(super) fn list_awaited_peers(&self) -> Vec<String> {

@@ -3,7 +3,8 @@
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use weir_sync::{
-    Access, AdminChange, AdminKey, ErrorCode, Input, Membership, Message, NodeState, Token, hash_token,
+    Access, AdminChange, AdminKey, DRAINING_GENERATION, ErrorCode, Input, Membership, Message, NodeState,
+    REVOKED_GENERATION, Token, hash_token,
 };
 
 use crate::support::*;
@@ -18,7 +19,11 @@ fn make_token(secret: &str, expiry_time: Option<u64>) -> AdminChange {
 }
 
 fn make_removal(name: &str) -> AdminChange {
-    AdminChange::RemoveHub { name: name.to_owned(), generation: u64::MAX }
+    AdminChange::RemoveHub { name: name.to_owned(), generation: REVOKED_GENERATION }
+}
+
+fn make_drain(name: &str) -> AdminChange {
+    AdminChange::RemoveHub { name: name.to_owned(), generation: DRAINING_GENERATION }
 }
 
 fn apply_change(cluster: &mut Cluster, hub: &str, change: &AdminChange) {
@@ -138,4 +143,63 @@ fn an_operator_removes_the_peer_that_recovering_hubs_wait_for() {
     let removal = get_admin_key().sign_change(&make_removal("hub-c")).unwrap();
     cluster.push_from_client("operator", &[removal], false).unwrap();
     assert_eq!(cluster.get_status("hub-b").state, NodeState::Serving);
+}
+
+/// Starts to drain `removed` while it and `holder` have a manifest that `absent`, which is down, lacks. Then kills it.
+fn kill_hub_during_drain([removed, holder, absent]: [&str; 3]) -> (Cluster, weir_format::Id) {
+    let mut cluster = Cluster::start(3);
+    cluster.network.kill(absent);
+    let manifest = make_manifest("main", &[], None, &[]);
+    cluster.push_to_hub(removed, std::slice::from_ref(&manifest)).unwrap();
+    cluster.begin_hub_push(holder, &[get_admin_key().sign_change(&make_drain(removed)).unwrap()]);
+    cluster.wait_for_state(removed, NodeState::Draining);
+    cluster.network.kill(removed);
+    (cluster, manifest.id)
+}
+
+#[test]
+fn a_removed_hub_that_restarts_finishes_draining_and_is_refused_once_revoked() {
+    for names @ [removed, holder, absent] in [["hub-a", "hub-b", "hub-c"], ["hub-c", "hub-a", "hub-b"]] {
+        let (mut cluster, id) = kill_hub_during_drain(names);
+        cluster.start_hub(removed);
+        cluster.wait_for_state(removed, NodeState::Draining);
+        cluster.start_hub(absent);
+        cluster.wait_for_state(removed, NodeState::Removed);
+        assert!(cluster.is_visible(absent, id));
+
+        cluster.network.kill(removed);
+        cluster.wait_for_state(holder, NodeState::Serving);
+        apply_change(&mut cluster, holder, &make_removal(removed));
+        cluster.start_hub(removed);
+        cluster.run_for(seconds(5.0));
+        assert!(cluster.get_status(removed).peers.iter().all(|peer| !peer.connected));
+    }
+}
+
+#[test]
+fn a_hub_with_an_empty_disk_waits_for_a_draining_hub_that_is_down() {
+    let (mut cluster, id) = kill_hub_during_drain(["hub-c", "hub-a", "hub-b"]);
+    cluster.replace_machine("hub-a");
+    cluster.start_hub("hub-a");
+    cluster.start_hub("hub-b");
+    cluster.connect_client("operator", "hub-a", WRITE_TOKEN);
+    let records = weir_format::encode_records(&[get_admin_key().sign_change(&make_drain("hub-c")).unwrap()]);
+    cluster.send("operator", &Message::Push { request_id: 1, require_visible: false, records });
+    cluster.run_for(seconds(5.0));
+    assert!(
+        cluster
+            .network
+            .get_node("hub-a")
+            .machine
+            .as_ref()
+            .unwrap()
+            .shared()
+            .get_membership()
+            .is_draining("hub-c")
+    );
+    assert_eq!(cluster.get_status("hub-a").waiting_for, ["hub-c"]);
+    cluster.start_hub("hub-c");
+    cluster.wait_for_state("hub-a", NodeState::Serving);
+    assert!(cluster.is_visible("hub-a", id));
+    cluster.wait_for_state("hub-c", NodeState::Removed);
 }

@@ -202,8 +202,8 @@ pub(super) fn stop_hubs(cluster: &ClusterDirectory, hubs: &[HubAddress]) -> ApiR
     stop_hub_processes(&configs.collect::<ApiResult<Vec<_>>>()?)
 }
 
-/// Returns once each of `hubs` has served. Fails early if one of `spawned_hubs` exits. The default
-/// timeout bounds a stall, not a catch-up that advances.
+/// Returns once each of `hubs` has served, or reports that it was removed. Fails early if one of `spawned_hubs` exits.
+/// The default timeout bounds a stall, not a catch-up that advances.
 pub(super) fn wait_until_serving(
     cluster: &ClusterDirectory,
     hubs: &[HubAddress],
@@ -218,7 +218,12 @@ pub(super) fn wait_until_serving(
         let mut reports = map_hubs(&remaining_hubs, |hub| report_hub(cluster, hub))
             .into_iter()
             .collect::<ApiResult<Vec<_>>>()?;
-        reports.retain(|report| report.state != HubState::Reported(NodeState::Serving));
+        reports.retain(|report| {
+            !matches!(
+                report.state,
+                HubState::Reported(NodeState::Serving | NodeState::Draining | NodeState::Removed)
+            )
+        });
         remaining_hubs.retain(|hub| reports.iter().any(|report| report.name == hub.name));
         if reports.is_empty() {
             return Ok(());

@@ -10,7 +10,7 @@ use std::time::Instant;
 use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_format::limits::MIN_HUB_COUNT;
 use weir_node::validate_hubs;
-use weir_sync::{AdminChange, HubAddress, NodeState};
+use weir_sync::{AdminChange, DRAINING_GENERATION, HubAddress, NodeState, REVOKED_GENERATION};
 
 use super::cluster::{CONTINUE_HINT, parse_hub, spawn_stopped_hubs, stop_hubs, wait_until_serving};
 use super::directory::{ClusterDirectory, check_file_name};
@@ -19,8 +19,6 @@ use super::process::{POLL_INTERVAL, find_free_addresses};
 use super::status::ClusterStatus;
 use crate::context::Context;
 
-/// A removal covers every generation. The name is never used again, because the old certificate still has it.
-const REMOVED_GENERATION: u64 = u64::MAX;
 /// Above generation 0, which is that of a configuration file.
 const ADDED_GENERATION: u64 = 1;
 
@@ -78,16 +76,16 @@ impl Reconfiguration {
         let added = self.added.as_ref().map(|hub| self.resolve_added_hub(hub, cluster, view)).transpose()?;
         let mut changes = Vec::new();
         changes.extend(added.clone().map(|hub| AdminChange::AddHub { hub, generation: ADDED_GENERATION }));
-        changes.extend(
-            self.removed_name
-                .clone()
-                .map(|name| AdminChange::RemoveHub { name, generation: REMOVED_GENERATION }),
-        );
+        // The name is never used again, because the old certificate still has it.
+        let make_removal =
+            |generation| self.removed_name.clone().map(|name| AdminChange::RemoveHub { name, generation });
+        let is_live = self.removed_name.as_ref().is_some_and(|name| view.states.contains_key(name));
+        changes.extend(make_removal(if is_live { DRAINING_GENERATION } else { REVOKED_GENERATION }));
         let members = cluster.list_members(&apply_changes(&view.membership, &changes));
         let removed =
             self.removed_name.as_ref().map(|name| self.check_removal(name, cluster, view, &members));
         let removed = removed.transpose()?.flatten();
-        let draining = removed.clone().filter(|hub| view.states.contains_key(&hub.name));
+        let draining = removed.clone().filter(|_| is_live);
         // A draining hub stays listed, so that `cluster status` shows it and a repeated command finds it.
         let listed_hubs: Vec<_> = draining.iter().chain(&members).cloned().collect();
         validate_hubs(&listed_hubs)?;
@@ -116,6 +114,7 @@ impl Reconfiguration {
         wait_until_serving(cluster, local_hub.as_slice(), spawned_hubs, context)?;
         if let Some(hub) = &draining {
             wait_until_drained(cluster, hub, &members, context)?;
+            publish_changes(cluster, &members, make_removal(REVOKED_GENERATION).as_slice(), context)?;
             stop_hubs(cluster, slice::from_ref(hub))?;
         }
         cluster.save_listed_hubs(members)
@@ -129,7 +128,7 @@ impl Reconfiguration {
     ) -> ApiResult<HubAddress> {
         let name = &hub.name;
         check_file_name(name)?;
-        if view.membership.get_generation(name) == REMOVED_GENERATION
+        if view.membership.get_generation(name) >= DRAINING_GENERATION
             || self.removed_name.as_ref() == Some(name)
         {
             let message =
@@ -166,10 +165,13 @@ impl Reconfiguration {
     ) -> ApiResult<Option<HubAddress>> {
         let members = cluster.list_members(&view.membership);
         let hub = members.iter().chain(cluster.get_hubs()).find(|hub| hub.name == name).cloned();
-        if view.membership.get_generation(name) == REMOVED_GENERATION {
+        let is_draining = view.membership.is_draining(name);
+        if view.membership.get_generation(name) == REVOKED_GENERATION
+            || (is_draining && view.states.contains_key(name))
+        {
             return Ok(hub);
         }
-        if hub.is_none() {
+        if hub.is_none() && !is_draining {
             cluster.admin.client.find_hub(name)?;
         }
         if remaining_hubs.len() < MIN_HUB_COUNT {
@@ -190,7 +192,7 @@ impl Reconfiguration {
             );
             return Err(ApiError::new(ErrorCode::Recovering, message).with_hint("retry when it serves"));
         }
-        let names = members.iter().map(|hub| hub.name.as_str());
+        let names = members.iter().map(|hub| hub.name.as_str()).chain(is_draining.then_some(name));
         let down_names: Vec<_> = names.filter(|name| !view.states.contains_key(*name)).collect();
         if down_names.contains(&name) && down_names.len() > 1 && !self.force {
             let message =
@@ -224,7 +226,7 @@ fn wait_until_drained(
         match fetch_status(hub).map(|status| status.node) {
             Some(status) if status.state == NodeState::Removed => return Ok(()),
             Some(status) if status.peers.iter().any(|peer| peer.connected) => {}
-            // A removed hub cannot connect again. Each push that it confirmed is on a member too, so it is
+            // It is down or cut off. Each push that it confirmed is on a member too, so it is
             // enough that every member's log is on another.
             _ => unreplicated_members.retain(|member| !is_replicated(member)),
         }

@@ -225,6 +225,26 @@ fn removed_hub_is_stopped_only_after_two_others_hold_its_data() {
 }
 
 #[test]
+fn removed_hub_that_restarts_hands_over_the_only_copy() {
+    let cluster = Cluster::start(3);
+    let network = Network::interpose(&cluster);
+    network.isolate_hub("hub-2");
+    let check_in = cluster.push_check_in("hub-3", "on hub-1 and hub-3");
+    cluster.run_cluster_command(&["remove-hub", "hub-3", "--timeout", "2"]);
+    let status = cluster.run_cluster_command(&["status"]).expect_json();
+    assert!(get_hub_states(&status).contains(&"hub-3 draining".to_owned()));
+    cluster.kill_hub("hub-3");
+    cluster.kill_hub("hub-1");
+    fs::remove_dir_all(cluster.get_hub("hub-1").data_directory).unwrap();
+    network.heal();
+    cluster.restart();
+    cluster.run_cluster_command(&["remove-hub", "hub-3"]).expect_success();
+    for name in ["hub-1", "hub-2"] {
+        check_in.check_served_by(&cluster.connect_http(name).unwrap()).unwrap();
+    }
+}
+
+#[test]
 fn hub_that_is_cut_off_from_its_peers_is_removed() {
     let cluster = Cluster::start(3);
     let network = Network::interpose(&cluster);
