@@ -2,6 +2,7 @@
 
 mod baselines;
 mod deltas;
+mod divergence;
 mod merges;
 mod repository;
 mod scaling;
@@ -30,6 +31,8 @@ enum Command {
     Baselines(baselines::Arguments),
     /// Compare blob deltas with whole compressed blobs
     Deltas,
+    /// Time the merges and checkouts of the handoff benchmark's diverging agents
+    Divergence(divergence::Arguments),
     /// Time merges while many agents fork and land
     Merges(merges::Arguments),
     /// Time queries as the history grows
@@ -43,6 +46,7 @@ fn main() -> Result<()> {
     match command {
         Command::Baselines(arguments) => baselines::run_benchmark(&arguments, &source, random),
         Command::Deltas => deltas::run_benchmark(&source, random),
+        Command::Divergence(arguments) => divergence::run_benchmark(&arguments, &source, random),
         Command::Merges(arguments) => merges::run_benchmark(&arguments, &source, random),
         Command::Scaling(arguments) => scaling::run_benchmark(&arguments, &source, random),
     }

@@ -136,7 +136,7 @@ fn resolve_conflicts(history: &History, merge: &Merge, winner: Id) -> Result<Cha
     Ok(changes)
 }
 
-fn commit_edits(
+pub fn commit_edits(
     repository: &Repository,
     parent: Id,
     branch: &str,

@@ -1,0 +1,165 @@
+//! The history of the handoff benchmark, without processes or files: agents commit, merge a neighbour's head, and
+//! hand the result to another agent. The same seed gives the same ids, so `digest` shows whether a result changed.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use anyhow::Result;
+use clap::Args;
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+use rustix::time::{ClockId, clock_gettime};
+use serde_json::json;
+use weir_bench::statistics::summarize_samples;
+use weir_bench::workload::{SourceTree, sample_zipf};
+use weir_format::{Id, Kind, Record};
+use weir_history::{HistoryError, MergeRequest, RecordSink};
+
+use crate::merges::commit_edits;
+use crate::repository::{Changes, Repository, make_header, to_entries};
+
+const AGENTS_PER_MACHINE: usize = 8;
+/// One checkout in this many reads its blobs.
+const CHECKOUT_SAMPLE_INTERVAL: usize = 25;
+
+#[derive(Args)]
+pub struct Arguments {
+    #[arg(long, default_value_t = 100)]
+    machine_count: usize,
+    #[arg(long, default_value_t = 10_000)]
+    push_count: usize,
+    /// Pushes in each line of output. At 5,000 a minute, 2,500 are 30 s
+    #[arg(long, default_value_t = 2_500)]
+    window: usize,
+}
+
+#[derive(Default)]
+struct Samples(BTreeMap<&'static str, Vec<f64>>);
+
+impl Samples {
+    fn add(&mut self, name: &'static str, value: usize) {
+        self.0.entry(name).or_default().push(value as f64);
+    }
+
+    /// Runs `function`, and records the CPU time of all threads in milliseconds.
+    fn measure<T>(&mut self, name: &'static str, function: impl FnOnce() -> T) -> T {
+        let read_clock = || {
+            let time = clock_gettime(ClockId::ProcessCPUTime);
+            time.tv_sec as f64 * 1e3 + time.tv_nsec as f64 / 1e6
+        };
+        let start_time = read_clock();
+        let result = function();
+        self.0.entry(name).or_default().push(read_clock() - start_time);
+        result
+    }
+}
+
+/// Collects records, so that storing them is not timed.
+#[derive(Default)]
+struct BufferSink {
+    records: parking_lot::Mutex<Vec<Record>>,
+    content_bytes: AtomicUsize,
+}
+
+impl RecordSink for BufferSink {
+    fn write_record(&self, record: Record) -> Result<(), HistoryError> {
+        self.content_bytes.fetch_add(record.content_length as usize, Ordering::Relaxed);
+        self.records.lock().push(record);
+        Ok(())
+    }
+
+    fn flush(&self) -> Result<(), HistoryError> {
+        Ok(())
+    }
+}
+
+impl BufferSink {
+    /// Stores the records, and adds their number and sizes to `totals`.
+    fn store_records(self, repository: &Repository, totals: &mut [usize; 3]) -> Result<()> {
+        totals[2] += self.content_bytes.into_inner();
+        for record in self.records.into_inner() {
+            totals[0] += 1;
+            totals[1] += record.payload.len();
+            repository.sink.write_record(record)?;
+        }
+        Ok(repository.sink.flush()?)
+    }
+}
+
+pub fn run_benchmark(arguments: &Arguments, source: &SourceTree, random: &mut ChaCha8Rng) -> Result<()> {
+    let (repository, root) = Repository::create_with_tree(source)?;
+    let mut heads = vec![root; arguments.machine_count * AGENTS_PER_MACHINE];
+    let (mut samples, mut digest) = (Samples::default(), root);
+    for sequence in 1..=arguments.push_count {
+        let first_agent = random.random_range(0..arguments.machine_count) * AGENTS_PER_MACHINE;
+        let sender = first_agent + sample_zipf(random, AGENTS_PER_MACHINE);
+        let (ours, theirs) = (heads[sender], heads[first_agent + random.random_range(0..AGENTS_PER_MACHINE)]);
+        let id = match random.random_bool(0.2) && ours != theirs {
+            true => merge_heads(&repository, [ours, theirs], sequence, &mut samples)?,
+            false => commit_edits(&repository, ours, "task", sequence, source, random)?,
+        };
+        let receiver = random.random_range(0..heads.len());
+        if sequence % CHECKOUT_SAMPLE_INTERVAL == 0 {
+            read_checkout(&repository, heads[receiver], id, &mut samples)?;
+        }
+        (heads[sender], heads[receiver]) = (id, id);
+        digest = Id::compute(Kind::Blob, &[digest.0, id.0].concat());
+        if sequence % arguments.window == 0 {
+            let summaries = std::mem::take(&mut samples).0.into_iter();
+            let summaries: BTreeMap<_, _> =
+                summaries.map(|(name, values)| (name, summarize_samples(values))).collect();
+            println!("{}", json!({"push_count": sequence, "digest": digest, "stages": summaries}));
+        }
+    }
+    Ok(())
+}
+
+/// Merges, and resolves each conflict by keeping every line but the markers.
+fn merge_heads(
+    repository: &Repository,
+    [ours, theirs]: [Id; 2],
+    sequence: usize,
+    samples: &mut Samples,
+) -> Result<Id> {
+    let (history, sink, mut totals) = (&repository.history, BufferSink::default(), [0; 3]);
+    let request = MergeRequest { ours, others: &[theirs], keep_all_parents: false };
+    let merge = samples.measure("merge_ms", || history.merge(request, &sink))?;
+    sink.store_records(repository, &mut totals)?;
+    let mut changes: Changes =
+        merge.tree.changes.iter().map(|change| (change.path.clone(), change.new)).collect();
+    let (ours_tree, sink) = (history.load_tree(ours)?, BufferSink::default());
+    for conflict in &merge.tree.conflicts {
+        let Some(Some(file)) = changes.get_mut(&conflict.path) else { continue };
+        let content = history.read_blob(file.content.id)?;
+        let lines = content.split_inclusive(|&byte| byte == b'\n').filter(|line| !b"<|=>".contains(&line[0]));
+        let previous = ours_tree.find_file(&conflict.path).map(|file| file.content);
+        file.content = history.write_content(lines.collect::<Vec<_>>().concat().into(), previous, &sink)?;
+    }
+    sink.store_records(repository, &mut totals)?;
+    let header = make_header("task", &merge.parents, sequence);
+    let manifest = samples
+        .measure("manifest_ms", || history.build_manifest(header, Some(ours), to_entries(&changes)))?;
+    repository.sink.write_manifest(&manifest)?;
+    repository.sink.flush()?;
+    samples.add("changed_file_count", changes.len());
+    samples.add("conflict_count", merge.tree.conflicts.len());
+    samples.add("manifest_entry_count", manifest.entry_count());
+    for (name, total) in
+        ["new_blob_count", "new_blob_payload_bytes", "new_blob_content_bytes"].into_iter().zip(totals)
+    {
+        samples.add(name, total);
+    }
+    Ok(manifest.id())
+}
+
+fn read_checkout(repository: &Repository, old: Id, new: Id, samples: &mut Samples) -> Result<()> {
+    let changes = samples.measure("checkout_diff_ms", || repository.history.diff(Some(old), Some(new)))?;
+    let read_blobs = || {
+        let files = changes.iter().filter_map(|change| change.new);
+        files.map(|file| Ok(repository.history.read_blob(file.content.id)?.len())).sum::<Result<usize>>()
+    };
+    let byte_count = samples.measure("checkout_read_ms", read_blobs)?;
+    samples.add("checkout_file_count", changes.len());
+    samples.add("checkout_bytes", byte_count);
+    Ok(())
+}
