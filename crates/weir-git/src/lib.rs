@@ -3,9 +3,11 @@
 mod commit;
 mod error;
 mod export;
+mod id_map;
 mod import;
 mod process;
 mod stream;
+mod submodules;
 mod trees;
 mod warning;
 

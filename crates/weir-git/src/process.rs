@@ -50,7 +50,14 @@ impl GitRepository<'_> {
         let make_error = |reason: String| GitError::Process { subcommand: arguments[0].to_owned(), reason };
         let mut command = Command::new("git");
         // A daemon's environment must not redirect git, and git must not find a repository above the path.
-        for name in ["GIT_DIR", "GIT_WORK_TREE", "GIT_OBJECT_DIRECTORY", "GIT_COMMON_DIR", "GIT_NAMESPACE"] {
+        for name in [
+            "GIT_DIR",
+            "GIT_WORK_TREE",
+            "GIT_OBJECT_DIRECTORY",
+            "GIT_COMMON_DIR",
+            "GIT_INDEX_FILE",
+            "GIT_NAMESPACE",
+        ] {
             command.env_remove(name);
         }
         let path = self

@@ -1,7 +1,9 @@
 //! Export to a fast-import stream or to a git repository.
 
+mod plan;
 mod refs;
 mod repository;
+mod update_refs;
 mod writer;
 
 use std::io::Write;
@@ -9,12 +11,14 @@ use std::io::Write;
 use serde::Serialize;
 use weir_format::Id;
 
+use self::plan::ExportPlan;
 use self::writer::StreamWriter;
 use crate::{Bridge, Result, Warning};
 
 /// What an export did.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct ExportReport {
+    /// The commits that were written: all of them in a stream, and those that a repository lacked.
     pub commit_count: usize,
     pub refs: Vec<ExportedRef>,
     pub warnings: Vec<Warning>,
@@ -33,7 +37,8 @@ impl Bridge<'_> {
     /// The stream carries no signatures, since git before 2.51 cannot read them.
     pub fn export_stream(&self, branches: &[String], output: &mut dyn Write) -> Result<ExportReport> {
         let (refs, mut warnings) = refs::choose_refs(self, branches)?;
-        let commits = StreamWriter::new(self, output).write_stream(&refs, true)?;
+        let plan = ExportPlan::build(self.history, &refs, |_| None)?;
+        let commits = StreamWriter::new(self, &plan, output).write_stream(&refs)?;
         warnings.extend(commits.iter().filter_map(|commit| commit.loss.clone()));
         Ok(ExportReport { commit_count: commits.len(), refs, warnings })
     }

@@ -1,7 +1,7 @@
 //! Export into a git repository. `git fast-import` writes the trees; each commit that it cannot write exactly is
 //! then written as an object, so signed commits and their descendants keep their ids.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::io::{BufRead, Write};
 use std::path::Path;
@@ -9,16 +9,20 @@ use std::path::Path;
 use bstr::ByteSlice;
 use weir_format::Id;
 
+use super::plan::ExportPlan;
+use super::update_refs::update_refs;
 use super::writer::{StreamWriter, WrittenCommit};
-use super::{ExportReport, refs};
+use super::{ExportReport, ExportedRef, refs};
 use crate::commit::{CommitText, ID_EXTENSION, get_tree_id, list_git_parents};
+use crate::id_map::{append_to_id_map, read_id_map};
 use crate::process::GitRepository;
 use crate::trees::{TREES_EXTENSION, restore_tree};
 use crate::{Bridge, GitError, Result, Warning, WarningKind};
 
 impl Bridge<'_> {
     /// Exports as [`Bridge::export_stream`] does, into the git repository at `path`. An absent or empty directory
-    /// becomes a bare repository. A git branch moves only forward; if one cannot, the export fails.
+    /// becomes a bare repository. Only the commits that it lacks are written. A git branch moves only forward; if
+    /// one cannot, the export fails.
     pub fn export_repository(&self, branches: &[String], path: &Path) -> Result<ExportReport> {
         let (refs, mut warnings) = refs::choose_refs(self, branches)?;
         let repository = GitRepository(path);
@@ -30,32 +34,53 @@ impl Bridge<'_> {
             repository
                 .run(&["init", "--quiet", "--bare", &format!("--initial-branch={default_branch}")], b"")?;
         }
+        let plan = self.plan_export(&repository, &refs)?;
         let scratch_directory = tempfile::tempdir()?;
         let marks_path = scratch_directory.path().join("marks");
         let arguments = ["fast-import", "--quiet", &format!("--export-marks={}", marks_path.display())];
         let commits = repository.interact(&arguments, |mut input, _output| {
-            StreamWriter::new(self, &mut input).write_stream(&refs, false)
+            StreamWriter::new(self, &plan, &mut input).write_stream(&[])
         })?;
 
         let marks = fs::read_to_string(&marks_path)?;
-        let git_ids =
-            self.write_exact_commits(&repository, &commits, &marks, scratch_directory.path(), &mut warnings)?;
-        let resets = refs
-            .iter()
-            .map(|exported| format!("reset {}\nfrom {}\n\n", exported.ref_name, git_ids[&exported.id]));
-        repository.run(&["fast-import", "--quiet"], resets.collect::<String>().as_bytes())?;
+        let mut git_ids = plan.existing_git_ids;
+        warnings.extend(self.write_exact_commits(
+            &repository,
+            &commits,
+            &marks,
+            scratch_directory.path(),
+            &mut git_ids,
+        )?);
+        append_to_id_map(&repository, commits.iter().map(|commit| (commit.id, &*git_ids[&commit.id])))?;
+        update_refs(&repository, refs.iter().map(|exported| (&*exported.ref_name, &*git_ids[&exported.id])))?;
         Ok(ExportReport { commit_count: commits.len(), refs, warnings })
     }
 
-    /// Returns the git id of each of `commits`. `marks` has the ids that fast-import gave them.
+    /// A commit counts as present only if a ref reaches it, since git may have pruned the objects of any other.
+    fn plan_export(&self, repository: &GitRepository<'_>, refs: &[ExportedRef]) -> Result<ExportPlan> {
+        let exported_ids = read_id_map(repository)?;
+        let listing = repository.run(&["rev-list", "--all"], b"")?;
+        let reachable_ids: HashSet<&[u8]> = ByteSlice::lines(&listing[..]).collect();
+        ExportPlan::build(self.history, refs, |manifest| {
+            let original_id = manifest.header().extensions.get(ID_EXTENSION).map(Vec::as_slice);
+            let mut candidates =
+                exported_ids.get(&manifest.id()).map(String::as_bytes).into_iter().chain(original_id);
+            candidates
+                .find(|git_id| reachable_ids.contains(git_id))
+                .map(|git_id| git_id.to_str_lossy().into())
+        })
+    }
+
+    /// Adds the git id of each of `commits` to `git_ids`, and returns a warning for each that is not its original
+    /// one. `marks` has the ids that fast-import gave them.
     fn write_exact_commits(
         &self,
         repository: &GitRepository<'_>,
         commits: &[WrittenCommit],
         marks: &str,
         scratch_directory: &Path,
-        warnings: &mut Vec<Warning>,
-    ) -> Result<HashMap<Id, String>> {
+        git_ids: &mut HashMap<Id, String>,
+    ) -> Result<Vec<Warning>> {
         let ids_by_mark: HashMap<usize, &str> =
             (marks.lines().filter_map(|line| line.strip_prefix(':')?.split_once(' ')))
                 .filter_map(|(mark, git_id)| Some((mark.parse().ok()?, git_id)))
@@ -63,7 +88,7 @@ impl Bridge<'_> {
         let id_lines =
             commits.iter().map(|commit| format!("{}\n", ids_by_mark.get(&commit.mark).unwrap_or(&"")));
         let object_path = scratch_directory.join("commit");
-        let mut git_ids: HashMap<Id, String> = HashMap::new();
+        let mut warnings = Vec::new();
         let mut remaining_commits = commits.iter();
         let arguments = ["hash-object", "-w", "-t", "commit", "--literally", "--no-filters", "--stdin-paths"];
         repository.interact(&arguments, |mut input, mut output| {
@@ -110,6 +135,6 @@ impl Bridge<'_> {
                 },
             )
         })?;
-        Ok(git_ids)
+        Ok(warnings)
     }
 }

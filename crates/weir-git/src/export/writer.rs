@@ -2,17 +2,15 @@
 
 use std::collections::HashMap;
 use std::io::Write;
-use std::rc::Rc;
 
 use bstr::ByteSlice;
 use weir_format::{Id, Kind, Manifest, Reference};
 use weir_history::{get_git_mode, quote_path};
 
 use super::ExportedRef;
-use crate::commit::{
-    CommitText, ID_EXTENSION, Submodules, find_submodules, format_identity, list_git_parents,
-    parse_identity_time,
-};
+use super::plan::ExportPlan;
+use crate::commit::{CommitText, ID_EXTENSION, format_identity, parse_identity_time};
+use crate::submodules::SubmoduleCache;
 use crate::trees::TREES_EXTENSION;
 use crate::{Bridge, Result, Warning, WarningKind};
 
@@ -29,51 +27,38 @@ pub struct WrittenCommit {
 
 pub struct StreamWriter<'a> {
     bridge: &'a Bridge<'a>,
+    plan: &'a ExportPlan,
     output: &'a mut dyn Write,
     marks: HashMap<Reference, usize>,
-    submodules: HashMap<Id, Rc<Submodules>>,
+    submodules: SubmoduleCache,
 }
 
 impl<'a> StreamWriter<'a> {
-    pub fn new(bridge: &'a Bridge<'a>, output: &'a mut dyn Write) -> Self {
-        Self { bridge, output, marks: HashMap::new(), submodules: HashMap::new() }
+    pub fn new(bridge: &'a Bridge<'a>, plan: &'a ExportPlan, output: &'a mut dyn Write) -> Self {
+        Self { bridge, plan, output, marks: HashMap::new(), submodules: SubmoduleCache::default() }
     }
 
-    /// Writes the history of `refs`, and the refs themselves if `sets_refs`. Returns the commits, parents first.
-    pub fn write_stream(mut self, refs: &[ExportedRef], sets_refs: bool) -> Result<Vec<WrittenCommit>> {
-        // Missing history fails here, before any output.
-        let ordered_commits = self.order_commits(refs)?;
+    /// Writes the plan's new commits, and then sets `refs`. Returns the commits, parents first.
+    pub fn write_stream(mut self, refs: &[ExportedRef]) -> Result<Vec<WrittenCommit>> {
         writeln!(self.output, "feature done\nfeature date-format=raw-permissive")?;
         let mut commits = Vec::new();
-        for (id, parents) in ordered_commits {
-            commits.push(self.write_commit(&self.bridge.history.read_manifest(id)?, &parents)?);
+        for (id, parents) in &self.plan.new_commits {
+            commits.push(self.write_commit(&self.bridge.history.read_manifest(*id)?, parents)?);
             (self.bridge.report_progress)(commits.len() as u64)?;
         }
         writeln!(self.output, "reset {TEMPORARY_REF}\n")?;
-        for ExportedRef { ref_name, id } in refs.iter().filter(|_| sets_refs) {
-            writeln!(self.output, "reset {ref_name}\nfrom :{}\n", self.marks[&Reference::manifest(*id)])?;
+        for ExportedRef { ref_name, id } in refs {
+            writeln!(self.output, "reset {ref_name}\nfrom {}\n", self.format_commit_name(*id))?;
         }
         writeln!(self.output, "done")?;
         self.output.flush()?;
         Ok(commits)
     }
 
-    /// Returns each ancestor of `refs` with its parents in git, after those parents.
-    fn order_commits(&self, refs: &[ExportedRef]) -> Result<Vec<(Id, Vec<Id>)>> {
-        let (mut ordered, mut seen_ids) = (Vec::new(), std::collections::HashSet::new());
-        let mut stack: Vec<(Id, Option<Vec<Id>>)> =
-            refs.iter().rev().map(|exported| (exported.id, None)).collect();
-        while let Some((id, parents)) = stack.pop() {
-            if let Some(parents) = parents {
-                ordered.push((id, parents));
-            } else if seen_ids.insert(id) {
-                let parents =
-                    list_git_parents(self.bridge.history, self.bridge.history.read_manifest(id)?.header())?;
-                stack.push((id, Some(parents.clone())));
-                stack.extend(parents.into_iter().rev().map(|parent| (parent, None)));
-            }
-        }
-        Ok(ordered)
+    /// Returns the git id of a commit that the destination has, or the mark of one that has been written.
+    fn format_commit_name(&self, id: Id) -> String {
+        let git_id = self.plan.existing_git_ids.get(&id).cloned();
+        git_id.unwrap_or_else(|| format!(":{}", self.marks[&Reference::manifest(id)]))
     }
 
     fn write_commit(&mut self, manifest: &Manifest, parents: &[Id]) -> Result<WrittenCommit> {
@@ -105,13 +90,13 @@ impl<'a> StreamWriter<'a> {
         self.output.write_all(&[&text.message, &b"\n"[..]].concat())?;
         for (index, parent) in parents.iter().enumerate() {
             let command = if index == 0 { "from" } else { "merge" };
-            writeln!(self.output, "{command} :{}", self.marks[&Reference::manifest(*parent)])?;
+            writeln!(self.output, "{command} {}", self.format_commit_name(*parent))?;
         }
 
         // Deletions come first, because `D` also removes a directory that has taken a file's place.
-        let old_submodules =
-            parents.first().map(|parent| self.submodules[parent].clone()).unwrap_or_default();
-        let submodules = find_submodules(header).map_or(old_submodules.clone(), Rc::new);
+        let mut load_submodules = |&id| self.submodules.load(self.bridge.history, id);
+        let old_submodules = parents.first().map(&mut load_submodules).transpose()?.unwrap_or_default();
+        let submodules = load_submodules(&id)?;
         let deleted_files = changes.iter().filter(|change| change.new.is_none()).map(|change| &change.path);
         for path in deleted_files.chain(old_submodules.keys().filter(|path| !submodules.contains_key(*path)))
         {
@@ -132,7 +117,6 @@ impl<'a> StreamWriter<'a> {
             )?;
         }
         writeln!(self.output)?;
-        self.submodules.insert(id, submodules);
 
         let loss = (carried.headers != text.headers || header.extensions.contains_key(TREES_EXTENSION)).then(|| {
             let name = header.extensions.get(ID_EXTENSION).map_or(id.to_string(), |git_id| git_id.to_str_lossy().into());

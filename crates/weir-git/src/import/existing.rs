@@ -58,6 +58,14 @@ impl ExistingCommits {
         Ok(existing)
     }
 
+    /// Records that the commit `git_id` is a manifest with its `text`, if `exported_ids` says that one became it.
+    pub fn match_exported(&mut self, git_id: &str, text: &CommitText, exported_ids: &HashMap<Id, String>) {
+        let is_source = |id: &&Id| exported_ids.get(id).is_some_and(|exported_id| exported_id == git_id);
+        if let Some(&id) = self.find_by_text(text).iter().find(is_source) {
+            self.ids_by_git_id.entry(git_id.into()).or_insert(id);
+        }
+    }
+
     pub fn find_by_git_id(&self, git_id: &str) -> Option<Id> {
         self.ids_by_git_id.get(git_id.as_bytes()).copied()
     }

@@ -1,7 +1,6 @@
 //! Building the manifest of each parsed commit, or finding the one that it already is.
 
 use std::collections::BTreeSet;
-use std::rc::Rc;
 
 use weir_format::{Id, Manifest, ManifestHeader, escape_path};
 use weir_history::{HistoryError, Tree};
@@ -10,6 +9,7 @@ use super::draft::{Draft, Snapshot};
 use super::existing::ExistingCommits;
 use super::{Commit, ParsedStream, Revision};
 use crate::commit::{ID_EXTENSION, find_submodules, list_git_parents};
+use crate::submodules::SubmoduleCache;
 use crate::trees::TREES_EXTENSION;
 use crate::{Bridge, GitError, Result, Warning, WarningKind};
 
@@ -33,6 +33,7 @@ pub fn build_manifests(
         bridge,
         existing,
         snapshots: Vec::new(),
+        submodules: SubmoduleCache::default(),
         new_ids: BTreeSet::new(),
         built: BuiltManifests::default(),
         warnings: &mut stream.warnings,
@@ -54,6 +55,7 @@ struct Builder<'a> {
     bridge: &'a Bridge<'a>,
     existing: &'a ExistingCommits,
     snapshots: Vec<Snapshot>,
+    submodules: SubmoduleCache,
     new_ids: BTreeSet<Id>,
     built: BuiltManifests,
     warnings: &'a mut BTreeSet<Warning>,
@@ -118,16 +120,8 @@ impl Builder<'_> {
         Ok(())
     }
 
-    fn load_snapshot(&self, id: Id) -> Result<Snapshot> {
+    fn load_snapshot(&mut self, id: Id) -> Result<Snapshot> {
         let history = self.bridge.history;
-        let (mut ancestor, mut submodules) = (Some(id), None);
-        while let (Some(id), None) = (ancestor, &submodules) {
-            let manifest = history.read_manifest(id)?;
-            submodules = find_submodules(manifest.header());
-            if submodules.is_none() {
-                ancestor = list_git_parents(history, manifest.header())?.first().copied();
-            }
-        }
-        Ok(Snapshot { tree: history.load_tree(id)?, submodules: Rc::new(submodules.unwrap_or_default()) })
+        Ok(Snapshot { tree: history.load_tree(id)?, submodules: self.submodules.load(history, id)? })
     }
 }

@@ -131,7 +131,7 @@ impl Bridge<'_> {
                     tag,
                     format!("not kept; it names {target}"),
                 ));
-            } else if branches::find_branch_name(&ref_name).is_none() {
+            } else if branches::find_branch_name(&ref_name).is_none() && !ref_name.starts_with("refs/weir/") {
                 stream.warnings.insert(Warning::new(
                     WarningKind::Ref,
                     ref_name,

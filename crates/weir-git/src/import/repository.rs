@@ -10,6 +10,7 @@ use super::existing::ExistingCommits;
 use super::parser::{Parser, decode_ref_name};
 use super::{ImportOptions, ImportReport, ParsedStream, Revision};
 use crate::commit::{CommitText, get_tree_id};
+use crate::id_map::read_id_map;
 use crate::process::GitRepository;
 use crate::trees::IrregularTrees;
 use crate::{Bridge, GitError, Result, Warning, WarningKind};
@@ -35,7 +36,7 @@ struct GitRef {
 
 impl Bridge<'_> {
     /// Imports the branches of the git repository at `path`, and the commits that only its tags reach. The content
-    /// of commits that an earlier call imported is not read again.
+    /// of commits that were imported or exported before is not read again.
     pub fn import_repository(
         &self,
         path: &Path,
@@ -54,7 +55,9 @@ impl Bridge<'_> {
                 Ok(())
             },
         )?;
-        let existing = ExistingCommits::load_matching(self, objects.values().map(|(text, _)| text))?;
+        let mut existing = ExistingCommits::load_matching(self, objects.values().map(|(text, _)| text))?;
+        let exported_ids = read_id_map(&repository)?;
+        objects.iter().for_each(|(git_id, (text, _))| existing.match_exported(git_id, text, &exported_ids));
         let known_ids = objects.keys().filter(|git_id| existing.find_by_git_id(git_id).is_some());
         let (known_count, exclusion_lines) =
             (known_ids.clone().count(), join_lines(known_ids.map(|git_id| format!("^{git_id}"))));

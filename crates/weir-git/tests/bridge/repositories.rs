@@ -174,3 +174,53 @@ fn a_directory_that_is_no_repository_is_refused_even_inside_one() {
         assert!(matches!(result, Err(GitError::Process { .. })));
     }
 }
+
+#[test]
+fn a_later_export_writes_only_new_commits_and_gives_the_ids_of_a_full_one() {
+    let submodule = format!("M 160000 {:040} vendor/library\n", 1);
+    let (leaf, git) = (Leaf::new(), Git(tempfile::tempdir().unwrap()));
+    let mut tip = leaf.import_stream(format_commit("main", 1, &submodule)).unwrap().branches[0].id;
+    let export = |expected_count: usize| {
+        let report = leaf.get_bridge().export_repository(&[], git.0.path()).unwrap();
+        assert_eq!(report.commit_count, expected_count);
+        assert_eq!(git.list_branches(), leaf.export_stream().0.list_branches());
+        git.run(&["fsck", "--strict"], "");
+    };
+    export(1);
+    for round in 0..2 {
+        let side = commit_file(&leaf, "side", &[tip], &format!("side-{round}"));
+        tip = commit_file(&leaf, "main", &[tip, side], &format!("main-{round}"));
+        export(2);
+    }
+    export(0);
+    assert_eq!(leaf.import_repository(&git).imported_count, 0);
+
+    git.run(&["update-ref", "refs/heads/main", "main~1"], "");
+    git.run(&["gc", "--quiet", "--prune=now"], "");
+    export(1);
+    std::fs::write(git.0.path().join("weir-commits"), b"\xff torn\n").unwrap();
+    export(5);
+}
+
+#[test]
+fn a_checked_out_branch_moves_with_its_files_and_keeps_uncommitted_work() {
+    let (leaf, git) = (Leaf::new(), Git(tempfile::tempdir().unwrap()));
+    git.run(&["init", "--quiet", "--initial-branch=main"], "");
+    let export = || leaf.get_bridge().export_repository(&[], git.0.path());
+    let root = commit_file(&leaf, "main", &[], "first");
+    export().unwrap();
+    assert_eq!(git.run(&["status", "--porcelain"], ""), "");
+
+    commit_file(&leaf, "main", &[root], "second");
+    let (path, branches) = (git.0.path().join("second"), git.list_branches());
+    std::fs::write(&path, "uncommitted").unwrap();
+    assert!(export().unwrap_err().to_string().contains("second"));
+    assert_eq!(
+        (std::fs::read_to_string(&path).unwrap(), git.list_branches()),
+        ("uncommitted".into(), branches)
+    );
+    std::fs::remove_file(&path).unwrap();
+    export().unwrap();
+    assert_eq!(std::fs::read_to_string(&path).unwrap(), "second");
+    assert_eq!(git.run(&["status", "--porcelain"], ""), "");
+}

@@ -76,7 +76,7 @@ fn an_agents_commit_on_imported_history_fast_forwards_the_git_repository() {
     agent.run_json(&["checkout", "main"]);
     agent.write_file("new", "from weir\n");
     agent.commit_and_push("Add a file");
-    assert_eq!(agent.run_json(&["git", "export", path])["commit_count"], 101);
+    assert_eq!(agent.run_json(&["git", "export", path])["commit_count"], 1);
     assert_eq!(run_git(&directory, &["rev-parse", "main^"], b""), original_id);
     assert_eq!(run_git(&directory, &["show", "main:new"], b""), "from weir\n");
     assert_eq!(agent.run_json(&["git", "import", path])["imported_count"], 0);
