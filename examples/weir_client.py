@@ -114,7 +114,7 @@ class Client:
             entries.append({"path": path, "mode": "file", "id": blob["id"], "kind": blob["kind"]})
         manifest = {
             "parents": parents,
-            "baseline": parents[0] if parents else None,
+            "baseline": "auto",
             "branch": branch,
             "author": "python-example",
             "time": datetime.now(UTC).isoformat(timespec="seconds"),

@@ -66,6 +66,7 @@ paths:
                       - required: [acknowledged_by]
                         properties:
                           acknowledged_by: { $ref: "#/components/schemas/HubNames" }
+        "409": { $ref: "#/components/responses/Deferred" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/push:
@@ -105,6 +106,7 @@ paths:
                         - $ref: "#/components/schemas/DryRunManifest"
                         - $ref: "#/components/schemas/StoredManifest"
                   acknowledged_by: { $ref: "#/components/schemas/HubNames" }
+        "409": { $ref: "#/components/responses/Deferred" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/manifests/{id}:
@@ -512,8 +514,10 @@ components:
       properties:
         parents: { type: array, items: { $ref: "#/components/schemas/Id" }, uniqueItems: true, default: [] }
         baseline:
-          description: The manifest whose tree the entries change. Without one, the entries are the whole tree.
-          oneOf: [{ $ref: "#/components/schemas/Id" }, { type: "null" }]
+          description: >-
+            The manifest whose tree the entries change. Without one, the entries are the whole tree. With `auto` they change
+            the first parent's tree, every parent must be visible on this hub, and the hub chooses the stored baseline.
+          oneOf: [{ $ref: "#/components/schemas/Id" }, { const: auto }, { type: "null" }]
         branch: { type: string }
         closed: { type: boolean, default: false }
         author: { type: string }

@@ -40,6 +40,8 @@ pub async fn require_token(State(context): State<Context>, mut request: Request,
     let token = context.authenticate_token(&secret)?;
     let caller = Caller { name: token.name, secret, access: token.access };
     if !request.method().is_safe() {
+        // A hub that is catching up may lack a revocation, so it gives no final answer about a token.
+        context.check_caught_up()?;
         caller.check_write_access()?;
     }
     request.extensions_mut().insert(caller);

@@ -12,7 +12,7 @@ use weir_history::HistoryError;
 
 use super::archive::Archive;
 use super::context::Context;
-use super::request::{NoParameters, Parameters, PathId};
+use super::request::{NoParameters, Parameters, PathId, deserialize_flag};
 use super::response::{HttpResult, create_stream_response};
 
 const BINARY_CONTENT_TYPE: &str = "application/octet-stream";
@@ -44,7 +44,7 @@ pub struct TimelineParameters {
 #[serde(deny_unknown_fields)]
 pub struct LeavesParameters {
     branch: Option<String>,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "deserialize_flag")]
     open: bool,
     limit: Option<usize>,
     cursor: Option<String>,

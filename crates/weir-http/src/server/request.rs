@@ -9,6 +9,7 @@ use axum::http::request::Parts;
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer};
 use tokio::sync::OwnedSemaphorePermit;
 use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_format::{FormatError, Id, normalize_encoding};
@@ -33,8 +34,17 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Parameters<T> {
     }
 }
 
+/// Deserializes a boolean parameter as HTTP libraries write it: `true`, `True` or `1`.
+pub fn deserialize_flag<'de, D: Deserializer<'de>>(deserializer: D) -> Result<bool, D::Error> {
+    match String::deserialize(deserializer)?.to_ascii_lowercase().as_str() {
+        "true" | "1" => Ok(true),
+        "false" | "0" => Ok(false),
+        text => Err(serde::de::Error::custom(format!("expected true or false, and found {text:?}"))),
+    }
+}
+
 /// The parameters of a route that takes none.
-#[derive(serde::Deserialize)]
+#[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NoParameters {}
 

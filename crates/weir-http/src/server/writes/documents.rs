@@ -7,7 +7,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use jiff::Timestamp;
 use serde::Deserialize;
-use weir_api::ApiResult;
+use weir_api::{ApiResult, LocalQueries};
 use weir_format::{
     Artifact, Entry, FileState, FormatError, Id, Kind, Manifest, ManifestHeader, Mode, Record, Reference,
     unescape_path, validate_symlink_target,
@@ -42,7 +42,7 @@ pub struct BlobDocument {
 pub struct ManifestDocument {
     #[serde(default)]
     parents: Vec<Id>,
-    baseline: Option<Id>,
+    baseline: Option<Baseline>,
     branch: String,
     #[serde(default)]
     closed: bool,
@@ -50,6 +50,22 @@ pub struct ManifestDocument {
     time: Timestamp,
     message: String,
     entries: Vec<EntryDocument>,
+}
+
+#[derive(Deserialize)]
+#[serde(try_from = "String")]
+enum Baseline {
+    Manifest(Id),
+    /// The entries change the first parent's tree. The hub chooses a baseline that keeps the chain short.
+    Auto,
+}
+
+impl TryFrom<String> for Baseline {
+    type Error = FormatError;
+
+    fn try_from(text: String) -> Result<Self, FormatError> {
+        if text == "auto" { Ok(Self::Auto) } else { text.parse().map(Self::Manifest) }
+    }
 }
 
 #[derive(Deserialize)]
@@ -93,31 +109,35 @@ pub struct EncodedPush {
 
 impl EncodedPush {
     /// Validates and encodes a whole push. The error names the element.
-    pub fn from_document(document: PushDocument) -> ApiResult<Self> {
+    pub fn from_document(document: PushDocument, queries: &LocalQueries) -> ApiResult<Self> {
         let mut push = Self::default();
         for (index, blob) in document.blobs.iter().enumerate() {
             push.add_blob(blob).map_err(|error| error.with_context(format!("blobs[{index}]")))?;
         }
         for (index, manifest) in document.manifests.into_iter().enumerate() {
-            push.add_manifest(manifest).map_err(|error| error.with_context(format!("manifests[{index}]")))?;
+            push.add_manifest(manifest, queries)
+                .map_err(|error| error.with_context(format!("manifests[{index}]")))?;
         }
         Ok(push)
     }
 
     /// Validates and encodes a manifest, with the content in its entries.
-    pub fn add_manifest(&mut self, document: ManifestDocument) -> ApiResult<()> {
+    pub fn from_manifest(document: ManifestDocument, queries: &LocalQueries) -> ApiResult<Self> {
+        let mut push = Self::default();
+        push.add_manifest(document, queries).map(|()| push)
+    }
+
+    fn add_manifest(&mut self, document: ManifestDocument, queries: &LocalQueries) -> ApiResult<()> {
         let ManifestDocument { parents, baseline, branch, closed, author, time, message, entries } = document;
         let time_microseconds = time.as_microsecond();
-        let extensions = Default::default();
         let header = ManifestHeader {
             parents,
-            baseline,
             closed,
             branch,
             author,
             time_microseconds,
             message,
-            extensions,
+            ..Default::default()
         };
         let mut files = Vec::with_capacity(entries.len());
         for (index, entry) in entries.iter().enumerate() {
@@ -125,8 +145,23 @@ impl EncodedPush {
                 self.add_entry(entry).map_err(|error| error.with_context(format!("entries[{index}]")))?;
             files.push((unescape_path(&entry.path), file));
         }
-        let manifest =
-            Manifest::build(&header, files.iter().map(|(path, file)| Entry { path, file: *file }))?;
+        let entries = files.iter().map(|(path, file)| Entry { path, file: *file });
+        let manifest = match baseline {
+            None => Manifest::build(&header, entries)?,
+            Some(Baseline::Manifest(id)) => {
+                Manifest::build(&ManifestHeader { baseline: Some(id), ..header }, entries)?
+            }
+            Some(Baseline::Auto) => {
+                for &parent in &header.parents {
+                    let result = queries.require_visible(parent);
+                    result.map_err(|error| {
+                        error.with_context("`\"baseline\": \"auto\"` needs visible parents")
+                    })?;
+                }
+                let first_parent = header.parents.first().copied();
+                queries.history().build_manifest(header, first_parent, entries)?
+            }
+        };
         self.manifest_records.push(Record::from_artifact(&Artifact::Manifest(manifest.clone())));
         self.manifests.push(manifest);
         Ok(())
@@ -185,7 +220,8 @@ fn decode_content<'a>(text: &'a Option<String>, base64: &Option<String>) -> ApiR
     match (text, base64) {
         (None, None) => Ok(None),
         (Some(text), None) => Ok(Some(text.as_bytes().into())),
-        (None, Some(base64)) => match STANDARD.decode(base64) {
+        // The `base64` command and MIME encoders break their output into lines.
+        (None, Some(base64)) => match STANDARD.decode(base64.replace(['\r', '\n'], "")) {
             Ok(content) => Ok(Some(content.into())),
             Err(error) => Err(create_input_error(format!("invalid `base64`: {error}"))),
         },

@@ -1,7 +1,6 @@
 //! Tokens, and what a hub answers when it is not serving.
 
 use std::fs;
-use std::process::Stdio;
 
 use serde_json::json;
 
@@ -60,12 +59,10 @@ fn a_hub_that_lost_its_disk_answers_only_status_until_it_has_caught_up() {
     let cluster = Cluster::start(2);
     let api = Api::connect(&cluster, "hub-1");
     let id = api.push_manifest(&build_manifest(&[], "Acknowledged", json!([])));
-    let config = cluster.run_cluster_command(&["status"]).expect_json()["hubs"][0]["config"].take();
     cluster.stop();
     fs::remove_dir_all(cluster.get_hub("hub-1").data_directory).unwrap();
 
-    let mut command = build_command(["hub", "--config", config.as_str().unwrap()]);
-    let _hub = ChildGuard(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    let _hub = cluster.spawn_hub("hub-1");
     let api = Api::connect(&cluster, "hub-1");
     wait_until("the hub listens", || api.start_request("GET", "/healthz", &[], ()).is_ok());
     let manifest_target = format!("/v1/manifests/{id}");
@@ -83,11 +80,15 @@ fn a_hub_that_lost_its_disk_answers_only_status_until_it_has_caught_up() {
     api.get(&manifest_target).expect_json();
 }
 
-/// Kills a process when dropped.
-struct ChildGuard(std::process::Child);
-
-impl Drop for ChildGuard {
-    fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
-    }
+#[test]
+fn a_recovering_hub_gives_no_final_answer_about_a_read_only_token() {
+    let cluster = Cluster::start(2);
+    cluster.stop();
+    fs::remove_dir_all(cluster.get_hub("hub-1").data_directory).unwrap();
+    let config_path = cluster.get_hub_config("hub-1");
+    fs::write(&config_path, fs::read_to_string(&config_path).unwrap().replace("\"write\"", "\"read\""))
+        .unwrap();
+    let _hub = cluster.spawn_hub("hub-1");
+    cluster.wait_for_state("hub-1", weir_sync::NodeState::Recovering);
+    Api::connect(&cluster, "hub-1").send("POST", "/v1/blobs", b"").expect_error(503, "recovering");
 }

@@ -12,7 +12,7 @@ use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::json;
 use ureq::SendBody;
-use weir_format::limits::MAX_BLOB_BYTES;
+use weir_format::limits::{MAX_BASELINE_CHAIN_LENGTH, MAX_BLOB_BYTES};
 
 use super::client::Reply;
 use super::{Api, build_manifest, hash_blob};
@@ -280,4 +280,51 @@ fn overwrite_stored_bytes(data_directory: &Path, pattern: &[u8]) {
         .expect("the log holds the pattern");
     let file = fs::OpenOptions::new().write(true).open(path).unwrap();
     file.write_all_at(&vec![0; pattern.len()], offset as u64).unwrap();
+}
+
+#[test]
+fn automatic_baselines_keep_the_chain_short_and_give_one_id_on_every_hub() {
+    let cluster = Cluster::start(2);
+    let [api, other_api] = ["hub-1", "hub-2"].map(|name| Api::connect(&cluster, name));
+    let build_child = |parents: &[&str], path: &str| {
+        let mut manifest =
+            build_manifest(parents, path, json!([{"path": path, "mode": "file", "text": path}]));
+        manifest["baseline"] = json!("auto");
+        manifest
+    };
+    let commit_count = 2 * MAX_BASELINE_CHAIN_LENGTH;
+    let mut tip_id = api.push_manifest(&build_child(&[], "0"));
+    for index in 1..commit_count {
+        let manifest = build_child(&[&tip_id], &index.to_string());
+        tip_id = api.push_manifest(&manifest);
+        assert_eq!(other_api.push_manifest(&manifest), tip_id);
+    }
+    let files = api.list_records(&format!("/v1/manifests/{tip_id}/files?limit=1000"), "files");
+    assert_eq!(files.as_array().unwrap().len(), commit_count);
+    let find_baseline = |id: &String| {
+        api.get(&format!("/v1/manifests/{id}")).expect_json()["baseline"].as_str().map(str::to_owned)
+    };
+    assert!(std::iter::successors(Some(tip_id), find_baseline).count() <= MAX_BASELINE_CHAIN_LENGTH);
+
+    let deferred =
+        build_manifest(&[], "Deferred", json!([{"path": "a", "mode": "file", "id": hash_blob("absent")}]));
+    let post_child = |parent: &str| api.post_json("/v1/manifests", &build_child(&[parent], "child"));
+    post_child(&api.push_manifest(&deferred)).expect_error(409, "not_visible");
+    post_child(&hash_blob("unknown").to_string()).expect_error(404, "unknown_id");
+}
+
+#[test]
+fn flags_and_base64_are_accepted_as_common_tools_write_them() {
+    let cluster = Cluster::start(2);
+    let api = Api::connect(&cluster, "hub-1");
+    for flag in ["True", "1"] {
+        let push = json!({"blobs": [{"base64": "YWJj\r\nZA==\n"}]});
+        let result = api.post_json(&format!("/v1/push?dry_run={flag}"), &push).expect_json();
+        assert_eq!(
+            (&result["blobs"][0]["id"], result.get("acknowledged_by")),
+            (&json!(hash_blob("abcd")), None)
+        );
+        api.get(&format!("/v1/leaves?open={flag}")).expect_json();
+    }
+    api.post_json("/v1/push?dry_run=maybe", &json!({})).expect_error(400, "invalid_input");
 }

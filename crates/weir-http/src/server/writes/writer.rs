@@ -1,0 +1,122 @@
+//! Sending a request's records to the hub, and waiting for two hubs to confirm them.
+
+use std::collections::BTreeSet;
+
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use serde::Serialize;
+use weir_api::{ApiResult, LocalQueries, MissingRecord};
+use weir_format::{Id, Record};
+
+use super::PIPELINE_DEPTH;
+use super::documents::EncodedPush;
+use crate::server::access::Caller;
+use crate::server::context::Context;
+
+/// The records of a request go to the hub in groups of about this size.
+const GROUP_BYTES: usize = 4 << 20;
+
+/// The hubs that confirmed a request. Each artifact is on at least two of them.
+pub type HubNames = BTreeSet<String>;
+
+#[derive(Serialize)]
+pub struct ManifestResult {
+    id: Id,
+    state: &'static str,
+    /// `None` if the reports of earlier manifests have filled the response.
+    missing: Option<Vec<MissingRecord>>,
+}
+
+impl ManifestResult {
+    fn create_visible(id: Id) -> Self {
+        Self { id, state: "visible", missing: Some(Vec::new()) }
+    }
+
+    fn is_visible(&self) -> bool {
+        self.missing.as_ref().is_some_and(Vec::is_empty)
+    }
+}
+
+/// Stores records on behalf of a request's caller.
+#[derive(Clone)]
+pub struct Writer {
+    pub context: Context,
+    sender_name: String,
+}
+
+impl FromRequestParts<Context> for Writer {
+    type Rejection = std::convert::Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, context: &Context) -> Result<Self, Self::Rejection> {
+        let caller: &Caller = parts.extensions.get().expect("the route requires a token");
+        Ok(Self { context: context.clone(), sender_name: caller.name.clone() })
+    }
+}
+
+impl Writer {
+    /// Stores a push on two hubs, and returns the state of each manifest.
+    pub async fn store_push(&self, push: EncodedPush) -> ApiResult<(Vec<ManifestResult>, HubNames)> {
+        let check_push = |queries: &LocalQueries| {
+            let records = push.content_records.iter().chain(&push.manifest_records);
+            let is_one_group = records.map(count_group_bytes).sum::<usize>() <= GROUP_BYTES;
+            Ok((is_one_group && push.is_complete(queries.store()), push))
+        };
+        let (is_complete_group, push) = self.context.run_blocking(check_push).await?;
+        let EncodedPush { content_records: mut records, manifest_records, .. } = push;
+        records.extend(manifest_records.iter().cloned());
+        let mut hub_names = self.push_records(records, is_complete_group).await?;
+        let ids: Vec<Id> = manifest_records.iter().map(|record| record.id).collect();
+        if is_complete_group {
+            return Ok((ids.into_iter().map(ManifestResult::create_visible).collect(), hub_names));
+        }
+
+        let results = self.context.run_blocking(move |queries| describe_manifests(queries, &ids)).await?;
+        // This hub may hold the only copy of a blob from an unacknowledged push. `visible` must survive its loss, so a
+        // second hub confirms that it shows the manifest too.
+        let visible = manifest_records.into_iter().zip(&results).filter(|(_, result)| result.is_visible());
+        hub_names.extend(self.push_records(visible.map(|(record, _)| record).collect(), true).await?);
+        Ok((results, hub_names))
+    }
+
+    /// Returns once two hubs hold each of `records`, and with `require_visible` show its manifests.
+    pub async fn push_records(&self, records: Vec<Record>, require_visible: bool) -> ApiResult<HubNames> {
+        let mut groups: Vec<Vec<Record>> = Vec::new();
+        let mut group_bytes = 0;
+        for record in records {
+            let record_bytes = count_group_bytes(&record);
+            group_bytes += record_bytes;
+            match groups.last_mut() {
+                Some(group) if group_bytes <= GROUP_BYTES => group.push(record),
+                _ => {
+                    group_bytes = record_bytes;
+                    groups.push(vec![record]);
+                }
+            }
+        }
+        stream::iter(groups)
+            .map(|group| self.context.push_records(group, require_visible, &self.sender_name))
+            .buffered(PIPELINE_DEPTH)
+            .try_concat()
+            .await
+            .map(HubNames::from_iter)
+    }
+}
+
+/// Describes stored manifests. One that lacks nothing counts as visible, although it may still be being linked.
+fn describe_manifests(queries: &LocalQueries, ids: &[Id]) -> ApiResult<Vec<ManifestResult>> {
+    let mut reports = queries.find_deferred(ids)?.into_iter();
+    let describe_manifest = |&id: &Id| {
+        let missing = match reports.next() {
+            Some(Some(deferred)) if !deferred.missing.is_empty() => Some(deferred.missing),
+            None if !queries.store().is_visible(id)? => None,
+            _ => return Ok(ManifestResult::create_visible(id)),
+        };
+        Ok(ManifestResult { id, state: "deferred", missing })
+    };
+    ids.iter().map(describe_manifest).collect()
+}
+
+fn count_group_bytes(record: &Record) -> usize {
+    record.get_encoded_length().max(record.content_length as usize)
+}
