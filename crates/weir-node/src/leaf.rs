@@ -15,7 +15,7 @@ use tokio::sync::Semaphore;
 use weir_format::limits::MAX_NAME_BYTES;
 use weir_format::{Id, Record};
 use weir_store::{Store, StoreError, StoreOptions};
-use weir_sync::{Leaf, Request, Response, Scope, SharedState, Status, Tuning};
+use weir_sync::{Leaf, Request, Response, Scope, SharedState, Status, Tuning, load_membership};
 
 use crate::config::ClientConfig;
 use crate::descriptors::{ACCEPT_RETRY_DELAY, get_client_connection_limit};
@@ -82,7 +82,9 @@ impl LeafHandle {
         }
         let (writer, _) =
             open_store(&directory.join(LEAF_STORE_DIRECTORY), &config.repository, StoreOptions::for_leaf())?;
-        let machine = Leaf::new(Duration::ZERO, build_options(directory, &config, connectivity), writer)?;
+        let options = build_options(directory, &config, connectivity);
+        config.hubs = load_membership(writer.store(), &config.hubs).list_hubs();
+        let machine = Leaf::new(Duration::ZERO, options, writer)?;
         let dialer = Dialer {
             tls_config: build_client_config(&config.ca_certificate, WIRE_PROTOCOL, None)?,
             relay_socket: config.relay.as_deref().map(get_relay_socket),

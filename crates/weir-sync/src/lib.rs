@@ -24,7 +24,7 @@ pub use error::{ErrorCode, SyncError};
 pub use hub::Hub;
 pub use inbound::Inbound;
 pub use job::{Job, JobOutput};
-pub use leaf::Leaf;
+pub use leaf::{Leaf, load_membership};
 pub use options::{HubOptions, LeafOptions, Scope, Tuning};
 pub use status::{Counters, FetchAttempts, PeerStatus, SharedState, Status};
 pub use wire::{

@@ -9,6 +9,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use weir_format::Lane;
+use weir_store::Store;
 
 use super::Leaf;
 use crate::replica::{Replica, compute_backoff};
@@ -54,16 +55,19 @@ struct Link {
     start_time: Time,
 }
 
+/// Returns the `configured` hubs with the changes that the leaf of `store` has learned since.
+pub fn load_membership(store: &Store, configured: &[HubAddress]) -> Membership {
+    let mut membership = Membership::new(configured, &[]);
+    if let Some(Ok(Message::HubChanges(changes))) = store.get_note(NOTE_KEY).map(Message::decode_frame) {
+        changes.into_iter().for_each(|change| membership.apply_change(change));
+    }
+    membership
+}
+
 impl HubLinks {
     pub fn new(replica: &mut Replica, options: &LeafOptions) -> Self {
-        let mut membership = Membership::new(&options.hubs, &[]);
-        if let Some(Ok(Message::HubChanges(changes))) =
-            replica.store.get_note(NOTE_KEY).map(Message::decode_frame)
-        {
-            changes.into_iter().for_each(|change| membership.apply_change(change));
-        }
         let mut links = Self {
-            membership,
+            membership: load_membership(&replica.store, &options.hubs),
             is_offline: options.hubs.is_empty(),
             preferred_hub: options.preferred_hub.clone(),
             order: Vec::new(),

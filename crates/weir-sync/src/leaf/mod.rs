@@ -11,6 +11,7 @@ use std::time::Duration;
 use weir_format::VersionVector;
 use weir_store::{Store, StoreError, StoreWriter};
 
+pub use self::failover::load_membership;
 use crate::job::Output;
 use crate::replica::{Event, Replica, Role};
 use crate::{

@@ -16,7 +16,7 @@ use weir_node::{
     NodeError, ScopeConfig, lock_directory, write_private_file,
 };
 use weir_store::disk::FileDisk;
-use weir_sync::{NodeState, Request};
+use weir_sync::{HubAddress, NodeState, Request};
 
 use super::hub::HubArguments;
 use super::status::{PROBE_TIMEOUT, map_hubs};
@@ -62,25 +62,37 @@ pub(super) fn run_backup_command(command: BackupCommand, context: &Context) -> A
     }
 }
 
-/// An acknowledged push is on two hubs, which need not include any given one, so this pulls from each.
+/// An acknowledged push is on two hubs, which need not include any given one, so this pulls from each, including
+/// those that have joined since `config` was written.
 fn create_backup(mut config: ClientConfig, directory: &Path, context: &Context) -> ApiResult<()> {
     config.token = context.environment.token.clone().unwrap_or(config.token);
-    let hub_names = find_serving_hubs(&config)?;
+    let mut hub_names = find_serving_hubs(&config, &config.hubs)?;
+    let mut asked_hubs = config.hubs.clone();
     let _lock = lock_directory(directory, context.get_timeout())?;
     if directory.join(LEAF_CONFIG_FILE).exists() {
         check_repository(directory, &config.repository)?;
     } else {
         check_empty(directory)?;
     }
-    let token = std::mem::take(&mut config.token);
     config = ClientConfig { relay: None, scope: ScopeConfig::default(), ..config };
-    let mut store_status = Default::default();
-    for name in &hub_names {
-        config.preferred_hub = Some(name.clone());
-        LeafHandle::create(directory, &config)?;
-        let leaf = LeafHandle::open(directory, Connectivity::Client, Some(&token))?;
+    let (mut store_status, mut pulled_count) = (Default::default(), 0);
+    while let Some(name) = hub_names.get(pulled_count) {
+        let (preferred_hub, hubs) = (Some(name.clone()), asked_hubs.clone());
+        LeafHandle::create(
+            directory,
+            &ClientConfig { token: String::new(), preferred_hub, hubs, ..config.clone() },
+        )?;
+        let leaf = LeafHandle::open(directory, Connectivity::Client, Some(&config.token))?;
         pull_while_progressing(&leaf, context)?;
         store_status = leaf.store().get_status();
+        pulled_count += 1;
+
+        let mut new_hubs = leaf.get_config().hubs;
+        new_hubs.retain(|hub| asked_hubs.iter().all(|asked| asked.name != hub.name));
+        hub_names.extend(find_serving_hubs(&config, &new_hubs).unwrap_or_default());
+        // A new hub may have the address of a removed one.
+        asked_hubs.retain(|asked| new_hubs.iter().all(|hub| hub.address != asked.address));
+        asked_hubs.extend(new_hubs);
     }
     let mut document = json!(VisibleSummary::from(&store_status));
     document["log_bytes"] = json!(store_status.log_bytes);
@@ -93,9 +105,10 @@ fn create_backup(mut config: ClientConfig, directory: &Path, context: &Context) 
     })
 }
 
-fn find_serving_hubs(config: &ClientConfig) -> ApiResult<Vec<String>> {
+/// Fails if none of `hubs` serves.
+fn find_serving_hubs(config: &ClientConfig, hubs: &[HubAddress]) -> ApiResult<Vec<String>> {
     let results =
-        map_hubs(&config.hubs, |hub| HubClient::connect(config, &hub.name, PROBE_TIMEOUT)?.get_status());
+        map_hubs(hubs, |hub| HubClient::connect_to_address(config, hub.clone(), PROBE_TIMEOUT)?.get_status());
     let serving = results.iter().flatten().filter(|status| status.node.state == NodeState::Serving);
     let names: Vec<_> = serving.map(|status| status.node.name.clone()).collect();
     if names.is_empty() {

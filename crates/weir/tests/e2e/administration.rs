@@ -312,3 +312,26 @@ fn damaged_or_foreign_backup_is_not_restored() {
     run_in(root, &arguments).expect_error(1, "verification_failed");
     assert_eq!(fs::read_dir(root.join("restored")).unwrap().count(), 0);
 }
+
+#[test]
+fn backup_pulls_from_hubs_that_its_configuration_does_not_list() {
+    let cluster = Cluster::start(2);
+    let root = cluster.get_root();
+    fs::copy(cluster.get_client_config(), root.join("old.toml")).unwrap();
+    cluster.run_cluster_command(&["add-hub", "hub-3"]).expect_success();
+    for _ in 0..2 {
+        let result = run_in(root, &["backup", "create", "old.toml", "backup"]).expect_json();
+        assert_eq!(result["hubs"], serde_json::json!(HUBS));
+    }
+}
+
+#[test]
+fn reopened_leaf_can_query_a_hub_that_joined_after_its_clone() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    cluster.run_cluster_command(&["add-hub", "hub-3"]).expect_success();
+    let query_new_hub = || agent.try_json(&["status", "--hub", "hub-3"]);
+    wait_until("the leaf knows the new hub", || query_new_hub().exit_status == Some(0));
+    agent.run_json(&["daemon", "stop"]);
+    query_new_hub().expect_success();
+}
