@@ -9,6 +9,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{Args, Parser, Subcommand};
+use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_format::Id;
 
 use crate::admin::AdminCommand;
@@ -110,6 +111,8 @@ pub enum LeafCommand {
     Close(CloseArguments),
     /// Show the timeline
     Log(LogArguments),
+    /// Print a revision's whole message and its changes
+    Show(ShowArguments),
     /// List the heads
     Leaves(LeavesArguments),
     /// List a revision's files
@@ -196,11 +199,33 @@ pub enum DaemonCommand {
     Run,
 }
 
+// The message of a new commit.
+#[derive(Debug, Args)]
+pub struct MessageOption {
+    /// The commit message, or with several -m its paragraphs; merges and reverts have a default
+    #[arg(id = "message", short, long, value_name = "MESSAGE", allow_hyphen_values = true)]
+    paragraphs: Vec<String>,
+}
+
+impl MessageOption {
+    /// Returns the message, if one was given. A blank one is usually an unset variable, and could never be amended.
+    pub fn join_paragraphs(&self) -> ApiResult<Option<String>> {
+        let paragraphs = self.paragraphs.iter().map(String::as_str).filter(|text| !text.trim().is_empty());
+        match paragraphs.collect::<Vec<_>>().join("\n\n") {
+            _ if self.paragraphs.is_empty() => Ok(None),
+            message if message.is_empty() => {
+                Err(ApiError::new(ErrorCode::Usage, "the message of -m is blank")
+                    .with_hint("describe the change with `-m MESSAGE`"))
+            }
+            message => Ok(Some(message)),
+        }
+    }
+}
+
 #[derive(Debug, Args)]
 pub struct CommitArguments {
-    /// The commit message; optional only when concluding a merge
-    #[arg(short, long, allow_hyphen_values = true)]
-    pub message: Option<String>,
+    #[command(flatten)]
+    pub message: MessageOption,
     /// Commit on this branch, and stay on it
     #[arg(long, value_name = "NAME")]
     pub branch: Option<String>,
@@ -236,11 +261,10 @@ pub struct MergeArguments {
     /// Merge every open head of the current branch
     #[arg(long)]
     pub all_heads: bool,
-    /// The commit message; without one, equal merges have equal ids
-    #[arg(short, long, allow_hyphen_values = true, conflicts_with = "no_commit")]
-    pub message: Option<String>,
+    #[command(flatten)]
+    pub message: MessageOption,
     /// Leave the result in the working tree for `commit`
-    #[arg(long)]
+    #[arg(long, conflicts_with = "message")]
     pub no_commit: bool,
     /// Wait until two hubs have acknowledged the merge
     #[arg(long, conflicts_with = "no_commit")]
@@ -255,9 +279,8 @@ pub struct LandArguments {
     /// The branch to land on
     #[arg(long = "into", value_name = "BRANCH", default_value = "main")]
     pub target_branch: String,
-    /// The commit message; without one, equal merges have equal ids
-    #[arg(short, long, allow_hyphen_values = true)]
-    pub message: Option<String>,
+    #[command(flatten)]
+    pub message: MessageOption,
 }
 
 #[derive(Debug, Args)]
@@ -265,9 +288,8 @@ pub struct RevertArguments {
     /// The revision whose changes to undo; for a merge, what it took from other branches
     #[arg(value_name = "REV")]
     pub revision: String,
-    /// The commit message
-    #[arg(short, long, allow_hyphen_values = true)]
-    pub message: Option<String>,
+    #[command(flatten)]
+    pub message: MessageOption,
 }
 
 #[derive(Debug, Args)]
@@ -363,6 +385,25 @@ pub struct DiffArguments {
     /// The new side [default: the working tree]
     #[arg(value_name = "REV")]
     pub new_revision: Option<String>,
+    #[command(flatten)]
+    pub options: DiffOptions,
+}
+
+#[derive(Debug, Args)]
+pub struct ShowArguments {
+    /// An id, a unique id prefix or a branch [default: the checked-out revision]
+    #[arg(value_name = "REV")]
+    pub revision: Option<String>,
+    #[command(flatten)]
+    pub options: DiffOptions,
+}
+
+// Selects what is printed of a difference.
+#[derive(Debug, Args)]
+pub struct DiffOptions {
+    /// List the changed files instead of printing a patch
+    #[arg(long)]
+    pub name_only: bool,
     /// Compare only these files or directories
     #[arg(value_name = "PATH", last = true)]
     pub paths: Vec<PathBuf>,

@@ -13,6 +13,7 @@ use weir_format::Id;
 
 use crate::arguments::GlobalOptions;
 use crate::output::{ErrorFormat, PathContext, report_error};
+use crate::terminal::escape_stream;
 
 /// The bound on a wait if `--timeout` is absent.
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -40,7 +41,8 @@ pub struct ProcessConsole;
 impl Console for ProcessConsole {
     fn write_stdout(&self, bytes: &[u8]) -> io::Result<()> {
         let mut stdout = io::stdout().lock();
-        match stdout.write_all(bytes).and_then(|()| stdout.flush()) {
+        let escaped = stdout.is_terminal().then(|| escape_stream(bytes));
+        match stdout.write_all(escaped.as_deref().unwrap_or(bytes)).and_then(|()| stdout.flush()) {
             // The reader has all that it needs, as in `weir log | head`. End quietly, as SIGPIPE would.
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {
                 std::process::exit(SIGPIPE_EXIT_STATUS)
@@ -79,16 +81,24 @@ impl Environment {
             ApiError::new(ErrorCode::NotFound, format!("cannot enter directory {directory:?}: {error}"))
                 .with_hint("change to an existing directory, or pass one to `-C`")
         })?;
-        let read_variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
+        let author = read_variable("WEIR_AUTHOR")?.or_else(|| read_variable("USER").ok()?);
         Ok(Environment {
             working_directory,
-            author: read_variable("WEIR_AUTHOR")
-                .or_else(|| read_variable("USER"))
-                .unwrap_or_else(|| "unknown".to_owned()),
-            token: read_variable("WEIR_TOKEN"),
+            author: author.unwrap_or_else(|| "unknown".to_owned()),
+            token: read_variable("WEIR_TOKEN")?,
             stderr_is_terminal: io::stderr().is_terminal(),
         })
     }
+}
+
+/// Returns the variable `name` unless it is blank, without the byte order mark and line ending of a file that it
+/// was read from.
+fn read_variable(name: &str) -> ApiResult<Option<String>> {
+    let value = std::env::var_os(name).unwrap_or_default().into_string().map_err(|_| {
+        ApiError::new(ErrorCode::Usage, format!("{name} is not valid UTF-8"))
+            .with_hint("if it was read from a file, save that file as UTF-8")
+    })?;
+    Ok(Some(value.trim_start_matches('\u{feff}').trim().to_owned()).filter(|value| !value.is_empty()))
 }
 
 /// One invocation of the command line.

@@ -1,4 +1,4 @@
-//! Conventions for errors and for text shown on a terminal.
+//! Conventions for errors and for the fields of results.
 
 use std::borrow::Cow;
 use std::ffi::OsString;
@@ -6,10 +6,12 @@ use std::io;
 use std::path::Path;
 use std::time::Duration;
 
-use serde_json::json;
+use serde::Serialize;
+use serde_json::{Map, Value, json};
 use weir_api::{ApiError, ApiResult, ErrorCode};
 
 use crate::context::Console;
+use crate::terminal::escape_text;
 
 /// How an error is printed.
 #[derive(Clone, Copy, PartialEq)]
@@ -44,7 +46,7 @@ pub fn report_error(error: &ApiError, format: ErrorFormat, console: &dyn Console
 
 /// A conflicted merge is both a result and a failure, so its `id` and `conflicts` also appear at the top
 /// level, where a clean merge has them.
-fn build_error_document(error: &ApiError) -> serde_json::Value {
+fn build_error_document(error: &ApiError) -> Value {
     match error.details.get("conflicts") {
         Some(conflicts) if error.code == ErrorCode::MergeConflict => {
             json!({ "id": null, "conflicts": conflicts, "error": error })
@@ -74,20 +76,14 @@ impl<T> PathContext<T> for io::Result<T> {
     }
 }
 
-/// Escapes control characters, so that another user's text cannot drive the terminal or forge a line.
-pub fn escape_text(text: &str) -> Cow<'_, str> {
-    if !text.chars().any(char::is_control) {
-        return Cow::Borrowed(text);
-    }
-    let mut escaped = String::with_capacity(text.len());
-    for character in text.chars() {
-        if character.is_control() {
-            escaped.extend(character.escape_default());
-        } else {
-            escaped.push(character);
-        }
-    }
-    Cow::Owned(escaped)
+/// Returns the fields of `record`, which must serialize as a JSON object.
+pub fn to_json_object(record: &impl Serialize) -> Map<String, Value> {
+    serde_json::from_value(json!(record)).expect("the record is a JSON object")
+}
+
+/// Returns the name that the unit variant `value` has in JSON.
+pub fn format_variant(value: impl Serialize) -> String {
+    json!(value).as_str().unwrap_or_default().to_owned()
 }
 
 /// Returns the JSON form of a directory's path, which loses no byte.
@@ -104,14 +100,4 @@ pub fn to_microseconds(duration: Duration) -> u64 {
 pub fn format_count(count: impl TryInto<u64>, noun: &str) -> String {
     let count = count.try_into().unwrap_or(u64::MAX);
     format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn escape_text_neutralizes_terminal_sequences_and_keeps_other_text() {
-        assert_eq!(escape_text("é\u{1b}[2J\nx"), "é\\u{1b}[2J\\nx");
-    }
 }

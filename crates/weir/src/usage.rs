@@ -42,14 +42,28 @@ fn find_git_hint(git_word: &str) -> Option<&'static str> {
         "fetch" => "run `weir pull`, which leaves the working tree alone",
         "rebase" | "cherry-pick" => "history is never rewritten: run `weir merge REV`",
         "reset" => "`weir restore PATH` discards uncommitted changes, and `weir revert REV` undoes a commit",
-        "show" => "run `weir log REV --limit 1`, `weir diff REV REV` or `weir cat REV PATH`",
+        "blame" => "`weir log -- PATH` lists the commits that changed a file",
+        "tag" => "there are no tags: record the id, or start a branch with `weir commit --branch NAME`",
+        "rev-parse" => {
+            "`weir status --json` has the checked-out `id`, and `weir show REV --name-only --json` any other"
+        }
+        "ls-files" | "ls-tree" => "run `weir files HEAD`",
         "stash" => "run `weir commit -m MESSAGE --branch NAME`, or `weir worktree add DIR`",
         "init" => "run `weir cluster up --directory DIR`, then `weir clone DIR/client.toml TREE`",
         "-a" | "--cached" | "--staged" => {
             "there is no staging area: `weir commit -m MESSAGE` takes every change"
         }
         "--amend" => "history is never rewritten: commit again, or run `weir revert HEAD`",
-        "origin" | "--set-upstream" => "there are no remotes: `weir push` and `weir pull` sync every branch",
+        "origin" | "remote" | "-u" | "--set-upstream" => {
+            "there are no remotes: `weir push` and `weir pull` sync every branch"
+        }
+        "--rebase" => "`weir pull` leaves the working tree alone, and `weir merge --all-heads` then merges",
+        "--oneline" => "`weir log` prints one line for each commit, and `weir show REV` the rest",
+        "--stat" | "--name-status" => {
+            "`weir diff --name-only` lists the files, and `--json` adds the kind of each change"
+        }
+        "--porcelain" | "--short" | "--format" | "--pretty" => "`--json` prints a form for programs",
+        "-F" => "pass the message itself, as in `-m \"$(cat FILE)\"`",
         _ => return None,
     })
 }

@@ -10,6 +10,7 @@ use weir_node::{AdminConfig, HubConfig, keep_known_addresses, lock_directory, up
 use weir_sync::{HubAddress, Membership};
 
 use crate::context::Context;
+use crate::location::{Location, exclude_from_commits};
 
 const ADMIN_FILE: &str = "admin.toml";
 const CLIENT_FILE: &str = "client.toml";
@@ -73,6 +74,17 @@ impl ClusterDirectory {
         if let Some(existing) = paths.find(|path| path.exists()) {
             return Err(ApiError::new(ErrorCode::AlreadyExists, format!("{} exists", existing.display()))
                 .with_hint("choose another directory; a cluster's keys are never overwritten"));
+        }
+        if std::fs::read_dir(path)?.next().is_none() {
+            exclude_from_commits(path)?;
+        } else if Location::find(&path.canonicalize()?).is_ok() {
+            let message = format!(
+                "{} has other files of a working tree, so its keys would be committed",
+                path.display()
+            );
+            return Err(
+                ApiError::new(ErrorCode::InvalidInput, message).with_hint("name a new or empty directory")
+            );
         }
         cluster.admin.save(&path.join(ADMIN_FILE))?;
         client.save(&cluster.get_client_config_path())?;

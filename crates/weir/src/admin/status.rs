@@ -10,7 +10,8 @@ use weir_sync::{HubAddress, NodeState};
 use super::directory::ClusterDirectory;
 use super::membership::connect_as_admin;
 use super::process::find_hub_process;
-use crate::output::escape_text;
+use crate::output::format_variant;
+use crate::terminal::escape_text;
 
 /// How long a hub gets to report its status.
 pub(super) const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -87,11 +88,6 @@ impl HubReport {
         let detail = self.detail.as_ref().map(|detail| format!(" ({detail})")).unwrap_or_default();
         format!("{} is {}{detail}", self.name, format_variant(self.state))
     }
-}
-
-/// Returns the name that the unit variant `value` has in JSON.
-pub(super) fn format_variant(value: impl Serialize) -> String {
-    serde_json::json!(value).as_str().unwrap_or_default().to_owned()
 }
 
 /// Calls `operation` for each of `hubs` on a thread of its own, so that dead hubs cost one timeout in all.

@@ -15,9 +15,9 @@ use weir_sync::{Access, AdminChange, Token};
 
 use super::directory::{ClusterDirectory, DirectoryOption};
 use super::membership::{ClusterView, publish_changes};
-use super::status::format_variant;
 use crate::context::Context;
-use crate::output::escape_text;
+use crate::output::format_variant;
+use crate::terminal::escape_text;
 
 // The subcommands of `token`.
 #[derive(Debug, Subcommand)]

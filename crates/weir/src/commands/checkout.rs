@@ -12,7 +12,8 @@ use super::revision::{CURRENT_REVISION, is_relative_to_current, validate_new_bra
 use crate::arguments::{CheckoutArguments, RestoreArguments};
 use crate::context::Context;
 use crate::leaf::Session;
-use crate::output::{escape_text, format_count, to_microseconds};
+use crate::output::{format_count, to_microseconds};
+use crate::terminal::escape_text;
 
 /// Runs `checkout`.
 pub fn run_checkout(

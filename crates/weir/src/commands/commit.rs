@@ -73,8 +73,8 @@ pub fn run_commit(
 }
 
 fn select_message(arguments: &CommitArguments, session: &Session, context: &Context) -> ApiResult<String> {
-    if let Some(message) = &arguments.message {
-        return Ok(message.clone());
+    if let Some(message) = arguments.message.join_paragraphs()? {
+        return Ok(message);
     }
     let merge = session.get_tree_state(context)?.merge;
     merge.map(|merge| format_resolution_message(&merge.parents)).ok_or_else(|| {
@@ -103,7 +103,8 @@ fn find_repeated_commit(
     let history = session.leaf.queries.history();
     let manifest = history.read_manifest(id)?;
     let header = manifest.header();
-    let message = arguments.message.clone().unwrap_or_else(|| format_resolution_message(&header.parents));
+    let message =
+        arguments.message.join_paragraphs()?.unwrap_or_else(|| format_resolution_message(&header.parents));
     if (&header.author, &header.message) != (&context.environment.author, &message)
         || arguments.branch.as_ref().is_some_and(|branch| *branch != header.branch)
     {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::io::{BufWriter, Read, Write};
 
 use bytes::Bytes;
-use serde_json::{Map, json};
+use serde_json::{Map, Value, json};
 use weir_api::ApiResult;
 use weir_format::limits::MAX_PATCH_FILE_BYTES;
 use weir_format::{FileState, Id, Reference, escape_path};
@@ -13,35 +13,90 @@ use weir_worktree::PathChange;
 
 use super::query::JsonContent;
 use super::revision::resolve_revision;
-use crate::arguments::DiffArguments;
+use crate::arguments::{DiffArguments, DiffOptions};
 use crate::context::Context;
 use crate::leaf::Session;
-use crate::output::escape_text;
+use crate::terminal::escape_text;
 
 /// The changes to print, and where the content that is only in the working tree can be read.
-struct Diff {
+pub struct Diff {
     changes: Vec<Change>,
     uncommitted_paths: HashMap<Reference, Vec<u8>>,
 }
 
+impl Diff {
+    /// Compares two trees at and below `paths`. Without `old_id`, the old side is empty.
+    pub fn between_manifests(
+        old_id: Option<Id>,
+        new_id: Id,
+        paths: &[Vec<u8>],
+        session: &Session,
+    ) -> ApiResult<Self> {
+        Ok(Self::combine(session.leaf.queries.history().diff(old_id, Some(new_id))?, Vec::new(), paths))
+    }
+
+    /// Compares `old_id`, or else the checked-out manifest, with the working tree at and below `paths`.
+    fn to_working_tree(
+        old_id: Option<Id>,
+        paths: &[Vec<u8>],
+        session: &Session,
+        context: &Context,
+    ) -> ApiResult<Self> {
+        let (current_id, uncommitted_changes) =
+            session.use_tree(context, "Reading files", |tree, tree_context| {
+                Ok((tree.get_state(tree_context)?.id, tree.list_changes(tree_context, paths)?))
+            })?;
+        let committed_changes = session.leaf.queries.history().diff(old_id.or(current_id), current_id)?;
+        Ok(Self::combine(committed_changes, uncommitted_changes, paths))
+    }
+
+    fn combine(committed_changes: Vec<Change>, uncommitted_changes: Vec<Change>, paths: &[Vec<u8>]) -> Self {
+        let mut changes: BTreeMap<Vec<u8>, Change> = BTreeMap::new();
+        for change in committed_changes.iter().chain(&uncommitted_changes) {
+            if paths.is_empty() || paths.iter().any(|path| is_within(&change.path, path)) {
+                changes.entry(change.path.clone()).or_insert_with(|| change.clone()).new = change.new;
+            }
+        }
+        let uncommitted_paths =
+            uncommitted_changes.into_iter().filter_map(|change| Some((change.new?.content, change.path)));
+        Diff {
+            changes: changes.into_values().filter(|change| change.old != change.new).collect(),
+            uncommitted_paths: uncommitted_paths.collect(),
+        }
+    }
+}
+
 /// Runs `diff`.
 pub fn run_diff(arguments: &DiffArguments, session: &Session, context: &Context) -> ApiResult<()> {
-    let paths = session.to_tree_paths(&arguments.paths, context)?;
+    let paths = session.to_tree_paths(&arguments.options.paths, context)?;
     let resolve = |text: &Option<String>| {
         let revision =
             text.as_ref().map(|text| resolve_revision(text, &session.leaf.queries, session, context));
         revision.transpose().map(|revision| revision.map(|revision| revision.id))
     };
-    let diff = compute_diff(
-        resolve(&arguments.old_revision)?,
-        resolve(&arguments.new_revision)?,
-        &paths,
-        session,
-        context,
-    )?;
+    let diff = match (resolve(&arguments.old_revision)?, resolve(&arguments.new_revision)?) {
+        (old_id, Some(new_id)) => Diff::between_manifests(old_id, new_id, &paths, session)?,
+        (old_id, None) => Diff::to_working_tree(old_id, &paths, session, context)?,
+    };
+    print_diff(&diff, &arguments.options, Map::new(), session, context)
+}
+
+/// Prints `diff` as text, or with `--json` as further fields of `document`.
+pub fn print_diff(
+    diff: &Diff,
+    options: &DiffOptions,
+    mut document: Map<String, Value>,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<()> {
     if !context.json {
         let mut output = BufWriter::with_capacity(64 << 10, context.get_stdout());
-        write_diff(&diff, session, context, &mut output)?;
+        if options.name_only {
+            let mut paths = diff.changes.iter().map(|change| escape_path(&change.path));
+            paths.try_for_each(|path| writeln!(output, "{}", escape_text(&path)))?;
+        } else {
+            write_diff(diff, session, context, &mut output)?;
+        }
         return Ok(output.flush()?);
     }
     let files = diff.changes.iter().map(|change| {
@@ -54,40 +109,13 @@ pub fn run_diff(arguments: &DiffArguments, session: &Session, context: &Context)
             "old_id": change.old.map(|file| file.content.id),
         })
     });
-    let mut document = Map::from_iter([("files".to_owned(), files.collect())]);
-    let mut patch = JsonContent::default();
-    let result = write_diff(&diff, session, context, &mut patch);
-    patch.insert_into(result, "diff", &mut document)?;
-    context.print_result(&document, String::new)
-}
-
-/// Without `new_id` the new side is the working tree, and without `old_id` the old side is its manifest.
-fn compute_diff(
-    old_id: Option<Id>,
-    new_id: Option<Id>,
-    paths: &[Vec<u8>],
-    session: &Session,
-    context: &Context,
-) -> ApiResult<Diff> {
-    let (committed_id, uncommitted_changes) = match new_id {
-        Some(id) => (Some(id), Vec::new()),
-        None => session.use_tree(context, "Reading files", |tree, tree_context| {
-            Ok((tree.get_state(tree_context)?.id, tree.list_changes(tree_context, paths)?))
-        })?,
-    };
-    let committed_changes = session.leaf.queries.history().diff(old_id.or(committed_id), committed_id)?;
-    let mut changes: BTreeMap<Vec<u8>, Change> = BTreeMap::new();
-    for change in committed_changes.iter().chain(&uncommitted_changes) {
-        if paths.is_empty() || paths.iter().any(|path| is_within(&change.path, path)) {
-            changes.entry(change.path.clone()).or_insert_with(|| change.clone()).new = change.new;
-        }
+    document.insert("files".to_owned(), files.collect());
+    if !options.name_only {
+        let mut patch = JsonContent::default();
+        let result = write_diff(diff, session, context, &mut patch);
+        patch.insert_into(result, "diff", &mut document)?;
     }
-    let uncommitted_paths =
-        uncommitted_changes.into_iter().filter_map(|change| Some((change.new?.content, change.path)));
-    Ok(Diff {
-        changes: changes.into_values().filter(|change| change.old != change.new).collect(),
-        uncommitted_paths: uncommitted_paths.collect(),
-    })
+    context.print_result(&document, String::new)
 }
 
 /// Returns whether `path` is `parent` or is below it.

@@ -18,7 +18,8 @@ use super::status::require_clean_tree;
 use crate::arguments::{LandArguments, MergeArguments, RevertArguments};
 use crate::context::Context;
 use crate::leaf::Session;
-use crate::output::{escape_text, format_count};
+use crate::output::format_count;
+use crate::terminal::escape_text;
 
 /// How many generations a scoped leaf first fetches for a merge. Each further attempt fetches four times as many.
 const INITIAL_FETCH_DEPTH: u32 = 16;
@@ -35,6 +36,7 @@ pub fn run_merge(
     if arguments.abort {
         return abort_merge(session, context);
     }
+    let message = arguments.message.join_paragraphs()?;
     if let Some(outcome) = find_pending_outcome(record, session, context)? {
         return finish_merge(outcome, "Merged as", Instant::now(), arguments.push, session, context);
     }
@@ -45,7 +47,7 @@ pub fn run_merge(
     }
     let start_time = Instant::now();
     let previous_id = session.get_current_id(context)?;
-    let intent = record_intent(arguments.message.as_deref(), session, context)?;
+    let intent = record_intent(message.as_deref(), session, context)?;
     let commit = match arguments.no_commit {
         true => MergeCommit::Pending,
         false => select_merge_commit(intent.as_ref()),
@@ -66,6 +68,7 @@ pub fn run_land(
 ) -> ApiResult<()> {
     let branch = &arguments.target_branch;
     validate_new_branch(branch)?;
+    let message = arguments.message.join_paragraphs()?;
     require_current_id(session, context)?;
     if let Some(outcome) = find_pending_outcome(record, session, context)? {
         return finish_merge(outcome, "Landed as", Instant::now(), true, session, context);
@@ -91,7 +94,7 @@ pub fn run_land(
     }
     let heads = wait_for_stable_heads(branch, session, context)?;
     let start_time = Instant::now();
-    let intent = record_intent(arguments.message.as_deref(), session, context)?;
+    let intent = record_intent(message.as_deref(), session, context)?;
     let commit = select_merge_commit(intent.as_ref());
     let request = MergeRequest { others: &heads, keep_all_parents: true, branch: Some(branch), commit };
     let outcome = apply_merge(request, record, session, context)?;
@@ -157,7 +160,7 @@ fn format_revert_message(arguments: &RevertArguments, target_id: Id, session: &S
     let target = session.leaf.queries.history().read_manifest(target_id)?;
     let subject = target.header().message.lines().next().unwrap_or_default();
     let default_message = format!("Revert \"{subject:.200}\"\n\nThis reverts {target_id}.");
-    Ok(arguments.message.clone().unwrap_or(default_message))
+    Ok(arguments.message.join_paragraphs()?.unwrap_or(default_message))
 }
 
 fn apply_merge(

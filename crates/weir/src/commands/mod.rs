@@ -12,6 +12,7 @@ mod outcome;
 pub mod query;
 mod retry;
 mod revision;
+mod show;
 mod status;
 mod sync;
 pub mod verify;
@@ -77,7 +78,7 @@ pub fn submit_leaf_command(
 /// Returns whether `command` only reads what the leaf holds, or what the hub of its `--hub` option answers.
 pub fn is_query(command: &LeafCommand) -> bool {
     use LeafCommand::*;
-    matches!(command, Status(_) | Log(_) | Leaves(_) | Files(_) | Cat(_) | Diff(_) | Deferred(_))
+    matches!(command, Status(_) | Log(_) | Show(_) | Leaves(_) | Files(_) | Cat(_) | Diff(_) | Deferred(_))
 }
 
 /// Returns whether `command` may need a hub when there is no daemon. The others connect to nothing.
@@ -132,6 +133,7 @@ fn dispatch_command(command: &LeafCommand, session: &Session, context: &Context)
         LeafCommand::Restore(arguments) => checkout::run_restore(arguments, session, context),
         LeafCommand::Close(arguments) => commit::run_close(arguments, &locate_record(), session, context),
         LeafCommand::Log(arguments) => query::run_log(arguments, session, context),
+        LeafCommand::Show(arguments) => show::run_show(arguments, session, context),
         LeafCommand::Leaves(arguments) => query::run_leaves(arguments, session, context),
         LeafCommand::Files(arguments) => query::run_files(arguments, session, context),
         LeafCommand::Cat(arguments) => query::run_cat(arguments, session, context),

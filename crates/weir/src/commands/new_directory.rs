@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_node::LEAF_DIRECTORY;
 
+use crate::location::exclude_from_commits;
 use crate::output::PathContext;
 
 /// Exists in the metadata directory, and is locked, while a command is creating the tree. If it exists and is
@@ -68,6 +69,7 @@ impl NewDirectory {
             return Err(build_error());
         }
         fs::write(&marker_path, purpose).with_path(&marker_path)?;
+        exclude_from_commits(&metadata_directory)?;
         Ok(NewDirectory { root, origin, _marker: marker })
     }
 

@@ -9,7 +9,8 @@ use weir_format::Id;
 use super::sync::format_acknowledgement;
 use crate::context::Context;
 use crate::leaf::Session;
-use crate::output::{escape_text, format_count, to_microseconds};
+use crate::output::{format_count, to_microseconds};
+use crate::terminal::escape_text;
 
 /// A manifest that a command has made durable, or has found to exist.
 pub struct CommitOutcome {

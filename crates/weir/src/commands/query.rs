@@ -11,14 +11,15 @@ use weir_api::{
     LogQuery, ManifestRecord, Revision,
 };
 use weir_format::limits::MAX_JSON_CONTENT_BYTES;
-use weir_format::{Mode, escape_path, unescape_path};
+use weir_format::{escape_path, unescape_path};
 
 use super::listing::Listing;
 use super::revision::resolve_revision;
 use crate::arguments::{CatArguments, DeferredArguments, FilesArguments, LeavesArguments, LogArguments};
 use crate::context::Context;
 use crate::leaf::Session;
-use crate::output::{escape_text, format_count};
+use crate::output::{format_count, format_variant, to_json_object};
+use crate::terminal::escape_text;
 
 /// Runs `log`.
 pub fn run_log(arguments: &LogArguments, session: &Session, context: &Context) -> ApiResult<()> {
@@ -34,7 +35,7 @@ pub fn run_log(arguments: &LogArguments, session: &Session, context: &Context) -
         path: paths.first().map(|path| escape_path(path).into_owned()),
     };
     let has_no_history = revision.is_none() && !arguments.all;
-    let extra_fields = revision.as_ref().map(build_revision_fields).unwrap_or_default();
+    let extra_fields = revision.as_ref().map(to_json_object).unwrap_or_default();
     Listing { field: "manifests", extra_fields, format_record: &format_manifest }.print(
         &arguments.page,
         context,
@@ -68,14 +69,10 @@ pub fn run_files(arguments: &FilesArguments, session: &Session, context: &Contex
     let queries = session.open_queries(&arguments.hub, context)?;
     let revision = resolve_revision(&arguments.revision, &*queries, session, context)?;
     let format_record = &|file: &FileRecord| {
-        let mode = match file.mode {
-            Mode::File => "file",
-            Mode::Executable => "executable",
-            Mode::Symlink => "symlink",
-        };
+        let mode = format_variant(file.mode);
         format!("{}  {mode:10}  {}\n", file.id, escape_text(&file.path))
     };
-    let listing = Listing { field: "files", extra_fields: build_revision_fields(&revision), format_record };
+    let listing = Listing { field: "files", extra_fields: to_json_object(&revision), format_record };
     listing.print(&arguments.page, context, |page| queries.list_files(revision.id, page))
 }
 
@@ -106,7 +103,7 @@ pub fn run_cat(arguments: &CatArguments, session: &Session, context: &Context) -
     }
     let mut content = JsonContent::default();
     let result = write_file(&mut content);
-    let mut document = build_revision_fields(&revision);
+    let mut document = to_json_object(&revision);
     document.insert("path".to_owned(), json!(escape_path(path)));
     content.insert_into(result, "content", &mut document)?;
     context.print_result(&document, String::new)
@@ -178,11 +175,4 @@ fn format_deferred(deferred: &DeferredRecord) -> String {
         let _ = writeln!(text, "  missing {} {}{path}", missing.kind, missing.id);
     }
     text
-}
-
-fn build_revision_fields(revision: &Revision) -> Map<String, Value> {
-    match json!(revision) {
-        Value::Object(fields) => fields,
-        _ => unreachable!("a struct serializes as an object"),
-    }
 }

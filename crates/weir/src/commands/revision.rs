@@ -6,7 +6,7 @@ use weir_node::Connectivity;
 
 use crate::context::Context;
 use crate::leaf::Session;
-use crate::output::escape_text;
+use crate::terminal::escape_text;
 
 /// Names the checked-out manifest, even if someone has pushed a branch with this name.
 pub const CURRENT_REVISION: &str = "HEAD";

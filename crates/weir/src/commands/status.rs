@@ -13,7 +13,8 @@ use super::merge::{build_conflict_records, format_conflicts};
 use crate::arguments::HubOption;
 use crate::context::Context;
 use crate::leaf::Session;
-use crate::output::{escape_text, format_count};
+use crate::output::{format_count, format_variant};
+use crate::terminal::escape_text;
 
 /// Runs `status`.
 pub fn run_status(hub: &HubOption, session: &Session, context: &Context) -> ApiResult<()> {
@@ -119,7 +120,7 @@ fn format_connection(node: &weir_sync::Status) -> String {
 }
 
 fn format_state(node: &weir_sync::Status) -> String {
-    let state = json!(node.state).as_str().unwrap_or_default().replace('_', " ");
+    let state = format_variant(node.state).replace('_', " ");
     let detail = node.detail.as_ref().map(|detail| format!(": {}", detail.trim_end_matches('.')));
     format!("{state} (for {:.0} s){}", node.state_age_seconds, detail.unwrap_or_default())
 }

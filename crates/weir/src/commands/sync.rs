@@ -11,7 +11,8 @@ use weir_sync::{NodeState, Scope};
 use crate::arguments::ScopeOptions;
 use crate::context::Context;
 use crate::leaf::Session;
-use crate::output::{escape_text, format_count};
+use crate::output::format_count;
+use crate::terminal::escape_text;
 
 /// Runs `push`.
 pub fn run_push(session: &Session, context: &Context) -> ApiResult<()> {

@@ -24,7 +24,8 @@ use crate::arguments::WorktreeCommand;
 use crate::context::Context;
 use crate::leaf::{Leaf, Session};
 use crate::location::LEAF_LINK;
-use crate::output::{PathContext, escape_directory, escape_text, format_count};
+use crate::output::{PathContext, escape_directory, format_count};
+use crate::terminal::escape_text;
 
 const REGISTRY_DIRECTORY: &str = "worktrees";
 

@@ -187,7 +187,7 @@ fn run_request(leaf: &Leaf, request: &Request, command: Command, context: &Conte
             .environment
             .token
             .as_ref()
-            .is_some_and(|token| token.trim() != leaf.node.get_config().token) =>
+            .is_some_and(|token| *token != leaf.node.get_config().token) =>
         {
             Err(build_token_error())
         }

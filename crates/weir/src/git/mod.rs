@@ -5,7 +5,6 @@ use std::io::{BufReader, BufWriter};
 use std::path::{Path, PathBuf};
 
 use clap::{Args, Subcommand};
-use serde::Serialize;
 use serde_json::{Map, Value, json};
 use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_git::{Bridge, GitError, ImportOptions, Warning};
@@ -14,8 +13,9 @@ use weir_history::HistoryError;
 use crate::commands::query::JsonContent;
 use crate::context::Context;
 use crate::leaf::Session;
-use crate::output::{escape_text, format_count};
+use crate::output::{format_count, format_variant, to_json_object};
 use crate::progress::Progress;
+use crate::terminal::escape_text;
 
 const STREAM_BUFFER_BYTES: usize = 256 << 10;
 
@@ -65,7 +65,7 @@ pub fn run_command(command: GitCommand, session: &Session, context: &Context) ->
     };
     drop(progress);
     for Warning { kind, name, message } in warnings.iter().filter(|_| !context.json) {
-        let kind = format!("{kind:?}").to_lowercase();
+        let kind = format_variant(kind);
         context.print_notice(&escape_text(&format!("warning: {kind} {name}: {message}")));
     }
     context.print_result(&document, || text)
@@ -90,7 +90,7 @@ fn run_import(
     };
     let report = result.map_err(convert_error)?;
 
-    let mut document = to_document(&report);
+    let mut document = to_json_object(&report);
     let mut text = format!(
         "imported {}; {} already here\n",
         format_count(report.imported_count, "commit"),
@@ -117,7 +117,7 @@ fn run_export(arguments: &ExportArguments, bridge: Bridge<'_>, context: &Context
             format_count(report.commit_count, "commit"),
             format_count(report.refs.len(), "ref")
         );
-        return Ok((to_document(&report), text, report.warnings));
+        return Ok((to_json_object(&report), text, report.warnings));
     }
     if !context.json {
         let mut output = BufWriter::with_capacity(STREAM_BUFFER_BYTES, context.get_stdout());
@@ -125,13 +125,10 @@ fn run_export(arguments: &ExportArguments, bridge: Bridge<'_>, context: &Context
         return Ok((Map::new(), String::new(), report.warnings));
     }
     let (mut content, mut document) = (JsonContent::default(), Map::new());
-    let result = bridge.export_stream(branches, &mut content).map(|report| document = to_document(&report));
+    let result =
+        bridge.export_stream(branches, &mut content).map(|report| document = to_json_object(&report));
     content.insert_into(result.map_err(convert_error), "stream", &mut document)?;
     Ok((document, String::new(), Vec::new()))
-}
-
-fn to_document(report: &impl Serialize) -> Map<String, Value> {
-    serde_json::from_value(json!(report)).expect("a report is a JSON object")
 }
 
 fn convert_error(error: GitError) -> ApiError {

@@ -37,6 +37,7 @@ fn s17_every_command_prints_one_document_on_success_and_on_failure() {
         ("close topic", "id", &format!("close {id}"), 1, "invalid_state"),
         ("log", "manifests", "log absent", 1, "not_found"),
         ("log --all --hub hub-2", "manifests", "log --limit 0", 2, "usage"),
+        ("show", "diff", "show absent", 1, "not_found"),
         ("leaves", "leaves", "leaves --cursor nonsense", 1, "invalid_cursor"),
         ("files main", "files", &format!("files {UNKNOWN_ID}"), 4, "unknown_id"),
         ("cat main file", "content", "cat main absent", 1, "not_found"),
@@ -170,4 +171,18 @@ fn long_wait_shows_progress_only_on_a_terminal_and_clears_it() {
         terminal_text.contains("Waiting for") && terminal_text.contains("\r\x1b[Kerror: "),
         "{terminal_text:?}"
     );
+}
+
+#[test]
+fn committed_text_cannot_control_a_terminal_and_reaches_a_pipe_unchanged() {
+    const TEXT: &str = "a\x1b]0;title\x07\u{9b}2J\u{202e}b";
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.write_file("file", TEXT);
+    agent.build_command(&["commit", "-m", TEXT]).env("WEIR_AUTHOR", TEXT).run().expect_success();
+    for command_line in ["log", "show", "show --json", "cat HEAD file"] {
+        let (_, text) = run_on_terminal(agent.build_command(&split(command_line)));
+        assert!(text.contains("title") && !text.contains(['\x07', '\u{9b}', '\u{202e}']), "{text:?}");
+    }
+    assert_eq!(agent.run(&["cat", "HEAD", "file"]).expect_success(), TEXT);
 }

@@ -163,3 +163,87 @@ fn deeply_nested_file_is_committed_and_ignore_rules_reach_it() {
     let files = agent.run_json(&["files", &agent.commit_and_push("Add")]);
     assert_eq!(collect_field(&files["files"], "path"), ["d/.gitignore".to_owned(), format!("{prefix}file")]);
 }
+
+#[test]
+fn message_is_its_paragraphs_and_a_blank_one_commits_nothing() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.write_file("file", "first");
+    agent.run_json(&["commit", "-m", "Subject", "-m", "", "-m", "Body"]);
+    assert_eq!(agent.run_json(&["show"])["message"], "Subject\n\nBody");
+    agent.write_file("other", "second");
+    for command in [&["commit"][..], &["merge", "main"], &["land"], &["revert", "HEAD"]] {
+        agent.try_json(&[command, &["-m", " \n"]].concat()).expect_error(2, "usage");
+    }
+    assert_eq!(agent.run_json(&["status"])["visible_count"], 1);
+}
+
+#[test]
+fn variables_read_from_files_are_trimmed_and_never_ignored() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.write_file("file", "content");
+    for name in ["WEIR_AUTHOR", "WEIR_TOKEN"] {
+        let mut command = agent.build_command(&["--json", "commit", "-m", "Add"]);
+        let error = command.env(name, OsStr::from_bytes(b"\xff\xfeR")).run().expect_error(2, "usage");
+        assert!(get_string(&error, "message").contains(name));
+    }
+    let token = format!("\u{feff}{}\r", cluster.read_client_setting("token"));
+    let mut command = agent.build_command(&["commit", "-m", "Add", "--push"]);
+    command.env("WEIR_AUTHOR", "René\r").env("WEIR_TOKEN", token).run().expect_success();
+    assert_eq!(agent.run_json(&["show"])["author"], "René");
+}
+
+#[test]
+fn show_compares_a_root_with_nothing_and_a_merge_with_its_own_branch() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    let commit = |path: &str, branch: &str| {
+        agent.write_file(path, "content\n");
+        get_string(
+            &agent.run_json(&["commit", "-m", path, "-m", "Second paragraph", "--branch", branch]),
+            "id",
+        )
+    };
+    let (root_id, main_id) = (commit("root", "main"), commit("main", "main"));
+    agent.run_json(&["checkout", &root_id]);
+    commit("topic", "topic");
+    agent.run_json(&["land"]);
+    let list_names = |arguments: &[&str]| agent.run(&[arguments, &["--name-only"]].concat()).expect_success();
+    assert_eq!([list_names(&["show", &root_id]), list_names(&["show"])], ["root\n", "topic\n"]);
+    assert_eq!(list_names(&["diff", &root_id]), "main\ntopic\n");
+    let document = agent.run_json(&["show", "--name-only"]);
+    assert_eq!((&document["old_id"], document.get("diff")), (&json!(main_id), None));
+    let text = agent.run(&["show", &main_id]).expect_success();
+    assert!(text.contains("    Second paragraph\n"), "{text}");
+    assert!(text.ends_with(&agent.run(&["diff", &root_id, &main_id]).expect_success()), "{text}");
+}
+
+#[test]
+fn keys_and_tokens_inside_a_working_tree_are_not_committed() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    let initialize = |directory| {
+        agent.try_json(&[
+            "cluster",
+            "init",
+            "--directory",
+            directory,
+            "--hub",
+            "a=127.0.0.1:1",
+            "b=127.0.0.1:2",
+        ])
+    };
+    initialize("keys").expect_success();
+    initialize(".").expect_error(1, "invalid_input");
+    assert_eq!(agent.run_json(&["status"])["changes"], json!([]));
+    let run_git = |arguments: &[&str]| {
+        std::process::Command::new("git")
+            .args(arguments)
+            .current_dir(cluster.get_root())
+            .run()
+            .expect_success()
+    };
+    run_git(&["init", "--quiet"]);
+    assert_eq!(run_git(&["status", "--porcelain"]), "");
+}
