@@ -1,10 +1,14 @@
 //! Blob deltas: a sequence of instructions that copy from a base or insert literal bytes.
 
+use std::ops::Range;
+
 use crate::FormatError;
 use crate::codec::{Reader, write_varint};
 
 /// The base is indexed in blocks of this size, so every common run of twice this length is a candidate.
 const BLOCK_BYTES: usize = 16;
+/// A composition gives up below this, which also bounds its memory by about that of the content.
+const MIN_MEAN_PIECE_BYTES: usize = 64;
 
 /// Returns a delta that turns `base` into `target`, in time linear in their lengths.
 pub fn encode_delta(base: &[u8], target: &[u8]) -> Vec<u8> {
@@ -37,33 +41,151 @@ pub fn encode_delta(base: &[u8], target: &[u8]) -> Vec<u8> {
 /// Applies `delta` to `base`. Fails unless the result has exactly `target_length` bytes, and never holds more.
 pub fn apply_delta(base: &[u8], delta: &[u8], target_length: usize) -> Result<Vec<u8>, FormatError> {
     let mut target = Vec::with_capacity(target_length);
+    visit_pieces(delta, base.len(), target_length, |piece| target.extend_from_slice(piece.get_bytes(base)))?;
+    Ok(target)
+}
+
+/// Returns one delta with the effect of `deltas` in order, each given with its target length, on a base of
+/// `base_length` bytes. Its time depends on the number of instructions, and not on the size of the content.
+///
+/// Returns `None` if a delta is invalid, or if the pieces are so short that applying each delta is cheaper.
+pub fn compose_deltas<'a>(
+    base_length: usize,
+    deltas: impl IntoIterator<Item = (&'a [u8], usize)>,
+) -> Option<Vec<u8>> {
+    let (mut base, mut target) = (PieceTable::default(), PieceTable::default());
+    base.push(Piece::Copy { offset: 0, length: base_length });
+    for (delta, target_length) in deltas {
+        let max_piece_count = 16 + target_length / MIN_MEAN_PIECE_BYTES;
+        target.0.clear();
+        target.0.reserve(max_piece_count.min(base.0.len() + 32));
+        let add_piece = |piece| match piece {
+            _ if target.0.len() > max_piece_count => {}
+            Piece::Literal(_) => target.push(piece),
+            Piece::Copy { offset, length } => target.extend_from_range(&base, offset..offset + length),
+        };
+        visit_pieces(delta, base.get_length(), target_length, add_piece).ok()?;
+        if target.0.len() > max_piece_count {
+            return None;
+        }
+        std::mem::swap(&mut base, &mut target);
+    }
+    Some(base.encode())
+}
+
+/// The bytes that one instruction yields.
+#[derive(Clone, Copy)]
+enum Piece<'a> {
+    Literal(&'a [u8]),
+    Copy { offset: usize, length: usize },
+}
+
+impl<'a> Piece<'a> {
+    fn get_length(self) -> usize {
+        match self {
+            Self::Literal(bytes) => bytes.len(),
+            Self::Copy { length, .. } => length,
+        }
+    }
+
+    fn get_bytes(self, base: &'a [u8]) -> &'a [u8] {
+        match self {
+            Self::Literal(bytes) => bytes,
+            Self::Copy { offset, length } => &base[offset..offset + length],
+        }
+    }
+
+    fn slice(self, range: Range<usize>) -> Self {
+        match self {
+            Self::Literal(bytes) => Self::Literal(&bytes[range]),
+            Self::Copy { offset, .. } => Self::Copy { offset: offset + range.start, length: range.len() },
+        }
+    }
+}
+
+/// Calls `visit` with each piece of `delta`. All lie within the base, and together within `target_length`.
+#[inline]
+fn visit_pieces<'a>(
+    delta: &'a [u8],
+    base_length: usize,
+    target_length: usize,
+    mut visit: impl FnMut(Piece<'a>),
+) -> Result<(), FormatError> {
     let mut reader = Reader::new(delta);
+    let mut total_length = 0;
     while !reader.is_empty() {
         let instruction = reader.read_varint("delta instruction")?;
         let length = FormatError::check_limit(
             "delta instruction length",
             instruction >> 1,
-            target_length - target.len(),
+            target_length - total_length,
         )?;
-        let source = if instruction & 1 == 0 {
-            reader.read_slice("delta literal", length)?
+        total_length += length;
+        visit(if instruction & 1 == 0 {
+            Piece::Literal(reader.read_slice("delta literal", length)?)
         } else {
-            let offset = FormatError::check_limit(
-                "delta copy offset",
-                reader.read_varint("delta copy offset")?,
-                base.len(),
+            let offset = reader.read_varint("delta copy offset")?;
+            let end = FormatError::check_limit(
+                "delta copy end",
+                offset.saturating_add(length as u64),
+                base_length,
             )?;
-            Reader::new(&base[offset..]).read_slice("delta copy", length)?
-        };
-        target.extend_from_slice(source);
+            Piece::Copy { offset: end - length, length }
+        });
     }
-    if target.len() != target_length {
+    if total_length != target_length {
         return Err(FormatError::malformed(
             "delta",
-            format!("it yields {} bytes, not {target_length}", target.len()),
+            format!("it yields {total_length} bytes, not {target_length}"),
         ));
     }
-    Ok(target)
+    Ok(())
+}
+
+/// Content as a sequence of pieces, each with the offset at which it ends.
+#[derive(Default)]
+struct PieceTable<'a>(Vec<(usize, Piece<'a>)>);
+
+impl<'a> PieceTable<'a> {
+    fn get_length(&self) -> usize {
+        self.0.last().map_or(0, |&(end, _)| end)
+    }
+
+    #[inline]
+    fn push(&mut self, piece: Piece<'a>) {
+        if piece.get_length() > 0 {
+            self.0.push((self.get_length() + piece.get_length(), piece));
+        }
+    }
+
+    /// Appends the pieces that make up `range` of `source`.
+    fn extend_from_range(&mut self, source: &Self, range: Range<usize>) {
+        let first_index = source.0.partition_point(|&(end, _)| end <= range.start);
+        for &(end, piece) in &source.0[first_index..] {
+            let start = end - piece.get_length();
+            if start >= range.end {
+                break;
+            }
+            self.push(piece.slice(range.start.max(start) - start..range.end.min(end) - start));
+        }
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        const MAX_INSTRUCTION_BYTES: usize = 8;
+        let get_literal_length = |&(_, piece): &(usize, Piece<'_>)| match piece {
+            Piece::Literal(bytes) => bytes.len(),
+            Piece::Copy { .. } => 0,
+        };
+        let literal_bytes: usize = self.0.iter().map(get_literal_length).sum();
+        let mut delta = Vec::with_capacity(literal_bytes + self.0.len() * MAX_INSTRUCTION_BYTES);
+        for &(_, piece) in &self.0 {
+            match piece {
+                Piece::Literal(bytes) => write_insert(&mut delta, bytes),
+                Piece::Copy { offset, length } => write_copy(&mut delta, offset, length),
+            }
+        }
+        delta
+    }
 }
 
 fn write_copy(delta: &mut Vec<u8>, offset: usize, length: usize) {

@@ -35,7 +35,7 @@ pub const MAX_TIME_MICROSECONDS: i64 = 253_370_764_800_000_000;
 /// The longest baseline chain that a writer makes. Readers take any length.
 pub const MAX_BASELINE_CHAIN_LENGTH: usize = 64;
 /// The longest chain of blob deltas that a store reads through.
-pub const MAX_DELTA_CHAIN_LENGTH: usize = 8;
+pub const MAX_DELTA_CHAIN_LENGTH: usize = 4;
 /// The number of records in a page of a list, unless the request sets `limit`.
 pub const DEFAULT_PAGE_SIZE: usize = 1000;
 /// The most records in a page of a list. A larger `limit` means this one.
@@ -90,6 +90,8 @@ pub const MAX_RENAME_PAIR_COUNT: usize = 1 << 20;
 pub const MAX_DECODED_BATCH_BYTES: usize = 1 << 30;
 /// The largest batch body or note that a store appends.
 pub const MAX_LOG_ENTRY_BYTES: usize = 512 << 20;
+/// The most threads that verify the records of one connection.
+pub const MAX_VERIFICATION_THREAD_COUNT: usize = 8;
 /// The most threads that one working tree operation uses.
 pub const MAX_WORKING_TREE_THREAD_COUNT: usize = 16;
 /// The largest `.gitignore` or `.weirignore` file.

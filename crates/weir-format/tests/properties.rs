@@ -5,7 +5,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use weir_format::codec::{Reader, get_varint_length, write_varint};
-use weir_format::delta::{apply_delta, encode_delta};
+use weir_format::delta::{apply_delta, compose_deltas, encode_delta};
 use weir_format::limits::MAX_BLOB_BYTES;
 use weir_format::{
     Artifact, Encoding, Entry, FileState, FormatError, Id, Kind, Manifest, ManifestHeader, Mode, Record,
@@ -114,6 +114,64 @@ fn deltas_round_trip_and_stay_small() {
         assert!(delta.len() < 300, "round {round}: the delta has {} bytes", delta.len());
         assert!(apply_delta(&base, &delta, target.len() + 1).is_err());
     }
+}
+
+#[test]
+fn a_composed_delta_yields_what_its_deltas_yield_in_turn() {
+    let mut random = ChaCha8Rng::seed_from_u64(5);
+    let (mut composed_count, mut invalid_count) = (0, 0);
+    for round in 0..3_000 {
+        let root = generate_bytes(&mut random, b"abcdefghijklmnop", 4_000);
+        let (mut content, mut deltas) = (root.clone(), Vec::new());
+        for _ in 0..random.random_range(0..8) {
+            let mut target = content.clone();
+            let start = random.random_range(0..=target.len());
+            let end = target.len().min(start + random.random_range(0..40));
+            target.splice(start..end, generate_bytes(&mut random, b"xyz", 40));
+            let moved_length =
+                if random.random_bool(0.3) { random.random_range(0..=target.len()) } else { 0 };
+            target.rotate_left(moved_length);
+            let mut delta = encode_delta(&content, &target);
+            if !delta.is_empty() && random.random_bool(0.1) {
+                let index = random.random_range(0..delta.len());
+                delta[index] ^= 1 << random.random_range(0..8);
+            }
+            deltas.push((delta, target.len()));
+            content = target;
+        }
+        let expected =
+            deltas.iter().try_fold(root.clone(), |base, (delta, length)| apply_delta(&base, delta, *length));
+        invalid_count += usize::from(expected.is_err());
+        if let Some(delta) =
+            compose_deltas(root.len(), deltas.iter().map(|(delta, length)| (&delta[..], *length)))
+        {
+            assert_eq!(
+                apply_delta(&root, &delta, content.len()).unwrap(),
+                expected.unwrap(),
+                "round {round}"
+            );
+            composed_count += 1;
+        }
+    }
+    assert!(
+        composed_count > 2_000 && invalid_count > 200,
+        "{composed_count} composed, {invalid_count} invalid"
+    );
+}
+
+#[test]
+fn a_composition_gives_up_on_pieces_of_single_bytes() {
+    // Each delta copies the whole of its base twice.
+    let double_base = |exponent: u32| {
+        let mut delta = Vec::new();
+        [2 << exponent | 1, 0].repeat(2).into_iter().for_each(|number| write_varint(&mut delta, number));
+        (delta, 2 << exponent)
+    };
+    let deltas: Vec<(Vec<u8>, usize)> = (0..22).map(double_base).collect();
+    let compose =
+        |count| compose_deltas(1, deltas[..count].iter().map(|(delta, length)| (&delta[..], *length)));
+    assert_eq!(apply_delta(b"a", &compose(3).unwrap(), 8).unwrap(), b"aaaaaaaa");
+    assert_eq!(compose(22), None);
 }
 
 #[test]

@@ -6,36 +6,60 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::unsync::Cache;
+use smallvec::SmallVec;
+use weir_format::delta::compose_deltas;
 use weir_format::limits::MAX_DELTA_CHAIN_LENGTH;
 use weir_format::{Artifact, Encoding, FormatError, Id, Record, Reference};
 
 use crate::StoreError;
 
-/// Follows the bases of `record` through `load_record`, and returns the hash-checked artifact with the number of
-/// deltas that were applied. [`StoreError::Damaged`] names the deepest link that is wrong or lacks its base.
+/// A hash-checked artifact, with how it was reconstructed.
+pub(crate) struct Reconstruction {
+    pub artifact: Artifact,
+    /// The number of deltas in its chain.
+    pub depth: usize,
+    /// The record that was checked: if the chain's deltas were composed, one delta on the chain's whole record.
+    pub composed_record: Option<Record>,
+}
+
+/// Follows the bases of `record` through `load_record`, and hash-checks the result. [`StoreError::Damaged`] names the
+/// deepest link that is wrong or lacks its base.
 pub(crate) fn reconstruct_artifact(
     record: Record,
     cache: Option<&BaseCache>,
     mut load_record: impl FnMut(Reference) -> Result<Option<Record>, StoreError>,
-) -> Result<(Artifact, usize), StoreError> {
-    let mut deltas = Vec::new();
+) -> Result<Reconstruction, StoreError> {
+    let mut links = SmallVec::<[Record; MAX_DELTA_CHAIN_LENGTH + 2]>::new();
     let mut visited_ids = BTreeSet::new();
     let mut link = record;
     while let Some(base) = link.base() {
         let damage = StoreError::Damaged(link.reference());
         // Only damage makes a cycle, so chains of ordinary length skip the check.
-        if deltas.len() > MAX_DELTA_CHAIN_LENGTH && !visited_ids.insert(link.id) {
+        if links.len() > MAX_DELTA_CHAIN_LENGTH && !visited_ids.insert(link.id) {
             return Err(damage);
         }
-        deltas.push(std::mem::replace(&mut link, load_record(Reference::blob(base))?.ok_or(damage)?));
+        links.push(std::mem::replace(&mut link, load_record(Reference::blob(base))?.ok_or(damage)?));
     }
-    let depth = deltas.len();
-    deltas.push(link);
-    let (target, bases) = deltas.split_first().expect("the chain has its whole record");
-    match decode_bases(bases, cache).and_then(|content| target.decode(&content)) {
-        Ok(artifact) => Ok((artifact, depth)),
+    let depth = links.len();
+    links.push(link);
+    let (target, bases) = links.split_first().expect("the chain has its whole record");
+    let composed_record = compose_chain(&links);
+    let result = match &composed_record {
+        Some(record) => decode_bases(&links[depth..], cache).and_then(|content| record.decode(&content)),
+        None => decode_bases(bases, cache).and_then(|content| target.decode(&content)),
+    };
+    match result {
+        Ok(artifact) => Ok(Reconstruction { artifact, depth, composed_record }),
         Err(_) => Err(StoreError::Damaged(find_damaged_link(target, bases))),
     }
+}
+
+/// Returns the first of `links` as one delta on the last, so that no version in between is built.
+fn compose_chain(links: &[Record]) -> Option<Record> {
+    let (root, deltas) = links.split_last().filter(|(_, deltas)| deltas.len() > 1)?;
+    let payloads = deltas.iter().rev().map(|delta| (&delta.payload[..], delta.content_length as usize));
+    let payload = compose_deltas(root.content_length as usize, payloads)?.into();
+    Some(Record { encoding: Encoding::Delta { base: root.id }, payload, ..deltas[0] })
 }
 
 /// Returns the unverified content of the first of `bases`, each of which is a delta on the next.

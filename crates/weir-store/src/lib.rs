@@ -31,7 +31,7 @@ mod options;
 mod schema;
 mod store;
 mod types;
-mod verified;
+mod verify;
 mod verify_log;
 mod writer;
 
@@ -43,6 +43,6 @@ pub use store::Store;
 pub use types::{
     Head, HeadQuery, LogPosition, ManifestInfo, Presence, Published, RecoveryReport, ScopeRecord, StoreStatus,
 };
-pub use verified::VerifiedRecords;
+pub use verify::{UnverifiedRecords, VerifiedRecords};
 pub use verify_log::{VerifyReport, verify_log};
 pub use writer::{BackgroundJob, DurableFrame, JobResult, StoreWriter};

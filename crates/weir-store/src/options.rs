@@ -1,5 +1,7 @@
 //! The sizes that differ between hubs, leaves and tests. None of them changes an answer or the stored format.
 
+use weir_format::limits::MAX_VERIFICATION_THREAD_COUNT;
+
 /// Memory and file sizes of a store.
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
@@ -13,6 +15,9 @@ pub struct StoreOptions {
     pub batch_cache_bytes: usize,
     /// The decompressed blobs at which popular delta chains start.
     pub base_cache_bytes: usize,
+    /// The most threads that one verification uses, and the decoded bytes that justify each.
+    pub verification_thread_count: usize,
+    pub verification_thread_bytes: usize,
     /// References that the gate checks in one [`crate::StoreWriter::promote`] call.
     pub promotion_step_size: usize,
     /// Log bytes that one scrub job checks.
@@ -28,6 +33,10 @@ impl StoreOptions {
             max_segment_bytes: 256 << 20,
             batch_cache_bytes: 8 << 20,
             base_cache_bytes: 64 << 20,
+            verification_thread_count: std::thread::available_parallelism()
+                .map_or(1, usize::from)
+                .min(MAX_VERIFICATION_THREAD_COUNT),
+            verification_thread_bytes: 1 << 20,
             promotion_step_size: 4096,
             scrub_step_bytes: 4 << 20,
         }
@@ -53,6 +62,9 @@ impl StoreOptions {
             max_segment_bytes: 16 << 10,
             batch_cache_bytes: 2 << 10,
             base_cache_bytes: 2 << 10,
+            // Threads would make the order of disk operations, and so a seed's run, vary.
+            verification_thread_count: 1,
+            verification_thread_bytes: 1 << 20,
             promotion_step_size: 16,
             scrub_step_bytes: 8 << 10,
         }

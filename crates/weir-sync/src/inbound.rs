@@ -4,7 +4,7 @@ use bytes::Bytes;
 use weir_format::limits::{MAX_FRAME_BYTES, MAX_MESSAGE_REFERENCE_COUNT};
 use weir_format::{Artifact, Batch, FormatError, Kind, Record, Reference};
 use weir_store::gate::Lookup;
-use weir_store::{Presence, Store, StoreError, VerifiedRecords};
+use weir_store::{Presence, Store, StoreError, UnverifiedRecords, VerifiedRecords};
 
 use crate::{Condition, FRAME_HEADER_BYTES, Message, SyncError};
 
@@ -17,7 +17,8 @@ pub struct Inbound {
 
 #[derive(Debug)]
 pub(crate) enum Content {
-    Batch(Batch, Result<VerifiedRecords, StoreError>),
+    /// A duplicate of a durable batch is not verified.
+    Batch(Batch, Option<Result<VerifiedRecords, StoreError>>),
     Push(WirePush, Result<PreparedPush, StoreError>),
     Other(Message),
 }
@@ -40,33 +41,86 @@ pub(crate) struct PreparedPush {
     pub is_complete: bool,
 }
 
+/// A decoded frame whose records have not been verified.
+#[derive(Debug)]
+pub struct ParsedFrame {
+    body_bytes: usize,
+    message: Result<Message, SyncError>,
+    records: Option<UnverifiedRecords>,
+}
+
+impl ParsedFrame {
+    /// Decodes a frame `body`. It hashes and decompresses nothing.
+    pub fn parse(body: Bytes) -> Self {
+        let message = Message::decode(&body);
+        let records = match &message {
+            Ok(Message::Batch(Batch { body: records, .. }) | Message::Push { records, .. }) => {
+                Some(UnverifiedRecords::parse(records.clone()))
+            }
+            _ => None,
+        };
+        Self { body_bytes: body.len(), message, records }
+    }
+
+    pub fn body_bytes(&self) -> usize {
+        self.body_bytes
+    }
+
+    /// Returns about how many bytes its verification hashes. A short frame of deltas can stand for megabytes.
+    pub fn estimate_decoded_bytes(&self) -> usize {
+        self.list_records().map(|record| record.content_length as usize).sum::<usize>().max(self.body_bytes)
+    }
+
+    /// Whether it is a batch whose delta bases may be in the batches just before it.
+    pub fn is_delta_batch(&self) -> bool {
+        matches!(self.message, Ok(Message::Batch(_)))
+            && self.list_records().any(|record| record.base().is_some())
+    }
+
+    fn list_records(&self) -> impl Iterator<Item = &Record> {
+        self.records.iter().flat_map(UnverifiedRecords::records)
+    }
+
+    /// Takes the records of a batch, unless it is a duplicate that `store` has no use for.
+    fn take_new_batch(&mut self, store: &Store) -> Option<UnverifiedRecords> {
+        let Ok(Message::Batch(batch)) = &self.message else { return None };
+        let Batch { origin, sequence, .. } = *batch;
+        self.records.take_if(|_| {
+            sequence > store.get_durable_sequence(origin) || store.is_batch_lost(origin, sequence)
+        })
+    }
+}
+
 impl Inbound {
     /// Decodes a frame `body` and verifies its records. Call it off the state machine's thread.
     pub fn decode(store: &Store, body: Bytes) -> Self {
-        let content = Message::decode(&body).map(|message| match message {
-            Message::Batch(batch) => {
-                let records = store.verify_body(batch.body.clone());
-                Content::Batch(batch, records)
-            }
-            Message::Push { request_id, require_visible, records } => {
-                let push = WirePush { request_id, require_visible, body: records };
-                let prepared = push.prepare(store);
-                Content::Push(push, prepared)
-            }
-            message => Content::Other(message),
-        });
-        Self { frame_bytes: FRAME_HEADER_BYTES + body.len(), content }
+        Self::verify_frames(store, vec![ParsedFrame::parse(body)]).pop().expect("each frame has a result")
     }
 
-    /// Returns about how many bytes [`Inbound::decode`] would hash. A short frame of deltas can stand for megabytes.
-    pub fn estimate_decoded_bytes(body: &Bytes) -> usize {
-        let (Ok(Message::Batch(Batch { body: mut records, .. })) | Ok(Message::Push { mut records, .. })) =
-            Message::decode(body)
-        else {
-            return body.len();
+    /// Verifies consecutive frames of one connection. Their batches are verified together, so that one may hold the
+    /// delta bases of the next, and so that they can share several threads.
+    pub fn verify_frames(store: &Store, mut frames: Vec<ParsedFrame>) -> Vec<Self> {
+        let new_batches = frames.iter_mut().filter_map(|frame| frame.take_new_batch(store)).collect();
+        let mut results = store.verify_bodies(new_batches).into_iter();
+        let convert_frame = |ParsedFrame { body_bytes, message, records }| {
+            let content = message.map(|message| match (message, records) {
+                (Message::Batch(batch), None) => Content::Batch(batch, results.next()),
+                (Message::Batch(batch), Some(_)) => Content::Batch(batch, None),
+                (Message::Push { request_id, require_visible, records: body }, Some(records)) => {
+                    let push = WirePush { request_id, require_visible, body };
+                    let prepared = push.prepare_records(store, records);
+                    Content::Push(push, prepared)
+                }
+                (message, _) => Content::Other(message),
+            });
+            Self { frame_bytes: FRAME_HEADER_BYTES + body_bytes, content }
         };
-        let read_record = || (!records.is_empty()).then(|| Record::read_from(&mut records).ok())?;
-        std::iter::from_fn(read_record).map(|record| record.content_length as usize).sum()
+        frames.into_iter().map(convert_frame).collect()
+    }
+
+    /// The size of the frame, with its header.
+    pub fn frame_bytes(&self) -> usize {
+        self.frame_bytes
     }
 
     /// Reports a frame that could not be read, such as an oversized one. The sender is told, and disconnected.
@@ -77,7 +131,11 @@ impl Inbound {
 
 impl WirePush {
     pub fn prepare(&self, store: &Store) -> Result<PreparedPush, StoreError> {
-        PreparedPush::new(store, store.verify_body(self.body.clone())?, self.require_visible)
+        self.prepare_records(store, UnverifiedRecords::parse(self.body.clone()))
+    }
+
+    fn prepare_records(&self, store: &Store, records: UnverifiedRecords) -> Result<PreparedPush, StoreError> {
+        PreparedPush::new(store, store.verify_parsed_body(records)?, self.require_visible)
     }
 }
 

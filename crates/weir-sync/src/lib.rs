@@ -22,7 +22,7 @@ pub use admin::{
 pub use driver::{Action, ConnectionId, Endpoint, Input, LogLevel, Request, Response, StateMachine, Time};
 pub use error::{ErrorCode, SyncError};
 pub use hub::Hub;
-pub use inbound::Inbound;
+pub use inbound::{Inbound, ParsedFrame};
 pub use job::{Job, JobOutput};
 pub use leaf::{Leaf, load_membership};
 pub use options::{HubOptions, LeafOptions, Scope, Tuning};

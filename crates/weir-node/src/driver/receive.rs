@@ -1,16 +1,18 @@
 //! Reading and verifying the frames of one connection, off the state machine's task.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tokio::io::AsyncRead;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use weir_format::limits::{MAX_FRAME_BYTES, MAX_HELLO_BYTES};
-use weir_sync::{ConnectionId, Inbound, Input};
+use weir_sync::{ConnectionId, Inbound, Input, ParsedFrame};
 
 use super::{DriverHandle, Event};
 use crate::frames::{FrameError, FrameReader};
@@ -20,10 +22,14 @@ use crate::metrics::Stage;
 const WINDOW_BYTES: usize = 1 << 20;
 /// What a frame counts for at least, which bounds the number of queued events too.
 const MIN_FRAME_COST_BYTES: usize = 1 << 10;
-/// A frame up to this size is verified in the connection's task: in less time than two thread switches take.
+/// Frames up to this size are verified in the connection's task: in less time than two thread switches take.
 const MAX_INLINE_FRAME_BYTES: usize = 64 << 10;
-/// The same for what its records decode to: about a millisecond of work.
-const MAX_INLINE_DECODED_BYTES: usize = 512 << 10;
+/// The same for what their records decode to: about a millisecond of work.
+const MAX_INLINE_DECODED_BYTES: usize = 1536 << 10;
+/// The most bytes of frames that are verified together.
+const MAX_GROUP_BYTES: usize = WINDOW_BYTES / 2;
+/// No frame joins a group that decodes to this much, which bounds how long the first one waits for the others.
+const MAX_GROUP_DECODED_BYTES: usize = 16 << 20;
 /// A run of frames yields after this much verification. A leaf has one thread, on which commits wait meanwhile.
 const MAX_UNINTERRUPTED_TIME: Duration = Duration::from_millis(1);
 /// How often the state machine hears that a long frame is in progress.
@@ -74,32 +80,104 @@ struct Receiver<'a, R> {
     last_verified_time: Instant,
 }
 
+/// Consecutive frames that are verified together.
+#[derive(Default)]
+struct FrameGroup {
+    frames: Vec<ParsedFrame>,
+    body_bytes: usize,
+    decoded_bytes: usize,
+}
+
+impl FrameGroup {
+    fn add_frame(&mut self, frame: ParsedFrame) {
+        self.body_bytes += frame.body_bytes();
+        self.decoded_bytes += frame.estimate_decoded_bytes();
+        self.frames.push(frame);
+    }
+
+    fn is_full(&self) -> bool {
+        self.decoded_bytes >= MAX_GROUP_DECODED_BYTES
+            || self.frames.len() >= MAX_GROUP_BYTES / MIN_FRAME_COST_BYTES
+    }
+}
+
 impl<R: AsyncRead + Unpin> Receiver<'_, R> {
     async fn run(&mut self) -> Result<Infallible, FrameError> {
-        self.receive_frame(MAX_HELLO_BYTES).await?;
+        self.receive_frames(MAX_HELLO_BYTES).await?;
         // If the first frame is refused, the connection closes here, before any large frame is read.
-        drop(acquire_bytes(&self.window, WINDOW_BYTES).await);
+        self.wait_for_state_machine().await;
         loop {
-            self.receive_frame(MAX_FRAME_BYTES).await?;
+            self.receive_frames(MAX_FRAME_BYTES).await?;
         }
     }
 
-    async fn receive_frame(&mut self, max_body_bytes: usize) -> Result<(), FrameError> {
+    /// Returns once the state machine has handled every frame that it was given.
+    async fn wait_for_state_machine(&self) {
+        drop(acquire_bytes(&self.window, WINDOW_BYTES).await);
+    }
+
+    /// Receives one frame and, after a batch of deltas, those that have arrived behind it.
+    async fn receive_frames(&mut self, max_body_bytes: usize) -> Result<(), FrameError> {
         let body_length = self.frames.read_header(max_body_bytes).await?;
         let client_memory = if self.is_client && body_length > MAX_INLINE_FRAME_BYTES {
             Some(acquire_bytes(self.driver.client_frame_memory(), body_length).await)
         } else {
             None
         };
-        let body = self.read_body(body_length).await?;
+        let frame = ParsedFrame::parse(self.read_body(body_length).await?);
+        let is_grouped = !self.is_client && frame.is_delta_batch();
+        let mut group = FrameGroup::default();
+        group.add_frame(frame);
+        let mut read_result = Ok(());
+        if is_grouped {
+            // A base is found only once its batch is staged. Without it, the batch would be verified twice.
+            self.wait_for_state_machine().await;
+            read_result = self.read_arrived_frames(&mut group, max_body_bytes).await;
+        }
+        self.deliver_group(group, client_memory).await?;
+        read_result
+    }
+
+    /// Adds the frames that can be read without waiting. A partial one stays in the reader.
+    async fn read_arrived_frames(
+        &mut self,
+        group: &mut FrameGroup,
+        max_body_bytes: usize,
+    ) -> Result<(), FrameError> {
+        let mut read = pin!(async {
+            while !group.is_full() {
+                let body_length = self.frames.read_header(max_body_bytes).await?;
+                if group.body_bytes + body_length > MAX_GROUP_BYTES {
+                    break;
+                }
+                if let Some(body) = self.frames.read_body_part(body_length).await? {
+                    group.add_frame(ParsedFrame::parse(body));
+                }
+            }
+            Ok(())
+        });
+        match poll_fn(|context| Poll::Ready(read.as_mut().poll(context))).await {
+            Poll::Ready(result) => result,
+            Poll::Pending => Ok(()),
+        }
+    }
+
+    async fn deliver_group(
+        &mut self,
+        group: FrameGroup,
+        mut client_memory: Option<OwnedSemaphorePermit>,
+    ) -> io::Result<()> {
         let start_time = Instant::now();
-        let inbound = self.decode_body(body).await?;
+        let inbounds = self.verify_group(group).await?;
         self.driver.metrics().observe(Stage::Verify, start_time);
         let verified_time = Instant::now();
-        let window = acquire_bytes(&self.window, body_length.clamp(MIN_FRAME_COST_BYTES, WINDOW_BYTES)).await;
-        let permit = ReceivePermit { _window: window, _client_memory: client_memory };
-        let input = Input::Received { connection: self.connection, inbound };
-        self.driver.send_event(Event::Frame { input, verified_time, permit });
+        for inbound in inbounds {
+            let cost_bytes = inbound.frame_bytes().clamp(MIN_FRAME_COST_BYTES, WINDOW_BYTES);
+            let window = acquire_bytes(&self.window, cost_bytes).await;
+            let permit = ReceivePermit { _window: window, _client_memory: client_memory.take() };
+            let input = Input::Received { connection: self.connection, inbound };
+            self.driver.send_event(Event::Frame { input, verified_time, permit });
+        }
         self.yield_after_long_run(start_time, verified_time).await;
         Ok(())
     }
@@ -131,14 +209,13 @@ impl<R: AsyncRead + Unpin> Receiver<'_, R> {
         }
     }
 
-    async fn decode_body(&mut self, body: Bytes) -> io::Result<Inbound> {
-        if body.len() <= MAX_INLINE_FRAME_BYTES
-            && Inbound::estimate_decoded_bytes(&body) <= MAX_INLINE_DECODED_BYTES
-        {
-            return Ok(Inbound::decode(self.driver.store(), body));
+    async fn verify_group(&mut self, group: FrameGroup) -> io::Result<Vec<Inbound>> {
+        let FrameGroup { frames, body_bytes, decoded_bytes } = group;
+        if body_bytes <= MAX_INLINE_FRAME_BYTES && decoded_bytes <= MAX_INLINE_DECODED_BYTES {
+            return Ok(Inbound::verify_frames(self.driver.store(), frames));
         }
         let store = self.driver.store().clone();
-        let mut task = pin!(tokio::task::spawn_blocking(move || Inbound::decode(&store, body)));
+        let mut task = pin!(tokio::task::spawn_blocking(move || Inbound::verify_frames(&store, frames)));
         loop {
             match tokio::time::timeout(PROGRESS_INTERVAL, &mut task).await {
                 Ok(result) => return Ok(result?),

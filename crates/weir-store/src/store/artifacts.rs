@@ -6,7 +6,7 @@ use bytes::Bytes;
 use weir_format::{Artifact, Id, Kind, Manifest, Record, Reference};
 
 use super::Store;
-use crate::chain::reconstruct_artifact;
+use crate::chain::{Reconstruction, reconstruct_artifact};
 use crate::index::{END_KEY, Table};
 use crate::log::{Extent, Part};
 use crate::schema::{ArtifactLocation, make_reference_key, parse_reference_key};
@@ -129,7 +129,7 @@ impl Store {
 
     fn reconstruct(&self, record: Option<Record>) -> Result<Option<LoadedArtifact>, StoreError> {
         let Some(record) = record else { return Ok(None) };
-        let (artifact, depth) =
+        let Reconstruction { artifact, depth, .. } =
             reconstruct_artifact(record.clone(), Some(&self.shared.base_cache), |base| {
                 self.load_record(base)
             })?;

@@ -113,10 +113,10 @@ impl StoreWriter {
     ) -> Result<LogPosition, StoreError> {
         self.check_writable(records.body.len())?;
         self.check_bases(&records.records)?;
-        let VerifiedRecords { body, records, artifacts, whole_copies } = records;
-        if !whole_copies.is_empty() {
-            let batch = Batch { origin: Origin::LOCAL, sequence: 0, body: encode_records(&whole_copies) };
-            self.stage_batch(batch, whole_copies, Vec::new(), arrival.clone());
+        let VerifiedRecords { body, records, artifacts, local_copies, .. } = records;
+        if !local_copies.is_empty() {
+            let batch = Batch { origin: Origin::LOCAL, sequence: 0, body: encode_records(&local_copies) };
+            self.stage_batch(batch, local_copies, Vec::new(), arrival.clone());
         }
         Ok(self.stage_batch(Batch { origin, sequence, body }, records, artifacts, arrival))
     }

@@ -1,9 +1,17 @@
 //! I1 and I2: verification of arriving records, and bounded delta chains.
 
+use std::sync::Arc;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use weir_format::limits::MAX_DELTA_CHAIN_LENGTH;
-use weir_format::{Artifact, FormatError, Origin, Record};
-use weir_store::disk::MemoryDisk;
-use weir_store::{Arrival, Presence, Store, StoreError};
+use weir_format::{Artifact, FormatError, Origin, Record, encode_records};
+use weir_store::disk::{Disk, DiskOperation, MemoryDisk};
+use weir_store::{
+    Arrival, Presence, Store, StoreError, StoreOptions, StoreWriter, UnverifiedRecords, VerifiedRecords,
+    verify_log,
+};
 
 use crate::support::{ORIGIN, append, commit, make_blob, make_delta, open, remove_index};
 
@@ -110,4 +118,135 @@ fn wrong_hashes_truncated_bodies_and_wrong_sequence_numbers_are_refused() {
         writer.store().verify_records(&records),
         Err(StoreError::Invalid(FormatError::HashMismatch { .. }))
     ));
+}
+
+fn open_with_threads(disk: &MemoryDisk, verification_thread_count: usize) -> StoreWriter {
+    let options = StoreOptions {
+        verification_thread_count,
+        verification_thread_bytes: 1,
+        ..StoreOptions::for_simulation()
+    };
+    StoreWriter::open(Arc::new(disk.clone()), options).unwrap().0
+}
+
+fn verify_together(store: &Store, batches: &[Vec<Record>]) -> Vec<Result<VerifiedRecords, StoreError>> {
+    store.verify_bodies(
+        batches.iter().map(|records| UnverifiedRecords::parse(encode_records(records))).collect(),
+    )
+}
+
+/// Returns the versions of several files, and batches in which each is a delta on a random earlier version.
+fn generate_edits(random: &mut ChaCha8Rng) -> (Vec<Artifact>, Vec<Vec<Record>>) {
+    let mut files: Vec<Vec<Artifact>> =
+        (0..5).map(|_| vec![make_blob((0..2000).map(|_| random.random()).collect::<Vec<u8>>())]).collect();
+    let mut batches =
+        vec![files.iter().map(|versions| Record::from_artifact(&versions[0])).collect::<Vec<_>>()];
+    for _ in 0..40 {
+        let mut records = Vec::new();
+        for _ in 0..random.random_range(1..8) {
+            let versions = &mut files[random.random_range(0..5)];
+            let base = versions[versions.len().saturating_sub(3)..].choose(random).unwrap();
+            let mut content = base.content().to_vec();
+            let offset = random.random_range(0..content.len() - 8);
+            content.splice(offset..offset + random.random_range(0..8), random.random::<[u8; 5]>());
+            let version = make_blob(content);
+            records.push(make_delta(&version, base));
+            versions.push(version);
+        }
+        if random.random_bool(0.2) {
+            records.extend(batches.choose(random).unwrap().choose(random).cloned());
+        }
+        batches.push(records);
+    }
+    (files.concat(), batches)
+}
+
+#[test]
+fn any_grouping_of_batches_on_any_number_of_threads_stores_the_same_blobs() {
+    for seed in 0..60 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (versions, batches) = generate_edits(random);
+        let disk = MemoryDisk::new(seed);
+        let mut writer = open_with_threads(&disk, random.random_range(1..5));
+        for group in batches.chunks(random.random_range(1..20)) {
+            for (result, expected) in verify_together(writer.store(), group).into_iter().zip(group) {
+                let records = result.unwrap();
+                assert_eq!(records.records(), expected);
+                writer
+                    .append(ORIGIN, writer.get_last_sequence(ORIGIN) + 1, records, Arrival::default())
+                    .unwrap();
+            }
+            if random.random() {
+                writer.flush().unwrap();
+            }
+        }
+        writer.flush().unwrap();
+        remove_index(&disk);
+        assert_eq!(get_max_depth(open(&disk).store(), &versions), MAX_DELTA_CHAIN_LENGTH, "seed {seed}");
+        assert_eq!(verify_log(&disk).unwrap().violations, [""; 0]);
+    }
+}
+
+#[test]
+fn an_invalid_record_fails_its_batch_on_any_thread_and_nothing_that_needs_that_batch_is_appended() {
+    for seed in 0..200 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (_, mut batches) = generate_edits(random);
+        let invalid_index = random.random_range(0..batches.len());
+        let record_index = random.random_range(0..batches[invalid_index].len());
+        batches[invalid_index][record_index].id.0[0] ^= 1;
+        let disk = MemoryDisk::new(seed);
+        let mut writer = open_with_threads(&disk, random.random_range(1..5));
+        let store = writer.store().clone();
+        for (index, result) in verify_together(&store, &batches).into_iter().enumerate() {
+            match result {
+                Err(StoreError::Invalid(FormatError::HashMismatch { .. })) => {
+                    assert_eq!(index, invalid_index)
+                }
+                Err(error) => assert!(index > invalid_index && matches!(error, StoreError::MissingBase(_))),
+                Ok(records) => {
+                    assert_ne!(index, invalid_index);
+                    let has_bases =
+                        records.borrowed_bases().iter().all(|&id| store.read_blob(id).unwrap().is_some());
+                    let result = writer.append(Origin::LOCAL, 0, records, Arrival::default());
+                    assert!(result.is_ok() || !has_bases, "seed {seed}: {result:?}");
+                }
+            }
+        }
+        writer.flush().unwrap();
+        assert_eq!(verify_log(&disk).unwrap().violations, [""; 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_long_chain_of_small_edits_is_shortened_without_whole_copies() {
+    let mut content = vec![0; 20_000];
+    blake3::Hasher::new().finalize_xof().fill(&mut content);
+    let edit_content = |index: usize| {
+        content[index * 300] ^= 1;
+        make_blob(content.clone())
+    };
+    let versions: Vec<_> = (0..60).map(edit_content).collect();
+    let mut writer = open(&MemoryDisk::new(0));
+    make_chain(&versions).chunks(1).for_each(|batch| drop(commit(&mut writer, batch)));
+    assert_eq!(get_max_depth(writer.store(), &versions), MAX_DELTA_CHAIN_LENGTH);
+    let log_bytes = writer.store().get_status().log_bytes;
+    assert!(log_bytes < 40_000, "the log has {log_bytes} bytes");
+}
+
+#[test]
+fn only_an_identical_duplicate_is_taken_without_a_rebuild() {
+    let mut records = make_chain(&make_versions(2));
+    let disk = MemoryDisk::new(0);
+    let mut writer = open(&disk);
+    commit(&mut writer, &records[..1]);
+    append(&mut writer, ORIGIN, &records[1..]).unwrap();
+    // A rebuild would read the base.
+    disk.fail_next(DiskOperation::Read);
+    writer.store().verify_records(&records[1..]).unwrap();
+    assert!(disk.open("0000000001.log").unwrap().read_exact_at(&mut [0], 0).is_err());
+    let mut payload = records[1].payload.to_vec();
+    *payload.last_mut().unwrap() ^= 1;
+    records[1].payload = payload.into();
+    assert!(matches!(writer.store().verify_records(&records[1..]), Err(StoreError::Invalid(_))));
 }

@@ -58,7 +58,7 @@ impl Replica {
         &mut self,
         id: ConnectionId,
         batch: Batch,
-        records: Result<VerifiedRecords, StoreError>,
+        records: Option<Result<VerifiedRecords, StoreError>>,
     ) {
         let Batch { origin, sequence, body } = batch;
         self.record_data(id);
@@ -67,7 +67,7 @@ impl Replica {
         let is_queued = self.receiver.queues.get(&origin).is_some_and(|queue| queue.contains_key(&sequence));
         if is_queued || sequence <= self.storage.staged.get(origin) {
             self.counters.duplicate_batch_count += 1;
-            self.receive_batch_copy(id, origin, sequence, records);
+            records.into_iter().for_each(|records| self.receive_batch_copy(id, origin, sequence, records));
             return self.consume_bytes(id, body.len());
         }
         if self.origins.is_some_and(|origins| origins.contains(&origin)) {
@@ -82,7 +82,10 @@ impl Replica {
             receive_time: self.now,
         };
         self.receiver.queues.entry(origin).or_default().insert(sequence, queued);
-        self.finish_verification(origin, sequence, records);
+        match records {
+            Some(records) => self.finish_verification(origin, sequence, records),
+            None => self.verify_again(origin, sequence),
+        }
     }
 
     pub(super) fn finish_verification(
@@ -130,6 +133,10 @@ impl Replica {
             };
             match std::mem::replace(&mut queued.state, BatchState::Unverified) {
                 BatchState::Verified(records) if can_append => {
+                    // The batch that lent a base may have failed, or may be waiting in another queue.
+                    if !records.borrowed_bases().iter().all(|&base| has_base(&self.store, base)) {
+                        return self.verify_again(origin, sequence);
+                    }
                     let (id, sender, byte_count) =
                         (queued.connection, queued.sender.clone(), queued.body.len());
                     if self.append(origin, records, sender).is_err() {

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use bytes::{Buf, Bytes, BytesMut};
 use weir_store::disk::MemoryDisk;
 use weir_sync::{
-    Action, ConnectionId, Endpoint, FRAME_HEADER_BYTES, Inbound, Input, Job, Message, Response, StateMachine,
-    SyncError, Time, parse_frame_header,
+    Action, ConnectionId, Endpoint, FRAME_HEADER_BYTES, Inbound, Input, Job, Message, ParsedFrame, Response,
+    StateMachine, SyncError, Time, parse_frame_header,
 };
 
 const LATENCY: Duration = Duration::from_millis(1);
@@ -196,13 +196,14 @@ impl Network {
                 if bodies.is_empty() {
                     self.give_input(name, Input::Receiving { connection });
                 }
-                for body in bodies {
-                    let node = self.get_node(name);
-                    match node.machine.as_ref().map(|machine| Inbound::decode(machine.store(), body.clone()))
-                    {
-                        Some(inbound) => self.give_input(name, Input::Received { connection, inbound }),
-                        None => node.inbox.push(Message::decode(&body).expect("nodes send valid frames")),
-                    }
+                let node = self.get_node(name);
+                let Some(machine) = &node.machine else {
+                    let decode = |body| Message::decode(body).expect("nodes send valid frames");
+                    return node.inbox.extend(bodies.iter().map(decode));
+                };
+                let frames = bodies.into_iter().map(ParsedFrame::parse).collect();
+                for inbound in Inbound::verify_frames(machine.store(), frames) {
+                    self.give_input(name, Input::Received { connection, inbound });
                 }
             }
         }

@@ -1,0 +1,149 @@
+//! Verification of arriving records (I1, I2). It runs on any thread, so the writer hashes nothing.
+
+mod record;
+mod schedule;
+
+use bytes::Bytes;
+use foldhash::HashSet;
+use weir_format::limits::MAX_DECODED_BATCH_BYTES;
+use weir_format::{Artifact, FormatError, Id, Kind, Record, Reference, encode_records, parse_records};
+
+use self::record::VerifiedRecord;
+use self::schedule::Outcome;
+use crate::{Store, StoreError};
+
+/// The records of a body, parsed and not yet verified.
+#[derive(Debug)]
+pub struct UnverifiedRecords {
+    body: Bytes,
+    records: Result<Vec<Record>, FormatError>,
+}
+
+impl UnverifiedRecords {
+    /// Splits concatenated records. Verification reports a malformed `body`.
+    pub fn parse(body: Bytes) -> Self {
+        let records = parse_records(body.clone()).and_then(|records| {
+            let decoded_sizes =
+                records.iter().filter(|record| record.kind != Kind::Blob).map(|record| record.content_length);
+            let decoded_bytes = decoded_sizes.map(u64::from).sum();
+            FormatError::check_limit("decoded batch size", decoded_bytes, MAX_DECODED_BATCH_BYTES)?;
+            Ok(records)
+        });
+        Self { body, records }
+    }
+
+    /// The records, or none if the body is malformed.
+    pub fn records(&self) -> &[Record] {
+        self.records.as_deref().unwrap_or_default()
+    }
+}
+
+/// Records that were reconstructed and hash-checked: the only input that [`crate::StoreWriter::append`] takes.
+#[derive(Clone, Debug, Default)]
+pub struct VerifiedRecords {
+    pub(crate) body: Bytes,
+    pub(crate) records: Vec<Record>,
+    pub(crate) artifacts: Vec<Artifact>,
+    /// Another record for each delta that would make its chain too long here, or whose stored copy is damaged.
+    pub(crate) local_copies: Vec<Record>,
+    pub(crate) borrowed_bases: Vec<Id>,
+}
+
+impl VerifiedRecords {
+    /// The concatenated records: the body of their batch.
+    pub fn body(&self) -> &Bytes {
+        &self.body
+    }
+
+    /// The records, in order.
+    pub fn records(&self) -> &[Record] {
+        &self.records
+    }
+
+    /// The decoded manifests, chunk lists and admin artifacts among the records, in order.
+    pub fn artifacts(&self) -> &[Artifact] {
+        &self.artifacts
+    }
+
+    /// The delta bases that came from earlier bodies of [`Store::verify_bodies`]. They must be appended first.
+    pub fn borrowed_bases(&self) -> &[Id] {
+        &self.borrowed_bases
+    }
+
+    /// Returns the size of [`VerifiedRecords::artifacts`]. Receivers refuse a batch past [`MAX_DECODED_BATCH_BYTES`].
+    pub fn get_decoded_bytes(&self) -> usize {
+        self.artifacts.iter().map(|artifact| artifact.content().len()).sum()
+    }
+
+    /// Keeps the records for which `predicate` is true. The base of a kept delta must be kept or stored.
+    pub fn retain(&mut self, predicate: impl FnMut(&Record) -> bool) {
+        let old_count = self.records.len();
+        self.records.retain(predicate);
+        if self.records.len() < old_count {
+            let kept: HashSet<Reference> = self.records.iter().map(Record::reference).collect();
+            self.artifacts.retain(|artifact| kept.contains(&artifact.reference()));
+            self.local_copies.retain(|record| kept.contains(&record.reference()));
+            self.body = encode_records(&self.records);
+        }
+    }
+
+    /// Concatenates `parts`.
+    pub fn concatenate(mut parts: Vec<Self>) -> Self {
+        if parts.len() <= 1 {
+            return parts.pop().unwrap_or_default();
+        }
+        let mut result = Self::default();
+        let mut body = Vec::with_capacity(parts.iter().map(|part| part.body.len()).sum());
+        for part in parts {
+            body.extend_from_slice(&part.body);
+            result.records.extend(part.records);
+            result.artifacts.extend(part.artifacts);
+            result.local_copies.extend(part.local_copies);
+            result.borrowed_bases.extend(part.borrowed_bases);
+        }
+        Self { body: body.into(), ..result }
+    }
+}
+
+impl Store {
+    /// Decodes, reconstructs and hash-checks concatenated records. A delta's base is stored, staged or earlier in
+    /// `body`. It uses several threads if the records decode to megabytes.
+    pub fn verify_body(&self, body: Bytes) -> Result<VerifiedRecords, StoreError> {
+        self.verify_parsed_body(UnverifiedRecords::parse(body))
+    }
+
+    /// Like [`Store::verify_body`], for a body that is parsed already.
+    pub fn verify_parsed_body(&self, records: UnverifiedRecords) -> Result<VerifiedRecords, StoreError> {
+        self.verify_bodies(vec![records]).pop().expect("each body has a result")
+    }
+
+    /// Like [`Store::verify_body`], for records that are not yet concatenated.
+    pub fn verify_records(&self, records: &[Record]) -> Result<VerifiedRecords, StoreError> {
+        self.verify_body(encode_records(records))
+    }
+
+    /// Like [`Store::verify_body`] for each of `bodies`, except that a base may also be in an earlier one of them.
+    pub fn verify_bodies(&self, bodies: Vec<UnverifiedRecords>) -> Vec<Result<VerifiedRecords, StoreError>> {
+        let records: Vec<_> = bodies.iter().map(UnverifiedRecords::records).collect();
+        let mut outcomes = schedule::verify_all(self, &records).into_iter().peekable();
+        let collect_body = |(body_index, UnverifiedRecords { body, records })| {
+            let mut verified = VerifiedRecords { body, records: records?, ..Default::default() };
+            let mut first_error = None;
+            while let Some(Outcome { address, result }) =
+                outcomes.next_if(|next| next.address.0 == body_index)
+            {
+                match result {
+                    Ok(VerifiedRecord { artifact, local_copy, has_borrowed_base }) => {
+                        verified.artifacts.extend(artifact);
+                        verified.local_copies.extend(local_copy);
+                        let base = verified.records[address.1].base();
+                        verified.borrowed_bases.extend(base.filter(|_| has_borrowed_base));
+                    }
+                    Err(error) => first_error = first_error.or(Some(error)),
+                }
+            }
+            first_error.map_or(Ok(verified), Err)
+        };
+        bodies.into_iter().enumerate().map(collect_body).collect()
+    }
+}

@@ -1,0 +1,133 @@
+//! Divides the records of consecutive bodies among threads.
+//!
+//! Records depend on each other only through delta bases, so the versions of one file form a task, and tasks are
+//! independent. The threads are scoped: an idle node has none, and a small input runs on the calling thread.
+
+use std::cmp::Reverse;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread;
+
+use foldhash::{HashMap, HashSet};
+use weir_format::{Id, Kind, Record};
+
+use super::record::{RecordVerifier, VerifiedRecord};
+use crate::{Store, StoreError};
+
+/// The result for the record at an index of a body.
+pub(super) struct Outcome {
+    pub address: RecordAddress,
+    pub result: Result<VerifiedRecord, StoreError>,
+}
+
+/// The index of a body, and that of a record in it.
+pub(super) type RecordAddress = (usize, usize);
+
+/// Returns, in order, an outcome for each record of `bodies` up to at least the first failure of its body.
+pub(super) fn verify_all(store: &Store, bodies: &[&[Record]]) -> Vec<Outcome> {
+    let records = || bodies.iter().copied().flatten();
+    let run = Run {
+        store,
+        bodies,
+        base_ids: records().filter_map(Record::base).collect(),
+        states: bodies
+            .iter()
+            .map(|_| BodyState { failed_index: usize::MAX.into(), copied_bytes: 0.into() })
+            .collect(),
+    };
+    let options = &store.shared.options;
+    let decoded_bytes: usize = records().map(|record| record.content_length as usize).sum();
+    let thread_count =
+        (decoded_bytes / options.verification_thread_bytes).min(options.verification_thread_count);
+    if thread_count > 1 {
+        return run.verify_on_threads(thread_count);
+    }
+    let mut outcomes = Vec::with_capacity(bodies.iter().map(|records| records.len()).sum());
+    run.verify_task(run.list_addresses(), &mut outcomes);
+    outcomes
+}
+
+struct Run<'a> {
+    store: &'a Store,
+    bodies: &'a [&'a [Record]],
+    base_ids: HashSet<Id>,
+    states: Vec<BodyState>,
+}
+
+struct BodyState {
+    /// The first record that is known to have failed. Those after it need no verification.
+    failed_index: AtomicUsize,
+    copied_bytes: AtomicUsize,
+}
+
+#[derive(Default)]
+struct Task {
+    addresses: Vec<RecordAddress>,
+    decoded_bytes: usize,
+}
+
+impl Run<'_> {
+    fn list_addresses(&self) -> impl Iterator<Item = RecordAddress> {
+        let bodies = self.bodies.iter().enumerate();
+        bodies.flat_map(|(body_index, records)| (0..records.len()).map(move |index| (body_index, index)))
+    }
+
+    fn verify_task(&self, addresses: impl Iterator<Item = RecordAddress>, outcomes: &mut Vec<Outcome>) {
+        let mut verifier = RecordVerifier::new(self.store, &self.base_ids);
+        for address @ (body_index, index) in addresses {
+            let BodyState { failed_index, copied_bytes } = &self.states[body_index];
+            if index < failed_index.load(Ordering::Relaxed) {
+                let result =
+                    verifier.verify_record(&self.bodies[body_index][index], body_index, copied_bytes);
+                if result.is_err() {
+                    failed_index.fetch_min(index, Ordering::Relaxed);
+                }
+                outcomes.push(Outcome { address, result });
+            }
+        }
+    }
+
+    /// Puts each record in the task of the last earlier record of its base, if there is one. The longest task is first.
+    fn divide_into_tasks(&self) -> Vec<Task> {
+        let mut tasks: Vec<Task> = Vec::new();
+        let mut task_indexes = HashMap::default();
+        for address @ (body_index, index) in self.list_addresses() {
+            let record = &self.bodies[body_index][index];
+            let task_index =
+                record.base().and_then(|base| task_indexes.get(&base).copied()).unwrap_or_else(|| {
+                    tasks.push(Task::default());
+                    tasks.len() - 1
+                });
+            tasks[task_index].addresses.push(address);
+            tasks[task_index].decoded_bytes += record.content_length as usize;
+            if record.kind == Kind::Blob && self.base_ids.contains(&record.id) {
+                task_indexes.insert(record.id, task_index);
+            }
+        }
+        tasks.sort_by_key(|task| Reverse(task.decoded_bytes));
+        tasks
+    }
+
+    fn verify_on_threads(&self, thread_count: usize) -> Vec<Outcome> {
+        let (tasks, next_index) = (self.divide_into_tasks(), AtomicUsize::new(0));
+        let run_worker = || {
+            let mut outcomes = Vec::new();
+            while let Some(task) = tasks.get(next_index.fetch_add(1, Ordering::Relaxed)) {
+                self.verify_task(task.addresses.iter().copied(), &mut outcomes);
+            }
+            outcomes
+        };
+        let mut outcomes = thread::scope(|scope| {
+            // If the process may start no more threads, the others do the work.
+            let start_worker =
+                |_| thread::Builder::new().name("weir-verify".into()).spawn_scoped(scope, run_worker).ok();
+            let workers: Vec<_> = (1..thread_count.min(tasks.len())).map_while(start_worker).collect();
+            let mut outcomes = run_worker();
+            for worker in workers {
+                outcomes.extend(worker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
+            }
+            outcomes
+        });
+        outcomes.sort_unstable_by_key(|outcome| outcome.address);
+        outcomes
+    }
+}
