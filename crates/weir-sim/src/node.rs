@@ -161,7 +161,7 @@ impl Node {
     }
 
     /// Whether a lost frame is not replaced yet, and the index, which is its last description, may be damaged too.
-    pub fn has_unindexed_loss(&self) -> bool {
+    pub fn has_unreplaced_loss(&self) -> bool {
         let faults = &self.disk_faults;
         faults.has_lost_frame
             && ["run", "checkpoint"].iter().any(|&file| faults.flipped_extensions.contains(file))

@@ -53,8 +53,8 @@ struct LogVerifier {
     extents: HashMap<Reference, Extent>,
     /// The artifacts whose record in `extents` failed. A later repair of a base may still make them readable.
     suspects: BTreeSet<Reference>,
-    /// For each origin, the end of its contiguous prefix and its greatest sequence number.
-    streams: BTreeMap<Origin, (u64, u64)>,
+    /// For each origin, the end of its contiguous prefix and the sequence numbers past a gap.
+    streams: BTreeMap<Origin, (u64, BTreeSet<u64>)>,
     closure: Closure,
 }
 
@@ -82,9 +82,11 @@ impl LogVerifier {
     }
 
     fn add_batch(&mut self, origin: Origin, sequence: u64) {
-        let (contiguous, greatest) = self.streams.entry(origin).or_default();
-        *contiguous += u64::from(sequence == *contiguous + 1);
-        *greatest = sequence.max(*greatest);
+        let (contiguous, later) = self.streams.entry(origin).or_default();
+        later.extend((sequence > *contiguous).then_some(sequence));
+        while later.remove(&(*contiguous + 1)) {
+            *contiguous += 1;
+        }
     }
 
     fn is_readable(&self, segments: &Segments<&dyn Disk>, reference: Reference) -> Result<bool, StoreError> {
@@ -107,8 +109,8 @@ impl LogVerifier {
                 violations.push(format!("the stored copy of {reference} is damaged"));
             }
         }
-        for (origin, (contiguous, greatest)) in &self.streams {
-            if contiguous < greatest {
+        for (origin, (contiguous, later)) in &self.streams {
+            if !later.is_empty() {
                 violations.push(format!("batch {} of origin {origin} is lost", contiguous + 1));
             }
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::Rng;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::IndexedRandom;
 use weir_format::Reference;
 use weir_store::Presence;
 use weir_store::disk::{Disk, MemoryDisk};
@@ -35,7 +35,6 @@ impl Simulation<'_> {
             if node.is_degraded
                 && node.get_state() == Some(NodeState::Serving)
                 && self.model.list_artifacts().iter().all(is_repaired)
-                && !node.has_unindexed_loss()
             {
                 (node.is_degraded, node.repair_time) = (false, Some(self.scheduler.now));
             }
@@ -71,7 +70,13 @@ impl Simulation<'_> {
         let frames = names.iter().filter_map(|name| name.strip_suffix(".log")).flat_map(|segment| {
             list_frames(&format!("{segment}.log")).into_iter().zip(list_frames(&format!("{segment}.summary")))
         });
-        let Some(copies) = frames.choose(random) else { return false };
+        let frames: Vec<_> = frames.collect();
+        let Some(copies) = frames.choose(random).cloned() else { return false };
+        let is_last = frames.last() == Some(&copies);
+        if is_last {
+            // Nothing tells the loss of the last frame from a torn write.
+            node.shown.clear();
+        }
         node.disk.write_back();
         for (name, range) in <[_; 2]>::from(copies) {
             range.for_each(|offset| {
@@ -82,8 +87,9 @@ impl Simulation<'_> {
         let is_index_lost = random.random_bool(0.5);
         (node.disk_faults.is_unreliable, node.disk_faults.has_lost_frame, node.is_degraded) =
             (true, true, true);
-        node.shown.clear();
-        self.stop_node(node_index, false, downtime);
+        if is_last || is_index_lost || random.random() {
+            self.stop_node(node_index, false, downtime);
+        }
         if is_index_lost {
             names
                 .iter()

@@ -277,7 +277,7 @@ impl Simulation<'_> {
         let hubs = self.select_nodes(Node::is_hub);
         let is_sound = |&index: &NodeIndex| {
             let node = &self.nodes[index];
-            node.has_ever_answered && !node.is_degraded
+            node.has_ever_answered && !node.is_degraded && !node.has_unreplaced_loss()
         };
         if self.scenario.has_dead_hub && hubs.iter().all(is_sound) {
             self.statistics.count("faults: hubs dead for good");

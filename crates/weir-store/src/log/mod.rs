@@ -14,7 +14,7 @@ mod tail;
 pub(crate) use self::entry::{BatchSummary, Entry, RecordSummary};
 pub(crate) use self::frame::{Frame, LogCursor, Part};
 pub(crate) use self::scanner::LogScanner;
-pub(crate) use self::segments::{Segments, is_media_error};
+pub(crate) use self::segments::{Segments, is_media_error, sync_summary_file};
 pub use self::tail::{FlushJob, FlushResult};
 pub(crate) use self::tail::{PrewriteJob, Tail};
 

@@ -5,7 +5,7 @@
 
 use std::io;
 
-use super::segments::{make_failure, make_write_error};
+use super::segments::{make_failure, make_write_error, sync_summary_file};
 use super::{Frame, Part, Segments};
 use crate::disk::DiskFile;
 use crate::{StoreError, StoreOptions};
@@ -58,7 +58,8 @@ impl SummaryReservation {
                 result => result,
             };
             let size_bytes = result.map_err(|error| make_write_error(self.segment, error))?;
-            file.sync_data().map_err(|error| make_failure("fsync the summary of", self.segment, error))?;
+            sync_summary_file(file)
+                .map_err(|error| make_failure("fsync the summary of", self.segment, error))?;
             self.reserved_bytes = size_bytes;
         }
         self.used_bytes = end;

@@ -30,6 +30,20 @@ pub(super) fn make_failure(operation: &str, segment: u32, error: io::Error) -> S
     StoreError::Failed { reason: format!("cannot {operation} log segment {segment}: {error}") }
 }
 
+/// Syncs a summary file. A failure can leave cached pages that count as clean and never reach the device, so those
+/// are evicted. The next replay then finds their summaries absent, and writes them again.
+pub(crate) fn sync_summary_file(file: &dyn DiskFile) -> io::Result<()> {
+    const BLOCK_BYTES: u64 = 1 << 20;
+    file.sync_data().inspect_err(|_| {
+        let size_bytes = file.get_size().unwrap_or(0);
+        for offset in (0..size_bytes).step_by(BLOCK_BYTES as usize) {
+            // The eviction precedes the read, whose result does not matter.
+            let _ =
+                file.read_uncached_at(&mut vec![0; BLOCK_BYTES.min(size_bytes - offset) as usize], offset);
+        }
+    })
+}
+
 /// Only a write that found the disk full may be retried.
 pub(super) fn make_write_error(segment: u32, error: io::Error) -> StoreError {
     match StoreError::from_io("write", &error) {

@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use bytes::Bytes;
 use weir_format::codec::{Reader, write_varint};
 use weir_format::{Origin, Reference};
 
 use super::Store;
+use crate::checkpoint::Ledger;
 use crate::index::{END_KEY, Table};
 use crate::log::{Entry, Extent, Frame, LogCursor, LogScanner, Part};
 use crate::schema::{ArtifactLocation, BatchLocation, parse_batch_key, parse_reference_key};
@@ -14,6 +16,9 @@ use crate::{LogPosition, StoreError};
 
 /// The note that lists the ranges of lost entries that a start no longer reports.
 pub(crate) const SETTLED_LOSS_NOTE_KEY: &str = "settled loss";
+/// The ranges that replays have skipped. This note is in checkpoints and not in the log, so that a checkpoint past a
+/// lost frame cannot hide it before it is settled.
+pub(crate) const SKIPPED_ENTRIES_NOTE_KEY: &str = "skipped entries";
 
 /// The loss that this process has found. A read or the scrub finds it again after a restart.
 #[derive(Default)]
@@ -39,13 +44,13 @@ impl Loss {
         self.has_unsettled_range |= new_count > 0;
         new_count
     }
+}
 
-    pub fn encode_ranges(&self) -> Vec<u8> {
-        let mut output = Vec::new();
-        let positions = self.ranges.iter().flat_map(|range| [range.start, range.end]);
-        positions.for_each(|position| write_varint(&mut output, position));
-        output
-    }
+pub(crate) fn encode_ranges(ranges: &[Range<LogPosition>]) -> Bytes {
+    let mut output = Vec::new();
+    let positions = ranges.iter().flat_map(|range| [range.start, range.end]);
+    positions.for_each(|position| write_varint(&mut output, position));
+    output.into()
 }
 
 impl Store {
@@ -60,7 +65,12 @@ impl Store {
         self.shared.loss.lock().batches.get(&(origin, sequence)) == Some(&false)
     }
 
-    /// Returns a superset of the stored artifacts that only `lost_batches` carry.
+    /// Whether this store is known to have lost a frame, at any time.
+    pub fn has_lost_frames(&self) -> bool {
+        !self.shared.loss.lock().ranges.is_empty()
+    }
+
+    /// Returns a superset of the stored artifacts that only `lost_batches`, or batches past a gap in their stream, carry.
     ///
     /// A batch in a lost frame has no list of its records. Each of its artifacts is still indexed in a lost frame, or
     /// has been repaired by an unnumbered batch, or is in another numbered batch. This reads every summary and the
@@ -69,22 +79,23 @@ impl Store {
         &self,
         lost_batches: &BTreeSet<(Origin, u64)>,
     ) -> Result<Vec<Reference>, StoreError> {
-        let (mut stranded, mut local) = (BTreeSet::new(), BTreeSet::new());
+        let (mut stranded, mut uncarried) = (BTreeSet::new(), BTreeSet::new());
+        let Ledger { cursor: end, streams, .. } = self.shared.state.read().ledger.clone();
         let mut visit_frame = |frame: &Frame| -> Result<(), StoreError> {
+            let is_published = frame.header.start.position < end.position;
             for entry in frame.parse_entries()? {
                 let Entry::Batch { origin, sequence, .. } = entry else { continue };
                 let references = entry.get_records().iter().map(|record| record.reference);
-                if origin == Origin::LOCAL {
-                    local.extend(references);
-                } else if lost_batches.contains(&(origin, sequence)) {
+                if lost_batches.contains(&(origin, sequence)) {
                     stranded.extend(references);
-                } else if !local.is_empty() {
-                    references.for_each(|reference| _ = local.remove(&reference));
+                } else if origin == Origin::LOCAL || (is_published && sequence > streams.get(origin)) {
+                    uncarried.extend(references);
+                } else if !uncarried.is_empty() {
+                    references.for_each(|reference| _ = uncarried.remove(&reference));
                 }
             }
             Ok(())
         };
-        let end = self.shared.state.read().ledger.cursor;
         let mut gaps = Vec::new();
         let mut scanner = LogScanner::new(&self.shared.segments, LogCursor::START);
         while scanner.cursor.position < end.position {
@@ -103,7 +114,7 @@ impl Store {
         }
         stranded.extend(indexed);
         if !gaps.is_empty() {
-            stranded.extend(local);
+            stranded.extend(uncarried);
         }
         Ok(stranded.into_iter().collect())
     }
@@ -137,15 +148,34 @@ impl Store {
         }
     }
 
-    /// Records the `ranges` that a replay skipped, and returns how many of their entries no note has settled.
-    pub(crate) fn record_replayed_loss(&self, ranges: Vec<Range<LogPosition>>) -> u64 {
-        let note = self.get_note(SETTLED_LOSS_NOTE_KEY).unwrap_or_default();
-        let mut reader = Reader::new(&note);
-        let mut loss = self.shared.loss.lock();
-        while let (Ok(start), Ok(end)) = (reader.read_varint("position"), reader.read_varint("position")) {
-            loss.add_range(start..end);
+    /// Records that a replay found no entry in `range`, which may be empty.
+    pub(crate) fn record_skipped_entries(&self, range: Range<LogPosition>) {
+        if !range.is_empty() {
+            let mut ranges = self.read_ranges(SKIPPED_ENTRIES_NOTE_KEY);
+            ranges.push(range);
+            self.shared
+                .state
+                .write()
+                .ledger
+                .notes
+                .insert(SKIPPED_ENTRIES_NOTE_KEY.into(), encode_ranges(&ranges));
         }
+    }
+
+    /// Loads the lost ranges after a replay, and returns how many of their entries no note has settled.
+    pub(crate) fn load_loss(&self) -> u64 {
+        let [settled, skipped] =
+            [SETTLED_LOSS_NOTE_KEY, SKIPPED_ENTRIES_NOTE_KEY].map(|key| self.read_ranges(key));
+        let mut loss = self.shared.loss.lock();
+        settled.into_iter().for_each(|range| _ = loss.add_range(range));
         loss.has_unsettled_range = false;
-        ranges.into_iter().map(|range| loss.add_range(range)).sum()
+        skipped.into_iter().map(|range| loss.add_range(range)).sum()
+    }
+
+    fn read_ranges(&self, note_key: &str) -> Vec<Range<LogPosition>> {
+        let note = self.get_note(note_key).unwrap_or_default();
+        let mut reader = Reader::new(&note);
+        let mut read_position = || reader.read_varint("log position").ok();
+        std::iter::from_fn(|| Some(read_position()?..read_position()?)).collect()
     }
 }

@@ -8,7 +8,7 @@ use crate::checkpoint::Checkpoint;
 use crate::disk::{Access, DiskFile};
 use crate::gate::GateSnapshot;
 use crate::index::{Layers, Memtable, Run, RunError, write_run};
-use crate::log::{Part, PrewriteJob};
+use crate::log::{Part, PrewriteJob, sync_summary_file};
 use crate::{Store, StoreError};
 
 /// Maintenance that runs off the writer's thread.
@@ -125,7 +125,8 @@ impl CheckpointTask {
 
 /// Syncs a summary file. A failure fails the store, as that of the log's own fsync does.
 pub(super) fn sync_summary(store: &Store, file: &dyn DiskFile) -> Result<(), StoreError> {
-    file.sync_data().map_err(|error| store.set_failure(format!("cannot fsync a segment summary: {error}")))
+    sync_summary_file(file)
+        .map_err(|error| store.set_failure(format!("cannot fsync a segment summary: {error}")))
 }
 
 /// Maps the inputs again, so that the merge reads ahead and leaves their pages out of the long-lived maps.

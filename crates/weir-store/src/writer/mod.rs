@@ -9,8 +9,8 @@ mod scrub;
 mod view;
 mod visibility;
 
-use std::collections::VecDeque;
 use std::collections::hash_map::Entry as MapEntry;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
@@ -45,6 +45,8 @@ pub struct StoreWriter {
     /// The last sequence number of each stream, and the last log position, with the staged entries.
     last_sequences: VersionVector,
     last_position: LogPosition,
+    /// The value of each note, with the staged entries.
+    notes: BTreeMap<String, Bytes>,
     /// The number of staged entries in the frame that is being flushed, or that must be retried.
     frame_entry_count: usize,
     is_flushing: bool,
@@ -124,6 +126,7 @@ impl StoreWriter {
     /// Stages a small value that replaces any earlier one for `key`.
     pub fn set_note(&mut self, key: &str, value: Bytes) -> Result<LogPosition, StoreError> {
         self.check_writable(key.len() + value.len())?;
+        self.notes.insert(key.to_owned(), value.clone());
         Ok(self.stage_entry(Entry::Note { key: key.to_owned(), value }, 0, Vec::new()))
     }
 

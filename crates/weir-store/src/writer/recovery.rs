@@ -58,10 +58,9 @@ impl StoreWriter {
         let mut maintenance = Maintenance::new(&store);
         let mut scanner = LogScanner::new(segments, start);
         promote_all(&store)?;
-        let (mut lost_ranges, mut position) = (Vec::new(), start.position);
+        let mut position = start.position;
         while let Some(scanned) = scanner.read_next()? {
-            let skipped = position..scanned.frame.header.start.position;
-            lost_ranges.extend((!skipped.is_empty()).then_some(skipped));
+            store.record_skipped_entries(position..scanned.frame.header.start.position);
             position = scanner.cursor.position;
             if let Some(log_bytes) = &scanned.log_bytes {
                 let is_proven_durable = scanner.has_next_header()?;
@@ -86,8 +85,8 @@ impl StoreWriter {
             ledger.streams.clone()
         };
         let replayed_entry_count = cursor.position - start.position - lost_entry_count;
-        lost_ranges.push(position..cursor.position);
-        let lost_entry_count = store.record_replayed_loss(lost_ranges);
+        store.record_skipped_entries(position..cursor.position);
+        let lost_entry_count = store.load_loss();
         let writer = Self {
             store: store.clone(),
             tail,
@@ -96,6 +95,7 @@ impl StoreWriter {
             staged_bytes: 0,
             last_sequences,
             last_position: cursor.position,
+            notes: store.shared.state.read().ledger.notes.clone(),
             frame_entry_count: 0,
             is_flushing: false,
         };

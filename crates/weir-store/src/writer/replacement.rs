@@ -3,7 +3,7 @@
 use weir_format::Origin;
 
 use super::StoreWriter;
-use crate::store::SETTLED_LOSS_NOTE_KEY;
+use crate::store::{SETTLED_LOSS_NOTE_KEY, SKIPPED_ENTRIES_NOTE_KEY, encode_ranges};
 use crate::{Arrival, LogPosition, StoreError, VerifiedRecords};
 
 impl StoreWriter {
@@ -36,9 +36,14 @@ impl StoreWriter {
         if !self.can_settle_loss() {
             return Ok(self.last_position);
         }
+        // A lost frame may have held a note, which only the checkpoint has now.
+        self.notes.remove(SKIPPED_ENTRIES_NOTE_KEY);
+        for (key, value) in self.notes.clone() {
+            self.set_note(&key, value)?;
+        }
         let store = self.store.clone();
         let mut loss = store.shared.loss.lock();
-        let position = self.set_note(SETTLED_LOSS_NOTE_KEY, loss.encode_ranges().into())?;
+        let position = self.set_note(SETTLED_LOSS_NOTE_KEY, encode_ranges(&loss.ranges))?;
         loss.has_unsettled_range = false;
         Ok(position)
     }

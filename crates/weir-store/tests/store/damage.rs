@@ -132,6 +132,13 @@ fn a_frame_that_both_files_lose_is_reported_and_received_again() {
     remove_index(&disk);
     let (mut writer, report) = try_open(&disk).unwrap();
     assert!(report.lost_entry_count > 0);
+    writer.request_checkpoint();
+    writer.run_jobs().unwrap();
+    let (mut writer, next_report) = try_open(&disk).unwrap();
+    assert_eq!(
+        next_report.lost_entry_count, report.lost_entry_count,
+        "a checkpoint does not settle the loss"
+    );
     assert_eq!(writer.store().get_durable_sequence(ORIGIN), 0, "the vector ends at the gap");
     assert!(!verify_log(&disk).unwrap().violations.is_empty());
     workload.deliver(&mut writer);

@@ -122,10 +122,10 @@ impl Hub {
                     self.attach_peer(id);
                 }
             }
-            Message::Pull { request_id } => {
-                let vector = self.replica.storage.staged.clone();
-                self.replica.send(id, &Message::Position { request_id, vector });
+            Message::Pull { request_id } if is_peer && request_id != 0 => {
+                self.answer_target_request(id, request_id)
             }
+            Message::Pull { request_id } => self.send_position(id, request_id),
             Message::List { request_id, query } => {
                 self.replica.connections.entry(id).and_modify(|connection| connection.is_scoped = true);
                 self.handle_listing_query(id, request_id, query);
@@ -136,11 +136,16 @@ impl Hub {
             Message::SubscribeOrigin { origin, after } => self.replica.mesh.add_origin(id, origin, after),
             Message::UnsubscribeOrigin { origin } => self.replica.mesh.remove_origin(id, origin),
             Message::Position { request_id: 0, vector } => self.handle_probe_reply(&name, &vector),
-            Message::Position { vector, .. } => self.renew_recovery_target(id, name, vector),
+            Message::Position { request_id, vector } => self.renew_recovery_target(name, request_id, vector),
             Message::Confirm(conditions) => self.handle_confirm(id, conditions),
             Message::Confirmed(numbers) => self.handle_confirmed(&name, &numbers),
             _ => self.replica.refuse_message(id),
         }
+    }
+
+    fn send_position(&mut self, id: ConnectionId, request_id: u64) {
+        let vector = self.replica.storage.staged.clone();
+        self.replica.send(id, &Message::Position { request_id, vector });
     }
 
     fn handle_request(&mut self, request_id: u64, request: Request) {
@@ -230,6 +235,7 @@ impl StateMachine for Hub {
             self.tick_pushes();
             self.tick_clients();
             self.measure_lag();
+            self.tick_recovery();
             self.tick_salvage();
             self.conditions.remove_expired(self.replica.now);
         }

@@ -4,7 +4,7 @@
 //! disk shows loss must catch up with every peer, since any one of them may hold the only other copy of a push that
 //! this hub confirmed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use weir_format::codec::{Reader, write_varint};
@@ -14,12 +14,20 @@ use weir_store::{LogPosition, RecoveryReport};
 use super::Hub;
 use super::peers::Peer;
 use crate::replica::Replica;
-use crate::{Action, ConnectionId, Message, PeerState, Time};
+use crate::{Action, ConnectionId, Message, NodeState, PeerState, Time};
 
 /// The note that says whether the store holds all that the hub ever confirmed.
 const NOTE_KEY: &str = "recovery";
 const COMPLETE: &[u8] = b"complete";
 const INCOMPLETE: &[u8] = b"incomplete";
+
+/// How far a hub with lost frames is in sending the artifacts that its streams no longer carry.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SalvageStage {
+    CatchingUp,
+    Running,
+    Complete,
+}
 
 pub(super) struct Recovery {
     is_complete: bool,
@@ -31,8 +39,13 @@ pub(super) struct Recovery {
     start_vector: VersionVector,
     /// What each peer held when it connected to this process.
     targets: BTreeMap<Arc<str>, VersionVector>,
-    /// The connections whose peers were asked for a new target and have not answered.
-    renewals: BTreeSet<ConnectionId>,
+    /// The peers that may add salvaged artifacts to their streams, each with the id of the request for its new target.
+    renewals: BTreeMap<Arc<str>, u64>,
+    salvage: SalvageStage,
+    /// The peers' requests for a target, which wait until `salvage` is complete.
+    target_requests: Vec<(ConnectionId, u64)>,
+    /// The last time at which a member was not responsive.
+    absence_time: Time,
     /// The log position in the last [`Action::RecordPosition`], and its time.
     recorded: Option<(LogPosition, Time)>,
     /// Whether the driver has asked for its last flush, after which no later tick would record the position.
@@ -48,7 +61,10 @@ impl Recovery {
             start_time: replica.now,
             start_vector: replica.storage.durable.clone(),
             targets: BTreeMap::new(),
-            renewals: BTreeSet::new(),
+            renewals: BTreeMap::new(),
+            salvage: SalvageStage::Complete,
+            target_requests: Vec::new(),
+            absence_time: replica.now,
             recorded: None,
             is_stopping: false,
         }
@@ -73,6 +89,9 @@ impl Hub {
             }
             _ => return,
         };
+        if self.replica.store.has_lost_frames() {
+            self.recovery.salvage = SalvageStage::CatchingUp;
+        }
         self.record_loss(loss);
     }
 
@@ -93,39 +112,77 @@ impl Hub {
         if !self.recovery.targets.get(name).is_some_and(|target| durable.includes(target)) {
             self.recovery.targets.insert(name.clone(), peer.durable.clone());
         }
+        if peer.state == NodeState::Recovering || self.recovery.renewals.contains_key(name) {
+            self.request_recovery_target(name.clone());
+        }
         if is_behind {
             self.record_loss("its log is behind the position that it announced to a peer");
         }
     }
 
-    /// Asks every peer for its vector again after an empty batch. The artifacts that the batch had are in a stream of
-    /// the hub that salvaged it, possibly past that hub's target. Returns whether any answer is outstanding.
-    fn renew_recovery_targets(&mut self) -> bool {
-        self.recovery.renewals.retain(|&id| self.replica.is_established(id));
-        if self.recovery.renewals.is_empty()
-            && self.recovery.loss.is_some()
-            && std::mem::take(&mut self.replica.batch_repair.has_received_empty_batch)
-        {
-            self.recovery.targets.clear();
-            let peers = self.peers.values();
-            self.recovery.renewals =
-                peers.filter_map(|peer| peer.get_connection(&self.replica, Lane::Small)).collect();
-            for &id in &self.recovery.renewals {
-                self.replica.send(id, &Message::Pull { request_id: 1 });
+    fn request_recovery_target(&mut self, name: Arc<str>) {
+        let request_id = self.replica.allocate_number();
+        if let Some(id) = self.peers[&name].get_connection(&self.replica, Lane::Small) {
+            self.replica.send(id, &Message::Pull { request_id });
+        }
+        self.recovery.renewals.insert(name, request_id);
+    }
+
+    pub(super) fn answer_target_request(&mut self, id: ConnectionId, request_id: u64) {
+        match self.recovery.salvage {
+            SalvageStage::Complete => self.send_position(id, request_id),
+            _ => self.recovery.target_requests.push((id, request_id)),
+        }
+    }
+
+    pub(super) fn renew_recovery_target(&mut self, name: Arc<str>, request_id: u64, vector: VersionVector) {
+        if self.recovery.renewals.get(&name) == Some(&request_id) {
+            self.recovery.renewals.remove(&name);
+            if self.recovery.loss.is_some() {
+                self.recovery.targets.insert(name, vector);
             }
         }
-        !self.recovery.renewals.is_empty()
     }
 
-    pub(super) fn renew_recovery_target(&mut self, id: ConnectionId, name: Arc<str>, vector: VersionVector) {
-        if self.recovery.renewals.remove(&id) {
-            self.recovery.targets.insert(name, vector);
+    /// Whether every member has had time to supply what this hub has been requesting since `start_time`.
+    pub(super) fn has_asked_every_member(&self, start_time: Time) -> bool {
+        self.replica.get_age(start_time.max(self.recovery.absence_time))
+            >= self.replica.tuning.max_fetch_interval
+    }
+
+    pub(super) fn tick_recovery(&mut self) {
+        if self.peers.values().any(|peer| peer.is_member && !peer.is_responsive(&self.replica)) {
+            self.recovery.absence_time = self.replica.now;
+        }
+        self.recovery.target_requests.retain(|&(id, _)| self.replica.is_established(id));
+        // Two hubs may be salvaging, so neither waits for the other's renewed target first.
+        let is_behind = |(name, peer): (&Arc<str>, &Peer)| self.is_waiting_for(name, peer, false);
+        match self.recovery.salvage {
+            SalvageStage::CatchingUp if !self.peers.iter().any(is_behind) => {
+                self.recovery.salvage = SalvageStage::Running;
+                self.salvage.request_listing();
+            }
+            SalvageStage::Running if self.salvage.is_idle() => {
+                self.recovery.salvage = SalvageStage::Complete;
+                for (id, request_id) in std::mem::take(&mut self.recovery.target_requests) {
+                    self.send_position(id, request_id);
+                }
+            }
+            _ => {}
         }
     }
 
-    fn is_waiting_for(&self, name: &str, peer: &Peer) -> bool {
+    /// Whether a deferred manifest is unreadable and may yet be repaired. It may have been visible before the start.
+    fn is_waiting_for_repair(&self) -> bool {
+        self.replica.storage.has_unreadable_deferral()
+            && !self.has_asked_every_member(self.recovery.start_time)
+    }
+
+    fn is_waiting_for(&self, name: &str, peer: &Peer, needs_renewed_target: bool) -> bool {
         let is_early = self.replica.get_age(self.recovery.start_time) < self.replica.tuning.recovery_timeout;
-        let target = self.recovery.targets.get(name);
+        let is_outdated =
+            needs_renewed_target && self.recovery.loss.is_some() && self.recovery.renewals.contains_key(name);
+        let target = self.recovery.targets.get(name).filter(|_| !is_outdated);
         let is_caught_up = target.is_some_and(|target| self.replica.storage.durable.includes(target));
         // A peer that is connected but briefly silent is still alive: only the connection timeout gives it up.
         let is_alive = peer.get_connection(&self.replica, Lane::Small).is_some();
@@ -136,20 +193,32 @@ impl Hub {
     }
 
     pub(super) fn list_awaited_peers(&self) -> Vec<String> {
-        let awaited = self.peers.iter().filter(|(name, peer)| self.is_waiting_for(name, peer));
+        let awaited = self.peers.iter().filter(|(name, peer)| self.is_waiting_for(name, peer, true));
         awaited.map(|(name, _)| name.to_string()).collect()
     }
 
     /// Ends the recovery if nothing more is awaited. Returns whether the hub has recovered.
     pub(super) fn finish_recovery(&mut self) -> bool {
+        if self.recovery.loss.is_some()
+            && std::mem::take(&mut self.replica.batch_repair.has_received_empty_batch)
+        {
+            // Its artifacts are in a stream of the hub that salvaged it, possibly past that hub's target.
+            self.peers
+                .keys()
+                .cloned()
+                .collect::<Vec<_>>()
+                .into_iter()
+                .for_each(|name| self.request_recovery_target(name));
+        }
         if !self.administration.unreadable_ids.is_empty() {
             return false;
         }
         if !self.recovery.is_complete
-            && !self.renew_recovery_targets()
+            && self.recovery.salvage == SalvageStage::Complete
+            && !self.is_waiting_for_repair()
             && self.replica.storage.is_gate_idle()
             && !self.replica.storage.has_stalled_promotion()
-            && !self.peers.iter().any(|(name, peer)| self.is_waiting_for(name, peer))
+            && !self.peers.iter().any(|(name, peer)| self.is_waiting_for(name, peer, true))
             && (self.recovery.loss.is_none() || self.record_completion())
         {
             self.recovery.is_complete = true;
@@ -177,6 +246,14 @@ impl Hub {
         let (peers, backlog) = (self.list_awaited_peers().join(", "), self.count_backlog());
         match (self.administration.unreadable_ids.first(), self.recovery.loss) {
             (Some(id), _) => format!("the admin record {id} is damaged, and is being fetched from a peer"),
+            _ if peers.is_empty() && self.is_waiting_for_repair() => {
+                "a manifest is damaged, and is being fetched from a peer. If a hub is gone for good, run \
+                 `weir cluster remove-hub`"
+                    .to_owned()
+            }
+            _ if peers.is_empty() && self.recovery.salvage != SalvageStage::Complete => {
+                "it is searching its log for artifacts whose batches are lost".to_owned()
+            }
             (None, Some(loss)) => format!(
                 "{loss}, so it must catch up with every peer; it is waiting for {peers} ({backlog} batches behind). \
                  If one of them is gone for good, run `weir cluster remove-hub`"

@@ -3,6 +3,9 @@
 //! The hub appends the artifacts that only that batch carried to its own stream, and then replaces the batch with an
 //! empty one. An artifact that it cannot read is given up only when every member has had time to supply it. It stays
 //! in a note, and is appended if it is ever repaired.
+//!
+//! A hub that finds a lost frame at its start has a gap in a stream instead. Once it has caught up with its peers, it
+//! appends what they have not sent again in the same way.
 
 use std::collections::BTreeSet;
 
@@ -33,8 +36,10 @@ pub(super) struct Salvage {
     next_pass_time: Time,
     /// The last time at which no batch was lost, or no peer could have supplied one.
     wait_start_time: Time,
-    /// The last time at which `batches` was empty, or a member could not have supplied an artifact.
-    all_responsive_time: Time,
+    /// When the artifacts were listed, until all are appended or given up.
+    listing_time: Option<Time>,
+    /// Whether a listing is due although no batch is lost.
+    is_listing_requested: bool,
 }
 
 /// The result of a salvage job.
@@ -79,6 +84,15 @@ fn read_page(
 }
 
 impl Salvage {
+    pub fn request_listing(&mut self) {
+        (self.is_listing_requested, self.next_pass_time) = (true, Time::ZERO);
+    }
+
+    /// Whether every listed artifact is appended or given up.
+    pub fn is_idle(&self) -> bool {
+        !self.is_listing_requested && self.listing_time.is_none()
+    }
+
     pub fn load(replica: &Replica) -> Self {
         let note = replica.store.get_note(NOTE_KEY).unwrap_or_default();
         let mut reader = Reader::new(&note);
@@ -90,14 +104,10 @@ impl Salvage {
 impl Hub {
     pub(super) fn tick_salvage(&mut self) {
         let (replica, salvage) = (&self.replica, &mut self.salvage);
-        let members = self.peers.values().filter(|peer| peer.is_member);
         if replica.store.list_lost_batches(1).is_empty()
-            || !members.clone().any(|peer| peer.is_responsive(replica))
+            || !self.peers.values().any(|peer| peer.is_member && peer.is_responsive(replica))
         {
             salvage.wait_start_time = replica.now;
-        }
-        if salvage.batches.is_empty() || !members.clone().all(|peer| peer.is_responsive(replica)) {
-            salvage.all_responsive_time = replica.now;
         }
         if salvage.is_job_running || !replica.can_append(Lane::Bulk) {
             return;
@@ -127,20 +137,18 @@ impl Hub {
         salvage.next_pass_time = self.replica.now + interval / 8;
         salvage.unread.extend(std::mem::take(&mut salvage.unreadable));
         let wait_start_time = salvage.wait_start_time.max(self.replica.batch_repair.last_replacement_time);
-        if !salvage.batches.is_empty() || self.replica.get_age(wait_start_time) < interval / 4 {
+        let is_overdue = self.replica.get_age(wait_start_time) >= interval / 4;
+        if salvage.listing_time.is_some() || !(is_overdue || salvage.is_listing_requested) {
             return;
         }
-        let batches: BTreeSet<_> = self.replica.store.list_lost_batches(usize::MAX).into_iter().collect();
+        let limit = if is_overdue { usize::MAX } else { 0 };
+        let batches: BTreeSet<_> = self.replica.store.list_lost_batches(limit).into_iter().collect();
         if let Some((origin, sequence)) = batches.iter().find(|(origin, _)| self.origins.contains(origin)) {
             // A peer would confirm the empty batch for a push that still waits here. A restart ends those pushes.
             let reason =
                 format!("batch {sequence} of origin {origin}, which this process writes, is damaged");
             return self.replica.stop_if_failed(&StoreError::Failed { reason });
         }
-        self.replica.log_warning(format!(
-            "no peer has supplied {} lost batches: sending their artifacts in new ones",
-            batches.len()
-        ));
         self.spawn_salvage_job(move |store| {
             Ok(SalvageStep::Listed { artifacts: store.list_stranded_artifacts(&batches)?, batches })
         });
@@ -151,7 +159,15 @@ impl Hub {
         salvage.is_job_running = false;
         match result {
             Ok(SalvageStep::Listed { batches, artifacts }) => {
-                salvage.batches = batches;
+                if batches.len() + artifacts.len() > 0 {
+                    self.replica.log_warning(format!(
+                        "salvaging {} batches that no peer has supplied: sending {} artifacts in new ones",
+                        batches.len(),
+                        artifacts.len()
+                    ));
+                }
+                (salvage.batches, salvage.is_listing_requested) = (batches, false);
+                salvage.listing_time = Some(self.replica.now);
                 salvage.unread.extend(artifacts);
             }
             Ok(SalvageStep::Read { read_count, records, unreadable }) => {
@@ -170,11 +186,10 @@ impl Hub {
 
     /// Ends a pass. The empty batches follow the artifacts and the note in the log, so they are durable last.
     fn replace_salvaged_batches(&mut self) {
+        let may_give_up = self.salvage.listing_time.is_some_and(|time| self.has_asked_every_member(time));
         let (replica, salvage) = (&mut self.replica, &mut self.salvage);
         salvage.batches.retain(|&(origin, sequence)| replica.store.is_batch_lost(origin, sequence));
-        if !salvage.unreadable.is_subset(&salvage.noted)
-            && replica.get_age(salvage.all_responsive_time) < replica.tuning.max_fetch_interval
-        {
+        if !salvage.unreadable.is_subset(&salvage.noted) && !may_give_up {
             return;
         }
         if salvage.unreadable != salvage.noted {
@@ -193,5 +208,6 @@ impl Hub {
         salvage.batches.retain(|&(origin, sequence)| {
             replica.replace_batch(origin, sequence, VerifiedRecords::default(), replica.name.clone()).is_err()
         });
+        salvage.listing_time.take_if(|_| salvage.batches.is_empty());
     }
 }

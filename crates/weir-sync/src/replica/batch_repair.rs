@@ -44,11 +44,11 @@ impl Replica {
         let mut sources = self.list_connections(|role| matches!(role, Role::Peer | Role::Upstream));
         sources.retain(|&id| self.is_responsive(id));
         if lost.is_empty() || sources.is_empty() {
-            self.batch_repair.attempt_count = 0;
             return;
         }
         let repair = &mut self.batch_repair;
-        let limit = self.tuning.max_fetch_interval / 8;
+        // A node of version 0.1.0 closes the connection at each request, so they must become rare.
+        let limit = self.tuning.max_fetch_interval * 30;
         repair.next_time =
             self.now + compute_backoff(self.tuning.heartbeat_interval * 2, repair.attempt_count, limit);
         // The first attempt asks one node, so that the usual replacement arrives once.

@@ -95,6 +95,11 @@ impl Storage {
         self.is_gate_idle() && !self.writer.has_unreadable_deferral()
     }
 
+    /// Whether a deferred artifact cannot be promoted until it is readable again.
+    pub fn has_unreadable_deferral(&self) -> bool {
+        self.writer.has_unreadable_deferral()
+    }
+
     /// Whether a transient read error keeps a manifest deferred, until the next scrub step retries it.
     pub fn has_stalled_promotion(&self) -> bool {
         self.writer.has_stalled_promotion()

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use weir_format::{Id, Record};
 use weir_store::disk::{Disk, MemoryDisk};
-use weir_store::{Presence, StoreOptions, StoreWriter};
+use weir_store::{Presence, StoreOptions, StoreWriter, verify_log};
 use weir_sync::NodeState;
 
 use crate::support::*;
@@ -92,6 +92,7 @@ fn a_replaced_frame_is_no_loss_when_the_index_is_rebuilt() {
     cluster.start_hub("hub-a");
     cluster.run_for(seconds(3.0));
     ["hub-a", "hub-b", "hub-c"].iter().for_each(|hub| cluster.network.kill(hub));
+    assert_eq!(verify_log(&disk).unwrap().violations, [""; 0]);
     disk.remove("checkpoint").unwrap();
     cluster.start_hub("hub-a");
     cluster.wait_for_state("hub-a", NodeState::Isolated);
@@ -153,4 +154,39 @@ fn an_artifact_is_not_given_up_while_a_member_is_absent() {
     cluster.start_hub("hub-c");
     cluster.wait_for_state("hub-b", NodeState::Serving);
     check_history(&cluster, "hub-b", &history);
+}
+
+#[test]
+fn the_batches_past_a_gap_that_no_hub_can_fill_reach_a_recovering_peer() {
+    let mut cluster = Cluster::start(2);
+    let history = push_history(&mut cluster);
+    let disk = damage_hub(&mut cluster, "hub-a", &[".log", ".summary"], &[&history.blobs[0].id.0]);
+    disk.remove("checkpoint").unwrap();
+    restart_with_empty_disk(&mut cluster, "hub-b");
+    cluster.start_hub("hub-a");
+    cluster.wait_for_state("hub-b", NodeState::Serving);
+    assert!(cluster.is_visible("hub-b", history.manifest_id));
+    assert_eq!(cluster.get_store("hub-b").get_presence(history.blobs[2].reference()), Ok(Presence::Durable));
+}
+
+#[test]
+fn a_hub_does_not_answer_without_a_manifest_that_it_lost_after_promoting_it() {
+    let mut cluster = Cluster::start(2);
+    let blob = make_blob(1, 200);
+    let manifest = make_manifest("main", &[], None, &[blob.reference()]);
+    cluster.push_to_hub("hub-b", std::slice::from_ref(&manifest)).unwrap();
+    // The checkpoint lists the manifest as deferred.
+    let disk = damage_hub(&mut cluster, "hub-a", &[], &[]);
+    cluster.start_hub("hub-a");
+    cluster.wait_for_state("hub-a", NodeState::Serving);
+    cluster.push_to_hub("hub-a", &[blob]).unwrap();
+    cluster.wait_until_visible("hub-a", manifest.id);
+    ["hub-a", "hub-b"].iter().for_each(|hub| cluster.network.kill(hub));
+    flip_patterns(&disk, &[".log", ".summary"], &[&manifest.id.0]);
+    cluster.start_hub("hub-a");
+    cluster.run_for(seconds(30.0));
+    assert_eq!(cluster.get_status("hub-a").state, NodeState::Recovering);
+    cluster.start_hub("hub-b");
+    cluster.wait_for_state("hub-a", NodeState::Serving);
+    assert!(cluster.is_visible("hub-a", manifest.id));
 }
