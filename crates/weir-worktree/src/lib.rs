@@ -45,4 +45,5 @@ pub use context::{Context, StageTimings};
 pub use error::{Error, Result};
 pub use journal::{PendingMerge, TreeState};
 pub use update::REPAIR_REPORT_PATH;
+pub use update::StagedCheckout;
 pub use working_tree::{Options, WorkingTree};

@@ -19,6 +19,7 @@ use crate::flush::UnsyncedPaths;
 use crate::index::{Index, IndexEntry, IndexFile};
 use crate::journal::{Journal, JournalFile, TreeState};
 use crate::scan::{Scanner, Watcher};
+use crate::update::remove_abandoned_staging_directory;
 use crate::{Context, Error, Result};
 
 /// Where the state lives, relative to the root.
@@ -84,6 +85,7 @@ impl OpenTree {
         let (journal_file, journal) = JournalFile::open(&state_path)
             .in_operation("read the journal in", state_path_bytes)?
             .ok_or_else(|| Error::DamagedState(state_path.clone()))?;
+        remove_abandoned_staging_directory(root_path);
         let (index_file, index) = IndexFile::load(&state_path);
         Ok(Self {
             root_path: root_path.to_owned(),

@@ -18,7 +18,7 @@ use crate::maintenance::{Schedule, run_maintenance};
 use crate::open_tree::{OpenTree, STATE_DIRECTORY};
 use crate::{
     CheckoutRequest, Commit, CommitRequest, Context, Description, Error, MergeOutcome, MergeRequest,
-    PathChange, Result, Status, TreeState,
+    PathChange, Result, StagedCheckout, Status, TreeState,
 };
 
 /// How a working tree is opened.
@@ -135,6 +135,12 @@ impl WorkingTree {
     /// files stay.
     pub fn checkout(&self, context: Context<'_>, request: CheckoutRequest<'_>) -> Result<usize> {
         self.run_command(context, |tree| tree.checkout(context, request))
+    }
+
+    /// Makes `staged` the tree's first checkout, and returns its file count. Returns `None` and deletes it, unless
+    /// its manifest is visible and the tree is empty.
+    pub fn adopt_checkout(&self, context: Context<'_>, staged: StagedCheckout) -> Result<Option<usize>> {
+        self.run_command(context, |tree| tree.adopt_checkout(context, staged))
     }
 
     /// Durably sets the branch of the next commit.

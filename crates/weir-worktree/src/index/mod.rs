@@ -46,6 +46,29 @@ pub struct Index {
 }
 
 impl Index {
+    /// Returns the index of `manifest`, which only a new [`IndexFile`] saves whole. `entries` is in path order.
+    pub fn from_entries<'a>(manifest: Id, entries: impl Iterator<Item = (&'a [u8], IndexEntry)>) -> Self {
+        let entries: Vec<_> = entries.map(|(path, entry)| (split_path(path), entry)).collect();
+        let mut directories: BTreeMap<&[u8], Vec<_>> = BTreeMap::new();
+        for run in
+            entries.chunk_by(|((left_prefix, _), _), ((right_prefix, _), _)| left_prefix == right_prefix)
+        {
+            let ((prefix, _), _) = run[0];
+            directories
+                .entry(prefix)
+                .or_default()
+                .extend(run.iter().map(|&((_, name), entry)| (name.into(), entry)));
+        }
+        let directories = directories.into_iter().map(|(prefix, entries)| {
+            (prefix.into(), LazyDirectory::new(Box::new(|| entries.into_iter().collect())))
+        });
+        Self {
+            manifest: Some(manifest),
+            directories: directories.collect(),
+            unsaved_prefixes: BTreeSet::new(),
+        }
+    }
+
     pub fn manifest(&self) -> Option<Id> {
         self.manifest
     }

@@ -10,3 +10,4 @@ mod model;
 mod operation;
 mod silent_writes;
 mod simulation;
+mod staging;

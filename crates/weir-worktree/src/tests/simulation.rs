@@ -32,10 +32,9 @@ pub struct Simulation {
 }
 
 impl Simulation {
-    /// Replays the history of `seed`, and returns its last command without running it.
-    pub fn prepare(seed: u64) -> (Self, Command) {
-        let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let mut simulation = Self {
+    /// Returns an empty tree.
+    pub fn new() -> Self {
+        let simulation = Self {
             fixture: Fixture::new(false),
             unsynced_versions: BTreeMap::new(),
             replaced_paths: BTreeSet::new(),
@@ -43,6 +42,13 @@ impl Simulation {
         };
         simulation.mark_journals_synced();
         FAULTS.with_borrow_mut(|faults| faults.is_simulating = true);
+        simulation
+    }
+
+    /// Replays the history of `seed`, and returns its last command without running it.
+    pub fn prepare(seed: u64) -> (Self, Command) {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut simulation = Self::new();
         (0..4).for_each(|_| store_random_commit(&mut random, &simulation.fixture));
         for _ in 0..random.random_range(1..12) {
             if random.random_bool(0.35) {

@@ -12,6 +12,7 @@ mod evidence;
 mod plan;
 mod recovery;
 mod report;
+mod staged;
 mod torn;
 mod write;
 
@@ -25,6 +26,7 @@ use weir_history::Change;
 pub use self::plan::Overwrite;
 use self::plan::{Found, Plan, Step};
 pub use self::report::REPAIR_REPORT_PATH;
+pub use self::staged::{StagedCheckout, remove_abandoned_staging_directory};
 use self::write::{Outcome, Prefetched, execute_plan, prefetch_content};
 use crate::disk::Fingerprint;
 use crate::journal::{Phase, Transition, TreeState};

@@ -252,7 +252,7 @@ fn check_unmodified(path: &[u8], planned: &FileStat, current: &FileStat) -> Resu
 
 /// Marks a point at which tests inject a crash or an I/O error.
 #[cfg_attr(not(test), expect(unused_variables))]
-fn reach_fault_point(path: &[u8]) -> Result<()> {
+pub fn reach_fault_point(path: &[u8]) -> Result<()> {
     #[cfg(test)]
     crate::tests::faults::reach_fault_point().in_operation("write", path)?;
     Ok(())

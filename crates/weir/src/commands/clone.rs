@@ -6,11 +6,13 @@ use std::time::Instant;
 
 use serde_json::json;
 use weir_api::{ApiError, ApiResult, ErrorCode};
+use weir_format::Id;
 use weir_node::{ClientConfig, Connectivity, LEAF_CONFIG_FILE, LeafHandle, ScopeConfig};
-use weir_worktree::WorkingTree;
+use weir_worktree::{StagedCheckout, WorkingTree};
 
 use super::checkout::update_tree;
 use super::new_directory::NewDirectory;
+use super::staging::{ExpectedManifest, stage_during_download};
 use super::{DEFAULT_BRANCH, run_on_leaf};
 use crate::arguments::CloneArguments;
 use crate::context::Context;
@@ -103,6 +105,36 @@ fn select_branch(scope: &ScopeConfig) -> &str {
 pub fn populate_leaf(arguments: &CloneArguments, session: &Session, context: &Context) -> ApiResult<()> {
     let leaf = session.leaf;
     let scope = leaf.node.get_config().scope;
+    let download = || download_scope(leaf, &scope, context);
+    let staged = if scope.is_full() || arguments.no_checkout {
+        download().map(|()| None)?
+    } else {
+        let expected = scope
+            .rev
+            .map_or(ExpectedManifest::HeadOf { branch: select_branch(&scope) }, ExpectedManifest::Revision);
+        stage_during_download(session, expected, download)?
+    };
+    let id = match scope.rev {
+        Some(id) => Some(id),
+        None => leaf.queries.find_branch_head(select_branch(&scope))?.map(|head| head.id),
+    };
+    let id = id.filter(|_| !arguments.no_checkout);
+    let file_count = id.map(|id| check_out(id, staged, session, context)).transpose()?.unwrap_or(0);
+    let visible_count = leaf.node.store().get_visible_count();
+    let document = json!({
+        "directory": escape_directory(session.tree_root),
+        "id": id,
+        "changed_file_count": file_count,
+        "visible_count": visible_count,
+    });
+    context.print_result(&document, || {
+        let checkout = id.map(|id| format!("\nChecked out {id:.12}: {}.", format_count(file_count, "file")));
+        let manifests = format_count(visible_count, "manifest");
+        format!("Cloned {manifests} into {}.{}", session.tree_root.display(), checkout.unwrap_or_default())
+    })
+}
+
+fn download_scope(leaf: &Leaf, scope: &ScopeConfig, context: &Context) -> ApiResult<()> {
     let start_time = Instant::now();
     let mut is_size_checked = !scope.is_full();
     leaf.pull(context, || {
@@ -118,24 +150,28 @@ pub fn populate_leaf(arguments: &CloneArguments, session: &Session, context: &Co
         }
         Err(error)
     })?;
-    let id = match scope.rev {
-        Some(id) => leaf.wait_until_visible(id, context).map(|()| Some(id))?,
-        None => leaf.queries.find_branch_head(select_branch(&scope))?.map(|head| head.id),
+    scope.rev.map_or(Ok(()), |id| leaf.wait_until_visible(id, context))
+}
+
+/// Checks out `id` and returns its file count. `staged` is another manifest if the branch moved during the download.
+fn check_out(
+    id: Id,
+    staged: Option<StagedCheckout>,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<usize> {
+    let adopt = |staged| {
+        session
+            .use_tree(context, "Moving files", |tree, tree_context| tree.adopt_checkout(tree_context, staged))
     };
-    let id = id.filter(|_| !arguments.no_checkout);
-    let file_count = id.map(|id| update_tree(id, None, false, session, context)).transpose()?.unwrap_or(0);
-    let visible_count = leaf.node.store().get_visible_count();
-    let document = json!({
-        "directory": escape_directory(session.tree_root),
-        "id": id,
-        "changed_file_count": file_count,
-        "visible_count": visible_count,
-    });
-    context.print_result(&document, || {
-        let checkout = id.map(|id| format!("\nChecked out {id:.12}: {}.", format_count(file_count, "file")));
-        let manifests = format_count(visible_count, "manifest");
-        format!("Cloned {manifests} into {}.{}", session.tree_root.display(), checkout.unwrap_or_default())
-    })
+    let Some(staged_file_count) = staged.map(adopt).transpose()?.flatten() else {
+        return update_tree(id, None, false, session, context);
+    };
+    if session.get_current_id(context)? == Some(id) {
+        return Ok(staged_file_count);
+    }
+    update_tree(id, None, false, session, context)?;
+    Ok(session.leaf.queries.history().load_tree(id)?.iterate_files().count())
 }
 
 /// Fails if the hub's log cannot fit on the leaf's disk. Returns whether the leaf has a hub to ask yet.

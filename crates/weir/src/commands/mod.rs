@@ -13,6 +13,7 @@ pub mod query;
 mod retry;
 mod revision;
 mod show;
+mod staging;
 mod status;
 mod sync;
 pub mod verify;

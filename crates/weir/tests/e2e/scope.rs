@@ -74,3 +74,34 @@ fn scope_is_widened_by_branch_by_depth_and_by_waiting() {
     assert_eq!(pinned.read_file("right"), "tip");
     pinned.run_json(&["verify"]);
 }
+
+#[test]
+fn shallow_clone_has_exactly_the_files_of_its_manifest_while_the_branch_moves() {
+    const FILE_COUNT: usize = 3000;
+    let cluster = Cluster::start(2);
+    let author = cluster.clone_agent("author", &[]);
+    let get_path = |index: usize| format!("{}/{index}", index % 30);
+    (0..FILE_COUNT).for_each(|index| author.write_file(get_path(index), index.to_string().repeat(500)));
+    let first_id = author.commit_and_push("Add the files");
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for index in 0..60 {
+                author.write_file(format!("added/{index}"), "new");
+                author.commit_and_push("Add a file");
+            }
+        });
+        for (name, options) in
+            [("head", ["--depth", "1"]), ("deep", ["--depth", "3"]), ("old", ["--rev", &first_id])]
+        {
+            let agent = cluster.clone_agent(name, &options);
+            // With its stat cache deleted, the tree compares every file's content with the manifest.
+            agent.run_json(&["daemon", "stop"]);
+            std::fs::remove_file(agent.directory.join(".weir/worktree/index")).unwrap();
+            let status = agent.run_json(&["status"]);
+            assert_eq!(status["changes"], serde_json::json!([]), "{name}");
+            assert!(name != "old" || status["id"] == first_id.as_str());
+            assert_eq!(agent.read_file(get_path(FILE_COUNT - 1)), "2999".repeat(500));
+            assert!(!agent.directory.join(".weir/worktree/staging").exists());
+        }
+    });
+}

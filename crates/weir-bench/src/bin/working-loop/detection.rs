@@ -5,6 +5,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use rustix::time::{ClockId, clock_gettime};
+use weir_bench::statistics::to_milliseconds;
 use weir_bench::workload::{SourceTree, make_random};
 use weir_history::MemoryRepository;
 use weir_worktree::{CommitRequest, Context, Description, WorkingTree};
@@ -13,6 +15,9 @@ use crate::report::Report;
 
 /// More than the default limit of 16,384 queued inotify events, at two events a file.
 const OVERFLOW_FILE_COUNT: usize = 9_000;
+
+/// The background thread is idle once the process has used no CPU for this long, which exceeds its poll interval.
+const IDLE_DURATION: Duration = Duration::from_millis(1500);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -45,6 +50,18 @@ pub fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> Result<R
             let open_tree = || Ok(WorkingTree::open(directory, weir_worktree::Options { background })?);
             let tree = report.measure("open", open_tree)?;
             report.measure(&format!("first status, {mode}"), || Ok(tree.get_status(context)?))?;
+            let measure_clean_status = |report: &mut Report, name: &str| {
+                let status = report.measure(&format!("{name}, {mode}"), || Ok(tree.get_status(context)?))?;
+                ensure!(status.changes.is_empty(), "{name} found {} changes", status.changes.len());
+                Ok(())
+            };
+            measure_clean_status(&mut report, "status before the files are watched")?;
+            report.add_sample(&format!("CPU to watch the files, {mode}"), measure_background_cpu_time());
+            report.measure(&format!("reading every file, {mode}"), || {
+                Ok(paths.iter().try_for_each(|path| fs::read(path).map(drop))?)
+            })?;
+            measure_clean_status(&mut report, "status at once after reading every file")?;
+            report.add_sample(&format!("CPU to watch them again, {mode}"), measure_background_cpu_time());
             for edit_count in [5, 1_000, OVERFLOW_FILE_COUNT].map(|count| count.min(paths.len())) {
                 version += 1;
                 for index in rand::seq::index::sample(&mut random, paths.len(), edit_count) {
@@ -57,9 +74,22 @@ pub fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> Result<R
                 ensure!(status.changes.len() == edit_count, "{name} found {} changes", status.changes.len());
                 tree.commit(context, request)?;
                 tree.get_status(context)?;
-                std::thread::sleep(Duration::from_millis(30));
+                measure_background_cpu_time();
             }
         }
     }
     Ok(report)
+}
+
+/// Waits until the process is idle, and returns the CPU time that it used meanwhile, in milliseconds.
+fn measure_background_cpu_time() -> f64 {
+    let read_cpu_time = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+    let start_cpu_time = read_cpu_time();
+    loop {
+        let previous_cpu_time = read_cpu_time();
+        std::thread::sleep(IDLE_DURATION);
+        if read_cpu_time() - previous_cpu_time < IDLE_DURATION / 100 {
+            return to_milliseconds(read_cpu_time() - start_cpu_time);
+        }
+    }
 }

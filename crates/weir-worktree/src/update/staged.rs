@@ -1,0 +1,132 @@
+//! A first checkout whose files are written while its blobs still arrive.
+//!
+//! The files go into a directory inside the state directory, where nothing takes them for a checkout. Once the
+//! manifest is visible, an ordinary journaled update moves that directory's entries into the root.
+
+use std::fs::{self, File};
+use std::os::fd::AsFd;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::RenameFlags;
+use weir_format::Id;
+use weir_history::HistoryError;
+
+use super::plan::{Action, Found, Plan};
+use super::write::{execute_plan, reach_fault_point};
+use crate::error::IoContext;
+use crate::index::{Index, IndexEntry, IndexFile};
+use crate::journal::{Phase, Transition, TreeState};
+use crate::open_tree::{OpenTree, STATE_DIRECTORY};
+use crate::path::is_reserved;
+use crate::{Context, Result};
+
+const STAGING_DIRECTORY: &str = ".weir/worktree/staging";
+
+/// The files of a manifest, waiting for [`crate::WorkingTree::adopt_checkout`]. Dropping it deletes them.
+pub struct StagedCheckout {
+    directory: StagingDirectory,
+    state: TreeState,
+    index: Index,
+    paths: Vec<Vec<u8>>,
+}
+
+impl StagedCheckout {
+    /// Writes the files of `id` for the working tree at `root`, about in path order. No presence check comes first,
+    /// so the repository of `context` may block until an artifact arrives.
+    pub fn write(root: &Path, context: Context<'_>, id: Id) -> Result<Self> {
+        let directory = StagingDirectory::create(root)?;
+        let branch = context.history.read_manifest(id)?.header().branch.clone();
+        let changes = context.history.diff(None, Some(id))?;
+        let actions = changes.iter().map(|change| Action {
+            path: (&change.path).into(),
+            found: Found::Absent,
+            old: None,
+            new: change.new,
+        });
+        let outcomes =
+            execute_plan(context, directory.file.as_fd(), &Plan { actions: actions.collect() }, &[])?;
+        let entries = changes.iter().zip(outcomes).filter_map(|(change, outcome)| {
+            Some((change.path.as_slice(), IndexEntry { file: change.new?, fingerprint: outcome.fingerprint }))
+        });
+        let index = Index::from_entries(id, entries);
+        let paths = changes.into_iter().map(|change| change.path).collect();
+        Ok(Self { directory, state: TreeState { id: Some(id), branch, merge: None }, index, paths })
+    }
+}
+
+/// It is locked for as long as it is in use.
+struct StagingDirectory {
+    path: PathBuf,
+    file: File,
+}
+
+impl StagingDirectory {
+    fn create(root: &Path) -> Result<Self> {
+        remove_abandoned_staging_directory(root);
+        let path = root.join(STAGING_DIRECTORY);
+        let file = fs::create_dir(&path).and_then(|()| lock_directory(&path));
+        Ok(Self { file: file.in_operation("create", STAGING_DIRECTORY.as_bytes())?, path })
+    }
+}
+
+impl Drop for StagingDirectory {
+    fn drop(&mut self) {
+        // What remains is removed when the tree is next opened.
+        let _ = fs::remove_dir_all(&self.path);
+    }
+}
+
+fn lock_directory(path: &Path) -> std::io::Result<File> {
+    let directory = File::open(path)?;
+    directory.try_lock()?;
+    Ok(directory)
+}
+
+/// Deletes what a killed process had staged for the working tree at `root`.
+pub fn remove_abandoned_staging_directory(root: &Path) {
+    let path = root.join(STAGING_DIRECTORY);
+    drop(lock_directory(&path).map(|file| StagingDirectory { path, file }));
+}
+
+fn list_names(directory_path: &Path) -> Result<Vec<Vec<u8>>> {
+    fs::read_dir(directory_path)
+        .and_then(|entries| entries.map(|entry| Ok(entry?.file_name().as_bytes().to_vec())).collect())
+        .in_operation("list directory", directory_path.as_os_str().as_bytes())
+}
+
+impl OpenTree {
+    pub fn adopt_checkout(&mut self, context: Context<'_>, staged: StagedCheckout) -> Result<Option<usize>> {
+        let StagedCheckout { directory, state, index, paths } = staged;
+        let is_visible =
+            |id| Ok::<_, HistoryError>(context.history.repository().get_graph_node(id)?.is_some());
+        if self.state().id.is_some()
+            || self.state().merge.is_some()
+            || !list_names(&self.root_path)?.iter().all(|name| is_reserved(name))
+            || !state.id.map_or(Ok(false), is_visible)?
+        {
+            return Ok(None);
+        }
+        let names = list_names(&directory.path)?;
+        let transition = Transition { to: state.id, ..Transition::default() };
+        self.begin_transition(state, transition, |previous| Phase::Updating { previous })?;
+        self.sync_saved_journal()?;
+        let move_entry = |name: &Vec<u8>| {
+            reach_fault_point(name)?;
+            rustix::fs::renameat_with(&directory.file, &**name, &*self.root, &**name, RenameFlags::NOREPLACE)
+                .in_operation("create", name)
+        };
+        if names.iter().try_for_each(move_entry).is_err() {
+            // Recovery writes the remaining files or undoes the update. Some file systems have no `NOREPLACE`.
+            drop(directory);
+            self.recover(context)?;
+            return Ok(self.state().id.map(|_| paths.len()));
+        }
+        self.unsynced_paths.extend(paths.iter().map(|path| (path.as_slice(), true)));
+        (self.index, self.index_file) = (index, IndexFile::new(&self.root_path.join(STATE_DIRECTORY)));
+        self.watcher.mark_dirty(b"");
+        self.finish_transition()?;
+        self.clean_time = self.read_clock().ok();
+        Ok(Some(paths.len()))
+    }
+}
