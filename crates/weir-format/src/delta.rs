@@ -202,7 +202,8 @@ fn write_insert(delta: &mut Vec<u8>, literal: &[u8]) {
     }
 }
 
-fn count_common_prefix(left: &[u8], right: &[u8]) -> usize {
+/// Returns how many leading bytes `left` and `right` share.
+pub fn count_common_prefix(left: &[u8], right: &[u8]) -> usize {
     let blocks = left.as_chunks::<BLOCK_BYTES>().0.iter().zip(right.as_chunks::<BLOCK_BYTES>().0);
     let length = blocks.take_while(|(left, right)| left == right).count() * BLOCK_BYTES;
     length + left[length..].iter().zip(&right[length..]).take_while(|(left, right)| left == right).count()

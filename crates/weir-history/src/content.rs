@@ -98,7 +98,7 @@ impl History {
             let unchanged_offset = previous_ids.iter().skip(base_index).take(64).position(|&old| old == id);
             let base_id = previous_ids.get(base_index).copied();
             base_index += unchanged_offset.unwrap_or(0) + 1;
-            self.write_artifact(artifact, base_id, sink)
+            self.write_artifact(artifact, base_id, |id| self.read_blob(id), sink)
         })
     }
 
@@ -114,16 +114,22 @@ impl History {
         }
         let artifact = Artifact::parse(Kind::Blob, content)?;
         let base_id = previous.filter(|previous| previous.kind == Kind::Blob).map(|previous| previous.id);
-        self.write_artifact(&artifact, base_id, sink)?;
+        self.write_artifact(&artifact, base_id, |id| self.read_blob(id), sink)?;
         Ok(artifact.reference())
     }
 
     /// Chain length needs no check here: each store keeps a whole copy where its own chain gets too long (I2).
-    fn write_artifact(&self, artifact: &Artifact, base_id: Option<Id>, sink: &dyn RecordSink) -> Result<()> {
+    pub(crate) fn write_artifact(
+        &self,
+        artifact: &Artifact,
+        base_id: Option<Id>,
+        read_base: impl FnOnce(Id) -> Result<Bytes>,
+        sink: &dyn RecordSink,
+    ) -> Result<()> {
         if self.repository().contains_artifact(artifact.reference())? {
             return Ok(());
         }
-        let base = base_id.map_or(Ok(None), |id| ignore_unreadable(self.read_blob(id)))?;
+        let base = base_id.map_or(Ok(None), |id| ignore_unreadable(read_base(id)))?;
         sink.write_record(match base_id.zip(base) {
             Some((base_id, base)) => Record::from_artifact_with_base(artifact, base_id, &base),
             None => Record::from_artifact(artifact),

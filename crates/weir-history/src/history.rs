@@ -12,6 +12,8 @@ use crate::{Change, GraphNode, HistoryError, Layer, Repository, Result, Tree};
 const DEFAULT_CACHE_BYTES: usize = 256 << 20;
 /// The estimated size of a cached manifest's parsed header and cache entry.
 const CACHE_ENTRY_BYTES: usize = 512;
+/// The estimated size of an entry's part of a [`Layer`]'s filter and table.
+const INDEX_BYTES_PER_ENTRY: usize = 32;
 
 /// Queries over a repository's visible manifests. Clones share one cache, so keep one for the process's lifetime.
 #[derive(Clone)]
@@ -86,7 +88,9 @@ struct ManifestCache {
 
 impl ManifestCache {
     fn insert(&mut self, manifest: Layer) {
-        let get_weight = |manifest: &Manifest| manifest.bytes().len() + CACHE_ENTRY_BYTES;
+        let get_weight = |manifest: &Manifest| {
+            manifest.bytes().len() + manifest.entry_count() * INDEX_BYTES_PER_ENTRY + CACHE_ENTRY_BYTES
+        };
         let weight = get_weight(&manifest);
         if self.manifests.put(manifest.id(), manifest).is_none() {
             self.used_bytes += weight;

@@ -23,6 +23,7 @@ mod content;
 mod error;
 mod graph;
 mod history;
+mod lines;
 mod memory;
 mod merge;
 mod patch;

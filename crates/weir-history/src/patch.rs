@@ -6,7 +6,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use weir_format::{FileState, Mode};
 
-use crate::text::{diff_lines, is_binary, split_lines};
+use crate::lines::LineComparer;
+use crate::text::{is_binary, split_lines};
 use crate::{Change, Result};
 
 const CONTEXT_LINE_COUNT: usize = 3;
@@ -77,7 +78,7 @@ pub fn get_git_mode(mode: Mode) -> &'static str {
 
 fn write_hunks(contents: [&[u8]; 2], output: &mut dyn Write) -> io::Result<()> {
     let [old, new] = contents.map(split_lines);
-    let hunks = diff_lines(&old, &new);
+    let hunks = LineComparer::new(contents[0]).compare_text(contents[1]).1;
     for group in hunks.chunk_by(|first, second| second.old.start - first.old.end <= 2 * CONTEXT_LINE_COUNT) {
         let (first, last) = (&group[0], &group[group.len() - 1]);
         let leading_count = first.old.start.min(CONTEXT_LINE_COUNT);

@@ -1,8 +1,6 @@
-//! Line-based operations on file content: diff, three-way merge and conflict markers.
+//! Line-based operations on file content: three-way merge and conflict markers.
 
-use std::ops::Range;
-
-use imara_diff::{Algorithm, Diff, InternedInput};
+use crate::lines::{Hunk, LineComparer};
 
 /// A NUL byte this close to the start makes a file binary, as in git.
 const BINARY_PROBE_BYTES: usize = 8000;
@@ -19,24 +17,6 @@ pub(crate) fn split_lines(content: &[u8]) -> Vec<&[u8]> {
     imara_diff::sources::byte_lines(content).collect()
 }
 
-/// The lines `old` of one text are replaced by the lines `new` of another.
-pub(crate) struct Hunk {
-    pub old: Range<usize>,
-    pub new: Range<usize>,
-}
-
-/// Compares two texts with the histogram algorithm, which `git merge` also uses.
-pub(crate) fn diff_lines(old: &[&[u8]], new: &[&[u8]]) -> Vec<Hunk> {
-    let mut input = InternedInput::default();
-    input.reserve(old.len() as u32, new.len() as u32);
-    input.update_before(old.iter().copied());
-    input.update_after(new.iter().copied());
-    let mut diff = Diff::compute(Algorithm::Histogram, &input);
-    diff.postprocess_no_heuristic(&input);
-    let widen = |range: Range<u32>| range.start as usize..range.end as usize;
-    diff.hunks().map(|hunk| Hunk { old: widen(hunk.before), new: widen(hunk.after) }).collect()
-}
-
 /// The result of [`merge_text`].
 pub(crate) struct MergedText {
     pub content: Vec<u8>,
@@ -47,11 +27,13 @@ pub(crate) struct MergedText {
 
 /// Merges the changes from `base` to each of `sides`. Different changes that overlap or touch are a conflict.
 pub(crate) fn merge_text(base: &[u8], sides: [&[u8]; 2]) -> MergedText {
-    let base_lines = split_lines(base);
-    let side_lines = sides.map(split_lines);
-    let mut hunks = side_lines.each_ref().map(|lines| diff_lines(&base_lines, lines).into_iter().peekable());
+    let mut comparer = LineComparer::new(base);
+    let [(left_lines, left_hunks), (right_lines, right_hunks)] =
+        sides.map(|side| comparer.compare_text(side));
+    let (base_lines, side_lines) = (comparer.base, [left_lines, right_lines]);
+    let mut hunks = [left_hunks, right_hunks].map(|hunks| hunks.into_iter().peekable());
     let mut merged = MergedText {
-        content: Vec::with_capacity(base.len()),
+        content: Vec::with_capacity(sides[0].len().max(sides[1].len()) + base.len() / 8),
         has_conflicts: false,
         changed_line_counts: [0; 2],
     };
@@ -74,18 +56,20 @@ pub(crate) fn merge_text(base: &[u8], sides: [&[u8]; 2]) -> MergedText {
         }
         let [left, right] = [0, 1].map(|side| {
             let Hunk { old, new } = joined[side].as_ref()?;
-            Some(&side_lines[side][new.start - (old.start - start)..new.end + (end - old.end)])
+            Some(side_lines[side].get_text(new.start - (old.start - start)..new.end + (end - old.end)))
         });
-        merged.append_lines(&base_lines[base_position..start]);
+        merged.content.extend_from_slice(base_lines.get_text(base_position..start));
         match (left, right) {
-            (Some(left), Some(right)) if left != right => {
-                merged.append_conflict(&base_lines[start..end], left, right)
-            }
-            _ => merged.append_lines(left.or(right).unwrap_or_default()),
+            (Some(left), Some(right)) if left != right => merged.append_conflict(
+                &[base_lines.get_text(start..end)],
+                &split_lines(left),
+                &split_lines(right),
+            ),
+            _ => merged.content.extend_from_slice(left.or(right).unwrap_or_default()),
         }
         base_position = end;
     }
-    merged.append_lines(&base_lines[base_position..]);
+    merged.content.extend_from_slice(base_lines.get_text(base_position..base_lines.count_lines()));
     merged
 }
 
@@ -93,15 +77,15 @@ pub(crate) fn merge_text(base: &[u8], sides: [&[u8]; 2]) -> MergedText {
 ///
 /// Used as a base, it merges cleanly only what every possible true base would, and conflicts show that line.
 pub(crate) fn mask_differences(sides: [&[u8]; 2]) -> MergedText {
-    let [left, right] = sides.map(split_lines);
+    let mut comparer = LineComparer::new(sides[0]);
+    let (hunks, left) = (comparer.compare_text(sides[1]).1, comparer.base);
     let mut merged = MergedText { content: Vec::new(), has_conflicts: true, changed_line_counts: [0; 2] };
     let mut position = 0;
-    for hunk in diff_lines(&left, &right) {
-        merged.append_lines(&left[position..hunk.old.start]);
-        merged.append_lines(&[UNKNOWN_LINE]);
+    for hunk in hunks {
+        merged.append_lines(&[left.get_text(position..hunk.old.start), UNKNOWN_LINE]);
         position = hunk.old.end;
     }
-    merged.append_lines(&left[position..]);
+    merged.append_lines(&[left.get_text(position..left.count_lines())]);
     merged
 }
 

@@ -3,8 +3,9 @@
 //! Both walks propagate marks from heads to ancestors, highest generation first, and visit a node again when its
 //! marks change. So their results are right in any order, and generations only decide how early they can stop.
 
-use std::collections::{BinaryHeap, HashMap};
+use std::collections::BinaryHeap;
 
+use foldhash::HashMap;
 use weir_format::Id;
 
 use crate::{GraphNode, History, HistoryError, Result};
@@ -41,7 +42,7 @@ struct Vertex {
 
 impl<'a> Ancestry<'a> {
     pub fn new(history: &'a History) -> Self {
-        Self { history, indexes: HashMap::new(), vertices: Vec::new() }
+        Self { history, indexes: HashMap::default(), vertices: Vec::new() }
     }
 
     /// Returns those of `heads` that are not ancestors of another, sorted.
@@ -64,7 +65,7 @@ impl<'a> Ancestry<'a> {
         // Each vertex has the set of heads that reach it. One that all heads reach cannot lead to a head.
         let count_heads = |bits: &[u64]| bits.iter().map(|word| word.count_ones() as usize).sum::<usize>();
         let word_count = heads.len().div_ceil(64);
-        let mut reaching_heads: HashMap<usize, Vec<u64>> = HashMap::new();
+        let mut reaching_heads: HashMap<usize, Vec<u64>> = HashMap::default();
         let mut queue = WalkQueue::default();
         for (position, &index) in indexes.iter().enumerate() {
             reaching_heads.entry(index).or_insert(vec![0; word_count])[position / 64] |= 1 << (position % 64);
@@ -97,7 +98,7 @@ impl<'a> Ancestry<'a> {
         let sides = [(self.load_heads(left)?, LEFT), (self.load_heads(right)?, RIGHT)];
         let is_exact = sides.iter().all(|(indexes, _)| self.has_exact_generations(indexes));
         let get_activity = |marks: u8| [LEFT, RIGHT].map(|side| marks & (side | STALE) == side);
-        let mut marks: HashMap<usize, u8> = HashMap::new();
+        let mut marks: HashMap<usize, u8> = HashMap::default();
         let mut queue = WalkQueue::default();
         for (indexes, side) in sides {
             for index in indexes {
@@ -194,7 +195,7 @@ struct WalkQueue<const N: usize> {
 
 impl<const N: usize> Default for WalkQueue<N> {
     fn default() -> Self {
-        Self { heap: BinaryHeap::new(), activities: HashMap::new(), active_counts: [0; N] }
+        Self { heap: BinaryHeap::new(), activities: HashMap::default(), active_counts: [0; N] }
     }
 }
 

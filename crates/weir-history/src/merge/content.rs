@@ -1,11 +1,13 @@
 //! The line merges of one tree merge, and the content that they produce, most of which is never stored.
 
-use std::collections::HashMap;
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
-use weir_format::Reference;
-use weir_format::limits::MAX_TEXT_MERGE_BYTES;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use weir_format::limits::{MAX_BLOB_BYTES, MAX_TEXT_MERGE_BYTES};
+use weir_format::{Artifact, Id, Kind, Reference};
 
 use crate::text::{is_binary, mask_differences, merge_text};
 use crate::{History, RecordSink, Result, hash_file};
@@ -13,6 +15,12 @@ use crate::{History, RecordSink, Result, hash_file};
 /// Starting a thread costs about as much as one file, so each thread gets at least this many.
 const MIN_FILES_PER_THREAD: usize = 4;
 const MAX_THREAD_COUNT: usize = 8;
+/// A merge keeps this much of the stored content that it reads. A version is an input at several levels of a base.
+const MAX_INPUT_CACHE_BYTES: usize = 32 << 20;
+
+/// Reading the core count takes several system calls.
+static THREAD_COUNT: LazyLock<usize> =
+    LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREAD_COUNT));
 
 /// The inputs of a line merge. Without a base, the base is empty.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -40,11 +48,18 @@ pub(super) struct ContentMerger<'a> {
     /// `None` if an input is binary or too large.
     outputs: HashMap<ContentInputs, Option<ContentOutput>>,
     merged_contents: HashMap<Reference, MergedContent>,
+    /// Stored content, and its total size.
+    input_cache: Mutex<(HashMap<Reference, Bytes>, usize)>,
 }
 
 impl<'a> ContentMerger<'a> {
     pub fn new(history: &'a History) -> Self {
-        Self { history, outputs: HashMap::new(), merged_contents: HashMap::new() }
+        Self {
+            history,
+            outputs: HashMap::default(),
+            merged_contents: HashMap::default(),
+            input_cache: Mutex::default(),
+        }
     }
 
     /// Returns merged or stored content, unless it is over [`MAX_TEXT_MERGE_BYTES`].
@@ -53,8 +68,22 @@ impl<'a> ContentMerger<'a> {
             Some(merged) => {
                 Ok(Some(merged.bytes.clone()).filter(|bytes| bytes.len() <= MAX_TEXT_MERGE_BYTES))
             }
-            None => self.history.read_content(content, MAX_TEXT_MERGE_BYTES),
+            None => self.read_stored_content(content),
         }
+    }
+
+    fn read_stored_content(&self, content: Reference) -> Result<Option<Bytes>> {
+        if let Some(bytes) = self.input_cache.lock().0.get(&content) {
+            return Ok(Some(bytes.clone()));
+        }
+        let bytes = self.history.read_content(content, MAX_TEXT_MERGE_BYTES)?;
+        let (contents, byte_count) = &mut *self.input_cache.lock();
+        if let Some(bytes) = bytes.as_ref().filter(|bytes| *byte_count + bytes.len() <= MAX_INPUT_CACHE_BYTES)
+        {
+            *byte_count += bytes.len();
+            contents.insert(content, bytes.clone());
+        }
+        Ok(bytes)
     }
 
     /// Merges by line, unless an input is binary or too large.
@@ -79,9 +108,15 @@ impl<'a> ContentMerger<'a> {
         contents: impl Iterator<Item = Reference>,
         sink: &dyn RecordSink,
     ) -> Result<()> {
-        let jobs: Vec<_> = contents.filter_map(|content| self.merged_contents.get(&content)).collect();
-        map_in_parallel(&jobs, |merged| {
-            self.history.write_content(merged.bytes.clone(), Some(merged.delta_base), sink)
+        let jobs: Vec<_> =
+            contents.filter_map(|content| self.merged_contents.get_key_value(&content)).collect();
+        map_in_parallel(&jobs, |&(content, MergedContent { bytes, delta_base })| {
+            if [content.kind, delta_base.kind] != [Kind::Blob; 2] {
+                return self.history.write_content(bytes.clone(), Some(*delta_base), sink).map(drop);
+            }
+            let artifact = Artifact::Blob { id: content.id, content: bytes.clone() };
+            let read_base = |id| Ok(self.read_stored_content(Reference::blob(id))?.unwrap_or_default());
+            self.history.write_artifact(&artifact, Some(delta_base.id), read_base, sink)
         })?;
         Ok(())
     }
@@ -103,7 +138,10 @@ impl<'a> ContentMerger<'a> {
         let closer_side = sides[usize::from(merged.changed_line_counts[1] > merged.changed_line_counts[0])];
         let delta_base = self.merged_contents.get(&closer_side).map_or(closer_side, |side| side.delta_base);
         let output = ContentOutput {
-            content: hash_file(merged.content.as_slice())?,
+            content: match merged.content.len() {
+                ..=MAX_BLOB_BYTES => Reference::blob(Id::compute(Kind::Blob, &merged.content)),
+                _ => hash_file(merged.content.as_slice())?,
+            },
             has_conflicts: merged.has_conflicts,
         };
         Ok(Some((output, MergedContent { bytes: merged.content.into(), delta_base })))
@@ -121,7 +159,7 @@ fn map_in_parallel<T: Sync, U: Send>(
     };
     let thread_count = match items.len() / MIN_FILES_PER_THREAD {
         0 | 1 => return run_worker(),
-        count => count.min(MAX_THREAD_COUNT).min(std::thread::available_parallelism().map_or(1, usize::from)),
+        count => count.min(*THREAD_COUNT),
     };
     std::thread::scope(|scope| {
         // If a thread cannot be started, the others do its share.

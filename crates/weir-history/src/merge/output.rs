@@ -14,9 +14,10 @@ impl Merger<'_> {
     /// Evaluates `root` at every path where it can differ from the real tree `ours`.
     pub(super) fn evaluate_changes(&mut self, ours: NodeIndex, root: NodeIndex) -> Result<TreeMerge> {
         let mut draft = Draft { ours: self.get_tree(ours).clone(), changes: BTreeMap::new() };
-        self.prepare_contents(root)?;
+        let paths = self.list_changeable_paths(ours, root);
+        self.prepare_contents(root, paths.iter())?;
         let mut conflicts = BTreeMap::new();
-        for path in self.list_changeable_paths(ours, root).iter() {
+        for path in paths.iter() {
             let (old, value) = (self.resolve_path(ours, path)?.file, self.resolve_path(root, path)?);
             if old != value.file {
                 draft.changes.insert(path.to_vec(), (old, value.file));

@@ -3,10 +3,12 @@
 //! A rename matters only if the other side changed or deleted its source. Without such a source, no content is read.
 
 use std::cmp::{Ordering, Reverse};
-use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::hash::{DefaultHasher, Hasher};
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
 use std::rc::Rc;
 
+use foldhash::HashMap;
+use foldhash::quality::FixedState;
 use weir_format::limits::MAX_RENAME_PAIR_COUNT;
 use weir_format::{FileState, Id, Kind, Mode, Reference};
 
@@ -40,7 +42,7 @@ impl Merger<'_> {
     ) -> Result<HashMap<Path, RenameEffect>> {
         let renames =
             [self.find_side_renames(base, left, right)?, self.find_side_renames(base, right, left)?];
-        let mut effects = HashMap::new();
+        let mut effects = HashMap::default();
         for (side_renames, other_renames, other) in
             [(&renames[0], &renames[1], right), (&renames[1], &renames[0], left)]
         {
@@ -131,7 +133,7 @@ impl Pairing {
         let get_key = |path: &[u8], file: &FileState| {
             (file.content, file.mode == Mode::Symlink, needs_equal_name.then(|| get_file_name(path).to_vec()))
         };
-        let mut targets_by_key: HashMap<_, Vec<Path>> = HashMap::new();
+        let mut targets_by_key: HashMap<_, Vec<Path>> = HashMap::default();
         for (path, file) in self.targets.iter().rev().filter(|(_, file)| file.content != empty_content) {
             targets_by_key.entry(get_key(path, file)).or_default().push(path.clone());
         }
@@ -145,7 +147,7 @@ impl Pairing {
     fn match_similar_files(&mut self, read_signature: impl Fn(Reference) -> Result<Signature>) -> Result<()> {
         let compares_all_pairs = self.sources.len() * self.targets.len() <= MAX_RENAME_PAIR_COUNT;
         let get_group = |path: &[u8]| (!compares_all_pairs).then(|| get_file_name(path).to_vec());
-        let mut source_groups: HashMap<_, Vec<(Path, Signature)>> = HashMap::new();
+        let mut source_groups: HashMap<_, Vec<(Path, Signature)>> = HashMap::default();
         for (source, file) in &self.sources {
             let group = source_groups.entry(get_group(source)).or_default();
             if (group.len() + 1) * self.targets.len() <= MAX_RENAME_PAIR_COUNT || group.is_empty() {
@@ -184,11 +186,7 @@ struct Signature {
 impl Signature {
     fn new(content: &[u8]) -> Self {
         let lines = content.split_inclusive(|&byte| byte == b'\n');
-        let hash_span = |span: &[u8]| {
-            let mut hasher = DefaultHasher::new();
-            hasher.write(span);
-            (hasher.finish(), span.len())
-        };
+        let hash_span = |span: &[u8]| (FixedState::default().hash_one(span), span.len());
         let mut spans: Vec<_> = lines.flat_map(|line| line.chunks(MAX_SPAN_BYTES)).map(hash_span).collect();
         spans.sort_unstable();
         Self { length: content.len(), spans }

@@ -8,9 +8,10 @@
 //! budget. Where it ends, no base is guessed: every difference conflicts. Such a conflict vanishes at the first level
 //! above it where both sides have the same text.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use foldhash::HashMap;
 use weir_format::Id;
 
 use super::content::ContentMerger;
@@ -67,8 +68,8 @@ impl<'a> Merger<'a> {
             ancestry,
             contents,
             nodes: Vec::new(),
-            node_indexes: HashMap::new(),
-            diffs: HashMap::new(),
+            node_indexes: HashMap::default(),
+            diffs: HashMap::default(),
         }
     }
 
@@ -186,22 +187,53 @@ impl<'a> Merger<'a> {
         Ok(is_present)
     }
 
-    /// Runs the line merges of the node's own sides in parallel, ahead of [`Merger::resolve_path`].
-    pub fn prepare_contents(&mut self, index: NodeIndex) -> Result<()> {
-        let Some(sides @ [left, right]) = self.nodes[index].sides else { return Ok(()) };
-        sides.into_iter().try_for_each(|side| self.prepare_contents(side))?;
-        let mut jobs = Vec::new();
-        for path in self.nodes[index].differing_paths.clone().iter() {
-            let values = [self.resolve_path(left, path)?, self.resolve_path(right, path)?];
+    /// Runs the line merges that resolving `paths` needs in parallel, a node at a time, ahead of
+    /// [`Merger::resolve_path`].
+    pub fn prepare_contents<'p>(
+        &mut self,
+        index: NodeIndex,
+        paths: impl Iterator<Item = &'p Rc<[u8]>>,
+    ) -> Result<()> {
+        let node = &self.nodes[index];
+        let Some(sides) = node.sides else { return Ok(()) };
+        let is_pending =
+            |path: &&Rc<[u8]>| !node.values.contains_key(*path) && node.differing_paths.contains(*path);
+        let paths: Vec<Rc<[u8]>> = paths.filter(is_pending).cloned().collect();
+        if paths.is_empty() {
+            return Ok(());
+        }
+        grow_stack(|| self.prepare_pending_contents(index, sides, paths))
+    }
+
+    fn prepare_pending_contents(
+        &mut self,
+        index: NodeIndex,
+        sides: [NodeIndex; 2],
+        paths: Vec<Rc<[u8]>>,
+    ) -> Result<()> {
+        sides.into_iter().try_for_each(|side| self.prepare_contents(side, paths.iter()))?;
+        let (mut differing_paths, mut side_values) = (Vec::new(), Vec::new());
+        for path in &paths {
+            let values = [self.resolve_path(sides[0], path)?, self.resolve_path(sides[1], path)?];
             if values[0].file != values[1].file {
-                let base = self.load_base(index, sides)?;
-                merge_values(self.resolve_path(base, path)?, values, |inputs| {
-                    jobs.push(inputs);
-                    Ok(None)
-                })?;
+                differing_paths.push(path.clone());
+                side_values.push(values);
             }
         }
-        self.contents.merge_contents(jobs)
+        let has_base = self.nodes[index].budget > 0 && !differing_paths.is_empty();
+        let base = has_base.then(|| self.load_base(index, sides)).transpose()?;
+        base.into_iter().try_for_each(|base| self.prepare_contents(base, differing_paths.iter()))?;
+        let mut jobs = Vec::new();
+        for (path, values) in differing_paths.iter().zip(side_values) {
+            let base_value = base.map_or(Ok(Value::UNKNOWN), |base| self.resolve_path(base, path))?;
+            merge_values(base_value, values, |inputs| {
+                jobs.push(inputs);
+                Ok(None)
+            })?;
+        }
+        self.contents.merge_contents(jobs)?;
+        // The results mark the paths as done, for the other nodes that share this one.
+        paths.iter().try_for_each(|path| self.resolve_path(index, path).map(drop))
     }
 
     fn merge_values(&mut self, base: Value, sides: [Value; 2]) -> Result<Value> {

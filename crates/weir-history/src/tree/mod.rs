@@ -51,15 +51,17 @@ impl Tree {
         let (full_layer, deltas) = self.layers.split_last()?;
         let keys = PathKeys::new(path);
         for layer in deltas.iter().filter(|layer| layer.may_touch(&keys)) {
+            if let Some(entry) = layer.look_up_entry(path, &keys) {
+                return entry.file;
+            }
             let index = layer.find_lower_bound(path);
             match layer.get_entry(index) {
-                Some(entry) if entry.path == path => return entry.file,
                 Some(entry) if entry.path.starts_with(path) && sets_descendant(layer, path) => return None,
                 _ if sets_ancestor(layer, path, index) => return None,
                 _ => {}
             }
         }
-        full_layer.find_entry(path)?.file
+        full_layer.look_up_entry(path, &keys)?.file
     }
 
     /// Iterates over all files, in byte order of their paths.
