@@ -57,6 +57,7 @@ def main() -> int:
     parser.add_argument("--bug", action="append", choices=list(bugs), help="default: all")
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--count", type=int, default=2000, help="the number of seeds for each bug")
+    parser.add_argument("--check", action="store_true", help="only check that each bug applies")
     arguments = parser.parse_args()
 
     with tempfile.TemporaryDirectory() as directory_name:
@@ -64,6 +65,10 @@ def main() -> int:
         shutil.copytree(WORKSPACE / "crates", directory / "crates")
         for name in ["Cargo.toml", "Cargo.lock"]:
             shutil.copy(WORKSPACE / name, directory)
+        if arguments.check:
+            for substitutions in bugs.values():
+                apply_substitutions(directory / "crates", substitutions)
+            return 0
         failure_count, summary = run_simulator(directory, arguments.first_seed, arguments.count)
         print(f"no bug: {summary}", flush=True)
         has_passed = failure_count == 0

@@ -10,8 +10,8 @@ use rand::Rng;
 use weir_store::disk::DiskOperation;
 use weir_store::{StoreError, StoreWriter};
 use weir_sync::{
-    Access, Action, Endpoint, Hub, HubOptions, Inbound, Input, Leaf, LeafOptions, Message, StateMachine,
-    Time, Token, hash_token,
+    Access, Action, Endpoint, Hub, HubOptions, Inbound, Input, Leaf, LeafOptions, Message, ParsedFrame,
+    StateMachine, Time, Token, hash_token,
 };
 
 use crate::membership::ADMIN_KEY;
@@ -285,7 +285,7 @@ impl Simulation<'_> {
     pub fn deliver_packet(&mut self, direction: Direction) -> CheckResult {
         let delivery =
             self.network.receive(&mut self.scheduler, direction, |index| self.nodes[index].is_responsive());
-        let Some(Delivery { sender, receiver, id, packet }) = delivery else { return Ok(()) };
+        let Some(Delivery { sender, receiver, id, packet, later_frames }) = delivery else { return Ok(()) };
         let input = match (packet, id) {
             (Packet::Connect, _) if self.nodes[receiver].process.is_some() => {
                 let connection = self.network.accept(&mut self.scheduler, direction);
@@ -303,22 +303,30 @@ impl Simulation<'_> {
                 Input::Disconnected { connection, reason: "closed by the other side".to_owned() }
             }
             (Packet::Frame(body), Some(connection)) => {
-                self.trace_frame(sender, receiver, direction, &body);
-                if !self.nodes[receiver].is_hub()
-                    && let Ok(Message::Batch(batch)) = Message::decode(&body)
-                {
-                    self.check_feed_batch(&batch)?;
+                let mut frames = Vec::new();
+                for body in std::iter::once(body).chain(later_frames) {
+                    self.trace_frame(sender, receiver, direction, &body);
+                    if !self.nodes[receiver].is_hub()
+                        && let Ok(Message::Batch(batch)) = Message::decode(&body)
+                    {
+                        self.check_feed_batch(&batch)?;
+                    }
+                    frames.push(ParsedFrame::parse(body));
                 }
-                let inbound = self.run_with_disk_errors(receiver, |simulation| {
-                    Inbound::decode(simulation.get_process(receiver).machine.store(), body)
+                let inbounds = self.run_with_disk_errors(receiver, |simulation| {
+                    Inbound::verify_frames(simulation.get_process(receiver).machine.store(), frames)
                 });
-                Input::Received { connection, inbound }
+                inbounds
+                    .into_iter()
+                    .for_each(|inbound| self.queue_input(receiver, Input::Received { connection, inbound }));
+                return Ok(());
             }
         };
-        if !matches!(input, Input::Received { .. }) {
-            let (sender, receiver) = (&self.nodes[sender].name, &self.nodes[receiver].name);
-            self.trace(format_args!("{receiver} <- {sender} #{} {input:?}", direction.connection_number));
-        }
+        let (sender_name, receiver_name) = (&self.nodes[sender].name, &self.nodes[receiver].name);
+        self.trace(format_args!(
+            "{receiver_name} <- {sender_name} #{} {input:?}",
+            direction.connection_number
+        ));
         self.queue_input(receiver, input);
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use weir_store::disk::MemoryDisk;
-use weir_sync::{AdminChange, AdminKey, HubAddress, NodeState};
+use weir_sync::{AdminChange, AdminKey, DRAINING_GENERATION, HubAddress, NodeState, REVOKED_GENERATION};
 
 use crate::node::{Node, NodeIndex, Role};
 use crate::report::CheckResult;
@@ -44,7 +44,10 @@ impl Simulation<'_> {
             self.statistics.count("hub removals");
             let node_index = choose(&mut self.scheduler.random, &hubs[1..]);
             let name = self.nodes[node_index].name.clone();
-            (MembershipChange::Remove(node_index), AdminChange::RemoveHub { name, generation: 1 })
+            (
+                MembershipChange::Remove(node_index),
+                AdminChange::RemoveHub { name, generation: DRAINING_GENERATION },
+            )
         } else {
             self.statistics.count("hub additions");
             let node_index = self.nodes.len();
@@ -57,7 +60,11 @@ impl Simulation<'_> {
         };
         self.trace(format_args!("membership change {change:?}"));
         self.membership_change = Some(change);
-        let artifact = ADMIN_KEY.sign_change(&record).and_then(|record| record.decode(&[]));
+        self.publish_change(&record);
+    }
+
+    fn publish_change(&mut self, change: &AdminChange) {
+        let artifact = ADMIN_KEY.sign_change(change).and_then(|record| record.decode(&[]));
         let reference = self.model.add_artifact(artifact.expect("the admin record is valid"));
         self.schedule_client_push(vec![reference], Duration::ZERO);
     }
@@ -72,7 +79,9 @@ impl Simulation<'_> {
             }
             Some(MembershipChange::Remove(index)) if self.is_removal_complete(index) => {
                 self.membership_change = None;
+                let name = self.nodes[index].name.clone();
                 self.retire_node(index);
+                self.publish_change(&AdminChange::RemoveHub { name, generation: REVOKED_GENERATION });
                 // An acknowledgement that is on its way to a client may still name this hub.
                 self.nodes[index].repair_time = Some(self.scheduler.now);
                 self.nodes[index].disk = MemoryDisk::new(0);
@@ -86,8 +95,8 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    /// A removed hub cannot reconnect, so one that lost its connections never reports that it has
-    /// drained. The operator then waits until the other hubs agree, as for a dead hub.
+    /// The operator waits for the removed hub's report. It also accepts that the other hubs agree, as for a dead hub,
+    /// if that hub has not heard of its removal, and in half of the runs in any case.
     fn is_removal_complete(&self, node_index: NodeIndex) -> bool {
         let removed = &self.nodes[node_index];
         let get_vector = |index: NodeIndex| {
@@ -98,8 +107,13 @@ impl Simulation<'_> {
         };
         let others = self.select_nodes(Node::is_hub).into_iter().filter(|&index| index != node_index);
         let vectors: Vec<_> = others.map(get_vector).collect();
+        let is_unaware = removed
+            .process
+            .as_ref()
+            .is_some_and(|process| process.machine.shared().get_membership().is_member(&removed.name));
         removed.get_state() == Some(NodeState::Removed)
-            || vectors.iter().all(|vector| vector.is_some() && *vector == vectors[0])
+            || (is_unaware || self.scenario.seed.is_multiple_of(2))
+                && vectors.iter().all(|vector| vector.is_some() && *vector == vectors[0])
     }
 
     pub fn retire_node(&mut self, node_index: NodeIndex) {

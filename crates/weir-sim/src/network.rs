@@ -51,6 +51,8 @@ pub struct Delivery {
     /// The receiver's name for the connection, if it has it open.
     pub id: Option<ConnectionId>,
     pub packet: Packet,
+    /// The frames that follow a frame in the same read.
+    pub later_frames: Vec<Bytes>,
 }
 
 #[derive(Default)]
@@ -177,8 +179,18 @@ impl Network {
             return None;
         }
         let (_, packet) = self.get_socket(direction).packets.pop_front()?;
+        let mut later_frames = Vec::new();
+        if matches!(packet, Packet::Frame(_)) && scheduler.random.random() {
+            let is_due = |(time, packet): &mut (Time, Packet)| {
+                *time <= scheduler.now && matches!(packet, Packet::Frame(_))
+            };
+            while let Some((_, Packet::Frame(body))) = self.get_socket(direction).packets.pop_front_if(is_due)
+            {
+                later_frames.push(body);
+            }
+        }
         self.schedule_next_packet(scheduler, direction);
-        Some(Delivery { sender, receiver, id: self.get_socket(direction.reverse()).id, packet })
+        Some(Delivery { sender, receiver, id: self.get_socket(direction.reverse()).id, packet, later_frames })
     }
 
     /// Retransmits on every stalled direction.

@@ -160,28 +160,25 @@ impl Node {
         self.get_store().filter(|_| self.get_state() != Some(NodeState::Recovering))
     }
 
-    /// Whether a lost frame is not replaced yet, and the index, which is its last description, may be damaged too.
-    pub fn has_unreplaced_loss(&self) -> bool {
-        let faults = &self.disk_faults;
-        faults.has_lost_frame
-            && ["run", "checkpoint"].iter().any(|&file| faults.flipped_extensions.contains(file))
-            && {
-                let disk = self.disk.snapshot(0);
-                let _ = disk.remove("checkpoint");
-                StoreWriter::open(Arc::new(disk), StoreOptions::for_simulation())
-                    .is_ok_and(|(_, report)| report.lost_entry_count > 0)
-            }
+    /// Whether a start without the index would report a lost frame, because the node has not replaced it yet.
+    pub fn has_unreplaced_frame(&self) -> bool {
+        self.disk_faults.has_lost_frame && {
+            let disk = self.disk.snapshot(0);
+            let _ = disk.remove("checkpoint");
+            StoreWriter::open(Arc::new(disk), StoreOptions::for_simulation())
+                .is_ok_and(|(_, report)| report.lost_entry_count > 0)
+        }
     }
 
     /// Returns the store that the node would recover if it lost every unsynced write now.
     pub fn recover_synced_store(&self) -> CheckResult<Store> {
-        Ok(self.recover_synced_state()?.0)
+        Ok(self.recover_synced_state()?.0.store().clone())
     }
 
-    /// Like [`Node::recover_synced_store`], with the report of that recovery.
-    pub fn recover_synced_state(&self) -> CheckResult<(Store, RecoveryReport)> {
+    /// Like [`Node::recover_synced_store`], with the writer and the report of that recovery.
+    pub fn recover_synced_state(&self) -> CheckResult<(StoreWriter, RecoveryReport)> {
         match StoreWriter::open(Arc::new(self.disk.snapshot(0)), StoreOptions::for_simulation()) {
-            Ok((writer, report)) => Ok((writer.store().clone(), report)),
+            Ok(result) => Ok(result),
             Err(error) => Err(Violation {
                 check: Check::Fault,
                 message: format!("the synced state of {} does not open: {error}", self.name),

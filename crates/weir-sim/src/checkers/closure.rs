@@ -62,14 +62,14 @@ impl Simulation<'_> {
             return Ok(());
         }
         let node = &self.nodes[node_index];
-        let (store, report) = node.recover_synced_state()?;
-        if report.lost_entry_count > 0 {
-            // The bytes are gone, and this report makes a hub catch up before it answers. P3 checks it then.
+        let (writer, report) = node.recover_synced_state()?;
+        if report.lost_entry_count > 0 || writer.has_unreadable_deferral() {
+            // The bytes are gone, and either sign makes a hub fetch them before it answers. P3 checks it then.
             require!(node.disk_faults.has_lost_frame, P2, "{} would recover with {report:?}", node.name);
             return Ok(());
         }
         for &id in ids {
-            let is_visible = accept_read(node, store.is_visible(id))?;
+            let is_visible = accept_read(node, writer.store().is_visible(id))?;
             require!(
                 is_visible != Some(false),
                 P2,

@@ -92,6 +92,13 @@ impl Simulation<'_> {
                 results.into_iter().try_for_each(|result| require_read(node, result).map(drop))?;
                 let damaged = store.list_damaged(None, 10);
                 require!(damaged.is_empty(), P5, "{} does not repair {damaged:?}", node.name);
+                let vector = store.get_vector();
+                let batches = vector
+                    .iter()
+                    .flat_map(|(origin, last)| (1..=last).map(move |sequence| (origin, sequence)));
+                let results: Vec<_> =
+                    batches.map(|(origin, sequence)| store.read_batch(origin, sequence)).collect();
+                results.into_iter().try_for_each(|result| require_read(node, result).map(drop))?;
             }
             if node.is_hub() {
                 self.check_acknowledged_survival(node, store)?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use weir_store::disk::{Disk, MemoryDisk};
-use weir_sync::Input;
+use weir_sync::{Input, NodeState};
 
 use crate::node::{DurablePosition, Node, NodeIndex, OldDisk};
 use crate::report::CheckResult;
@@ -277,7 +277,11 @@ impl Simulation<'_> {
         let hubs = self.select_nodes(Node::is_hub);
         let is_sound = |&index: &NodeIndex| {
             let node = &self.nodes[index];
-            node.has_ever_answered && !node.is_degraded && !node.has_unreplaced_loss()
+            let has_replaced_frames =
+                node.get_state() == Some(NodeState::Serving) && !node.has_unreplaced_frame();
+            node.has_ever_answered
+                && !node.is_degraded
+                && (!node.disk_faults.has_lost_frame || has_replaced_frames)
         };
         if self.scenario.has_dead_hub && hubs.iter().all(is_sound) {
             self.statistics.count("faults: hubs dead for good");
