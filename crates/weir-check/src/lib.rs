@@ -6,6 +6,7 @@
 
 pub mod check;
 mod client;
+pub mod damage;
 pub mod disk;
 mod load;
 pub mod local;

@@ -13,15 +13,19 @@ use parking_lot::Mutex;
 use crate::client::{Cli, Hub, load_hubs};
 use crate::load::agent::{Agent, Schedule};
 use crate::load::api::{Writer, read_archive};
+use crate::load::token::Tokens;
 pub use crate::load::{Phase, Session};
+use crate::load::{backup, duplicate, events};
 use crate::observer::{Observer, parse_manifest};
 use crate::process::Process;
-use crate::record::{Event, Id, Role};
-use crate::tree::STORM_PREFIX;
+use crate::record::{Event, Expectation, Id, Role};
+use crate::tree::{STORM_PREFIX, Tree};
 
 /// The roles of a machine's leaves, in order. The second takes its feed from the first, as a relay.
-const LEAF_ROLES: [Role; 5] =
-    [Role::FullLeaf, Role::FullLeaf, Role::BranchLeaf, Role::ShallowLeaf, Role::FullLeaf];
+const LEAF_ROLES: [Role; 6] =
+    [Role::FullLeaf, Role::FullLeaf, Role::BranchLeaf, Role::ShallowLeaf, Role::WidenedLeaf, Role::FullLeaf];
+/// The index of the leaf that uses the first as a relay.
+pub(crate) const RELAY_CLIENT_INDEX: usize = 1;
 const WRITER_COUNT: u64 = 16;
 const DEFERRAL_WRITER_COUNT: usize = 2;
 /// Every manifest is read from the first hub that lists it, and one in this many from every hub.
@@ -43,7 +47,7 @@ pub struct LeafOptions {
     #[arg(long, default_value_t = 1)]
     pub machine_count: u64,
     /// The number of leaves on each machine
-    #[arg(long, default_value_t = 4)]
+    #[arg(long, default_value_t = 5)]
     pub leaf_count: u64,
     /// The number of working trees, and so of agents, on each leaf
     #[arg(long, default_value_t = 4)]
@@ -56,19 +60,36 @@ pub struct LeafOptions {
     pub large_file_interval: u32,
 }
 
+/// The clients of the hubs.
+#[derive(Clone, clap::Args)]
+pub struct ApiOptions {
+    /// The `weir` binary
+    #[arg(long = "weir")]
+    pub binary: PathBuf,
+    /// The directory of the backup, which is created or updated under load
+    #[arg(long)]
+    pub backup_directory: PathBuf,
+    /// The rate of complete check-ins
+    #[arg(long, default_value_t = 600, value_parser = clap::value_parser!(u64).range(1..))]
+    pub pushes_per_minute: u64,
+}
+
 /// A leaf and its daemon.
 pub(crate) struct Leaf {
     pub cli: Cli,
     pub daemon: Mutex<Option<Process>>,
     role: Role,
-    worktrees: Vec<PathBuf>,
+    /// The first is the leaf's own directory.
+    pub worktrees: Vec<PathBuf>,
     log_path: PathBuf,
 }
 
 impl Leaf {
+    /// Kills the daemon if it runs, and starts another.
     pub fn start_daemon(&self) -> Result<()> {
-        *self.daemon.lock() =
-            Some(Process::spawn(&mut self.cli.build_command(&["daemon", "run"]), &self.log_path)?);
+        let mut daemon = self.daemon.lock();
+        *daemon = None;
+        *daemon = Some(Process::spawn(&mut self.cli.build_command(&["daemon", "run"]), &self.log_path)?);
         Ok(())
     }
 }
@@ -78,7 +99,7 @@ pub struct LeafMachine {
     pub(crate) leaves: Vec<Leaf>,
     options: LeafOptions,
     hubs: Vec<Hub>,
-    root: String,
+    pub(crate) root: String,
 }
 
 impl LeafMachine {
@@ -105,23 +126,20 @@ impl LeafMachine {
             let mut arguments = vec!["clone", &client_config, &name, "--no-daemon", "--hub", &hub.name];
             match role {
                 Role::BranchLeaf => arguments.extend(["--branch", &storm_glob, "--rev", &root]),
-                Role::ShallowLeaf => {
+                Role::ShallowLeaf | Role::WidenedLeaf => {
                     arguments.extend(["--branch", &storm_glob, "--rev", &root, "--depth", "2"])
                 }
-                _ if index == 1 => arguments.extend(["--relay", &relay]),
+                _ if index as usize == RELAY_CLIENT_INDEX => arguments.extend(["--relay", &relay]),
                 _ => {}
             }
-            let run_setup = |cli: &Cli, arguments: &[&str]| {
-                cli.run_command(60, arguments).map_err(|failure| anyhow!("{arguments:?} failed: {failure:?}"))
-            };
             if !cli.directory.exists() {
-                run_setup(&Cli::new(&binary, &directory, &name), &arguments)?;
+                Cli::new(&binary, &directory, &name).run_with_retries(&arguments)?;
             }
             let mut worktrees = vec![cli.directory.clone()];
             for worktree_index in 1..options.worktree_count {
                 let worktree = directory.join(format!("{name}-worktree-{worktree_index}"));
                 if !worktree.exists() {
-                    run_setup(&cli, &["worktree", "add", &worktree.display().to_string(), &root])?;
+                    cli.run_with_retries(&["worktree", "add", &worktree.display().to_string(), &root])?;
                 }
                 worktrees.push(worktree);
             }
@@ -143,6 +161,13 @@ impl LeafMachine {
         // Before the daemon can fetch anything again, the listing shows what survived on the disk.
         let mut observer = Observer::new(session, &leaf.cli, leaf.role);
         observer.poll_node(&mut drop);
+        if leaf_index as usize == RELAY_CLIENT_INDEX
+            || matches!(leaf.role, Role::BranchLeaf | Role::WidenedLeaf)
+        {
+            // Without a daemon the leaf is behind, so this first pull has work to do.
+            observer.enable_pulls(&leaf.cli);
+            observer.poll_node(&mut drop);
+        }
         leaf.start_daemon()?;
         let options = &self.options;
         let local_agent_count = options.leaf_count * options.worktree_count;
@@ -163,8 +188,24 @@ impl LeafMachine {
             session.recorder.record_event(Event::LoadStopped);
             outcome
         });
+        self.read_root_files(session, &leaf.cli);
         leaf.cli.verify_store(&session.recorder, &[]);
         outcome
+    }
+
+    /// Reads each file of the root manifest, which finds and repairs any damage to their blobs.
+    fn read_root_files(&self, session: &Session, cli: &Cli) {
+        for (path, (_, content)) in Tree::build_root().0 {
+            let start = session.recorder.get_time();
+            match cli.run_command(60, &["cat", &self.root, &path]) {
+                Ok(document) => {
+                    let actual = blake3::hash(document["content"].as_str().unwrap_or_default().as_bytes());
+                    let expected = blake3::hash(&content);
+                    session.recorder.record_response(&cli.node, Expectation::FileContent, expected, actual);
+                }
+                Err(failure) => return failure.record_as(&session.recorder, start, &cli.node, "cat"),
+            }
+        }
     }
 }
 
@@ -176,14 +217,23 @@ pub(crate) fn join_threads(threads: Vec<thread::ScopedJoinHandle<'_, Result<()>>
 }
 
 /// Writes through the HTTP API, and observes every hub that `client_config` comes to name, until the session
-/// is finished. A history needs exactly one such client, on a machine that does not fail.
-pub fn run_api_clients(session: &Session, client_config: &Path, pushes_per_minute: u64) -> Result<()> {
-    let hubs = &load_hubs(client_config)?;
+/// is finished. It also changes tokens and takes backups, so `client_config` must be in the cluster's directory.
+/// A history needs exactly one such client, on a machine that does not fail.
+pub fn run_api_clients(session: &Session, client_config: &Path, options: &ApiOptions) -> Result<()> {
+    let (hubs, client_config) = (&load_hubs(client_config)?, &client_config.canonicalize()?);
+    let cluster_directory = client_config.parent().context("client_config has no directory")?;
+    let operator = &Cli::new(&options.binary.canonicalize()?, cluster_directory, "operator");
+    let backup_directory = &std::path::absolute(&options.backup_directory)?;
+    let tokens = &Tokens::new(session);
     let (listed, read) = (&Mutex::new(HashSet::new()), &Mutex::new(HashSet::new()));
     thread::scope(|scope| {
+        let backups =
+            scope.spawn(move || backup::run_backups(session, operator, client_config, backup_directory));
         scope.spawn(move || {
             thread::scope(|scope| {
-                let interval = 60_000 * WRITER_COUNT / pushes_per_minute;
+                scope.spawn(move || tokens.run_changes(operator, hubs));
+                scope.spawn(move || duplicate::run_duplicates(session, hubs));
+                let interval = 60_000 * WRITER_COUNT / options.pushes_per_minute;
                 for index in 0..WRITER_COUNT {
                     scope.spawn(move || {
                         Writer::new(session, hubs, &format!("api-{index}")).run_pushes(interval)
@@ -197,17 +247,20 @@ pub fn run_api_clients(session: &Session, client_config: &Path, pushes_per_minut
             });
             session.recorder.record_event(Event::LoadStopped);
         });
+        let subscriber = scope.spawn(move || events::run_subscriber(session, client_config));
         let mut observed = HashSet::new();
         while session.get_phase() != Phase::Finished {
             for hub in load_hubs(client_config).unwrap_or_default() {
                 if observed.insert(hub.name.clone()) {
+                    let token_hub = hub.clone();
+                    scope.spawn(move || tokens.run_requests(&token_hub));
                     scope.spawn(move || observe_hub(session, &hub, listed, read));
                 }
             }
             thread::sleep(Duration::from_millis(500));
         }
-    });
-    Ok(())
+        join_threads(vec![backups, subscriber])
+    })
 }
 
 fn observe_hub(session: &Session, hub: &Hub, listed: &Mutex<HashSet<Id>>, read: &Mutex<HashSet<Id>>) {

@@ -10,9 +10,10 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use clap::Parser;
 use weir_check::check::{Report, check_records};
+use weir_check::damage::{Damage, damage_store};
 use weir_check::disk::{record_disk, verify_disk};
 use weir_check::local::{LocalOptions, run_local};
-use weir_check::machine::{LeafMachine, LeafOptions, Phase, Session, run_api_clients};
+use weir_check::machine::{ApiOptions, LeafMachine, LeafOptions, Phase, Session, run_api_clients};
 use weir_check::record::{Event, Fault, Recorder, read_records};
 
 /// Records what weir's clients send and receive while nodes fail, and checks it against the promises.
@@ -27,23 +28,31 @@ enum Command {
         #[command(flatten)]
         leaves: LeafOptions,
     },
-    /// Observe every hub and write through the HTTP API; run one, on a machine that does not fail
+    /// Observe every hub and write through the HTTP API; run one, on the machine of the cluster's directory, which must not fail
     Api {
         #[command(flatten)]
         session: SessionOptions,
-        /// The rate of complete check-ins
-        #[arg(long, default_value_t = 600, value_parser = clap::value_parser!(u64).range(1..))]
-        pushes_per_minute: u64,
+        #[command(flatten)]
+        api: ApiOptions,
     },
     /// Record the manifests on a stopped hub's disk, before it restarts
-    Disk(HubOptions),
+    Disk(StoreOptions),
+    /// Alter bytes of a stopped node's store, and record that
+    Damage {
+        #[command(flatten)]
+        store: StoreOptions,
+        kind: Damage,
+    },
     /// Record the outcome of `weir verify` on a hub
     Verify {
         #[command(flatten)]
-        hub: HubOptions,
+        hub: StoreOptions,
         /// The `weir` binary
         #[arg(long = "weir")]
         binary: PathBuf,
+        /// The hub was damaged: repeat the command for as long as its scrub may take
+        #[arg(long = "damaged")]
+        is_damaged: bool,
     },
     /// Record a fault that is injected from outside
     Fault {
@@ -51,8 +60,8 @@ enum Command {
         #[arg(long)]
         records: PathBuf,
         kind: Fault,
-        /// The hub or leaf; required for a lost disk or a removed hub
-        #[arg(required_if_eq_any = [("kind", "empty-disk"), ("kind", "old-disk"), ("kind", "remove-hub")])]
+        /// The hub or leaf; required for a saved, lost or full disk and for a removed hub
+        #[arg(required_if_eq_any = [("kind", "empty-disk"), ("kind", "old-disk"), ("kind", "save-disk"), ("kind", "full-disk"), ("kind", "remove-hub")])]
         node: Option<String>,
     },
     /// Check the history below a directory; exit with status 1 on a violation
@@ -65,11 +74,11 @@ enum Command {
 }
 
 #[derive(clap::Args)]
-struct HubOptions {
+struct StoreOptions {
     /// The directory of the history
     #[arg(long)]
     records: PathBuf,
-    /// The hub's name
+    /// The node's name
     node: String,
     data_directory: PathBuf,
 }
@@ -124,13 +133,22 @@ fn main() -> Result<ExitCode> {
         Command::Leaves { session: options, leaves } => options.run_session(|session| {
             LeafMachine::open(session, &options.client_config, leaves, &options.records)?.run(session)
         })?,
-        Command::Api { session: options, pushes_per_minute } => {
-            options
-                .run_session(|session| run_api_clients(session, &options.client_config, pushes_per_minute))?;
+        Command::Api { session: options, api } => {
+            options.run_session(|session| run_api_clients(session, &options.client_config, &api))?;
         }
         Command::Disk(hub) => record_disk(&Recorder::create(&hub.records)?, &hub.node, &hub.data_directory)?,
-        Command::Verify { hub, binary } => {
-            verify_disk(&Recorder::create(&hub.records)?, &binary, &hub.node, &hub.data_directory)?;
+        Command::Damage { store, kind } => {
+            let recorder = Recorder::create(&store.records)?;
+            damage_store(&recorder, &store.node, &store.data_directory, kind, &mut rand::rng())?;
+        }
+        Command::Verify { hub, binary, is_damaged } => {
+            verify_disk(
+                &Recorder::create(&hub.records)?,
+                &binary,
+                &hub.node,
+                &hub.data_directory,
+                is_damaged,
+            )?;
         }
         Command::Fault { records, kind, node } => {
             Recorder::create(&records)?.record_event(Event::Fault { kind, node });

@@ -4,10 +4,13 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::thread;
 use std::time::Duration;
 
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::client::{List, Node, Response, get_field};
+use crate::client::{Cli, List, Node, Response, get_field};
 use crate::load::{Phase, Session};
 use crate::record::{Event, Id, Manifest, Missing, Role, Time};
 use crate::tree::STORM_PREFIX;
@@ -19,6 +22,10 @@ const FIRST_PAGE_LIMIT: usize = 64;
 const MAX_PAGE_LIMIT: usize = 16_384;
 /// Complete listings are spaced by this multiple of the last one's duration, which bounds their load.
 const COMPLETE_LISTING_SPACING: u64 = 50;
+/// Short, because the observer lists nothing while it pulls.
+const PULL_TIMEOUT_SECONDS: u64 = 1;
+/// More generations than any branch has.
+const WHOLE_DEPTH: &str = "1000000";
 
 #[derive(Deserialize)]
 struct Head {
@@ -42,6 +49,9 @@ pub struct Observer<'a> {
     next_snapshot: Time,
     /// The error code of the last poll, if it failed.
     failure_code: Option<String>,
+    /// The leaf to pull or widen under load, before some complete listings.
+    pulling_leaf: Option<&'a Cli>,
+    random: ChaCha8Rng,
 }
 
 impl<'a> Observer<'a> {
@@ -55,7 +65,37 @@ impl<'a> Observer<'a> {
             next_complete_listing: 0,
             next_snapshot: 0,
             failure_code: None,
+            pulling_leaf: None,
+            random: session.create_random(node.get_name()),
         }
+    }
+
+    /// Makes the observer pull `leaf`, or widen its scope, from the next poll on. Other leaves depend on their feed.
+    pub fn enable_pulls(&mut self, leaf: &'a Cli) {
+        self.pulling_leaf = Some(leaf);
+        self.next_complete_listing = self.next_complete_listing.min(self.session.recorder.get_time());
+    }
+
+    /// Pulls or widens. If that fetched whole branches, returns the event to record after the next listing.
+    fn pull_leaf(&mut self, leaf: &Cli) -> Response<Option<Event>> {
+        let node = leaf.node.clone();
+        let (document, glob) = if self.role == Role::WidenedLeaf {
+            let writer = ["agent", "api"].choose(&mut self.random).expect("the array has elements");
+            let branch = format!("{writer}-{}", self.random.random_range(0..16));
+            let depth =
+                *["1", "2", "5", WHOLE_DEPTH].choose(&mut self.random).expect("the array has elements");
+            let arguments = ["scope", "widen", "--branch", &branch, "--depth", depth];
+            let document = leaf.run_command(PULL_TIMEOUT_SECONDS, &arguments)?;
+            let is_whole = depth == WHOLE_DEPTH;
+            let event = Event::Widened { node: node.clone(), branch: branch.clone(), is_whole };
+            self.session.recorder.record_event(event);
+            (document, is_whole.then_some(branch))
+        } else {
+            let prefix = if self.role.is_scoped() { STORM_PREFIX } else { "" };
+            (leaf.run_command(PULL_TIMEOUT_SECONDS, &["pull"])?, Some(format!("{prefix}*")))
+        };
+        let Some(glob) = glob.filter(|_| document["state"] == "serving") else { return Ok(None) };
+        Ok(Some(Event::Pulled { node, hub: get_field(&document, "hub")?, glob }))
     }
 
     /// Polls until the session ends, passing each newly visible manifest's JSON to `handle_manifest`.
@@ -72,7 +112,17 @@ impl<'a> Observer<'a> {
         let start = recorder.get_time();
         let takes_snapshot = self.session.get_phase() == Phase::Settling && start >= self.next_snapshot;
         let is_complete = takes_snapshot || start >= self.next_complete_listing;
+        // The first answer after a failure must come from the node's own disk.
+        let can_pull = is_complete && self.next_complete_listing != 0 && self.session.is_loading();
+        let pull = self.pulling_leaf.filter(|_| can_pull).and_then(|leaf| {
+            let pull = self.pull_leaf(leaf);
+            pull.inspect_err(|failure| failure.record_as(recorder, start, &leaf.node, "pull")).ok()?
+        });
+        let listing_start = recorder.get_time();
         let mut outcome = self.list_timeline(is_complete, handle_manifest);
+        if let (Ok(()), Some(pull)) = (&outcome, pull) {
+            recorder.record_since(start, pull);
+        }
         if takes_snapshot {
             outcome = outcome.and_then(|()| self.take_snapshot());
         }
@@ -87,7 +137,8 @@ impl<'a> Observer<'a> {
             self.failure_code = Some(failure.code);
             self.next_complete_listing = 0;
         } else if is_complete {
-            self.next_complete_listing = end + ((end - start) * COMPLETE_LISTING_SPACING).clamp(1000, 60_000);
+            self.next_complete_listing =
+                end + ((end - listing_start) * COMPLETE_LISTING_SPACING).clamp(1000, 60_000);
             if takes_snapshot {
                 self.next_snapshot = end + ((end - start) * 3).min(5000);
             }
@@ -137,13 +188,18 @@ impl<'a> Observer<'a> {
     fn take_snapshot(&self) -> Response<()> {
         let start = self.session.recorder.get_time();
         let heads: Vec<Head> = parse_value(self.read_list(List::Heads, |_| false)?.into())?;
-        let heads =
-            heads.iter().filter(|head| !self.role.is_scoped() || head.branch.starts_with(STORM_PREFIX));
-        let heads = Id::compute_digest(heads.map(|head| head.id));
+        let (heads, others): (Vec<_>, Vec<_>) =
+            heads.iter().partition(|head| !self.role.is_scoped() || head.branch.starts_with(STORM_PREFIX));
+        let mut other_heads = BTreeMap::new();
+        for head in others {
+            let digest = other_heads.entry(head.branch.clone()).or_insert(Id(0));
+            *digest = Id::compute_digest([*digest, head.id]);
+        }
+        let heads = Id::compute_digest(heads.iter().map(|head| head.id));
         let deferred: Vec<Deferred> = parse_value(self.read_list(List::Deferred, |_| false)?.into())?;
         let deferred: BTreeMap<_, _> = deferred.into_iter().map(|entry| (entry.id, entry.missing)).collect();
         let node = self.node.get_name().to_owned();
-        self.session.recorder.record_since(start, Event::Snapshot { node, heads, deferred });
+        self.session.recorder.record_since(start, Event::Snapshot { node, heads, other_heads, deferred });
         Ok(())
     }
 }

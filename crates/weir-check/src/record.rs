@@ -73,12 +73,14 @@ pub enum Role {
     BranchLeaf,
     /// A leaf whose scope is the newest generations of the storm branches.
     ShallowLeaf,
+    /// A shallow leaf whose observer adds other branches to its scope.
+    WidenedLeaf,
 }
 
 impl Role {
     /// Returns whether the node holds only part of the repository.
     pub fn is_scoped(self) -> bool {
-        matches!(self, Self::BranchLeaf | Self::ShallowLeaf)
+        matches!(self, Self::BranchLeaf | Self::ShallowLeaf | Self::WidenedLeaf)
     }
 }
 
@@ -111,12 +113,25 @@ pub enum Fault {
     EmptyDisk,
     OldDisk,
     FullDisk,
+    /// A copy of a stopped leaf is taken, to which its next old-disk fault returns it.
+    SaveDisk,
     AddHub,
     RemoveHub,
     /// A partition ends. The report gives the time from each of these to convergence.
     Heal,
     /// Any other fault ends.
     Recovery,
+}
+
+/// A promise about a single response, whose expected value the client knows from its own requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Expectation {
+    /// A hub serves a blob that it has acknowledged.
+    AcknowledgedBlob,
+    /// `weir cat` gives the committed bytes.
+    FileContent,
+    /// A merge has the documented conflicts, files and parents, and its markers cannot be committed.
+    MergeConflict,
 }
 
 /// One request or response.
@@ -129,8 +144,18 @@ pub enum Event {
     /// A timeline, as its difference from the ids that the observer already knew. Only a complete listing
     /// has `absent` ids.
     Listing { node: String, is_complete: bool, added: Vec<Id>, absent: Vec<Id> },
-    /// A node's state after the load stopped. A scoped leaf's `heads` digest covers the storm branches.
-    Snapshot { node: String, heads: Id, deferred: BTreeMap<Id, BTreeSet<Missing>> },
+    /// A node's state after the load stopped. A scoped leaf's `heads` digest covers the storm branches, and
+    /// `other_heads` has a digest for each other branch.
+    Snapshot {
+        node: String,
+        heads: Id,
+        other_heads: BTreeMap<String, Id>,
+        deferred: BTreeMap<Id, BTreeSet<Missing>>,
+    },
+    /// A leaf pulled the whole history of the branches that match `glob` from `hub`, and was then listed.
+    Pulled { node: String, hub: String, glob: String },
+    /// A leaf added `branch` to its scope, with its whole history or with some generations.
+    Widened { node: String, branch: String, is_whole: bool },
     /// A client is about to commit the tree with this digest, under a unique message.
     Intent { message: String, tree: Id },
     /// A leaf reported a commit or merge as durable.
@@ -153,12 +178,54 @@ pub enum Event {
     Disk { node: String, whole: Vec<Id>, incomplete: Vec<Id> },
     /// `weir verify` found no violation.
     Verified { node: String },
-    /// A request failed. It is expected if the documentation calls it retryable and the load can cause it.
-    Failure { node: String, request: String, code: String, message: String, is_expected: bool },
+    /// Bytes of a stopped node's store were altered, after which its files lacked these manifests.
+    Damaged { node: String, manifests: Vec<Id> },
+    /// A backup ended with these manifests in its files. `hubs` served both before and after it.
+    Backup { hubs: Vec<String>, manifests: Vec<Id> },
+    /// A request for events ended. `premature` manifests came before a parent, and `received` is the digest of all
+    /// since the last request for the whole timeline.
+    Streamed { hub: String, premature: Vec<Id>, received: Id },
+    /// A token was created, and every hub but the pending ones has applied that.
+    TokenCreated { name: String, is_read_only: bool, pending_hubs: Vec<String> },
+    /// An administrator is about to revoke a token.
+    TokenRevoking { name: String },
+    /// A token was revoked, and every hub but the pending ones has applied that.
+    TokenRevoked { name: String, pending_hubs: Vec<String> },
+    /// A hub served a request with this token, or refused it with the error code `refusal`.
+    TokenUsed { node: String, name: String, is_write: bool, refusal: Option<String> },
+    /// A response, and what the documentation requires of it.
+    Response { node: String, expectation: Expectation, expected: String, actual: String },
+    /// A request failed.
+    Failure { node: String, request: String, code: String, message: String, is_retryable: bool },
     /// A client process has made its last write.
     LoadStopped,
     /// The fault injector acted on `node`, or on several nodes if it is `None`.
     Fault { kind: Fault, node: Option<String> },
+}
+
+impl Event {
+    /// Returns the name of the node that answered or failed.
+    pub fn get_node_mut(&mut self) -> Option<&mut String> {
+        match self {
+            Self::Observer { node, .. }
+            | Self::Listing { node, .. }
+            | Self::Snapshot { node, .. }
+            | Self::Pulled { node, .. }
+            | Self::Widened { node, .. }
+            | Self::Committed { node, .. }
+            | Self::Tree { node, .. }
+            | Self::NotShown { node, .. }
+            | Self::MissingList { node, .. }
+            | Self::Disk { node, .. }
+            | Self::Verified { node }
+            | Self::Damaged { node, .. }
+            | Self::TokenUsed { node, .. }
+            | Self::Response { node, .. }
+            | Self::Failure { node, .. } => Some(node),
+            Self::Fault { node, .. } => node.as_mut(),
+            _ => None,
+        }
+    }
 }
 
 /// An event with the interval in which it happened.
@@ -219,6 +286,18 @@ impl Recorder {
     /// Records an instantaneous event.
     pub fn record_event(&self, event: Event) {
         self.record_since(self.get_time(), event);
+    }
+
+    /// Records a response of `node` beside its expected value.
+    pub fn record_response<T: fmt::Debug>(
+        &self,
+        node: &str,
+        expectation: Expectation,
+        expected: T,
+        actual: T,
+    ) {
+        let (expected, actual) = (format!("{expected:?}"), format!("{actual:?}"));
+        self.record_event(Event::Response { node: node.to_owned(), expectation, expected, actual });
     }
 }
 

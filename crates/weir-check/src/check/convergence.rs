@@ -1,4 +1,5 @@
-//! P5: all nodes come to show the same manifests and heads in time. Also P4 on their final deferred lists.
+//! P5: all nodes come to show the same manifests and heads in time. Also P4 on their final deferred lists,
+//! and that a subscriber to events receives those manifests, parents first.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
@@ -9,6 +10,13 @@ use crate::tree::STORM_PREFIX;
 
 type DeferredList = BTreeMap<Id, BTreeSet<Missing>>;
 
+struct Snapshot<'a> {
+    time: Time,
+    heads: Id,
+    other_heads: &'a BTreeMap<String, Id>,
+    deferred: &'a DeferredList,
+}
+
 /// The state that the history implies for every full replica.
 struct FinalState {
     visible: HashSet<Id>,
@@ -16,25 +24,37 @@ struct FinalState {
 }
 
 pub fn check_convergence(history: &History, report: &mut Report) {
-    let mut quiet_time = 0;
-    let mut snapshots: HashMap<&String, Vec<(Time, Id, &DeferredList)>> = HashMap::new();
+    let (state, quiet_time) = (compute_final_state(history), history.get_quiet_time());
+    let mut snapshots: HashMap<&String, Vec<Snapshot>> = HashMap::new();
+    let mut streamed = None;
     for record in &history.records {
         match &record.event {
-            Event::Snapshot { node, heads, deferred } => {
-                snapshots.entry(node).or_default().push((record.end, *heads, deferred));
-            }
-            Event::Fault { kind, .. } => {
-                quiet_time = record.end;
-                if *kind == Fault::Heal {
-                    report.heal_milliseconds.push(measure_heal(history, record.end));
+            Event::Streamed { hub, premature, received } => {
+                report.add_count("event_requests", 1);
+                streamed = Some(*received);
+                for id in premature {
+                    let description = format!("{hub} at {}: sent {id} before a parent", record.end);
+                    report.add_violation("events.out_of_order", description);
                 }
             }
-            Event::LoadStopped => quiet_time = record.end,
+            Event::Snapshot { node, heads, other_heads, deferred } => {
+                let snapshot = Snapshot { time: record.end, heads: *heads, other_heads, deferred };
+                snapshots.entry(node).or_default().push(snapshot);
+            }
+            Event::Fault { kind: Fault::Heal, .. } => {
+                report.heal_milliseconds.push(measure_heal(history, &state, record.end));
+            }
             _ => {}
         }
     }
-    let state = compute_final_state(history);
     let mut convergence_time = Some(quiet_time);
+    if streamed.is_some_and(|received| received != Id::compute_digest(state.visible.iter().copied())) {
+        report.add_violation(
+            "events.incomplete",
+            "the subscriber's manifests are not the final set".to_owned(),
+        );
+        convergence_time = None;
+    }
     for (name, node) in history.nodes.iter().filter(|(_, node)| !node.is_removed) {
         let snapshots = snapshots.get(name).map(Vec::as_slice).unwrap_or_default();
         match find_convergence(history, &state, node, snapshots, quiet_time + CONVERGENCE_LIMIT) {
@@ -87,18 +107,21 @@ fn find_convergence(
     history: &History,
     state: &FinalState,
     node: &NodeHistory,
-    snapshots: &[(Time, Id, &DeferredList)],
+    snapshots: &[Snapshot],
     deadline: Time,
 ) -> Result<Time, (&'static str, String)> {
     let is_scoped = node.role.is_some_and(Role::is_scoped);
-    let is_in_scope = |id: &&Id| {
-        !is_scoped
-            || history.manifests.get(id).is_some_and(|manifest| manifest.branch.starts_with(STORM_PREFIX))
+    let get_branch = |id: &Id| history.manifests.get(id).map_or("", |manifest| manifest.branch.as_str());
+    let is_in_scope = |id: &&Id| !is_scoped || get_branch(id).starts_with(STORM_PREFIX);
+    let is_required = |id: &&Id| match node.widened.get(get_branch(id)) {
+        Some(&is_whole) => is_whole || state.heads.contains(id),
+        None => {
+            is_in_scope(id) && (!is_scoped || node.role == Some(Role::BranchLeaf) || state.heads.contains(id))
+        }
     };
-    let required = if node.role == Some(Role::ShallowLeaf) { &state.heads } else { &state.visible };
+    let required: Vec<&Id> = state.visible.iter().filter(is_required).collect();
     let get_shown_time = |id: &Id| node.first_shown.get(id).copied().unwrap_or(Time::MAX);
-    let late: Vec<&Id> =
-        required.iter().filter(is_in_scope).filter(|id| get_shown_time(id) > deadline).collect();
+    let late: Vec<_> = required.iter().filter(|id| get_shown_time(id) > deadline).collect();
     if let Some(example) = late.first() {
         return Err((
             "P5.manifests",
@@ -106,20 +129,26 @@ fn find_convergence(
         ));
     }
     let expected_heads = Id::compute_digest(state.heads.iter().filter(is_in_scope).copied());
-    let Some(&(_, final_heads, final_deferred)) = snapshots.last() else {
+    let Some(last) = snapshots.last() else {
         return Err(("P5.no_answer", "gave no snapshot after the load".to_owned()));
     };
-    if final_heads != expected_heads
-        || !snapshots.iter().any(|snapshot| snapshot.0 <= deadline && snapshot.1 == final_heads)
-    {
+    let is_shown_in_time = |is_correct: &dyn Fn(&Snapshot) -> bool| {
+        is_correct(last) && snapshots.iter().any(|snapshot| snapshot.time <= deadline && is_correct(snapshot))
+    };
+    if !is_shown_in_time(&|snapshot| snapshot.heads == expected_heads) {
         return Err((
             "P5.heads",
             format!("did not list the heads with digest {expected_heads} by {deadline}"),
         ));
     }
-    check_final_deferred(history, state, is_scoped, final_deferred)
-        .map_err(|text| ("P4.final_list", text))?;
-    Ok(required.iter().filter(is_in_scope).map(get_shown_time).max().unwrap_or_default())
+    for branch in node.widened.keys() {
+        let expected = Id::compute_digest(state.heads.iter().filter(|id| get_branch(id) == branch).copied());
+        if !is_shown_in_time(&|snapshot| *snapshot.other_heads.get(branch).unwrap_or(&Id(0)) == expected) {
+            return Err(("P5.heads", format!("did not list the heads of the added {branch} by {deadline}")));
+        }
+    }
+    check_final_deferred(history, state, is_scoped, last.deferred).map_err(|text| ("P4.final_list", text))?;
+    Ok(required.iter().copied().map(get_shown_time).max().unwrap_or_default())
 }
 
 /// Requires exact lists, and on a full replica an entry for each acknowledged manifest that is not visible.
@@ -153,9 +182,10 @@ fn check_final_deferred(
 }
 
 /// Returns the time from a heal until every full replica showed all that any node had shown by then.
-fn measure_heal(history: &History, heal_time: Time) -> Option<Time> {
+fn measure_heal(history: &History, state: &FinalState, heal_time: Time) -> Option<Time> {
     let shown = history.nodes.values().flat_map(|node| &node.first_shown);
-    let backlog: HashSet<Id> = shown.filter(|(_, time)| **time <= heal_time).map(|(id, _)| *id).collect();
+    let backlog = shown.filter(|(id, time)| **time <= heal_time && state.visible.contains(id));
+    let backlog: HashSet<Id> = backlog.map(|(id, _)| *id).collect();
     let mut latest = heal_time;
     for node in history.nodes.values() {
         let is_running = node.listing_starts.first().is_some_and(|&start| start < heal_time)

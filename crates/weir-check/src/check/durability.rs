@@ -58,10 +58,17 @@ pub fn check_durability(history: &History, report: &mut Report) {
     }
 }
 
-/// Returns each hub's inspections, except those of a replaced disk on which the hub had not answered yet.
+/// Returns each hub's inspections, except those of a replaced disk on which the hub had not answered yet. From
+/// injected damage until `weir verify` passes, any blob and the overwritten manifests count as present.
 fn collect_disks(history: &History) -> HashMap<&String, Vec<Disk>> {
     let mut disks: HashMap<_, Vec<_>> = HashMap::new();
+    let mut overwritten: HashMap<&String, Vec<Id>> = HashMap::new();
     for record in &history.records {
+        match &record.event {
+            Event::Damaged { node, manifests } => overwritten.entry(node).or_default().extend(manifests),
+            Event::Verified { node } => drop(overwritten.remove(node)),
+            _ => {}
+        }
         let Event::Disk { node, whole, incomplete } = &record.event else { continue };
         let is_catching_up = history.nodes.get(node).is_some_and(|node| {
             let last_loss = node.disk_losses.iter().rfind(|&&loss| loss <= record.start);
@@ -70,7 +77,9 @@ fn collect_disks(history: &History) -> HashMap<&String, Vec<Disk>> {
             })
         });
         if !is_catching_up {
-            let (whole, incomplete) = (whole.iter().copied().collect(), incomplete.iter().copied().collect());
+            let excused = overwritten.get(node).into_iter().flat_map(|ids| ids.iter().chain(incomplete));
+            let whole = whole.iter().chain(excused).copied().collect();
+            let incomplete = incomplete.iter().copied().collect();
             disks.entry(node).or_default().push(Disk { time: record.start, whole, incomplete });
         }
     }

@@ -8,6 +8,7 @@ use crate::record::{Event, Fault, Id, Manifest, Missing, Record, Role, Time};
 #[derive(Default)]
 pub struct NodeHistory {
     pub role: Option<Role>,
+    /// Whether it is a removed hub, or a leaf whose disk was lost.
     pub is_removed: bool,
     /// When the node first said that it shows each manifest.
     pub first_shown: HashMap<Id, Time>,
@@ -15,6 +16,8 @@ pub struct NodeHistory {
     pub disk_losses: Vec<Time>,
     /// When it began each complete listing that it finished.
     pub listing_starts: Vec<Time>,
+    /// The branches that were added to its scope, and whether with their whole history.
+    pub widened: BTreeMap<String, bool>,
 }
 
 pub struct History {
@@ -30,9 +33,56 @@ pub struct History {
     clock_error: Time,
 }
 
+/// A leaf works offline, so P3 does not hold across the loss of its disk. This renames the leaf after each loss,
+/// and has the new node show what a saved disk had shown.
+fn split_leaf_histories(records: Vec<Record>) -> Vec<Record> {
+    #[derive(Default)]
+    struct Leaf {
+        loss_count: usize,
+        shown: Vec<Id>,
+        saved: Vec<Id>,
+    }
+    let mut leaves: HashMap<String, Leaf> = HashMap::new();
+    let mut output = Vec::with_capacity(records.len());
+    for mut record in records {
+        if let Event::Observer { node, role } = &record.event
+            && *role != Role::Hub
+        {
+            leaves.entry(node.clone()).or_default();
+        }
+        let Some((node, leaf)) =
+            record.event.get_node_mut().and_then(|node| leaves.get_mut(node).map(|leaf| (node, leaf)))
+        else {
+            output.push(record);
+            continue;
+        };
+        let (name, time) = (node.clone(), record.end);
+        if leaf.loss_count > 0 {
+            *node = format!("{name}#{}", leaf.loss_count);
+        }
+        let mut inherited = Vec::new();
+        match &record.event {
+            Event::Listing { added, .. } => leaf.shown.extend(added),
+            Event::Committed { id, .. } | Event::Tree { id, .. } => leaf.shown.push(*id),
+            Event::Fault { kind: Fault::SaveDisk, .. } => leaf.saved = leaf.shown.clone(),
+            Event::Fault { kind: kind @ (Fault::EmptyDisk | Fault::OldDisk), .. } => {
+                leaf.loss_count += 1;
+                leaf.shown = if *kind == Fault::OldDisk { leaf.saved.clone() } else { Vec::new() };
+                let (node, added) = (format!("{name}#{}", leaf.loss_count), leaf.shown.clone());
+                inherited.push(Event::Listing { node, is_complete: false, added, absent: Vec::new() });
+            }
+            _ => {}
+        }
+        output.push(record);
+        output.extend(inherited.into_iter().map(|event| Record { start: time, end: time, event }));
+    }
+    output
+}
+
 impl History {
     pub fn new(mut records: Vec<Record>, clock_error: Time) -> Self {
         records.sort_by_key(|record| record.end);
+        let records = split_leaf_histories(records);
         let mut nodes: BTreeMap<String, NodeHistory> = BTreeMap::new();
         let (mut manifests, mut first_acknowledged) = (HashMap::new(), HashMap::new());
         let (mut withheld, mut supply_starts) = (HashMap::new(), HashMap::new());
@@ -65,7 +115,13 @@ impl History {
                 Event::Withheld { id, missing } => drop(withheld.insert(*id, missing.clone())),
                 Event::Supplying { id, .. } => drop(supply_starts.insert(*id, record.start)),
                 Event::Fault { kind: Fault::EmptyDisk | Fault::OldDisk, node: Some(node) } => {
-                    nodes.entry(node.clone()).or_default().disk_losses.push(record.end);
+                    let node = nodes.entry(node.clone()).or_default();
+                    node.disk_losses.push(record.end);
+                    node.is_removed |= node.role.is_some_and(|role| role != Role::Hub);
+                }
+                Event::Widened { node, branch, is_whole } => {
+                    *nodes.entry(node.clone()).or_default().widened.entry(branch.clone()).or_default() |=
+                        is_whole;
                 }
                 Event::Fault { kind: Fault::RemoveHub, node: Some(node) } => {
                     nodes.entry(node.clone()).or_default().is_removed = true;
@@ -74,6 +130,14 @@ impl History {
             }
         }
         Self { records, nodes, manifests, first_acknowledged, withheld, supply_starts, clock_error }
+    }
+
+    /// Returns the time of the last write or fault.
+    pub fn get_quiet_time(&self) -> Time {
+        let is_disturbance = |record: &&Record| {
+            matches!(record.event, Event::Fault { .. } | Event::Damaged { .. } | Event::LoadStopped)
+        };
+        self.records.iter().rfind(is_disturbance).map_or(0, |record| record.end)
     }
 
     /// Returns whether `earlier` certainly precedes `later`, although different clocks may have given them.

@@ -1,12 +1,16 @@
 //! Checks a recorded history against each promise. Nothing here talks to weir.
 
+mod backup;
 mod content;
 mod convergence;
 mod deferral;
 mod durability;
+mod failure;
 mod history;
+mod pull;
 #[cfg(test)]
 mod tests;
+mod token;
 mod visibility;
 
 use std::collections::{BTreeMap, HashSet};
@@ -14,7 +18,7 @@ use std::collections::{BTreeMap, HashSet};
 use history::History;
 use serde::Serialize;
 
-use crate::record::{Event, Fault, Record, Time};
+use crate::record::{Event, Expectation, Fault, Record, Time};
 
 /// P5's limit, in milliseconds.
 pub const CONVERGENCE_LIMIT: Time = 60_000;
@@ -58,26 +62,32 @@ impl Report {
 pub fn check_records(records: Vec<Record>, clock_error: Time) -> Report {
     let history = History::new(records, clock_error);
     let mut report = Report::default();
-    check_failures(&history, &mut report);
+    failure::check_failures(&history, &mut report);
+    check_responses(&history, &mut report);
     durability::check_durability(&history, &mut report);
     content::check_content(&history, &mut report);
     visibility::check_visibility(&history, &mut report);
     deferral::check_deferral(&history, &mut report);
     convergence::check_convergence(&history, &mut report);
+    pull::check_pulls(&history, &mut report);
+    token::check_tokens(&history, &mut report);
+    backup::check_backups(&history, &mut report);
     count_operations(&history, &mut report);
     report
 }
 
-/// Requires that every failure is documented as retryable: faults may cost time, but need no repair.
-fn check_failures(history: &History, report: &mut Report) {
+/// Requires the expected value of each response that has one.
+fn check_responses(history: &History, report: &mut Report) {
     for record in &history.records {
-        if let Event::Failure { node, request, code, message, is_expected } = &record.event {
-            if *is_expected {
-                report.add_count(&format!("retryable_failures.{code}"), 1);
-            } else {
-                let description = format!("{node} at {}: {request}: {code}: {message}", record.end);
-                report.add_violation("interface.unexpected_failure", description);
-            }
+        let Event::Response { node, expectation, expected, actual } = &record.event else { continue };
+        report.add_count(&format!("responses.{expectation:?}"), 1);
+        if actual != expected {
+            let check = match expectation {
+                Expectation::AcknowledgedBlob => "P1.not_served",
+                Expectation::FileContent => "P2.wrong_content",
+                Expectation::MergeConflict => "merge.wrong_conflict",
+            };
+            report.add_violation(check, format!("{node} at {}: {actual}, not {expected}", record.end));
         }
     }
 }
@@ -91,8 +101,9 @@ fn count_operations(history: &History, report: &mut Report) {
                 times.push(record.end);
                 acknowledged.insert(id);
             }
+            Event::Widened { .. } => report.add_count("widened_scopes", 1),
             Event::Verified { .. } => report.add_count("verified_stores", 1),
-            Event::Fault { kind: Fault::Heal | Fault::Recovery, .. } => {}
+            Event::Fault { kind: Fault::Heal | Fault::Recovery | Fault::SaveDisk, .. } => {}
             Event::Fault { kind, .. } => report.add_count(&format!("faults.{kind:?}"), 1),
             _ => {}
         }

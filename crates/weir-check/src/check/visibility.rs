@@ -35,12 +35,9 @@ pub fn check_visibility(history: &History, report: &mut Report) {
                 report.add_count("complete_listings", 1);
                 let mut disappeared = absent.clone();
                 absent.iter().for_each(|id| _ = listed.remove(id));
-                let is_scoped = node_history.role.is_some_and(|role| role.is_scoped());
                 unconfirmed.retain(|id, shown| {
                     if listed.contains(id) {
-                        if !is_scoped {
-                            check_references(history, node, *id, listed, report);
-                        }
+                        check_references(history, node, *id, listed, report);
                         return false;
                     }
                     let is_due = history.is_before(*shown, record.start);
@@ -71,10 +68,12 @@ pub fn check_visibility(history: &History, report: &mut Report) {
     }
 }
 
+/// Requires a listed manifest's baseline and, unless the node is scoped, its parents.
 fn check_references(history: &History, node: &str, id: Id, listed: &HashSet<Id>, report: &mut Report) {
     let Some(manifest) = history.manifests.get(&id) else { return };
-    if let Some(reference) = manifest.parents.iter().chain(&manifest.baseline).find(|id| !listed.contains(id))
-    {
+    let is_scoped = history.nodes[node].role.is_some_and(|role| role.is_scoped());
+    let parents = manifest.parents.iter().filter(|_| !is_scoped);
+    if let Some(reference) = parents.chain(&manifest.baseline).find(|id| !listed.contains(id)) {
         report.add_violation("P2.absent_reference", format!("{node} listed {id} without {reference}"));
     }
 }

@@ -5,11 +5,12 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::mpsc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
 use super::{Failure, List, Node, Response};
+use crate::check::CONVERGENCE_LIMIT;
 use crate::record::{Event, Recorder};
 
 /// A command that outlasts its own `--timeout` by this much has an unbounded wait.
@@ -67,12 +68,28 @@ impl Cli {
         Err(failure)
     }
 
-    /// Runs `weir verify` with `options`, and records the outcome.
-    pub fn verify_store(&self, recorder: &Recorder, options: &[&str]) {
+    /// Runs `weir verify` with `options`, records the outcome, and returns whether it passed.
+    pub fn verify_store(&self, recorder: &Recorder, options: &[&str]) -> bool {
         let start = recorder.get_time();
-        match self.run_command(60, &[&["verify"], options].concat()) {
+        let response = self.run_command(60, &[&["verify"], options].concat());
+        match &response {
             Ok(_) => recorder.record_since(start, Event::Verified { node: self.node.clone() }),
             Err(failure) => failure.record_as(recorder, start, &self.node, "verify"),
+        }
+        response.is_ok()
+    }
+
+    /// Repeats a command while its failure is retryable, for at most P5's limit.
+    pub fn run_with_retries(&self, arguments: &[&str]) -> anyhow::Result<Value> {
+        let deadline = Instant::now() + Duration::from_millis(CONVERGENCE_LIMIT);
+        loop {
+            match self.run_command(CONVERGENCE_LIMIT / 1000, arguments) {
+                Ok(document) => return Ok(document),
+                Err(failure) if failure.is_retryable && Instant::now() < deadline => {
+                    thread::sleep(Duration::from_millis(100));
+                }
+                Err(failure) => anyhow::bail!("{}: {arguments:?} failed: {failure:?}", self.node),
+            }
         }
     }
 }

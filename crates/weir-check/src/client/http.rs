@@ -1,5 +1,6 @@
 //! Calls a hub's HTTP API.
 
+use std::io::Read;
 use std::path::Path;
 use std::time::Duration;
 
@@ -70,10 +71,27 @@ fn read_body(response: Result<ureq::http::Response<ureq::Body>, ureq::Error>) ->
 }
 
 impl Hub {
+    /// Returns a client of the same hub that presents `token`.
+    pub fn clone_with_token(&self, token: &str) -> Self {
+        Self { authorization: format!("Bearer {token}"), ..self.clone() }
+    }
+
     /// Sends a GET request and returns the body.
     pub fn get_bytes(&self, path: &str) -> Response<Vec<u8>> {
         let request = self.agent.get(format!("{}{path}", self.url));
         read_body(request.header("Authorization", &self.authorization).call())
+    }
+
+    /// Sends a GET request and returns a reader of the body, which fails after `timeout`.
+    pub fn open_stream(&self, path: &str, timeout: Duration) -> Response<Box<dyn Read>> {
+        let request =
+            self.agent.get(format!("{}{path}", self.url)).header("Authorization", &self.authorization);
+        match request.config().timeout_recv_body(Some(timeout)).build().call() {
+            Ok(response) if response.status().is_success() => {
+                Ok(Box::new(response.into_body().into_reader()))
+            }
+            response => read_body(response).map(|body| Box::new(std::io::Cursor::new(body)) as _),
+        }
     }
 
     /// Sends a GET request and parses the body.

@@ -48,12 +48,11 @@ impl Failure {
         matches!(self.code.as_str(), "not_visible" | "unknown_id")
     }
 
-    /// Records this failure. No injected fault alters stored bytes, so `damaged` is never expected.
+    /// Records this failure.
     pub fn record_as(&self, recorder: &Recorder, start: Time, node: &str, request: &str) {
-        let is_expected = self.is_retryable && self.code != "damaged";
         let (node, request) = (node.to_owned(), request.to_owned());
-        let (code, message) = (self.code.clone(), self.message.clone());
-        recorder.record_since(start, Event::Failure { node, request, code, message, is_expected });
+        let (code, message, is_retryable) = (self.code.clone(), self.message.clone(), self.is_retryable);
+        recorder.record_since(start, Event::Failure { node, request, code, message, is_retryable });
     }
 }
 

@@ -1,27 +1,26 @@
 //! An agent: edits a real working tree, and commits, checks out and merges through the command line.
 
+use std::io::{self, ErrorKind};
+
 use anyhow::Result;
+use rand::Rng;
 use rand::seq::IndexedRandom;
-use rand::{Rng, RngCore};
 use rand_chacha::ChaCha8Rng;
 use serde_json::Value;
 
 use super::Session;
 use super::api::Writer;
+use super::edit::{edit_tree, overwrite_byte};
 use crate::client::{Cli, Hub, List, Node, Response, get_field};
 use crate::record::{Event, Id, Time};
-use crate::tree::{
-    Mode, SOURCE_FILE_COUNT, STORM_PREFIX, STORM_WIDTH, Tree, format_storm_message, generate_text,
-    get_source_path,
-};
+use crate::tree::{STORM_PREFIX, STORM_WIDTH, Tree, format_storm_message};
 
 /// Short, so that an agent on an isolated leaf goes on committing.
-const COMMAND_TIMEOUT_SECONDS: u64 = 1;
+pub(super) const COMMAND_TIMEOUT_SECONDS: u64 = 1;
 const STORM_INTERVAL_MILLISECONDS: Time = 4000;
 const STORM_MERGE_COUNT: usize = 3;
-const LARGE_FILE: &str = "data/large.bin";
-/// Over 4 MiB, so that it is stored as a chunk list.
-const LARGE_FILE_BYTES: usize = 5 << 20;
+/// One commit in this many is preceded by a merge with conflicts.
+const CONFLICT_INTERVAL: u32 = 24;
 
 /// An agent's position in the fleet, and its load.
 #[derive(Clone, Copy)]
@@ -34,15 +33,15 @@ pub struct Schedule {
 }
 
 pub struct Agent<'a> {
-    session: &'a Session,
-    cli: Cli,
+    pub(super) session: &'a Session,
+    pub(super) cli: Cli,
     writer: Writer<'a>,
-    root: &'a str,
+    pub(super) root: &'a str,
     schedule: Schedule,
     branch: String,
-    random: ChaCha8Rng,
+    pub(super) random: ChaCha8Rng,
     /// The content of the working tree while it has no uncommitted change, and otherwise `None`.
-    tree: Option<Tree>,
+    pub(super) tree: Option<Tree>,
 }
 
 impl<'a> Agent<'a> {
@@ -52,8 +51,19 @@ impl<'a> Agent<'a> {
         Self { session, cli, writer, root, schedule, branch, random, tree: None }
     }
 
-    /// Works until the load stops.
+    /// Works until the load stops. After a write that found the disk full, it starts again from a clean tree.
     pub fn run(&mut self) -> Result<()> {
+        loop {
+            match self.run_schedule() {
+                Err(error) if error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::StorageFull) => {
+                    self.tree = None;
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    fn run_schedule(&mut self) -> Result<()> {
         let recorder = &self.session.recorder;
         let Schedule { agent_index, agent_count, commit_interval, .. } = self.schedule;
         let mut next_commit = recorder.get_time() + self.random.random_range(0..=commit_interval);
@@ -69,7 +79,10 @@ impl<'a> Agent<'a> {
                 }
                 storm_index += 1;
             } else {
-                if self.random.random_ratio(1, 3) {
+                if self.random.random_ratio(1, CONFLICT_INTERVAL) {
+                    self.merge_conflicts()?;
+                }
+                if self.tree.is_some() && self.random.random_ratio(1, 3) {
                     self.take_handoff()?;
                 }
                 next_commit += commit_interval;
@@ -79,7 +92,7 @@ impl<'a> Agent<'a> {
         Ok(())
     }
 
-    fn run_command(&self, arguments: &[&str]) -> Response {
+    pub(super) fn run_command(&self, arguments: &[&str]) -> Response {
         let start = self.session.recorder.get_time();
         let response = self.cli.run_command(COMMAND_TIMEOUT_SECONDS, arguments);
         response.inspect_err(|failure| {
@@ -88,7 +101,7 @@ impl<'a> Agent<'a> {
     }
 
     /// Records the working tree as the content of manifest `id`.
-    fn record_tree(&mut self, start: Time, id: Id) -> Result<()> {
+    pub(super) fn record_tree(&mut self, start: Time, id: Id) -> Result<()> {
         let tree = Tree::read_directory(&self.cli.directory)?;
         let event = Event::Tree { node: self.cli.node.clone(), id, tree: tree.compute_digest() };
         self.session.recorder.record_since(start, event);
@@ -116,7 +129,7 @@ impl<'a> Agent<'a> {
         Ok(())
     }
 
-    fn check_out(&mut self, full_id: &str, options: &[&str]) -> Result<()> {
+    pub(super) fn check_out(&mut self, full_id: &str, options: &[&str]) -> Result<()> {
         let (start, id) = (self.session.recorder.get_time(), Id::parse(full_id)?);
         self.tree = None;
         match self.run_command(&[&["checkout", full_id], options].concat()) {
@@ -143,9 +156,20 @@ impl<'a> Agent<'a> {
 
     fn commit_edit(&mut self) -> Result<()> {
         let Some(previous) = self.tree.take() else { return Ok(()) };
-        let tree = edit_tree(&previous, &mut self.random, self.schedule.large_file_interval);
+        let mut tree = edit_tree(&previous, &mut self.random, self.schedule.large_file_interval);
         tree.write_changes(&previous, &self.cli.directory)?;
-        let message = format!("{} {:x}", self.branch, self.random.random::<u64>());
+        let mut overwrite = None;
+        if self.random.random_ratio(1, 4) {
+            overwrite = overwrite_byte(&mut tree, &self.cli.directory, &mut self.random)?;
+        }
+        let label = overwrite.as_ref().map_or("edit".to_owned(), |(method, _)| format!("{method:?}"));
+        self.commit_tree(&tree, &label)?;
+        Ok(())
+    }
+
+    /// Commits and pushes the working tree, which holds `tree`, under a unique message that ends in `label`.
+    pub(super) fn commit_tree(&mut self, tree: &Tree, label: &str) -> Result<Option<Id>> {
+        let message = format!("{} {:x} {label}", self.branch, self.random.random::<u64>());
         self.session
             .recorder
             .record_event(Event::Intent { message: message.clone(), tree: tree.compute_digest() });
@@ -154,7 +178,7 @@ impl<'a> Agent<'a> {
     }
 
     /// Runs a command that commits and pushes. As documented, it is repeated until there is an id.
-    fn push_change(&mut self, arguments: &[&str]) -> Result<()> {
+    fn push_change(&mut self, arguments: &[&str]) -> Result<Option<Id>> {
         let recorder = &self.session.recorder;
         self.tree = None;
         loop {
@@ -169,11 +193,12 @@ impl<'a> Agent<'a> {
                 {
                     failure.record_as(recorder, start, &self.cli.node, arguments[0]);
                 }
-                return self.record_tree(start, id);
+                self.record_tree(start, id)?;
+                return Ok(Some(id));
             }
             if !response.is_err_and(|failure| failure.is_retryable) || !self.session.sleep_until(start + 200)
             {
-                return Ok(());
+                return Ok(None);
             }
         }
     }
@@ -193,33 +218,4 @@ impl<'a> Agent<'a> {
         }
         Ok(())
     }
-}
-
-/// Changes a few lines of up to three files, and sometimes adds, deletes, renames or retypes one.
-fn edit_tree(previous: &Tree, random: &mut ChaCha8Rng, large_file_interval: u32) -> Tree {
-    let mut tree = previous.clone();
-    tree.0.retain(|path, _| path.starts_with("src/") || path.starts_with("extra/"));
-    for _ in 0..random.random_range(1..=3) {
-        let path = get_source_path(random.random_range(0..SOURCE_FILE_COUNT));
-        let (_, content) = tree.0.entry(path).or_insert((Mode::File, Vec::new()));
-        let start = random.random_range(0..=content.len());
-        let text = generate_text(random, 2).into_bytes();
-        content.splice(start..content.len().min(start + text.len()), text);
-    }
-    let [path, other_path] = [(); 2].map(|()| format!("extra/file {}", random.random_range(0..6)));
-    match random.random_range(0..12) {
-        0 => tree.set_file(path, generate_text(random, 20)),
-        1 => tree.set_file(path, String::new()),
-        2 => drop(tree.0.insert(path, (Mode::Executable, generate_text(random, 2).into_bytes()))),
-        3 => drop(tree.0.insert(path, (Mode::Symlink, b"../src".to_vec()))),
-        4 => drop(tree.0.remove(&path)),
-        5 => drop(tree.0.remove(&path).and_then(|file| tree.0.insert(other_path, file))),
-        _ => {}
-    }
-    if random.random_ratio(1, large_file_interval) {
-        let mut content = vec![0; LARGE_FILE_BYTES];
-        random.fill_bytes(&mut content);
-        tree.0.insert(LARGE_FILE.to_owned(), (Mode::File, content));
-    }
-    tree
 }

@@ -103,6 +103,14 @@ impl<'a> Writer<'a> {
         build_manifest(Some(parent), &self.name, &message, vec![build_entry(tree, &path)])
     }
 
+    /// Pushes one complete check-in on the root manifest.
+    pub fn push_child(&mut self, root: &str) -> Option<String> {
+        let mut tree = Tree::build_root();
+        let manifest = self.build_change(root, &mut tree);
+        self.record_intent(&manifest, &tree);
+        Some(self.push_manifest(&manifest)?.0)
+    }
+
     /// Pushes a chain of complete check-ins, one every `interval` milliseconds on average.
     pub fn run_pushes(&mut self, interval: Time) -> Option<()> {
         let root = self.push_root()?;

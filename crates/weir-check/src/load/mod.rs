@@ -2,6 +2,12 @@
 
 pub mod agent;
 pub mod api;
+pub mod backup;
+mod conflict;
+pub mod duplicate;
+mod edit;
+pub mod events;
+pub mod token;
 
 use std::thread;
 use std::time::Duration;

@@ -11,14 +11,23 @@ fn every_promise_holds_under_faults() {
         directory: directory.path().to_owned(),
         machine_index: 0,
         machine_count: 1,
-        leaf_count: 4,
+        leaf_count: 5,
         worktree_count: 4,
         commits_per_minute: 300,
         large_file_interval: 50,
     };
     let report = run_local(LocalOptions { leaves, hub_count: 4, round_count: 1, seed: 1 }).unwrap();
     assert!(report.violations.is_empty(), "the history is in {:?}: {report:#?}", directory.keep());
-    for count in ["compared_trees", "inspected_disks", "exact_missing_lists", "verified_stores"] {
+    for count in [
+        "compared_trees",
+        "inspected_disks",
+        "exact_missing_lists",
+        "verified_stores",
+        "token_requests",
+        "backups",
+        "event_requests",
+        "responses.AcknowledgedBlob",
+    ] {
         assert!(report.counts.get(count).is_some_and(|&count| count > 0), "{count} is zero: {report:#?}");
     }
 }

@@ -1,0 +1,95 @@
+//! The edits that agents make, and the ways in which they reach the file system.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use anyhow::Result;
+use memmap2::MmapMut;
+use rand::seq::IndexedRandom;
+use rand::{Rng, RngCore};
+use rand_chacha::ChaCha8Rng;
+
+use crate::tree::{Mode, SOURCE_FILE_COUNT, Tree, generate_text, get_source_path};
+
+const LARGE_FILE: &str = "data/large.bin";
+/// Over 4 MiB, so that it is stored as a chunk list.
+const LARGE_FILE_BYTES: usize = 5 << 20;
+
+/// A way to change a file that is harder to detect than an ordinary write.
+#[derive(Clone, Copy, Debug)]
+pub enum WriteMethod {
+    KeepModificationTime,
+    Rename,
+    HardLink,
+    Mapping,
+}
+
+/// Changes a few lines of up to three files, and sometimes adds, deletes, renames or retypes one.
+pub fn edit_tree(previous: &Tree, random: &mut ChaCha8Rng, large_file_interval: u32) -> Tree {
+    let mut tree = previous.clone();
+    tree.0.retain(|path, _| path.starts_with("src/") || path.starts_with("extra/"));
+    for _ in 0..random.random_range(1..=3) {
+        let path = get_source_path(random.random_range(0..SOURCE_FILE_COUNT));
+        let (_, content) = tree.0.entry(path).or_insert((Mode::File, Vec::new()));
+        let start = random.random_range(0..=content.len());
+        let text = generate_text(random, 2).into_bytes();
+        content.splice(start..content.len().min(start + text.len()), text);
+    }
+    let [path, other_path] = [(); 2].map(|()| format!("extra/file {}", random.random_range(0..6)));
+    match random.random_range(0..12) {
+        0 => tree.set_file(path, generate_text(random, 20)),
+        1 => tree.set_file(path, String::new()),
+        2 => drop(tree.0.insert(path, (Mode::Executable, generate_text(random, 2).into_bytes()))),
+        3 => drop(tree.0.insert(path, (Mode::Symlink, b"../src".to_vec()))),
+        4 => drop(tree.0.remove(&path)),
+        5 => drop(tree.0.remove(&path).and_then(|file| tree.0.insert(other_path, file))),
+        _ => {}
+    }
+    if random.random_ratio(1, large_file_interval) {
+        let mut content = vec![0; LARGE_FILE_BYTES];
+        random.fill_bytes(&mut content);
+        tree.0.insert(LARGE_FILE.to_owned(), (Mode::File, content));
+    }
+    tree
+}
+
+/// Changes one byte of a source file in `tree` and in `directory`. A returned mapping is to outlive the commit.
+pub fn overwrite_byte(
+    tree: &mut Tree,
+    directory: &Path,
+    random: &mut ChaCha8Rng,
+) -> Result<Option<(WriteMethod, Option<MmapMut>)>> {
+    use WriteMethod::*;
+    let path = get_source_path(random.random_range(0..SOURCE_FILE_COUNT));
+    let Some((_, content)) = tree.0.get_mut(&path) else { return Ok(None) };
+    let offset = random.random_range(0..content.len());
+    content[offset] ^= 1;
+    let (path, outside_path) = (directory.join(path), directory.with_extension("outside"));
+    let _ = fs::remove_file(&outside_path);
+    let open_file = |path: &Path| File::options().read(true).write(true).open(path);
+    let method =
+        *[KeepModificationTime, Rename, HardLink, Mapping].choose(random).expect("the array has elements");
+    let mut mapping = None;
+    match method {
+        KeepModificationTime => {
+            let file = open_file(&path)?;
+            let modification_time = file.metadata()?.modified()?;
+            file.write_all_at(&content[offset..=offset], offset as u64)?;
+            file.set_modified(modification_time)?;
+        }
+        Rename => {
+            fs::write(&outside_path, content)?;
+            fs::rename(outside_path, path)?;
+        }
+        HardLink => {
+            fs::hard_link(path, &outside_path)?;
+            open_file(&outside_path)?.write_all_at(&content[offset..=offset], offset as u64)?;
+        }
+        Mapping => {
+            // SAFETY: only this agent's commands change the file, and none runs during the store.
+            mapping.insert(unsafe { MmapMut::map_mut(&open_file(&path)?)? })[offset] = content[offset];
+        }
+    }
+    Ok(Some((method, mapping)))
+}
