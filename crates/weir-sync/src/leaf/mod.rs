@@ -1,5 +1,6 @@
 //! The leaf: it follows one hub's feed, pushes its outbox, and can relay the feed to other leaves.
 
+mod bulk_writes;
 mod failover;
 mod outbox;
 mod relay;
@@ -13,7 +14,7 @@ use weir_store::{Store, StoreError, StoreWriter};
 
 pub use self::failover::load_membership;
 use crate::job::Output;
-use crate::replica::{Event, Replica, Role};
+use crate::replica::{BulkSender, Event, Replica, Role};
 use crate::{
     Action, ConnectionId, ErrorCode, Input, LeafOptions, Message, NodeState, Request, Response, SharedState,
     StateMachine, Status, SyncError, Time,
@@ -54,7 +55,7 @@ impl Leaf {
             options.tuning.clone(),
             writer,
         );
-        replica.unix_time = options.unix_time;
+        (replica.unix_time, replica.bulk_sender) = (options.unix_time, BulkSender::for_leaf(now));
         replica.set_state(NodeState::Isolated);
         // As a relay, the leaf also serves what its earlier processes received.
         replica
@@ -280,6 +281,7 @@ impl StateMachine for Leaf {
         self.update_feed();
         self.update_pace();
         self.replica.set_state(if self.has_live_feed() { NodeState::Serving } else { NodeState::Isolated });
+        self.replica.bulk_sender.probe_connections.splice(.., self.hubs.get_connections()[0]);
         self.send_outbox();
         self.advance_pulls();
         if let Some(scope) = &mut self.scope {

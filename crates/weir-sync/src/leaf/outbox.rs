@@ -3,14 +3,15 @@
 //! The writes are the stream [`Origin::OUTBOX`] in the log, and a note holds the end of its acknowledged prefix. A
 //! write is sent while its local fsync runs. Its sequence number is the request id of its push.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_format::{Artifact, Id, Kind, Lane, Origin};
+use weir_format::{Id, Kind, Lane, Origin};
 use weir_store::{StoreError, VerifiedRecords};
 
 use super::Leaf;
+use super::bulk_writes::BulkWrites;
 use crate::inbound::check_push_size;
 use crate::job::Output;
 use crate::replica::{Replica, compute_backoff};
@@ -32,14 +33,7 @@ pub(super) struct Outbox {
     lanes: [LaneQueue; 2],
     /// The rejected writes, by the time of their next attempt.
     retries: BTreeSet<(Time, u64)>,
-    /// The bytes of the bodies that are kept in memory.
-    retained_bytes: usize,
-    /// The artifacts of the unacknowledged bulk writes. A write that needs one follows them in the bulk lane.
-    bulk_ids: HashSet<Id>,
-    /// The last write from before this start, whose artifacts are not in `bulk_ids`, if those are in the bulk lane.
-    last_recovered_bulk_sequence: u64,
-    /// The bytes of recent writes, and when that was computed. It decays by the bulk threshold each second.
-    burst: (usize, Time),
+    bulk_writes: BulkWrites,
     waiters: Vec<Waiter>,
     /// The latest acknowledged manifests, with their hubs.
     recent_manifests: VecDeque<(Id, [String; 2])>,
@@ -69,6 +63,8 @@ struct LaneQueue {
     /// The size and the time of each push in flight.
     sent: BTreeMap<u64, (usize, Time)>,
     sent_bytes: usize,
+    /// The bytes of the bodies that are kept in memory.
+    retained_bytes: usize,
     /// When the hub last answered, or was given work while it had none.
     progress_time: Time,
     is_reading: bool,
@@ -96,7 +92,7 @@ impl Outbox {
             total_bytes += batch.map_or(0, |batch| batch.body.len());
             total_bytes > replica.tuning.bulk_threshold_bytes
         });
-        outbox.last_recovered_bulk_sequence = if is_bulk { last_sequence } else { 0 };
+        outbox.bulk_writes = BulkWrites::from_recovered(sequences.clone().filter(|_| is_bulk));
         sequences.for_each(|sequence| {
             outbox.insert(sequence, if is_bulk { Lane::Bulk } else { Lane::Small }, None, None)
         });
@@ -104,7 +100,7 @@ impl Outbox {
     }
 
     fn insert(&mut self, sequence: u64, lane: Lane, manifest_id: Option<Id>, body: Option<Bytes>) {
-        self.retained_bytes += body.as_ref().map_or(0, Bytes::len);
+        self.lanes[lane as usize].retained_bytes += body.as_ref().map_or(0, Bytes::len);
         self.writes.insert(sequence, Write { lane, manifest_id, body, rejection_count: 0 });
         self.lanes[lane as usize].unsent.insert(sequence);
     }
@@ -157,28 +153,6 @@ impl Outbox {
         (lane.sent_bytes, lane.progress_time) = (lane.sent_bytes - byte_count, now);
         Some(send_time)
     }
-
-    /// Whether a write of `byte_count` is large, or is a sizable part of a large burst. A commit of many files, or an
-    /// import, comes as a long series of writes that are each below `threshold_bytes`.
-    fn is_bulk_write(&mut self, now: Time, byte_count: usize, threshold_bytes: usize) -> bool {
-        let (recent_bytes, time) = self.burst;
-        let decayed_bytes = (threshold_bytes as f64 * (now - time).as_secs_f64()) as usize;
-        let total_bytes = recent_bytes.saturating_sub(decayed_bytes) + byte_count;
-        self.burst = (total_bytes.min(threshold_bytes), now);
-        total_bytes > threshold_bytes && byte_count > threshold_bytes / 8
-    }
-
-    /// Whether `records` may need a write in the bulk lane. Overtaking it would leave a manifest deferred on every
-    /// node, and its push unanswered, for as long as the bulk transfer takes.
-    fn depends_on_bulk(&self, records: &VerifiedRecords) -> bool {
-        let is_bulk = |id: Id| self.bulk_ids.contains(&id);
-        let has_bulk_reference =
-            |artifact: &Artifact| artifact.references().any(|reference| is_bulk(reference.id));
-        self.get_first_unacknowledged() <= self.last_recovered_bulk_sequence
-            || (!self.bulk_ids.is_empty()
-                && (records.records().iter().any(|record| record.base().is_some_and(is_bulk))
-                    || records.artifacts().iter().any(has_bulk_reference)))
-    }
 }
 
 impl Leaf {
@@ -193,23 +167,23 @@ impl Leaf {
     fn append_write(&mut self, records: VerifiedRecords) -> Result<(), SyncError> {
         check_push_size(&records)?;
         let (outbox, tuning) = (&mut self.outbox, &self.replica.tuning);
-        let is_bulk =
-            outbox.is_bulk_write(self.replica.now, records.body().len(), tuning.bulk_threshold_bytes)
-                || outbox.depends_on_bulk(&records);
-        if is_bulk {
-            outbox.bulk_ids.extend(records.records().iter().map(|record| record.id));
-        }
-        let has_room = outbox.retained_bytes < tuning.window_bytes[usize::from(is_bulk)];
-        let body = (has_room && self.hubs.is_serving()).then(|| records.body().clone());
         let manifests = records.records().iter().filter(|record| record.kind == Kind::Manifest);
         let manifest_ids: Vec<Id> = manifests.map(|record| record.id).collect();
-        let sequence = self.replica.append(Origin::OUTBOX, records, self.replica.name.clone())?;
-        outbox.insert(
+        let sequence = self.replica.storage.get_last_sequence(Origin::OUTBOX) + 1;
+        let is_bulk = outbox.bulk_writes.admit_write(
+            self.replica.now,
             sequence,
-            if is_bulk { Lane::Bulk } else { Lane::Small },
-            manifest_ids.last().copied(),
-            body,
+            &records,
+            !manifest_ids.is_empty(),
+            tuning.bulk_threshold_bytes,
         );
+        let lane = if is_bulk { Lane::Bulk } else { Lane::Small };
+        let has_room = outbox.lanes[lane as usize].retained_bytes < tuning.window_bytes[lane as usize];
+        let body = (has_room && self.hubs.is_serving()).then(|| records.body().clone());
+        self.replica
+            .append(Origin::OUTBOX, records, self.replica.name.clone())
+            .inspect_err(|_| outbox.bulk_writes.remove_write(sequence))?;
+        outbox.insert(sequence, lane, manifest_ids.last().copied(), body);
         if let Some(scope) = &mut self.scope {
             scope.record_write(&self.replica, manifest_ids);
         }
@@ -272,7 +246,12 @@ impl Leaf {
         let window_bytes = self.replica.tuning.window_bytes[lane as usize];
         while queue.sent_bytes < window_bytes
             && queue.sent.len() < MAX_IN_FLIGHT_COUNT
-            && let Some(&sequence) = queue.unsent.first()
+            // An expedited write cannot overtake those that the bulk sender has queued.
+            && self.replica.bulk_sender.count_queued_bytes(id) <= self.replica.tuning.bulk_threshold_bytes
+            && let Some(sequence) = match lane {
+                Lane::Small => queue.unsent.first().copied(),
+                Lane::Bulk => self.outbox.bulk_writes.choose_write(&queue.unsent),
+            }
         {
             let Some(records) = self.outbox.writes.get_mut(&sequence).and_then(|write| write.body.take())
             else {
@@ -289,10 +268,13 @@ impl Leaf {
             if queue.sent.is_empty() {
                 queue.progress_time = self.replica.now;
             }
-            queue.unsent.pop_first();
+            if lane == Lane::Bulk {
+                self.outbox.bulk_writes.record_send();
+            }
+            queue.unsent.remove(&sequence);
             queue.sent.insert(sequence, (records.len(), self.replica.now));
             queue.sent_bytes += records.len();
-            self.outbox.retained_bytes -= records.len();
+            queue.retained_bytes -= records.len();
             self.replica.send(id, &Message::Push { request_id: sequence, require_visible: true, records });
         }
     }
@@ -309,7 +291,7 @@ impl Leaf {
             .and_then(|body| body.ok_or(StoreError::UnreadableBatch { origin: Origin::OUTBOX, sequence }))
         {
             Ok(body) => {
-                self.outbox.retained_bytes += body.len();
+                self.outbox.lanes[lane as usize].retained_bytes += body.len();
                 write.body = Some(body);
             }
             Err(error) => {
@@ -334,12 +316,9 @@ impl Leaf {
             outbox.recent_manifests.push_front((id, hubs.clone()));
         }
         outbox.last_hubs = hubs.to_vec();
-        let bulk = &outbox.lanes[Lane::Bulk as usize];
+        outbox.bulk_writes.remove_write(sequence);
         if outbox.retries.is_empty() {
             outbox.last_error = None;
-            if bulk.unsent.is_empty() && bulk.sent.is_empty() {
-                outbox.bulk_ids = HashSet::new();
-            }
         }
         if is_first {
             let last_sequence = self.replica.storage.get_last_sequence(Origin::OUTBOX);

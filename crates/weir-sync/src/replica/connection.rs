@@ -154,10 +154,22 @@ impl Replica {
 
     /// Sends `message`, unless the connection has been closed.
     pub fn send(&mut self, id: ConnectionId, message: &Message) {
-        self.send_frames(id, message.encode());
+        match message {
+            Message::Push { .. } | Message::Artifacts { .. } if self.is_background_connection(id) => {
+                self.queue_bulk_frame(id, [message.encode()].into());
+            }
+            _ => self.send_frames(id, message.encode()),
+        }
     }
 
     pub(super) fn send_frames(&mut self, id: ConnectionId, frames: Bytes) {
+        match self.bulk_sender.get_partial_frame(id) {
+            Some(parts) => parts.push_back(frames),
+            None => self.write_frames(id, frames),
+        }
+    }
+
+    pub(super) fn write_frames(&mut self, id: ConnectionId, frames: Bytes) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         connection.last_send_time = self.now;
         self.counters.sent_bytes += frames.len() as u64;
@@ -199,6 +211,7 @@ impl Replica {
             self.log_warning(format!("closing the connection of {:?}: {error}", connection.name));
         }
         self.counters.refused_connection_count += 1;
+        self.bulk_sender.remove_connection(id).into_iter().for_each(|part| self.write_frames(id, part));
         self.send(id, &Message::Refused(error.clone()));
         self.close(id, error);
     }
@@ -220,6 +233,7 @@ impl Replica {
         if self.connections.remove(&id).is_some() {
             self.mesh.remove_subscription(id);
             self.feed.remove_subscription(id);
+            self.bulk_sender.remove_connection(id);
             self.events.push_back(Event::Closed(id, reason));
         }
     }

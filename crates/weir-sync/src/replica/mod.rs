@@ -3,7 +3,8 @@
 //! A [`Replica`] handles the inputs that it can, and queues the rest as [`Event`]s for the hub or leaf that owns it.
 
 mod batch_repair;
-mod bulk_throttle;
+mod bulk_rate;
+mod bulk_sender;
 mod connection;
 mod digest;
 mod fetcher;
@@ -21,6 +22,7 @@ use rand_chacha::ChaCha8Rng;
 use weir_format::{Id, Origin};
 use weir_store::{Published, Store, StoreError, StoreWriter};
 
+pub(crate) use self::bulk_sender::BulkSender;
 pub(crate) use self::connection::{Connection, Role};
 pub(crate) use self::fetcher::{FetchPurpose, FetchReply, FetchRequest};
 pub(crate) use self::healer::{AbsentReferences, HealingTarget};
@@ -76,6 +78,7 @@ pub(crate) struct Replica {
     pub mesh: publisher::Publisher,
     /// Sends batches that are durable on two hubs to clients.
     pub feed: publisher::Publisher,
+    pub bulk_sender: BulkSender,
     pub healer: healer::Healer,
     pub batch_repair: batch_repair::BatchRepair,
     receiver: receiver::Receiver,
@@ -120,6 +123,7 @@ impl Replica {
             mesh: publisher::Publisher::new(writer.get_staged_vector()),
             feed: publisher::Publisher::default(),
             storage: storage::Storage::new(writer, now + tuning.scrub_interval),
+            bulk_sender: BulkSender::for_hub(now),
             healer: healer::Healer::default(),
             batch_repair: batch_repair::BatchRepair::default(),
             receiver: receiver::Receiver::default(),
@@ -184,6 +188,7 @@ impl Replica {
 
     fn handle_content(&mut self, id: ConnectionId, content: Content) {
         let role = &self.connections[&id].role;
+        let is_peer = *role == Role::Peer;
         let (is_established, is_client) = (role.is_established(), matches!(role, Role::Client { .. }));
         match content {
             Content::Other(Message::Refused(error)) => self.close(id, error),
@@ -230,6 +235,16 @@ impl Replica {
                 self.receive_artifacts(id, request_id, searched_count, records);
             }
             Content::Other(Message::FetchBatches(ranges)) => self.serve_batch_fetch(id, ranges),
+            Content::Other(Message::Pull { request_id })
+                if is_peer && request_id >= bulk_sender::FIRST_PROBE_ID =>
+            {
+                self.answer_probe(id, request_id);
+            }
+            Content::Other(Message::Position { request_id, .. })
+                if !is_client && request_id >= bulk_sender::FIRST_PROBE_ID =>
+            {
+                self.finish_probe(request_id);
+            }
             Content::Other(Message::Digest(digest)) => self.compare_digest(id, digest),
             Content::Other(Message::ListVisible { cursor }) => self.serve_visible_list(id, cursor),
             Content::Other(Message::VisibleList { next_cursor, ids }) => self.reconcile(id, next_cursor, ids),
@@ -279,6 +294,7 @@ impl Replica {
             self.tick_storage();
             self.tick_receiver();
             self.tick_publishers();
+            self.tick_bulk_sender();
             self.tick_healer();
             self.tick_batch_repair();
             self.tick_digests();
@@ -295,6 +311,7 @@ impl Replica {
 
     /// Ends a poll.
     pub fn take_actions(&mut self, actions: &mut Vec<Action>) {
+        self.send_bulk_data();
         if !self.events.is_empty() {
             self.wake_at(self.now);
         }

@@ -11,7 +11,6 @@ use rand::Rng;
 use weir_format::{Batch, Lane, Origin, VersionVector};
 use weir_store::{LogPosition, Store, StoreError};
 
-use super::bulk_throttle::BulkThrottle;
 use super::connection::MAX_UNREPORTED_BYTES;
 use super::{Replica, Role};
 use crate::job::Output;
@@ -24,9 +23,6 @@ const FEED_INTERVAL_PER_SUBSCRIPTION: Duration = Duration::from_micros(12);
 
 /// Paced subscriptions that are due within this much of each other are served in one poll.
 const SCHEDULE_RESOLUTION: Duration = Duration::from_millis(2);
-
-/// A feed with at most this many subscriptions, one for each lane of a leaf, leaves the ring enough of the link.
-const MAX_UNTHROTTLED_SUBSCRIPTION_COUNT: usize = 4;
 
 /// The subscriptions that share one limit on what may be sent.
 #[derive(Default)]
@@ -43,7 +39,6 @@ pub(crate) struct Publisher {
     /// The paced subscriptions that have batches to send, by when to serve them.
     schedule: BTreeSet<(Time, ConnectionId)>,
     next_round_time: Time,
-    bulk_throttle: BulkThrottle,
 }
 
 #[derive(Default)]
@@ -280,12 +275,6 @@ impl Replica {
             // Everything in a leaf's streams came from a feed, so it is durable on two hubs.
             self.feed.raise_limit(batch.origin, batch.sequence);
         }
-        if self.origins.is_some()
-            && batch.origin.lane() == Lane::Bulk
-            && self.feed.subscriptions.len() > MAX_UNTHROTTLED_SUBSCRIPTION_COUNT
-        {
-            self.feed.bulk_throttle.record_arrival(self.now, batch.body.len());
-        }
         if self.origins.is_some() || !self.feed.subscriptions.is_empty() {
             let capacity_bytes = 2 * self.tuning.window_bytes[batch.origin.lane() as usize];
             if batch.origin.lane() == Lane::Bulk {
@@ -368,12 +357,7 @@ impl Replica {
         if subscription.is_reading {
             return;
         }
-        let max_bytes = match connection.lane {
-            Lane::Bulk if credit > 0 => publisher.bulk_throttle.take_budget(self.now),
-            _ => usize::MAX,
-        };
-        let (batches, is_cache_miss) =
-            subscription.take_cached(&publisher.limit, &self.cache, credit.min(max_bytes));
+        let (batches, is_cache_miss) = subscription.take_cached(&publisher.limit, &self.cache, credit);
         if !subscription.interval.is_zero() && !batches.is_empty() {
             publisher.schedule.remove(&(subscription.next_send_time, id));
             // The jitter keeps the leaves of one machine from all waking and fsyncing together.
@@ -387,7 +371,7 @@ impl Replica {
         }
         let share_bytes = self.tuning.max_pending_bytes / publisher.uncached_ids.len().max(1);
         let window_bytes = window_bytes.min(share_bytes.max(2 * MAX_UNREPORTED_BYTES as usize));
-        let credit = window_bytes.saturating_sub(in_flight_bytes).min(max_bytes);
+        let credit = window_bytes.saturating_sub(in_flight_bytes);
         if is_cache_miss && credit > 0 {
             subscription.is_reading = true;
             let origins = subscription.behind_origins.iter();
@@ -407,7 +391,13 @@ impl Replica {
         let Some(connection) = self.connections.get_mut(&id).filter(|_| !batches.is_empty()) else { return };
         connection.sent_bytes += batches.iter().map(|batch| batch.body.len() as u64).sum::<u64>();
         self.counters.sent_batch_count += batches.len() as u64;
-        encoded.encode(batches).iter().for_each(|part| self.send_frames(id, part.clone()));
+        if self.is_background_connection(id) {
+            batches
+                .chunks(1)
+                .for_each(|batch| self.queue_bulk_frame(id, encoded.encode(batch).to_vec().into()));
+        } else {
+            encoded.encode(batches).iter().for_each(|part| self.send_frames(id, part.clone()));
+        }
     }
 
     pub(super) fn finish_read(

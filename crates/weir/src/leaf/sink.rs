@@ -17,7 +17,10 @@ const WRITE_CONTENT_BYTES: usize = 4 << 20;
 /// The buffered size of a record apart from its content.
 const RECORD_OVERHEAD_BYTES: usize = 128;
 /// With this many writes awaiting their fsync, writers block.
-const MAX_PENDING_WRITE_COUNT: usize = 8;
+const MAX_PENDING_WRITE_COUNT: usize = 16;
+/// A write ends before the record that would take its payload past this. Every node fsyncs a write whole, and small
+/// pushes wait for that (journal/large-pushes.md).
+const MAX_WRITE_PAYLOAD_BYTES: usize = 1 << 20;
 
 /// Groups one command's records into writes. Threads that fill a write also verify it, in parallel.
 pub struct OutboxSink<'a> {
@@ -32,6 +35,7 @@ pub struct OutboxSink<'a> {
 struct Buffer {
     records: Vec<Record>,
     content_bytes: usize,
+    payload_bytes: usize,
 }
 
 impl<'a> OutboxSink<'a> {
@@ -71,13 +75,16 @@ impl RecordSink for OutboxSink<'_> {
             *self.last_manifest_id.lock() = Some(record.id);
         }
         let mut buffer = self.buffer.lock();
+        let is_full = buffer.content_bytes >= WRITE_CONTENT_BYTES
+            || buffer.payload_bytes + record.payload.len() > MAX_WRITE_PAYLOAD_BYTES;
+        let records = if is_full { std::mem::take(&mut *buffer).records } else { Vec::new() };
         buffer.content_bytes += record.content_length as usize + RECORD_OVERHEAD_BYTES;
+        buffer.payload_bytes += record.payload.len();
         buffer.records.push(record);
-        if buffer.content_bytes < WRITE_CONTENT_BYTES {
+        drop(buffer);
+        if records.is_empty() {
             return Ok(());
         }
-        let records = std::mem::take(&mut *buffer).records;
-        drop(buffer);
         self.submit(&records, MAX_PENDING_WRITE_COUNT).map_err(|error| HistoryError::Storage(error.into()))
     }
 

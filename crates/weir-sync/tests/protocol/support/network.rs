@@ -23,6 +23,9 @@ pub struct Node {
     pub recorded_position: Option<Bytes>,
     pub relay: Option<String>,
     pub is_paused: bool,
+    /// The bytes a second of a first-in, first-out link that all of the node's connections send through.
+    pub link_rate: Option<f64>,
+    link_free_time: Time,
     pub replies: BTreeMap<u64, Result<Response, SyncError>>,
     pub inbox: Vec<Message>,
     /// The real time spent in the state machine, without decoding and jobs.
@@ -72,6 +75,8 @@ impl Network {
             recorded_position: None,
             relay: None,
             is_paused: false,
+            link_rate: None,
+            link_free_time: Time::ZERO,
             replies: BTreeMap::new(),
             inbox: Vec::new(),
             busy_time: Duration::ZERO,
@@ -129,6 +134,12 @@ impl Network {
         let pipe = self.pipes.entry((remote.clone(), socket.0.clone())).or_default();
         let mut time = pipe.packets.back().map_or(Time::ZERO, |(time, _)| *time).max(self.now + LATENCY);
         let Packet::Data(mut data) = packet else { return pipe.packets.push_back((time, packet)) };
+        let node = self.nodes.get_mut(&socket.0).expect("the node exists");
+        if let Some(rate) = node.link_rate {
+            node.link_free_time =
+                node.link_free_time.max(self.now) + Duration::from_secs_f64(data.len() as f64 / rate);
+            time = time.max(node.link_free_time + LATENCY);
+        }
         let bandwidth = self.bandwidths.get(&direction).copied();
         *self.traffic.entry(direction).or_default() += data.len();
         while !data.is_empty() {

@@ -1,0 +1,216 @@
+//! Sends all of a node's bulk data as one background flow, at the [`BulkRate`].
+//!
+//! Left to TCP, every bulk connection gets an equal share of the link and together they fill its queue. Here they
+//! take turns, a frame each, and hubs come before clients: acknowledgements and every later hub of the ring wait for
+//! a hub's copy (journal/large-pushes.md). Other messages of a bulk connection overtake its queued frames.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_format::limits::MAX_SEND_QUEUE_BYTES;
+use weir_format::{Lane, VersionVector};
+
+use super::bulk_rate::{BulkRate, HUB_TARGET_DELAY, LEAF_TARGET_DELAY};
+use super::{Replica, Role};
+use crate::{ConnectionId, ErrorCode, Message, SyncError, Time};
+
+/// A probe is a [`Message::Pull`] whose request id is this plus the time of sending in microseconds.
+pub(super) const FIRST_PROBE_ID: u64 = 1 << 62;
+/// A hub probes this many peers and uses the first answer, because only its own link delays them all.
+const PROBED_PEER_COUNT: usize = 3;
+/// A frame is sent in slices of this much time at the current rate, and at least `MIN_SLICE_BYTES`.
+const SLICE_SECONDS: f64 = 0.0005;
+const MIN_SLICE_BYTES: usize = 16 << 10;
+/// The sending time that a late poll may make up for. Timers have a resolution of 1 ms.
+const MAX_BURST_TIME: Duration = Duration::from_micros(1500);
+/// While hubs have data waiting, clients get one slice in this many.
+const CLIENT_SLICE_PERIOD: u64 = 8;
+
+/// The parts of one frame.
+type Frame = VecDeque<Bytes>;
+
+pub(crate) struct BulkSender {
+    /// The small-lane connections to probe. With none, the rate is unlimited.
+    pub probe_connections: Vec<ConnectionId>,
+    /// The connections to hubs, and those to clients.
+    classes: [Class; 2],
+    rate: BulkRate,
+    next_send_time: Time,
+    slice_count: u64,
+    /// Whether all queues have been empty at some time since the last answer to a probe.
+    has_been_idle: bool,
+}
+
+/// Connections of equal priority.
+#[derive(Default)]
+struct Class {
+    /// The rest of the frame that is being sent, and the messages that wait for its end.
+    current: Option<(ConnectionId, Frame)>,
+    /// The connections that have whole frames waiting, in round-robin order.
+    queues: VecDeque<Queue>,
+}
+
+struct Queue {
+    id: ConnectionId,
+    frames: VecDeque<Frame>,
+    byte_count: usize,
+}
+
+fn count_bytes(frame: &Frame) -> usize {
+    frame.iter().map(Bytes::len).sum()
+}
+
+impl Class {
+    fn is_empty(&self) -> bool {
+        self.current.is_none() && self.queues.is_empty()
+    }
+
+    fn take_slice(&mut self, max_bytes: usize) -> Option<(ConnectionId, Bytes)> {
+        if self.current.is_none() {
+            let mut queue = self.queues.pop_front()?;
+            let frame = queue.frames.pop_front()?;
+            queue.byte_count -= count_bytes(&frame);
+            self.current = Some((queue.id, frame));
+            self.queues.extend((!queue.frames.is_empty()).then_some(queue));
+        }
+        let (id, frame) = self.current.as_mut()?;
+        let slice = match frame.front_mut()? {
+            part if part.len() > max_bytes => (*id, part.split_to(max_bytes)),
+            _ => (*id, frame.pop_front()?),
+        };
+        self.current.take_if(|(_, frame)| frame.is_empty());
+        Some(slice)
+    }
+}
+
+impl BulkSender {
+    pub(super) fn for_hub(now: Time) -> Self {
+        Self {
+            probe_connections: Vec::new(),
+            classes: Default::default(),
+            rate: BulkRate::new(now, HUB_TARGET_DELAY),
+            next_send_time: now,
+            slice_count: 0,
+            has_been_idle: false,
+        }
+    }
+
+    pub fn for_leaf(now: Time) -> Self {
+        Self { rate: BulkRate::new(now, LEAF_TARGET_DELAY), ..Self::for_hub(now) }
+    }
+
+    /// Returns the bytes of the frames for `id` that have not been started.
+    pub fn count_queued_bytes(&self, id: ConnectionId) -> usize {
+        let mut queues = self.classes.iter().flat_map(|class| &class.queues);
+        queues.find(|queue| queue.id == id).map_or(0, |queue| queue.byte_count)
+    }
+
+    /// Returns the rest of the frame for `id` that has been sent in part. Any other message must follow it.
+    pub(super) fn get_partial_frame(&mut self, id: ConnectionId) -> Option<&mut Frame> {
+        let mut frames = self.classes.iter_mut().filter_map(|class| class.current.as_mut());
+        frames.find(|(current_id, _)| *current_id == id).map(|(_, frame)| frame)
+    }
+
+    /// Removes everything that waits for `id`, and returns it in order.
+    pub(super) fn remove_connection(&mut self, id: ConnectionId) -> Vec<Bytes> {
+        let mut parts = Vec::new();
+        for class in &mut self.classes {
+            parts.extend(
+                class.current.take_if(|current| current.0 == id).into_iter().flat_map(|current| current.1),
+            );
+            let index = class.queues.iter().position(|queue| queue.id == id);
+            let queue = index.and_then(|index| class.queues.remove(index));
+            parts.extend(queue.into_iter().flat_map(|queue| queue.frames).flatten());
+        }
+        parts
+    }
+
+    fn is_empty(&self) -> bool {
+        self.classes.iter().all(Class::is_empty)
+    }
+
+    fn take_slice(&mut self, max_bytes: usize) -> Option<(ConnectionId, Bytes)> {
+        self.slice_count += 1;
+        let first_index = usize::from(self.slice_count.is_multiple_of(CLIENT_SLICE_PERIOD));
+        [first_index, 1 - first_index].into_iter().find_map(|index| self.classes[index].take_slice(max_bytes))
+    }
+}
+
+impl Replica {
+    /// Whether records for `id` go through [`Replica::queue_bulk_frame`]. A relay's clients share no link with it.
+    pub(super) fn is_background_connection(&self, id: ConnectionId) -> bool {
+        self.connections.get(&id).is_some_and(|connection| {
+            connection.lane == Lane::Bulk && (self.origins.is_some() || connection.role == Role::Upstream)
+        })
+    }
+
+    pub(super) fn queue_bulk_frame(&mut self, id: ConnectionId, frame: Frame) {
+        let Some(connection) = self.connections.get(&id) else { return };
+        let is_client = matches!(connection.role, Role::Client { .. });
+        let queues = &mut self.bulk_sender.classes[usize::from(is_client)].queues;
+        let index = queues.iter().position(|queue| queue.id == id).unwrap_or_else(|| {
+            queues.push_back(Queue { id, frames: VecDeque::new(), byte_count: 0 });
+            queues.len() - 1
+        });
+        let queue = &mut queues[index];
+        // Credit bounds batches and pushes, but not the replies to a client that does not wait for them.
+        if queue.byte_count > MAX_SEND_QUEUE_BYTES {
+            let message = format!("more than {MAX_SEND_QUEUE_BYTES} bytes of replies are unsent");
+            return self.close(id, SyncError::new(ErrorCode::Overloaded, message));
+        }
+        queue.byte_count += count_bytes(&frame);
+        queue.frames.push_back(frame);
+    }
+
+    /// Sends the slices that are due.
+    pub(super) fn send_bulk_data(&mut self) {
+        if self.bulk_sender.is_empty() {
+            return;
+        }
+        if !self.bulk_sender.probe_connections.is_empty() && self.bulk_sender.rate.begin_probe(self.now) {
+            let probe = Message::Pull { request_id: FIRST_PROBE_ID + self.now.as_micros() as u64 };
+            self.bulk_sender.probe_connections.clone().into_iter().for_each(|id| self.send(id, &probe));
+        }
+        let sender = &mut self.bulk_sender;
+        let rate = match sender.probe_connections.is_empty() {
+            true => f64::INFINITY,
+            false => sender.rate.get_bytes_per_second(self.now),
+        };
+        let slice_bytes = MIN_SLICE_BYTES.max((rate * SLICE_SECONDS) as usize);
+        sender.next_send_time = sender.next_send_time.max(self.now.saturating_sub(MAX_BURST_TIME));
+        while self.bulk_sender.next_send_time <= self.now
+            && let Some((id, slice)) = self.bulk_sender.take_slice(slice_bytes)
+        {
+            self.bulk_sender.next_send_time += Duration::from_secs_f64(slice.len() as f64 / rate);
+            self.bulk_sender.rate.record_send(slice.len());
+            self.write_frames(id, slice);
+        }
+        self.bulk_sender.has_been_idle |= self.bulk_sender.is_empty();
+        // Also when the queues are empty: a leaf's outbox refills them in the next poll.
+        self.wake_at(self.bulk_sender.next_send_time);
+    }
+
+    /// Answers a peer's probe, which needs no vector.
+    pub(super) fn answer_probe(&mut self, id: ConnectionId, request_id: u64) {
+        self.send(id, &Message::Position { request_id, vector: VersionVector::default() });
+    }
+
+    pub(super) fn finish_probe(&mut self, request_id: u64) {
+        let sender = &mut self.bulk_sender;
+        let probe_time = Duration::from_micros(request_id - FIRST_PROBE_ID);
+        if sender.rate.finish_probe(self.now, probe_time, !sender.has_been_idle) {
+            sender.has_been_idle = sender.is_empty();
+        }
+    }
+
+    /// Chooses the peers that a hub probes.
+    pub(super) fn tick_bulk_sender(&mut self) {
+        if self.origins.is_some() {
+            let mut peers = self.list_connections(|role| *role == Role::Peer);
+            peers.retain(|id| self.connections[id].lane == Lane::Small && self.is_responsive(*id));
+            peers.truncate(PROBED_PEER_COUNT);
+            self.bulk_sender.probe_connections = peers;
+        }
+    }
+}
