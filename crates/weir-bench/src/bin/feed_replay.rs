@@ -4,14 +4,14 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::Parser;
 use rustix::time::{ClockId, clock_gettime};
 use weir_format::{Batch, Kind};
 use weir_store::disk::FileDisk;
-use weir_store::{Arrival, Store, StoreOptions, StoreWriter};
+use weir_store::{Arrival, Store, StoreOptions, StoreWriter, UnverifiedRecords};
 
 #[derive(Parser)]
 struct Arguments {
@@ -20,6 +20,12 @@ struct Arguments {
     /// Replay into this many stores in turn, so that each runs with cold processor caches as on a shared machine
     #[arg(long, default_value_t = 16)]
     leaves: usize,
+    /// The batches that a leaf verifies together and then flushes
+    #[arg(long, default_value = "2")]
+    group_size: std::num::NonZeroUsize,
+    /// The most threads that verify a group [default: a leaf's]
+    #[arg(long)]
+    threads: Option<usize>,
     /// The size of each store's cache of delta bases [default: a leaf's]
     #[arg(long)]
     base_cache_bytes: Option<usize>,
@@ -36,11 +42,12 @@ fn main() -> Result<()> {
         batches.split_at(batches.iter().position(has_delta).context("the store has no blob delta")?);
     let mut options = StoreOptions::for_leaf();
     options.base_cache_bytes = arguments.base_cache_bytes.unwrap_or(options.base_cache_bytes);
+    options.verification_thread_count = arguments.threads.unwrap_or(options.verification_thread_count);
     let directory = tempfile::tempdir()?;
     let open_leaf = |index: usize| open_store(&directory.path().join(index.to_string()), options.clone());
     let mut leaves: Vec<StoreWriter> = (0..arguments.leaves).map(open_leaf).collect::<Result<_>>()?;
-    replay_batches(&mut leaves, initial)?;
-    let [verify, store] = replay_batches(&mut leaves, pushes)?;
+    replay_batches(&mut leaves, initial, 1)?;
+    let timings = replay_batches(&mut leaves, pushes, arguments.group_size.get())?;
 
     let records: Vec<_> = pushes.iter().map(Batch::parse_records).collect::<Result<Vec<_>, _>>()?.concat();
     let push_count = records.iter().filter(|record| record.kind == Kind::Manifest).count() as f64;
@@ -53,8 +60,9 @@ fn main() -> Result<()> {
             "blob_count": blobs().count() as f64 / push_count,
             "blob_content_bytes": blobs().map(|record| f64::from(record.content_length)).sum::<f64>() / push_count,
             "feed_bytes": pushes.iter().map(|batch| batch.body.len() as f64).sum::<f64>() / push_count,
-            "verify_microseconds": to_microseconds(verify),
-            "store_microseconds": to_microseconds(store),
+            "verify_microseconds": to_microseconds(timings.verify_cpu_time),
+            "verify_wall_microseconds": to_microseconds(timings.verify_wall_time),
+            "store_microseconds": to_microseconds(timings.store_cpu_time),
         },
         "log_bytes": leaves[0].store().get_status().log_bytes,
     });
@@ -80,26 +88,33 @@ fn read_batches(store: &Store) -> Result<Vec<Batch>> {
     Ok(batches.into_iter().map(|(_, batch)| batch).collect())
 }
 
-/// Returns the CPU time of verification, and that of appending, flushing and indexing.
-fn replay_batches(leaves: &mut [StoreWriter], batches: &[Batch]) -> Result<[Duration; 2]> {
-    let get_cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime));
-    let mut totals = [Duration::ZERO; 2];
-    // At the peak rate, a leaf flushes about every second batch.
-    for group in batches.chunks(2) {
+/// The time of a replay, summed over the leaves.
+#[derive(Default)]
+struct Timings {
+    verify_cpu_time: Duration,
+    verify_wall_time: Duration,
+    /// Appending, flushing and indexing.
+    store_cpu_time: Duration,
+}
+
+fn replay_batches(leaves: &mut [StoreWriter], batches: &[Batch], group_size: usize) -> Result<Timings> {
+    let get_cpu_time = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime));
+    let mut timings = Timings::default();
+    for group in batches.chunks(group_size) {
         for leaf in leaves.iter_mut() {
-            let started = get_cpu_time()?;
-            let mut verify_time = Duration::ZERO;
-            for batch in group {
-                let verify_started = get_cpu_time()?;
-                let records = leaf.store().verify_body(batch.body.clone())?;
-                verify_time += get_cpu_time()? - verify_started;
-                leaf.append(batch.origin, batch.sequence, records, Arrival::default())?;
+            let (start_cpu_time, start_time) = (get_cpu_time()?, Instant::now());
+            let bodies = group.iter().map(|batch| UnverifiedRecords::parse(batch.body.clone())).collect();
+            let results = leaf.store().verify_bodies(bodies);
+            timings.verify_wall_time += start_time.elapsed();
+            let verified_cpu_time = get_cpu_time()?;
+            for (batch, records) in group.iter().zip(results) {
+                leaf.append(batch.origin, batch.sequence, records?, Arrival::default())?;
             }
             leaf.flush()?;
             leaf.run_jobs()?;
-            totals[0] += verify_time;
-            totals[1] += get_cpu_time()? - started - verify_time;
+            timings.verify_cpu_time += verified_cpu_time - start_cpu_time;
+            timings.store_cpu_time += get_cpu_time()? - verified_cpu_time;
         }
     }
-    Ok(totals)
+    Ok(timings)
 }
