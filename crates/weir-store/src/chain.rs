@@ -79,55 +79,33 @@ fn find_damaged_link(target: &Record, bases: &[Record]) -> Reference {
     result.err().unwrap_or(target.reference())
 }
 
-/// Recently used links of delta chains: the decompressed records at which they start, which all versions of a file
-/// share, and the deltas that verification has read.
-pub(crate) struct BaseCache(Mutex<Cache<Id, CachedLink, LinkWeighter>>);
+/// Memoizes the decompression of the records at which delta chains start. All versions of a file share one.
+///
+/// The key includes a checksum of the stored bytes, so a read finds damage to them just as it would without a cache.
+pub(crate) struct BaseCache(Mutex<Cache<(Id, u32), Bytes, ContentWeighter>>);
 
 #[derive(Clone)]
-struct CachedLink {
-    /// A delta, or a raw record.
-    record: Record,
-    /// A checksum of the compressed record that `record` was made from.
-    source_checksum: Option<u32>,
-}
+struct ContentWeighter;
 
-#[derive(Clone)]
-struct LinkWeighter;
-
-impl Weighter<Id, CachedLink> for LinkWeighter {
-    fn weight(&self, _: &Id, link: &CachedLink) -> u64 {
-        const ENTRY_OVERHEAD_BYTES: u64 = 320;
-        link.record.payload.len() as u64 + ENTRY_OVERHEAD_BYTES
+impl Weighter<(Id, u32), Bytes> for ContentWeighter {
+    fn weight(&self, _: &(Id, u32), content: &Bytes) -> u64 {
+        const ENTRY_OVERHEAD_BYTES: u64 = 160;
+        content.len() as u64 + ENTRY_OVERHEAD_BYTES
     }
 }
 
 impl BaseCache {
     pub fn new(capacity_bytes: usize) -> Self {
-        Self(Mutex::new(Cache::with_weighter(capacity_bytes as u64, LinkWeighter)))
+        Self(Mutex::new(Cache::with_weighter(capacity_bytes as u64, ContentWeighter)))
     }
 
-    /// Returns an unverified record of the blob `id`, which says nothing about the state of the stored one.
-    pub fn get_link(&self, id: Id) -> Option<Record> {
-        self.0.lock().get(&id).map(|link| link.record.clone())
-    }
-
-    pub fn insert_delta(&self, record: &Record) {
-        // The payload of a staged record would retain its whole batch.
-        let record = Record { payload: Bytes::copy_from_slice(&record.payload), ..*record };
-        self.0.lock().insert(record.id, CachedLink { record, source_checksum: None });
-    }
-
-    /// It compares a checksum of the stored bytes, so a read finds damage to them just as it would without a cache.
     fn decompress(&self, record: &Record) -> Result<Bytes, FormatError> {
-        let source_checksum = Some(crc32fast::hash(&record.payload) ^ record.content_length);
-        if let Some(link) =
-            self.0.lock().get(&record.id).filter(|link| link.source_checksum == source_checksum)
-        {
-            return Ok(link.record.payload.clone());
+        let key = (record.id, crc32fast::hash(&record.payload) ^ record.content_length);
+        if let Some(content) = self.0.lock().get(&key) {
+            return Ok(content.clone());
         }
         let content = record.decode_unverified(&[])?;
-        let record = Record { encoding: Encoding::Raw, payload: content.clone(), ..*record };
-        self.0.lock().insert(record.id, CachedLink { record, source_checksum });
+        self.0.lock().insert(key, content.clone());
         Ok(content)
     }
 }

@@ -13,11 +13,8 @@ pub struct StoreOptions {
     pub max_segment_bytes: u32,
     /// Recent batches kept in memory, so that forwarding them reads no file. Also the largest frame buffer that is kept.
     pub batch_cache_bytes: usize,
-    /// The links of popular delta chains, with their roots decompressed.
+    /// The decompressed blobs at which popular delta chains start.
     pub base_cache_bytes: usize,
-    /// Whether verification takes a cached link of a chain without reading the stored one. It saves a fifth of the
-    /// time, and finds no damage to that link. A hub's acknowledgement should (journal/leaf-feed-cost.md).
-    pub verifies_from_cache: bool,
     /// The most threads that one verification uses, and the decoded bytes that justify each.
     pub verification_thread_count: usize,
     pub verification_thread_bytes: usize,
@@ -36,11 +33,10 @@ impl StoreOptions {
             max_segment_bytes: 256 << 20,
             batch_cache_bytes: 8 << 20,
             base_cache_bytes: 64 << 20,
-            verifies_from_cache: false,
             verification_thread_count: std::thread::available_parallelism()
                 .map_or(1, usize::from)
                 .min(MAX_VERIFICATION_THREAD_COUNT),
-            verification_thread_bytes: 2 << 20,
+            verification_thread_bytes: 1 << 20,
             promotion_step_size: 4096,
             scrub_step_bytes: 4 << 20,
         }
@@ -53,7 +49,6 @@ impl StoreOptions {
             max_prewritten_bytes: 4 << 20,
             batch_cache_bytes: 256 << 10,
             base_cache_bytes: 6 << 20,
-            verifies_from_cache: true,
             scrub_step_bytes: 1 << 20,
             ..Self::for_hub()
         }
@@ -67,7 +62,6 @@ impl StoreOptions {
             max_segment_bytes: 16 << 10,
             batch_cache_bytes: 2 << 10,
             base_cache_bytes: 2 << 10,
-            verifies_from_cache: true,
             // Threads would make the order of disk operations, and so a seed's run, vary.
             verification_thread_count: 1,
             verification_thread_bytes: 1 << 20,

@@ -64,10 +64,7 @@ impl<'a> RecordVerifier<'a> {
         let has_borrowed_base =
             self.earlier_records.get(&base_id).is_some_and(|&(_, index)| index < body_index);
         // The hash of the result covers the whole chain, so the base needs no hash of its own.
-        let reconstruction = match self
-            .reconstruct_from_cache(record, base_id)
-            .map_or_else(|| self.reconstruct(record.clone()), Ok)
-        {
+        let reconstruction = match self.reconstruct(record.clone()) {
             Err(StoreError::Damaged(_)) => return Err(self.explain_failure(record, base_id)),
             result => result?,
         };
@@ -119,34 +116,6 @@ impl<'a> RecordVerifier<'a> {
 
     fn reconstruct(&self, record: Record) -> Result<Reconstruction, StoreError> {
         reconstruct_artifact(record, Some(&self.store.shared.base_cache), |base| self.load_record(base))
-    }
-
-    /// Reconstructs `delta` without reading the links that are cached. Returns `None` if the stored ones must be read.
-    fn reconstruct_from_cache(&self, delta: &Record, base_id: Id) -> Option<Reconstruction> {
-        let (shared, cache) = (&self.store.shared, &self.store.shared.base_cache);
-        if !shared.options.verifies_from_cache || !shared.damaged.read().is_empty() {
-            return None;
-        }
-        let load_link = |reference: Reference| {
-            if let Some((record, _)) = self.earlier_records.get(&reference.id) {
-                return Ok(Some(record.clone()));
-            }
-            // The cache also has roots that were never appended. The base of a stored delta is stored.
-            if let Some(record) = cache.get_link(reference.id)
-                && (reference.id != base_id
-                    || record.base().is_some()
-                    || self.store.get_presence(reference)? != Presence::Absent)
-            {
-                return Ok(Some(record));
-            }
-            let record = self.store.load_record(reference)?;
-            record
-                .iter()
-                .filter(|record| record.base().is_some())
-                .for_each(|record| cache.insert_delta(record));
-            Ok(record)
-        };
-        reconstruct_artifact(delta.clone(), Some(cache), load_link).ok()
     }
 
     /// Tells an invalid `delta` from a base that is absent or damaged here.
