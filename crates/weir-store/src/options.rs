@@ -36,7 +36,7 @@ impl StoreOptions {
             verification_thread_count: std::thread::available_parallelism()
                 .map_or(1, usize::from)
                 .min(MAX_VERIFICATION_THREAD_COUNT),
-            verification_thread_bytes: 1 << 20,
+            verification_thread_bytes: 2 << 20,
             promotion_step_size: 4096,
             scrub_step_bytes: 4 << 20,
         }
@@ -64,7 +64,7 @@ impl StoreOptions {
             base_cache_bytes: 2 << 10,
             // Threads would make the order of disk operations, and so a seed's run, vary.
             verification_thread_count: 1,
-            verification_thread_bytes: 1 << 20,
+            verification_thread_bytes: 2 << 20,
             promotion_step_size: 16,
             scrub_step_bytes: 8 << 10,
         }
