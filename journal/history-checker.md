@@ -19,8 +19,7 @@ second, and does not answer until it has, so a client sees nothing wrong.
 | Start a copy of the hub without a network | Needs a namespace and a copy of the disk for each fault |
 | Search the log files for records as format.md encodes them | Chosen. It checks each manifest's hash and needs no knowledge of frames or indexes |
 
-The search finds a blob by its tag and id, and does not rehash it or follow a chunk list; archive reads and `weir verify`
-do that later. Its first version took a manifest entry (mode 1, then an id) for a chunk list's record (tag 1, then an id),
+The search at first found a blob by its tag and id, and did not rehash it or follow a chunk list. Its first version took a manifest entry (mode 1, then an id) for a chunk list's record (tag 1, then an id),
 so every blob looked present. Two runs passed that way. The unit test that removes the blob found it.
 
 A leaf is simpler: without a daemon, `weir log --all` is offline, so the observer lists it before starting the daemon.
@@ -28,7 +27,7 @@ A leaf is simpler: without a daemon, `weir log --all` is offline, so the observe
 **Know the right content without asking weir.** Comparing checkouts with each other would pass a commit that dropped a
 change. An agent records the digest of its tree under a unique message before it commits, which also covers a commit whose
 reply never came. A storm's tree is a function of which of the 16 agents are among a manifest's ancestors, so every merge has
-an expected tree and the checker needs no merge algorithm. The price is that it makes no conflicts.
+an expected tree and the checker needs no merge algorithm. The price is that a storm has no conflicts.
 
 **Small trees, every manifest.** An archive of 60,000 files is 600 MB, so a run could read a few. With 25 files, the first
 run on real machines compared all 53,043 manifests, 185,868 trees in all.
@@ -76,6 +75,39 @@ Those two were the only reports. The three partitions of that run healed in 1.9,
 run again on the fixed code; [testing.md](../docs/testing.md#results) has the counts. The simulator meanwhile found three faults of
 scoped leaves that this checker's runs had passed. Its load never widens a scope or fills a leaf's disk, so zero violations here
 says little about those paths.
+
+## The second version
+
+A second model, which had written neither the product nor the checker, listed the promises of the README and docs/ and compared
+them with the checks. The first version had no tokens, backups, damage, conflicts, events, pulls, widened scopes, relay outages or
+lost leaf disks, edited files only by `write`, and missed one planted bug. [testing.md](../docs/testing.md#promises) has the new list.
+
+| Question | Options | Choice |
+|---|---|---|
+| What does P3 mean for a leaf that was rolled back? | Exempt the leaf; or keep its name and excuse single manifests | Neither. The checker renames it (`leaf#1`), and the new node inherits what the snapshot had shown. Every existing check then applies unchanged |
+| What may a damaged node do? | Accept `damaged` and failed verifications everywhere; or nowhere, as before | Only on that node. Its disk inspections are relaxed only until `weir verify` passes again, which it must |
+| How is a conflict checked without a merge algorithm? | Compare with git; or compare agents with each other | One agent makes both sides, so the documentation fixes the result to the byte |
+| Which hubs were "down" during a backup? | Ask the fault injector, which on real machines is outside the history | Those that failed a health check before or after it, or any request during it |
+| Is a blob on a disk? | Its tag and id occur in the file, as before | Rebuild it from its delta bases and rehash it. That takes 0.5 s of CPU for a 51 MB store |
+
+Each new check has a unit test that makes it fail. These bugs were also built into the real binary, and run for one round:
+
+| Planted bug | Result |
+|---|---|
+| Skip deduplicated artifacts in the acknowledgement, first attempt | **Missed.** The client waited until the hub served the blob before it pushed the duplicate. By then the peers had it too |
+| The same, with 64 blobs that are pushed one by one during the large push | Caught in both runs: 22 and 15 times, a named hub lacked the blob |
+| Revocation is ignored | Caught: 660 requests |
+| A read-only token may write | Caught: 17 requests |
+| Conflict markers may be committed | Caught by two checks: 22 commits |
+| A backup is not updated | Caught: 28,465 comparisons |
+| `scope widen` does nothing | Caught by P5 and by the pull check |
+| The scrub ignores damage | **Missed** at first: the run waited for the repair, gave up silently and went on, and the final state was clean. A wait that ends without a repair now ends the run |
+| `pull` does nothing | **Missed** twice. A running feed is as quick as the next listing, and without a daemon the leaf reports `isolated`, for which nothing is promised |
+
+It found two faults of the product. The first was known: version 0.1.0 left edits through a mapping or a hard link out of a commit
+(132 wrong trees in two rounds). The second was new. A recovering hub with an old disk checked a token before it checked its own
+state, so it answered a revoked read-only token with `forbidden`, from its stale table. No request got through, but a hub must
+not answer before it has caught up (I9). It now answers `recovering`.
 
 ## Wrong guesses
 
