@@ -228,3 +228,78 @@ impl<R: AsyncRead + Unpin> Receiver<'_, R> {
 async fn acquire_bytes(semaphore: &Arc<Semaphore>, byte_count: usize) -> OwnedSemaphorePermit {
     semaphore.clone().acquire_many_owned(byte_count as u32).await.expect("the semaphore is never closed")
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncWriteExt;
+    use tokio::sync::mpsc;
+    use weir_format::{Artifact, Batch, Kind, Origin, Record};
+    use weir_store::disk::MemoryDisk;
+    use weir_store::{StoreOptions, StoreWriter};
+    use weir_sync::Message;
+
+    use super::*;
+
+    /// Returns a first frame, then frames of batches in each of which a blob is a delta on the one before.
+    fn encode_chain(batch_count: u64, blob_bytes: usize) -> Vec<u8> {
+        let make_version = |version: u64| {
+            let content = [&vec![7; blob_bytes][..], &version.to_le_bytes()].concat();
+            Artifact::parse(Kind::Blob, content.into()).unwrap()
+        };
+        let mut frames = Message::Unsubscribe.encode().to_vec();
+        for sequence in 1..=batch_count {
+            let base = make_version(sequence - 1);
+            let delta =
+                Record::from_artifact_with_base(&make_version(sequence), base.reference().id, base.content());
+            let records = [Record::from_artifact(&base), delta];
+            let records = &records[usize::from(sequence > 1)..];
+            Message::Batch(Batch::from_records(Origin(1 << 63), sequence, records)).write_frame(&mut frames);
+        }
+        frames
+    }
+
+    /// Returns a description of each frame that the state machine gets from `bytes`. Nothing is ever staged.
+    async fn describe_received_frames(bytes: &[u8]) -> Vec<String> {
+        let (writer, _) = StoreWriter::open(Arc::new(MemoryDisk::new(0)), StoreOptions::for_leaf()).unwrap();
+        let (event_sender, mut events) = mpsc::unbounded_channel();
+        let driver = DriverHandle::new(writer.store().clone(), Default::default(), event_sender);
+        let (mut sender, stream) = tokio::io::duplex(bytes.len());
+        sender.write_all(bytes).await.unwrap();
+        drop(sender);
+        let receive = async move { receive_frames(&driver, ConnectionId::Outbound(1), false, stream).await };
+        let collect = async {
+            let mut descriptions = Vec::new();
+            while let Some(event) = events.recv().await {
+                if let Event::Frame { input, .. } = event {
+                    descriptions.push(format!("{input:?}"));
+                }
+            }
+            descriptions
+        };
+        let (error, descriptions) = tokio::join!(receive, collect);
+        assert_eq!(error.kind(), io::ErrorKind::UnexpectedEof);
+        descriptions
+    }
+
+    #[tokio::test]
+    async fn batches_that_arrive_together_find_their_bases_in_each_other_and_precede_a_later_error() {
+        for blob_bytes in [1_000, 300_000] {
+            let frames = encode_chain(20, blob_bytes);
+            let descriptions = describe_received_frames(&frames[..frames.len() - 1]).await;
+            assert_eq!(descriptions.len(), 20);
+            for (sequence, description) in descriptions.iter().enumerate().skip(1) {
+                assert!(description.contains(&format!("sequence: {sequence},")), "{description:.200}");
+                assert!(!description.contains("MissingBase"), "batch {sequence} was verified alone");
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_group_ends_at_its_decoded_size() {
+        let descriptions = describe_received_frames(&encode_chain(20, 1 << 20)).await;
+        // The first batch has two blobs.
+        let expected_index = MAX_GROUP_DECODED_BYTES >> 20;
+        let actual_index = descriptions.iter().position(|description| description.contains("MissingBase"));
+        assert_eq!((descriptions.len(), actual_index), (21, Some(expected_index)));
+    }
+}

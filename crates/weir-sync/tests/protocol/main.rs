@@ -5,6 +5,7 @@ mod administration;
 mod bulk;
 mod codec;
 mod failover;
+mod grouped_batches;
 mod healing;
 mod lost_batches;
 mod measurements;

@@ -123,6 +123,12 @@ impl Network {
         self.transmit(socket, Packet::Data(frames));
     }
 
+    /// Sends `frames` on the first connection between two nodes, as if `sender` had.
+    pub fn inject_frames(&mut self, sender: &str, receiver: &str, frames: Bytes) {
+        let sockets = self.peers.iter().find(|(local, remote)| local.0 == sender && remote.0 == receiver);
+        self.send(&sockets.expect("the nodes are connected").0.clone(), frames);
+    }
+
     pub fn close(&mut self, socket: &Socket) {
         self.transmit(socket, Packet::Closed);
         self.peers.remove(socket);
