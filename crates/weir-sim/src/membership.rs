@@ -96,7 +96,7 @@ impl Simulation<'_> {
     }
 
     /// The operator waits for the removed hub's report. It also accepts that the other hubs agree, as for a dead hub,
-    /// if that hub has not heard of its removal, and in half of the runs in any case.
+    /// in half of the runs.
     fn is_removal_complete(&self, node_index: NodeIndex) -> bool {
         let removed = &self.nodes[node_index];
         let get_vector = |index: NodeIndex| {
@@ -107,12 +107,8 @@ impl Simulation<'_> {
         };
         let others = self.select_nodes(Node::is_hub).into_iter().filter(|&index| index != node_index);
         let vectors: Vec<_> = others.map(get_vector).collect();
-        let is_unaware = removed
-            .process
-            .as_ref()
-            .is_some_and(|process| process.machine.shared().get_membership().is_member(&removed.name));
         removed.get_state() == Some(NodeState::Removed)
-            || (is_unaware || self.scenario.seed.is_multiple_of(2))
+            || self.scenario.seed.is_multiple_of(2)
                 && vectors.iter().all(|vector| vector.is_some() && *vector == vectors[0])
     }
 

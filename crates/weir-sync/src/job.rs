@@ -49,6 +49,12 @@ pub(crate) enum Output {
         connection: ConnectionId,
         message: Message,
     },
+    /// The reply to a scoped leaf's fetch, with the greatest ordinal of the manifests that it names.
+    ScopedReplyRead {
+        connection: ConnectionId,
+        message: Message,
+        last_ordinal: u64,
+    },
     FetchVerified {
         connection: ConnectionId,
         request: FetchRequest,

@@ -19,7 +19,17 @@ pub(super) struct Listings {
     /// For each client, the timeline query that waits for a matching manifest.
     waiting: BTreeMap<ConnectionId, (u64, ListingQuery)>,
     /// Replies that wait until the vector at which they were read is durable on two hubs, as the feed does.
-    held: Vec<(VersionVector, ConnectionId, Message)>,
+    held: Vec<HeldReply>,
+    /// The ordinal up to which the timeline is known to be durable on two hubs.
+    stable_ordinal: u64,
+}
+
+struct HeldReply {
+    /// The entries of the durable vector that no other hub had, and the end of the timeline, when it was read.
+    unstable: VersionVector,
+    last_ordinal: u64,
+    connection: ConnectionId,
+    message: Message,
 }
 
 fn list_heads(store: &Store, rules: &[BranchRule], after: Option<Id>) -> Result<Listing, StoreError> {
@@ -153,7 +163,7 @@ impl Hub {
 
     pub(super) fn forget_listings(&mut self, id: ConnectionId) {
         self.listings.waiting.remove(&id);
-        self.listings.held.retain(|&(_, held_id, _)| held_id != id);
+        self.listings.held.retain(|reply| reply.connection != id);
     }
 
     pub(super) fn finish_listing(
@@ -163,18 +173,34 @@ impl Hub {
         result: Result<Listing, StoreError>,
     ) {
         match result {
-            Ok(listing) => {
-                let unstable = self.replica.storage.durable.get_changes_since(self.replica.feed.limit());
-                self.listings.held.push((unstable, id, Message::Listing { request_id, listing }));
-            }
+            Ok(listing) => self.hold_reply(id, Message::Listing { request_id, listing }),
             Err(error) => self.replica.refuse(id, error.into()),
         }
+    }
+
+    /// Answers a scoped leaf's fetch. A manifest that one hub holds could be lost there, and no reconciliation
+    /// would bring it back from this leaf. One that has been listed never waits.
+    pub(super) fn finish_scoped_fetch(&mut self, id: ConnectionId, message: Message, last_ordinal: u64) {
+        if last_ordinal <= self.listings.stable_ordinal {
+            self.replica.finish_reply(id, &message);
+        } else {
+            self.hold_reply(id, message);
+        }
+    }
+
+    fn hold_reply(&mut self, connection: ConnectionId, message: Message) {
+        let unstable = self.replica.storage.durable.get_changes_since(self.replica.feed.limit());
+        let last_ordinal = self.replica.store.get_visible_count();
+        self.listings.held.push(HeldReply { unstable, last_ordinal, connection, message });
     }
 
     pub(super) fn send_listings(&mut self) {
         let limit = self.replica.feed.limit();
         let stable: Vec<_> =
-            self.listings.held.extract_if(.., |(vector, ..)| limit.includes(vector)).collect();
-        stable.into_iter().for_each(|(_, id, message)| self.replica.finish_reply(id, &message));
+            self.listings.held.extract_if(.., |reply| limit.includes(&reply.unstable)).collect();
+        for reply in stable {
+            self.listings.stable_ordinal = self.listings.stable_ordinal.max(reply.last_ordinal);
+            self.replica.finish_reply(reply.connection, &reply.message);
+        }
     }
 }

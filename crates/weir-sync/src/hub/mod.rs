@@ -94,6 +94,9 @@ impl Hub {
                 Event::JobFinished(Output::PushVerified { ticket, push, result }) => {
                     self.finish_push_verification(ticket, push, result);
                 }
+                Event::JobFinished(Output::ScopedReplyRead { connection, message, last_ordinal }) => {
+                    self.finish_scoped_fetch(connection, message, last_ordinal)
+                }
                 Event::JobFinished(Output::Salvaged(result)) => self.finish_salvage_job(result),
                 Event::JobFinished(Output::QuotasCounted(tokens)) => self.quotas.finish_count(tokens),
                 Event::JobFinished(Output::Listed { connection, request_id, result }) => {

@@ -1,6 +1,7 @@
 //! The full mesh: connections to the other hubs, and what each of them holds.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use weir_format::{Lane, Origin, VersionVector};
 
@@ -101,16 +102,22 @@ impl Peer {
 }
 
 impl Hub {
-    /// Connects to the peers whose names sort after this hub's. The others connect to it. A draining hub connects
-    /// to every member, because their configurations may no longer have its address.
+    /// Connects to the peers whose names sort after this hub's. The others connect to it, but a draining hub does
+    /// not wait long for that, because their configurations may no longer have its address.
     pub(super) fn dial_peers(&mut self) {
         let is_draining = self.administration.membership.is_draining(&self.replica.name);
         for (name, peer) in &mut self.peers {
+            let delay = match self.replica.name < *name {
+                // A draining peer may not have heard of its removal.
+                true if peer.may_connect() && !peer.address.address.is_empty() => Duration::ZERO,
+                false if is_draining && peer.is_member => self.replica.tuning.failover_timeout * 2,
+                _ => continue,
+            };
             for lane in [Lane::Small, Lane::Bulk] {
                 let index = lane as usize;
-                let is_due =
-                    peer.connections[index].is_none() && self.replica.now >= peer.next_dial_times[index];
-                if is_due && peer.is_member && (is_draining || self.replica.name < *name) {
+                if peer.connections[index].is_none()
+                    && self.replica.now >= peer.next_dial_times[index] + delay
+                {
                     peer.connections[index] =
                         Some(self.replica.connect(Endpoint::Hub(peer.address.clone()), lane));
                 }

@@ -94,8 +94,18 @@ impl Replica {
         }
         let budget_bytes = self.tuning.bulk_threshold_bytes;
         let is_scoped = self.connections.get(&id).is_some_and(|connection| connection.is_scoped);
-        self.spawn_reply(id, move |store| {
-            read_artifacts(store, request_id, &references, budget_bytes, is_scoped)
+        if !self.begin_reply(id) {
+            return;
+        }
+        self.spawn_job(move |store| {
+            let message = read_artifacts(store, request_id, &references, budget_bytes, is_scoped);
+            if !is_scoped {
+                return Output::ReplyRead { connection: id, message };
+            }
+            let manifests = references.iter().filter(|reference| reference.kind == Kind::Manifest);
+            let infos = manifests.filter_map(|manifest| store.get_manifest_info(manifest.id).ok().flatten());
+            let last_ordinal = infos.map(|info| info.ordinal).max().unwrap_or(0);
+            Output::ScopedReplyRead { connection: id, message, last_ordinal }
         });
     }
 

@@ -263,3 +263,21 @@ fn a_manifest_that_is_deferred_on_the_hub_is_not_shown_by_a_scoped_leaf() {
     cluster.push_to_hub("hub-b", &[parent]).unwrap();
     cluster.wait_until_visible("scoped", child.id);
 }
+
+#[test]
+fn a_scoped_leaf_is_not_served_a_manifest_that_one_hub_holds() {
+    let mut cluster = Cluster::start(2);
+    let scope = Scope { depth: Some(1), ..Scope::default() };
+    cluster.start_leaf_with("reader", "hub-a", |options| options.scope = Some(scope));
+    cluster.wait_for_state("reader", weir_sync::NodeState::Serving);
+    cluster.run_for(seconds(0.5));
+    cluster.partition("hub-a", &["hub-b"]);
+    let manifest = make_manifest("main", &[], None, &[]);
+    cluster.begin_hub_push("hub-a", std::slice::from_ref(&manifest));
+    cluster.wait_until_visible("hub-a", manifest.id);
+    cluster.begin_request("reader", Request::WaitUntilVisible { id: manifest.id });
+    cluster.run_for(seconds(1.0));
+    assert!(!cluster.is_visible("reader", manifest.id));
+    cluster.network.blocked.clear();
+    cluster.wait_until_visible("reader", manifest.id);
+}
