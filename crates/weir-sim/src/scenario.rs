@@ -112,6 +112,8 @@ impl Scenario {
                 bulk_threshold_bytes: choose(random, &[400, 1200, 1 << 20]),
                 batch_bytes: choose(random, &[256, 4 << 10, 256 << 10]),
                 max_pending_bytes: choose(random, &[8 << 10, 1 << 20, 1 << 20]),
+                // The low rate splits even these small frames into slices.
+                min_bulk_rate: if seed.is_multiple_of(2) { 10e3 } else { 8e6 },
                 scrub_interval: Duration::from_millis(choose(random, &[300, 2000])),
                 digest_interval: Duration::from_secs(digest_seconds),
                 ..Tuning::default()

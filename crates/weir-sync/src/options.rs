@@ -88,6 +88,9 @@ pub struct Tuning {
     pub window_bytes: [usize; 2],
     /// A push of more than this travels in the bulk lane, and so does the rest of a burst of large writes on a leaf.
     pub bulk_threshold_bytes: usize,
+    /// The bytes a second that a node may send in the bulk lane whatever the queueing delay. It must exceed the rate
+    /// below which a leaf takes its hub for slow.
+    pub min_bulk_rate: f64,
     /// The size up to which a hub coalesces pushes into a batch, and at which it splits replies.
     pub batch_bytes: usize,
     /// The unacknowledged bytes, for each lane, past which a hub refuses pushes as overloaded. Subscribers that
@@ -115,6 +118,7 @@ impl Default for Tuning {
             idle_feed_interval: Duration::from_millis(50),
             window_bytes: [4 << 20, 24 << 20],
             bulk_threshold_bytes: 1 << 20,
+            min_bulk_rate: 8e6,
             batch_bytes: 256 << 10,
             max_pending_bytes: 192 << 20,
             max_deferred_count_per_token: weir_format::limits::MAX_DEFERRED_COUNT_PER_TOKEN,

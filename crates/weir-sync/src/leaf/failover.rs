@@ -146,7 +146,7 @@ impl HubLinks {
 impl Leaf {
     pub(super) fn update_hub_links(&mut self) {
         let is_slow = self.is_hub_slow();
-        let is_suspect = is_slow || !self.is_hub_healthy();
+        let is_suspect = is_slow || !self.is_hub_healthy() || self.is_awaited_hub_silent();
         for candidate in self.hubs.candidates.extract_if(.., |link| link.state.is_some()).collect::<Vec<_>>()
         {
             let is_serving = candidate.state == Some(NodeState::Serving) && !candidate.is_lagging;
@@ -207,6 +207,18 @@ impl Leaf {
                 && self.hubs.order.contains(&link.hub)
                 && link.connections[0].is_some_and(|id| !self.is_feed_silent(id))
         })
+    }
+
+    /// Whether the hub has missed two heartbeats while a push or a request is waiting for it. Idle leaves wait for
+    /// the failover timeout, so a short stall of a hub moves only the few that gain from it.
+    fn is_awaited_hub_silent(&self) -> bool {
+        let (replica, id) = (&self.replica, self.hubs.get_connections()[0]);
+        let Some(connection) = id.and_then(|id| replica.connections.get(&id)) else { return false };
+        let timeout =
+            compute_backoff(replica.tuning.heartbeat_interval * 2, self.hubs.slow_count, Duration::MAX);
+        replica.get_age(connection.last_receive_time) >= timeout
+            && (self.outbox.is_overdue(replica.now, timeout)
+                || (self.feed_connections[0] == id && self.is_feed_awaited()))
     }
 
     /// Whether the current hub has left a push or a pull unanswered for too long.

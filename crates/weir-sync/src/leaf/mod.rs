@@ -55,7 +55,8 @@ impl Leaf {
             options.tuning.clone(),
             writer,
         );
-        (replica.unix_time, replica.bulk_sender) = (options.unix_time, BulkSender::for_leaf(now));
+        replica.unix_time = options.unix_time;
+        replica.bulk_sender = BulkSender::for_leaf(now, &options.tuning);
         replica.set_state(NodeState::Isolated);
         // As a relay, the leaf also serves what its earlier processes received.
         replica
@@ -240,13 +241,17 @@ impl Leaf {
         }
     }
 
+    /// Whether a request or a relayed leaf may be waiting for the feed.
+    fn is_feed_awaited(&self) -> bool {
+        !self.pulls.is_empty()
+            || self.replica.list_awaited_manifests().len() > 0
+            || self.replica.feed.has_subscriptions()
+    }
+
     /// Lets the feed hold batches while nothing waits for them. Most leaves are idle most of the time, and their
     /// wake-ups and fsyncs would otherwise take the processor and the disk from those that are not.
     fn update_pace(&mut self) {
-        let is_waiting = !self.pulls.is_empty()
-            || self.replica.list_awaited_manifests().len() > 0
-            || self.replica.feed.has_subscriptions();
-        let connection = self.feed_connections[0].filter(|_| !is_waiting && self.scope.is_none());
+        let connection = self.feed_connections[0].filter(|_| !self.is_feed_awaited() && self.scope.is_none());
         let previous = std::mem::replace(&mut self.paced_connection, connection);
         if previous != connection {
             let interval_milliseconds =
@@ -299,8 +304,7 @@ impl StateMachine for Leaf {
         // Heartbeats from the hub wake an idle leaf often enough, unless it must send its own as a relay.
         let is_idle = self.replica.get_state() == NodeState::Serving
             && self.outbox.count_unacknowledged() == 0
-            && self.pulls.is_empty()
-            && !self.replica.feed.has_subscriptions();
+            && !self.is_feed_awaited();
         self.replica.get_next_timeout(if is_idle {
             self.replica.tuning.heartbeat_interval
         } else {

@@ -18,9 +18,8 @@ const MAX_DECREASE: f64 = 0.5;
 const MIN_GROWTH: f64 = 0.005;
 const MAX_GROWTH: f64 = 0.1;
 const GROWTH_ACCELERATION: f64 = 1.1;
-/// In bytes a second. The minimum exceeds the rate below which a leaf takes its hub for slow.
-const MIN_RATE: f64 = 8e6;
-const INITIAL_RATE: f64 = 64e6;
+/// The rate starts at this multiple of the minimum.
+const INITIAL_RATE_MULTIPLE: f64 = 8.0;
 /// The rate stays between these multiples of the sustained rate, so that noise moves it little.
 const SUSTAINED_RATE_BOUNDS: (f64, f64) = (0.9, 2.0);
 /// The sustained rate is a mean over at least this many target delays.
@@ -36,6 +35,7 @@ const HISTORY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct BulkRate {
     target_delay: Duration,
+    min_rate: f64,
     bytes_per_second: f64,
     growth: f64,
     /// The minimum round trip of the previous and the current interval.
@@ -52,10 +52,11 @@ pub(super) struct BulkRate {
 }
 
 impl BulkRate {
-    pub fn new(now: Time, target_delay: Duration) -> Self {
+    pub fn new(now: Time, target_delay: Duration, min_rate: f64) -> Self {
         Self {
             target_delay,
-            bytes_per_second: INITIAL_RATE,
+            min_rate,
+            bytes_per_second: min_rate * INITIAL_RATE_MULTIPLE,
             growth: MAX_GROWTH,
             base_round_trips: [Duration::MAX; 2],
             sustained_rates: [0.0; 2],
@@ -69,7 +70,7 @@ impl BulkRate {
 
     pub fn get_bytes_per_second(&self, now: Time) -> f64 {
         let is_overdue = self.is_probe_pending && now - self.last_probe_time > self.get_overdue_round_trip();
-        if is_overdue { MIN_RATE } else { self.bytes_per_second }
+        if is_overdue { self.min_rate } else { self.bytes_per_second }
     }
 
     pub fn record_send(&mut self, byte_count: usize) {
@@ -83,7 +84,7 @@ impl BulkRate {
             return false;
         }
         if now >= self.interval_end_time + HISTORY_INTERVAL {
-            *self = Self::new(now, self.target_delay);
+            *self = Self::new(now, self.target_delay, self.min_rate);
         }
         (self.last_probe_time, self.is_probe_pending) = (now, true);
         true
@@ -114,18 +115,24 @@ impl BulkRate {
                 1.0 - delay.div_duration_f64(DECREASE_DELAY.max(base * 2)).min(MAX_DECREASE);
         } else if round_trip <= base + target {
             self.measure_sustained_rate(now);
-            if is_rate_limited {
+            // Between the two targets a queue may be forming, so a leaf's rate grows slowly.
+            let is_prompt = round_trip <= base + HUB_TARGET_DELAY.max(base / 8);
+            if is_rate_limited && is_prompt {
                 self.growth = (self.growth * GROWTH_ACCELERATION).min(MAX_GROWTH);
                 self.bytes_per_second *= 1.0 + self.growth;
+            } else if is_rate_limited {
+                self.bytes_per_second *= 1.0 + MIN_GROWTH;
             }
         }
         let sustained_rate = self.sustained_rates[0].max(self.sustained_rates[1]);
         if sustained_rate > 0.0 {
             let (low, high) = SUSTAINED_RATE_BOUNDS;
-            self.bytes_per_second =
-                self.bytes_per_second.clamp(sustained_rate * low, INITIAL_RATE.max(sustained_rate * high));
+            self.bytes_per_second = self.bytes_per_second.clamp(
+                sustained_rate * low,
+                (sustained_rate * high).max(self.min_rate * INITIAL_RATE_MULTIPLE),
+            );
         }
-        self.bytes_per_second = self.bytes_per_second.max(MIN_RATE);
+        self.bytes_per_second = self.bytes_per_second.max(self.min_rate);
         true
     }
 
@@ -169,7 +176,7 @@ mod tests {
     /// the link's queue. Returns the share of the capacity used, and the longest queueing delay, in the last 5 s.
     fn run_link(capacity: f64, mut get_base_seconds: impl FnMut(f64) -> f64) -> (f64, f64) {
         const STEP_SECONDS: f64 = 0.0001;
-        let mut rate = BulkRate::new(Time::ZERO, HUB_TARGET_DELAY);
+        let mut rate = BulkRate::new(Time::ZERO, HUB_TARGET_DELAY, 8e6);
         let (mut queue_seconds, mut sent_bytes, mut max_delay, mut probe) = (0.0, 0.0, 0.0_f64, None);
         for time in (1..=100_000).map(|step| f64::from(step) * STEP_SECONDS) {
             let now = Duration::from_secs_f64(time);

@@ -13,15 +13,14 @@ use weir_format::{Lane, VersionVector};
 
 use super::bulk_rate::{BulkRate, HUB_TARGET_DELAY, LEAF_TARGET_DELAY};
 use super::{Replica, Role};
-use crate::{ConnectionId, ErrorCode, Message, SyncError, Time};
+use crate::{ConnectionId, ErrorCode, Message, SyncError, Time, Tuning};
 
 /// A probe is a [`Message::Pull`] whose request id is this plus the time of sending in microseconds.
 pub(super) const FIRST_PROBE_ID: u64 = 1 << 62;
 /// A hub probes this many peers and uses the first answer, because only its own link delays them all.
 const PROBED_PEER_COUNT: usize = 3;
-/// A frame is sent in slices of this much time at the current rate, and at least `MIN_SLICE_BYTES`.
+/// A frame is sent in slices of this much time at the current rate, or at four times the minimum if that is higher.
 const SLICE_SECONDS: f64 = 0.0005;
-const MIN_SLICE_BYTES: usize = 16 << 10;
 /// The sending time that a late poll may make up for. Timers have a resolution of 1 ms.
 const MAX_BURST_TIME: Duration = Duration::from_micros(1500);
 /// While hubs have data waiting, clients get one slice in this many.
@@ -85,19 +84,22 @@ impl Class {
 }
 
 impl BulkSender {
-    pub(super) fn for_hub(now: Time) -> Self {
+    pub(super) fn for_hub(now: Time, tuning: &Tuning) -> Self {
         Self {
             probe_connections: Vec::new(),
             classes: Default::default(),
-            rate: BulkRate::new(now, HUB_TARGET_DELAY),
+            rate: BulkRate::new(now, HUB_TARGET_DELAY, tuning.min_bulk_rate),
             next_send_time: now,
             slice_count: 0,
             has_been_idle: false,
         }
     }
 
-    pub fn for_leaf(now: Time) -> Self {
-        Self { rate: BulkRate::new(now, LEAF_TARGET_DELAY), ..Self::for_hub(now) }
+    pub fn for_leaf(now: Time, tuning: &Tuning) -> Self {
+        Self {
+            rate: BulkRate::new(now, LEAF_TARGET_DELAY, tuning.min_bulk_rate),
+            ..Self::for_hub(now, tuning)
+        }
     }
 
     /// Returns the bytes of the frames for `id` that have not been started.
@@ -177,7 +179,7 @@ impl Replica {
             true => f64::INFINITY,
             false => sender.rate.get_bytes_per_second(self.now),
         };
-        let slice_bytes = MIN_SLICE_BYTES.max((rate * SLICE_SECONDS) as usize);
+        let slice_bytes = (rate.max(4.0 * self.tuning.min_bulk_rate) * SLICE_SECONDS).ceil() as usize;
         sender.next_send_time = sender.next_send_time.max(self.now.saturating_sub(MAX_BURST_TIME));
         while self.bulk_sender.next_send_time <= self.now
             && let Some((id, slice)) = self.bulk_sender.take_slice(slice_bytes)

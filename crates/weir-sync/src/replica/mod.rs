@@ -123,7 +123,7 @@ impl Replica {
             mesh: publisher::Publisher::new(writer.get_staged_vector()),
             feed: publisher::Publisher::default(),
             storage: storage::Storage::new(writer, now + tuning.scrub_interval),
-            bulk_sender: BulkSender::for_hub(now),
+            bulk_sender: BulkSender::for_hub(now, &tuning),
             healer: healer::Healer::default(),
             batch_repair: batch_repair::BatchRepair::default(),
             receiver: receiver::Receiver::default(),

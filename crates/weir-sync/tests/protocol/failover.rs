@@ -1,5 +1,7 @@
 //! Leaves that lose their hub or their relay.
 
+use weir_format::Record;
+use weir_store::gate::Lookup;
 use weir_sync::{NodeState, Request};
 
 use crate::support::*;
@@ -123,4 +125,93 @@ fn leaves_spread_evenly_and_a_reconnect_storm_takes_one_handshake() {
         counts.iter().sum::<u64>() == LEAF_COUNT && counts.iter().all(|count| (30..=70).contains(count)),
         "{counts:?}"
     );
+}
+
+#[test]
+fn a_short_stall_of_a_hub_moves_only_the_leaves_that_wait_for_it() {
+    let mut cluster = Cluster::start(3);
+    ["writer", "reader", "idle"].into_iter().for_each(|leaf| cluster.start_leaf(leaf, "hub-a"));
+    cluster.run_for(seconds(1.0));
+    let id = cluster.commit("writer", "main", &[]);
+    cluster.wait_until_visible("idle", id);
+    cluster.network.get_node("hub-a").is_paused = true;
+    let start_time = cluster.network.now;
+    let id = cluster.commit("writer", "main", &[id]);
+    cluster.request("reader", Request::WaitUntilVisible { id }).unwrap();
+    assert!(cluster.network.now - start_time < seconds(0.3));
+    cluster.network.get_node("hub-a").is_paused = false;
+    cluster.wait_until_visible("idle", id);
+    assert_eq!(cluster.get_status("idle").counters.failover_count, 0);
+}
+
+#[test]
+fn a_fault_of_a_relay_costs_each_of_its_leaves_one_failover_and_one_of_its_hub_none() {
+    type InjectFault = fn(&mut Cluster);
+    let faults: [(InjectFault, u64); 4] = [
+        (|cluster| cluster.network.kill("relay"), 1),
+        (|cluster| cluster.network.get_node("relay").is_paused = true, 1),
+        (|cluster| cluster.network.kill("hub-b"), 0),
+        (|cluster| cluster.network.get_node("hub-b").is_paused = true, 0),
+    ];
+    for (index, (inject_fault, expected_count)) in faults.into_iter().enumerate() {
+        let mut cluster = Cluster::start(3);
+        cluster.start_leaf("relay", "hub-b");
+        cluster.start_leaf("writer", "hub-a");
+        let readers: Vec<String> = (0..8).map(|index| format!("reader-{index}")).collect();
+        for reader in &readers {
+            cluster.network.add_node(reader).relay = Some("relay".to_owned());
+            cluster.start_leaf_with(reader, "hub-c", |options| options.use_relay = true);
+        }
+        // The relay dies while its leaves lack part of a bulk push.
+        let blobs: Vec<_> = (0..4).map(|seed| make_blob(seed + (1 << 32), 1_500_000)).collect();
+        blobs.chunks(1).for_each(|blob| cluster.write("writer", blob));
+        let large =
+            make_manifest("large", &[], None, &blobs.iter().map(Record::reference).collect::<Vec<_>>());
+        cluster.write("writer", std::slice::from_ref(&large));
+        cluster.wait_until(|cluster| cluster.get_store("reader-0").is_durable(blobs[0].reference()));
+        assert!(!cluster.is_visible("reader-0", large.id));
+        inject_fault(&mut cluster);
+        let id = cluster.commit("writer", "main", &[]);
+        let duration =
+            cluster.wait_until(|cluster| readers.iter().all(|reader| cluster.is_visible(reader, id)));
+        assert!(duration < seconds(0.6), "fault {index}: {duration:?}");
+        cluster.run_for(seconds(12.0));
+        for reader in &readers {
+            assert!(cluster.is_visible(reader, large.id));
+            assert_eq!(cluster.get_status(reader).counters.failover_count, expected_count, "fault {index}");
+        }
+    }
+}
+
+#[test]
+fn three_thousand_leaves_reconnect_at_once_with_a_backlog_in_both_directions() {
+    const LEAF_COUNT: usize = 3000;
+    let mut cluster = Cluster::start(12);
+    let leaves: Vec<String> = (0..LEAF_COUNT).map(|index| format!("leaf-{index}")).collect();
+    leaves.iter().for_each(|leaf| cluster.start_leaf_with(leaf, "", |options| options.preferred_hub = None));
+    let hubs: Vec<String> = cluster.hubs.iter().map(|hub| hub.name.clone()).collect();
+    let count_subscribers = |cluster: &Cluster| {
+        hubs.iter().map(|hub| cluster.get_status(hub).subscriber_count).collect::<Vec<_>>()
+    };
+    cluster.run_for(seconds(0.02));
+    assert_eq!(count_subscribers(&cluster).iter().sum::<u64>(), LEAF_COUNT as u64);
+
+    let mut ids = Vec::new();
+    for index in 0..10 {
+        let manifest = make_manifest(&format!("hub-{index}"), &[], None, &[]);
+        ids.push(manifest.id);
+        cluster.begin_hub_push(&hubs[index], &[manifest]);
+        let manifest = make_manifest(&leaves[index], &[], None, &[]);
+        ids.push(manifest.id);
+        let records = cluster.get_store(&leaves[index]).verify_records(&[manifest]).unwrap();
+        cluster.begin_request(&leaves[index], Request::Write { records });
+    }
+    cluster.network.reset_connections("leaf");
+    cluster.run_for(seconds(0.15));
+    for leaf in &leaves {
+        assert!(ids.iter().all(|&id| cluster.is_visible(leaf, id)), "{leaf} lacks a manifest");
+        assert_eq!(cluster.get_status(leaf).counters.failover_count, 1);
+    }
+    let counts = count_subscribers(&cluster);
+    assert!(counts.iter().all(|count| (190..=310).contains(count)), "{counts:?}");
 }

@@ -104,6 +104,17 @@ impl Network {
         sockets.into_iter().for_each(|socket| self.close(&socket));
     }
 
+    /// Resets every connection of the nodes whose names start with `prefix`.
+    pub fn reset_connections(&mut self, prefix: &str) {
+        let sockets: Vec<Socket> =
+            self.peers.keys().filter(|socket| socket.0.starts_with(prefix)).cloned().collect();
+        for socket in sockets {
+            self.close(&socket);
+            let reason = "connection reset".to_owned();
+            self.give_input(&socket.0, Input::Disconnected { connection: socket.1, reason });
+        }
+    }
+
     pub fn give_input(&mut self, name: &str, input: Input) {
         let now = self.now;
         let node = self.get_node(name);
