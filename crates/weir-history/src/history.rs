@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use lru::LruCache;
 use parking_lot::Mutex;
-use weir_format::{Artifact, Id, Manifest, Reference};
+use weir_format::{Artifact, Id, Manifest, Record, Reference};
 
+use crate::local_blobs::LocalBlobRepository;
 use crate::{Change, GraphNode, HistoryError, Layer, Repository, Result, Tree};
 
 /// Holds the chains of a few trees of 600,000 files. Memory is used only as manifests are read.
@@ -32,6 +33,14 @@ impl History {
     pub fn with_cache_capacity(repository: Arc<dyn Repository>, capacity_bytes: usize) -> Self {
         let cache = ManifestCache { manifests: LruCache::unbounded(), used_bytes: 0, capacity_bytes };
         Self { repository, cache: Arc::new(Mutex::new(cache)) }
+    }
+
+    /// Returns a view in which the blobs of `records` seem stored too. It is only for reading: a write through it
+    /// would leave them out.
+    pub fn with_local_blobs<'a>(&self, records: impl IntoIterator<Item = &'a Record>) -> Self {
+        let records = records.into_iter().map(|record| (record.reference(), record.clone())).collect();
+        let repository = LocalBlobRepository { repository: self.repository.clone(), records };
+        Self { repository: Arc::new(repository), cache: self.cache.clone() }
     }
 
     /// The underlying repository.

@@ -24,6 +24,7 @@ mod error;
 mod graph;
 mod history;
 mod lines;
+mod local_blobs;
 mod memory;
 mod merge;
 mod patch;

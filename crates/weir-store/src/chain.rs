@@ -99,6 +99,10 @@ impl BaseCache {
         Self(Mutex::new(Cache::with_weighter(capacity_bytes as u64, ContentWeighter)))
     }
 
+    pub fn set_capacity(&self, capacity_bytes: usize) {
+        self.0.lock().set_capacity(capacity_bytes as u64);
+    }
+
     fn decompress(&self, record: &Record) -> Result<Bytes, FormatError> {
         let key = (record.id, crc32fast::hash(&record.payload) ^ record.content_length);
         if let Some(content) = self.0.lock().get(&key) {

@@ -37,6 +37,11 @@ impl Store {
         Ok(self.load_artifact(reference)?.map(|loaded| loaded.artifact))
     }
 
+    /// Replaces [`crate::StoreOptions::base_cache_bytes`], and evicts what no longer fits.
+    pub fn set_base_cache_capacity(&self, capacity_bytes: usize) {
+        self.shared.base_cache.set_capacity(capacity_bytes);
+    }
+
     /// Reads and hash-checks a blob.
     pub fn read_blob(&self, id: Id) -> Result<Option<Bytes>, StoreError> {
         Ok(self.read_blob_with_depth(id)?.map(|(content, _)| content))

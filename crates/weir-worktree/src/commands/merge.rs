@@ -1,8 +1,9 @@
 //! Applies merges and reverts to the files, and aborts them.
 
-use weir_format::{Id, Manifest, validate_branch};
+use weir_format::{Id, Manifest, Record, validate_branch};
 use weir_history::{Change, Conflict, TreeMerge};
 
+use super::merge_output::MergeOutput;
 use crate::open_tree::OpenTree;
 use crate::update::{Overwrite, Update};
 use crate::{CheckoutRequest, Context, Description, Error, PendingMerge, Result, TreeState};
@@ -52,7 +53,9 @@ impl OpenTree {
         let MergeRequest { others, keep_all_parents, .. } = request;
         let history = context.history;
         let heads = weir_history::MergeRequest { ours, others, keep_all_parents };
-        let merge = context.measure("merge", || history.merge(heads, context.sink))?;
+        let output = MergeOutput::default();
+        let merge = context.measure("merge", || history.merge(heads, &output))?;
+        let conflict_records = output.take_conflict_records(&merge.tree, context.sink)?;
         let is_fast_forward = match merge.parents[..] {
             [parent] if parent == ours && request.branch.is_none() => true,
             [parent] => history.read_manifest(parent)?.header().branch == branch,
@@ -76,7 +79,9 @@ impl OpenTree {
         };
         match manifest {
             Some(manifest) => self.check_out_result(context, &manifest, branch, merge.tree.changes),
-            None => self.leave_result_pending(context, ours, merge.parents, branch, merge.tree),
+            None => {
+                self.leave_result_pending(context, ours, merge.parents, branch, merge.tree, conflict_records)
+            }
         }
     }
 
@@ -90,7 +95,9 @@ impl OpenTree {
             return Err(Error::MergeInProgress("revert"));
         }
         let (ours, branch) = (self.state().id.ok_or(Error::NoCommit)?, self.state().branch.clone());
-        let result = context.history.revert(ours, target, context.sink)?;
+        let output = MergeOutput::default();
+        let result = context.history.revert(ours, target, &output)?;
+        let conflict_records = output.take_conflict_records(&result, context.sink)?;
         match description {
             _ if result == TreeMerge::default() => Err(Error::NothingToCommit),
             Some(description) if result.conflicts.is_empty() => {
@@ -99,7 +106,7 @@ impl OpenTree {
                 let manifest = context.history.build_manifest(header, Some(ours), entries)?;
                 self.check_out_result(context, &manifest, branch, result.changes)
             }
-            _ => self.leave_result_pending(context, ours, vec![ours], branch, result),
+            _ => self.leave_result_pending(context, ours, vec![ours], branch, result, conflict_records),
         }
     }
 
@@ -156,6 +163,7 @@ impl OpenTree {
         parents: Vec<Id>,
         branch: String,
         result: TreeMerge,
+        conflict_records: Vec<Record>,
     ) -> Result<MergeOutcome> {
         context.sink.flush()?;
         let merge = PendingMerge {
@@ -165,6 +173,7 @@ impl OpenTree {
             previous_branch: self.state().branch.clone(),
         };
         let mut update = Update::new(TreeState { id: Some(ours), branch, merge: Some(merge) });
+        update.conflict_records = conflict_records;
         let changes = result.changes.into_iter();
         update.overrides = changes.map(|change| (change.path, (change.new, Overwrite::Nothing))).collect();
         let changed_file_count = self.apply_update(context, update)?;

@@ -3,6 +3,7 @@
 mod checkout;
 mod commit;
 mod merge;
+mod merge_output;
 mod status;
 
 pub use checkout::CheckoutRequest;

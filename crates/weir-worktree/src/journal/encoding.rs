@@ -2,7 +2,7 @@
 
 use weir_format::codec::{Reader, write_bytes, write_varint};
 use weir_format::limits::{MAX_BRANCH_BYTES, MAX_PATH_BYTES};
-use weir_format::{Entry, FormatError, Id};
+use weir_format::{Entry, FormatError, Id, Record, encode_records, parse_records};
 use weir_history::{Change, Conflict, ConflictKind};
 
 use super::{Journal, PendingMerge, Phase, ReplacedPaths, Transition, TreeState};
@@ -31,12 +31,14 @@ impl Journal {
         output.push(tag);
         previous.into_iter().for_each(|previous| write_state(output, previous));
         write_varint(output, self.repaired_file_count as u64);
-        self.transitions.iter().for_each(|transition| write_evidence(output, transition));
+        write_bytes(output, &encode_records(&self.conflict_records));
+        self.transitions.iter().for_each(|transition| write_extension(output, transition));
     }
 
     pub(super) fn read_from(reader: &mut Reader<'_>) -> Result<Self> {
         let mut journal = Self {
             repaired_file_count: 0,
+            conflict_records: Vec::new(),
             state: read_state(reader)?,
             transitions: read_list(reader, read_transition)?,
             cache_epoch: reader.read_varint("cache epoch")?,
@@ -51,13 +53,14 @@ impl Journal {
         // A journal of the first release ends here.
         if !reader.is_empty() {
             journal.repaired_file_count = reader.read_varint("repaired file count")? as usize;
-            journal.transitions.iter_mut().try_for_each(|transition| read_evidence(reader, transition))?;
+            journal.conflict_records = read_records(reader)?;
+            journal.transitions.iter_mut().try_for_each(|transition| read_extension(reader, transition))?;
         }
         Ok(journal)
     }
 }
 
-fn write_evidence(output: &mut Vec<u8>, transition: &Transition) {
+fn write_extension(output: &mut Vec<u8>, transition: &Transition) {
     output.push(u8::from(transition.replaced_paths != ReplacedPaths::Unknown));
     if let ReplacedPaths::Listed(paths) = &transition.replaced_paths {
         write_list(output, &Vec::from_iter(paths), |output, path| write_bytes(output, path));
@@ -65,9 +68,14 @@ fn write_evidence(output: &mut Vec<u8>, transition: &Transition) {
     write_list(output, &Vec::from_iter(&transition.edits), |output, &(path, &file)| {
         Entry { path, file }.write_to(output)
     });
+    write_bytes(output, &encode_records(&transition.conflict_records));
 }
 
-fn read_evidence(reader: &mut Reader<'_>, transition: &mut Transition) -> Result<()> {
+fn read_records(reader: &mut Reader<'_>) -> Result<Vec<Record>> {
+    parse_records(reader.read_bytes("conflict records", usize::MAX)?.to_vec().into())
+}
+
+fn read_extension(reader: &mut Reader<'_>, transition: &mut Transition) -> Result<()> {
     if reader.read_byte("replaced paths")? != 0 {
         transition.replaced_paths =
             ReplacedPaths::Listed(read_list(reader, read_path)?.into_iter().collect());
@@ -75,6 +83,7 @@ fn read_evidence(reader: &mut Reader<'_>, transition: &mut Transition) -> Result
     let edits =
         read_list(reader, |reader| Entry::read_from(reader).map(|entry| (entry.path.to_vec(), entry.file)))?;
     transition.edits = edits.into_iter().collect();
+    transition.conflict_records = read_records(reader)?;
     Ok(())
 }
 
@@ -148,7 +157,7 @@ fn read_transition(reader: &mut Reader<'_>) -> Result<Transition> {
             _ => Err(FormatError::malformed("discarded file", "it is a deletion")),
         })?,
         replaced_paths: ReplacedPaths::Unknown,
-        edits: Default::default(),
+        ..Transition::default()
     })
 }
 

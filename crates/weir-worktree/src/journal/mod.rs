@@ -5,7 +5,7 @@ mod file;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use weir_format::{FileState, Id};
+use weir_format::{FileState, Id, Record};
 use weir_history::{Change, Conflict};
 
 pub use self::encoding::{read_optional_id, write_optional_id};
@@ -56,6 +56,8 @@ pub struct Transition {
     pub replaced_paths: ReplacedPaths,
     /// What the agent was seen to leave at unsynced paths, after this transition and before the next.
     pub edits: BTreeMap<Vec<u8>, Option<FileState>>,
+    /// The [`Journal::conflict_records`] that the transition may have written or overwritten.
+    pub conflict_records: Vec<Record>,
 }
 
 /// The paths that were not overwritten in place, apart from those added or deleted. A crash can remove their files.
@@ -130,4 +132,6 @@ pub struct Journal {
     pub cache_epoch: u64,
     /// How many files recoveries have rewritten after a power loss, since the last commit.
     pub repaired_file_count: usize,
+    /// The conflicted files that the pending merge wrote, which the repository lacks.
+    pub conflict_records: Vec<Record>,
 }

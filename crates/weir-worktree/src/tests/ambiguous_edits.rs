@@ -89,12 +89,12 @@ fn edits_that_the_background_thread_saw_survive_a_power_loss() {
 #[test]
 fn a_journal_of_the_first_release_is_read() {
     let mut fixture = create_overwritten_tree(false);
-    // That release wrote no repair count, and for the one transition no flag, replaced path count or edit count.
+    // That release ended before the repair count, the conflict records and the four fields of the one transition.
     for name in ["journal-0", "journal-1"] {
         let path = fixture.root.join(crate::open_tree::STATE_DIRECTORY).join(name);
         let (bytes, seed) = (fs::read(&path).unwrap(), u64::from_le_bytes(*b"WEIRJNL1"));
         let body = crate::frame::read_frame(&mut weir_format::codec::Reader::new(&bytes), seed).unwrap().0;
-        let old_body = body.strip_suffix(&[0, 1, 0, 0]).unwrap();
+        let old_body = body.strip_suffix(&[0, 0, 1, 0, 0, 0]).unwrap();
         fs::write(path, crate::frame::encode_frame(old_body, seed).0).unwrap();
     }
     fixture.remove(b"a");

@@ -216,6 +216,31 @@ fn leftover_markers_are_refused_unless_a_parent_documents_them() {
 }
 
 #[test]
+fn conflict_markers_are_not_stored_and_survive_a_power_loss() {
+    let make_text = |last_line: &str| format!("{}{last_line}\n", "unchanged line\n".repeat(100));
+    let mut fixture = Fixture::with_files(false, &[("a", &make_text("base"))]);
+    let other = fixture.store_files(fixture.tree.state().id, &make_files(&[("a", &make_text("theirs"))]));
+    fixture.write("a", &make_text("ours"));
+    fixture.commit(&[]).unwrap();
+    Command::Merge { other, should_commit: true }.run(&mut fixture).unwrap();
+    let merged_files = fixture.read_disk();
+    let content = weir_history::hash_file(&*merged_files[&b"a"[..]].1).unwrap();
+    assert!(!fixture.history.repository().contains_artifact(content).unwrap());
+
+    fixture.write("a", &make_text("ours"));
+    FAULTS.with_borrow_mut(|faults| faults.boot_count += 1);
+    fixture.reopen();
+    assert_eq!(fixture.get_status_lines(), ["modified a"]);
+    assert_eq!(fixture.read_disk(), merged_files);
+
+    // Under another name the same content is an ordinary file, and its commit must store it.
+    fixture.put(b"b", &merged_files[&b"a"[..]]);
+    fixture.write("a", &make_text("both"));
+    fixture.commit(&[]).unwrap();
+    assert!(fixture.history.repository().contains_artifact(content).unwrap());
+}
+
+#[test]
 fn a_replaced_directory_is_opened_again() {
     let mut fixture = Fixture::with_files(true, &[("a", "old")]);
     assert_eq!(fixture.get_status_lines(), [""; 0]);

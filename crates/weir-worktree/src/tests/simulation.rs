@@ -29,6 +29,8 @@ pub struct Simulation {
     /// The paths that a command, or the agent, gave another inode or none. Only these can lose their file.
     replaced_paths: BTreeSet<Vec<u8>>,
     agent_replaced_paths: BTreeSet<Vec<u8>>,
+    /// The files with conflict markers that merges have written.
+    conflict_ids: BTreeSet<Id>,
 }
 
 impl Simulation {
@@ -39,6 +41,7 @@ impl Simulation {
             unsynced_versions: BTreeMap::new(),
             replaced_paths: BTreeSet::new(),
             agent_replaced_paths: BTreeSet::new(),
+            conflict_ids: BTreeSet::new(),
         };
         simulation.mark_journals_synced();
         FAULTS.with_borrow_mut(|faults| faults.is_simulating = true);
@@ -113,6 +116,7 @@ impl Simulation {
         let (old_disk, old_tracked, old_manifests) = read_trees(&self.fixture);
         let old_inodes = self.read_inodes();
         function(&mut self.fixture);
+        self.conflict_ids.extend(self.fixture.tree.journal.conflict_records.iter().map(|record| record.id));
         self.replaced_paths.extend(self.list_replacements(&old_inodes));
         let (new_disk, new_tracked, new_manifests) = read_trees(&self.fixture);
         let mut pairs = vec![(old_disk.clone(), new_disk.clone())];
@@ -191,10 +195,9 @@ impl Simulation {
     /// Returns a file whose size and pages each come from some version, or were never written.
     fn mix_versions(&self, random: &mut impl Rng, versions: &[Content]) -> Option<Content> {
         let is_stored = |content: &[u8]| {
-            self.fixture
-                .repository
-                .contains_artifact(Reference::blob(Id::compute(Kind::Blob, content)))
-                .unwrap()
+            let id = Id::compute(Kind::Blob, content);
+            self.fixture.repository.contains_artifact(Reference::blob(id)).unwrap()
+                || self.conflict_ids.contains(&id)
         };
         let versions: Vec<_> =
             versions.iter().filter(|(mode, content)| *mode != Mode::Symlink && is_stored(content)).collect();

@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 use std::os::fd::AsFd;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use weir_format::{FileState, Manifest};
+use weir_format::{FileState, Manifest, Record};
 use weir_history::Change;
 
 pub use self::plan::Overwrite;
@@ -49,13 +49,22 @@ pub struct Update<'a> {
     pub overrides: BTreeMap<Vec<u8>, (Option<FileState>, Overwrite)>,
     /// The manifest of `state`, if it must be stored first.
     pub new_manifest: Option<&'a Manifest>,
+    /// The content of `overrides` that the repository lacks, if the update begins a pending merge.
+    pub conflict_records: Vec<Record>,
 }
 
 impl Update<'_> {
     /// Returns an update to `state` that changes no file.
     pub fn new(state: TreeState) -> Self {
         let overrides = BTreeMap::new();
-        Self { state, changes: Vec::new(), overwrite: Overwrite::Nothing, overrides, new_manifest: None }
+        Self {
+            state,
+            changes: Vec::new(),
+            overwrite: Overwrite::Nothing,
+            overrides,
+            new_manifest: None,
+            conflict_records: Vec::new(),
+        }
     }
 
     fn list_steps(&self) -> Vec<Step<'_>> {
@@ -75,6 +84,11 @@ impl OpenTree {
         if update.state == *self.state() && update.overrides.is_empty() {
             return Ok(0);
         }
+        if self.state().merge.is_none() {
+            self.journal.conflict_records.clone_from(&update.conflict_records);
+        }
+        let history = context.history.with_local_blobs(&self.journal.conflict_records);
+        let (plain_context, context) = (context, Context { history: &history, ..context });
         let (plan, mut prefetched) = context.measure("plan", || -> Result<_> {
             let plan = self.plan_update(context, &update.list_steps())?;
             if update.new_manifest.is_some() {
@@ -97,7 +111,7 @@ impl OpenTree {
 
         let outcomes =
             context.measure("files", || execute_plan(context, self.root.as_fd(), &plan, &prefetched));
-        let outcomes = outcomes.map_err(|error| self.undo_failed_update(context, error))?;
+        let outcomes = outcomes.map_err(|error| self.undo_failed_update(plain_context, error))?;
         let paths = plan.actions.iter().map(|action| &*action.path);
         self.unsynced_paths.extend(paths.zip(outcomes.iter().map(|outcome| !outcome.was_overwritten)));
         context.measure("index", || self.update_index(&update, &plan, &outcomes));
@@ -179,7 +193,9 @@ impl OpenTree {
         make_phase: fn(TreeState) -> Phase,
     ) -> Result<()> {
         self.is_recovered = false;
-        self.journal.transitions.push(transition);
+        let has_merge = state.merge.is_some() || self.state().merge.is_some();
+        let conflict_records = if has_merge { self.journal.conflict_records.clone() } else { Vec::new() };
+        self.journal.transitions.push(Transition { conflict_records, ..transition });
         self.journal.phase = make_phase(std::mem::replace(&mut self.journal.state, state));
         self.save_journal()
     }
@@ -207,6 +223,9 @@ impl OpenTree {
 
     fn finish_transition(&mut self) -> Result<()> {
         self.journal.phase = Phase::Finished;
+        if self.state().merge.is_none() {
+            self.journal.conflict_records.clear();
+        }
         self.save_journal()?;
         self.is_recovered = true;
         Ok(())

@@ -99,6 +99,9 @@ impl OpenTree {
             }
             Phase::Finished | Phase::Committing { .. } => return Ok(()),
         };
+        let conflict_records = transitions.iter().flat_map(|transition| &transition.conflict_records);
+        let history = context.history.with_local_blobs(conflict_records);
+        let (plain_context, context) = (context, Context { history: &history, ..context });
         let histories: Vec<_> = collect_path_histories(context, transitions)?.into_iter().collect();
         let (plan, edited_paths) = self.plan_repairs(context, &histories)?;
         // An edit after the kill may be based on the old version. On top of the new manifest it would revert others'
@@ -108,7 +111,7 @@ impl OpenTree {
             return Err(Error::UncommittedChanges(edited_paths));
         }
         if plan.count_changed_files() > 0 {
-            self.begin_repairs(context, &plan, was_cache_lost)?;
+            self.begin_repairs(plain_context, &plan, was_cache_lost)?;
         }
         let outcomes = execute_plan(context, self.root.as_fd(), &plan, &[])?;
         tracing::info!(file_count = plan.count_changed_files(), was_cache_lost, "repaired the working tree");

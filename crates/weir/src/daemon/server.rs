@@ -20,7 +20,7 @@ use crate::commands;
 use crate::context::Context;
 use crate::leaf::{Leaf, Session};
 use crate::location::{LeafLock, Location};
-use crate::memory::HeapTrimmer;
+use crate::memory::{BaseCacheSizer, HeapTrimmer};
 use crate::output::{ErrorFormat, PathContext, report_error};
 
 /// How long a stopping daemon lets running commands finish. Every command is safe to interrupt.
@@ -46,7 +46,12 @@ pub fn run_daemon(location: &Location, lock: &LeafLock, context: &Context) -> Ap
             // The process that started the daemon may have been killed.
             let _ = print_running(context);
         }
-        let mut server = Server { leaf, connections: Vec::new(), heap_trimmer };
+        let mut server = Server {
+            leaf,
+            connections: Vec::new(),
+            heap_trimmer,
+            base_cache_sizer: BaseCacheSizer::default(),
+        };
         let cause = server.accept_until_stopped(&listener, &stop_receiver, lock);
         tracing::info!(?cause, "closing the leaf");
         if cause == StopCause::LeafRemoved {
@@ -86,6 +91,7 @@ struct Server {
     leaf: Arc<Leaf>,
     connections: Vec<Weak<Connection>>,
     heap_trimmer: HeapTrimmer,
+    base_cache_sizer: BaseCacheSizer,
 }
 
 impl Server {
@@ -119,6 +125,9 @@ impl Server {
                 self.send_heartbeats();
                 self.leaf.trees.release_deleted();
                 if self.connections.is_empty() {
+                    if self.base_cache_sizer.shrink_if_idle(self.leaf.node.store()) {
+                        self.heap_trimmer.schedule_trim();
+                    }
                     self.heap_trimmer.trim_if_grown();
                 }
             }
@@ -128,6 +137,7 @@ impl Server {
     fn accept_client(&mut self, listener: &UnixListener) -> std::io::Result<()> {
         let connection = Arc::new(Connection::new(listener.accept()?.0));
         self.connections.push(Arc::downgrade(&connection));
+        self.base_cache_sizer.handle_command(self.leaf.node.store());
         let leaf = self.leaf.clone();
         std::thread::Builder::new()
             .name("command".into())

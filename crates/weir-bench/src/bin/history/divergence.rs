@@ -2,7 +2,6 @@
 //! hand the result to another agent. The same seed gives the same ids, so `digest` shows whether a result changed.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::Result;
 use clap::Args;
@@ -31,6 +30,12 @@ pub struct Arguments {
     /// Pushes in each line of output. At 5,000 a minute, 2,500 are 30 s
     #[arg(long, default_value_t = 2_500)]
     window: usize,
+    /// The store's cache of delta bases, as in a daemon that is running commands
+    #[arg(long, default_value_t = 64)]
+    base_cache_megabytes: usize,
+    /// Count the files with conflict markers as new blobs. A working tree keeps them in its journal
+    #[arg(long)]
+    push_conflict_markers: bool,
 }
 
 #[derive(Default)]
@@ -54,16 +59,16 @@ impl Samples {
     }
 }
 
+type NewBlobs = BTreeMap<Id, Record>;
+
 /// Collects records, so that storing them is not timed.
 #[derive(Default)]
 struct BufferSink {
     records: parking_lot::Mutex<Vec<Record>>,
-    content_bytes: AtomicUsize,
 }
 
 impl RecordSink for BufferSink {
     fn write_record(&self, record: Record) -> Result<(), HistoryError> {
-        self.content_bytes.fetch_add(record.content_length as usize, Ordering::Relaxed);
         self.records.lock().push(record);
         Ok(())
     }
@@ -74,12 +79,10 @@ impl RecordSink for BufferSink {
 }
 
 impl BufferSink {
-    /// Stores the records, and adds their number and sizes to `totals`.
-    fn store_records(self, repository: &Repository, totals: &mut [usize; 3]) -> Result<()> {
-        totals[2] += self.content_bytes.into_inner();
+    /// Stores the records, and adds them to `new_blobs`.
+    fn store_records(self, repository: &Repository, new_blobs: &mut NewBlobs) -> Result<()> {
         for record in self.records.into_inner() {
-            totals[0] += 1;
-            totals[1] += record.payload.len();
+            new_blobs.insert(record.id, record.clone());
             repository.sink.write_record(record)?;
         }
         Ok(repository.sink.flush()?)
@@ -88,6 +91,7 @@ impl BufferSink {
 
 pub fn run_benchmark(arguments: &Arguments, source: &SourceTree, random: &mut ChaCha8Rng) -> Result<()> {
     let (repository, root) = Repository::create_with_tree(source)?;
+    repository.store.set_base_cache_capacity(arguments.base_cache_megabytes << 20);
     let mut heads = vec![root; arguments.machine_count * AGENTS_PER_MACHINE];
     let (mut samples, mut digest) = (Samples::default(), root);
     for sequence in 1..=arguments.push_count {
@@ -95,7 +99,7 @@ pub fn run_benchmark(arguments: &Arguments, source: &SourceTree, random: &mut Ch
         let sender = first_agent + sample_zipf(random, AGENTS_PER_MACHINE);
         let (ours, theirs) = (heads[sender], heads[first_agent + random.random_range(0..AGENTS_PER_MACHINE)]);
         let id = match random.random_bool(0.2) && ours != theirs {
-            true => merge_heads(&repository, [ours, theirs], sequence, &mut samples)?,
+            true => merge_heads(&repository, arguments, [ours, theirs], sequence, &mut samples)?,
             false => commit_edits(&repository, ours, "task", sequence, source, random)?,
         };
         let receiver = random.random_range(0..heads.len());
@@ -117,25 +121,29 @@ pub fn run_benchmark(arguments: &Arguments, source: &SourceTree, random: &mut Ch
 /// Merges, and resolves each conflict by keeping every line but the markers.
 fn merge_heads(
     repository: &Repository,
+    arguments: &Arguments,
     [ours, theirs]: [Id; 2],
     sequence: usize,
     samples: &mut Samples,
 ) -> Result<Id> {
-    let (history, sink, mut totals) = (&repository.history, BufferSink::default(), [0; 3]);
+    let (history, sink, mut new_blobs) = (&repository.history, BufferSink::default(), NewBlobs::new());
     let request = MergeRequest { ours, others: &[theirs], keep_all_parents: false };
     let merge = samples.measure("merge_ms", || history.merge(request, &sink))?;
-    sink.store_records(repository, &mut totals)?;
+    sink.store_records(repository, &mut new_blobs)?;
     let mut changes: Changes =
         merge.tree.changes.iter().map(|change| (change.path.clone(), change.new)).collect();
     let (ours_tree, sink) = (history.load_tree(ours)?, BufferSink::default());
     for conflict in &merge.tree.conflicts {
         let Some(Some(file)) = changes.get_mut(&conflict.path) else { continue };
         let content = history.read_blob(file.content.id)?;
+        if !arguments.push_conflict_markers {
+            new_blobs.remove(&file.content.id);
+        }
         let lines = content.split_inclusive(|&byte| byte == b'\n').filter(|line| !b"<|=>".contains(&line[0]));
         let previous = ours_tree.find_file(&conflict.path).map(|file| file.content);
         file.content = history.write_content(lines.collect::<Vec<_>>().concat().into(), previous, &sink)?;
     }
-    sink.store_records(repository, &mut totals)?;
+    sink.store_records(repository, &mut new_blobs)?;
     let header = make_header("task", &merge.parents, sequence);
     let manifest = samples
         .measure("manifest_ms", || history.build_manifest(header, Some(ours), to_entries(&changes)))?;
@@ -144,11 +152,10 @@ fn merge_heads(
     samples.add("changed_file_count", changes.len());
     samples.add("conflict_count", merge.tree.conflicts.len());
     samples.add("manifest_entry_count", manifest.entry_count());
-    for (name, total) in
-        ["new_blob_count", "new_blob_payload_bytes", "new_blob_content_bytes"].into_iter().zip(totals)
-    {
-        samples.add(name, total);
-    }
+    samples.add("new_blob_count", new_blobs.len());
+    samples.add("new_blob_payload_bytes", new_blobs.values().map(|record| record.payload.len()).sum());
+    samples
+        .add("new_blob_content_bytes", new_blobs.values().map(|record| record.content_length as usize).sum());
     Ok(manifest.id())
 }
 
