@@ -8,6 +8,7 @@ Usage:
 import argparse
 import http.client
 import json
+import os
 import ssl
 import sys
 import time
@@ -48,11 +49,11 @@ class Client:
 
     @classmethod
     def load(cls, config_path: Path) -> "Client":
-        """Reads the hub addresses, token and CA certificate from a client.toml."""
-        config = tomllib.loads(config_path.read_text(encoding="utf-8"))
+        """Reads the hub addresses, CA certificate and, unless WEIR_TOKEN is set, the token."""
+        config = tomllib.loads(config_path.read_text(encoding="utf-8-sig"))
         return cls(
             addresses=[hub["address"] for hub in config["hubs"]],
-            token=config["token"],
+            token=os.environ.get("WEIR_TOKEN") or config["token"],
             tls_context=ssl.create_default_context(cadata=config["ca_certificate"]),
         )
 

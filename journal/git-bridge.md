@@ -44,3 +44,24 @@ history's metadata.
 A stream gives a blob before its path, so blobs wait in memory, up to 256 MB, and are then stored as deltas on the path's last version. git
 tries the previous blob of the stream instead, which is usually another file. That, and zstd in place of zlib, is probably why the import is
 nine times as fast as `git fast-import` and a third of the size; I did not measure the two causes separately.
+
+## Repeated exports
+
+A mirror runs `git export DIR` after every few commits, and each run converted the whole history again: 202 s for Redis. The import of that
+mirror did too, because commits made in weir have no git id to exclude, and were recognized only after `git fast-export` had produced them.
+
+| Option | |
+|---|---|
+| fast-import's own marks file | Marks are numbers, so a second file must map them to manifests, and git fails if it has pruned a marked object |
+| Compute git's tree and commit ids in weir | Needs no state, but hashes every tree of the history on every run |
+| A file of `MANIFEST_ID GIT_ID` lines in the git directory (chosen) | A cache of a pure function. It is beside the objects that it describes, so any leaf can use it. An entry counts only if `git rev-list --all` has its commit |
+
+CPU seconds of the daemon and its git processes, on a busy machine, for 120,000 commits on 20,000 branches before and 130,000 after:
+
+| | Before, one run | After, with one new commit |
+|---|---|---|
+| Export again | 16.5 | 3.2 to 4.6 |
+| Import of that repository | 33.6 | 7.1 to 8.0 |
+
+What remains is linear in the number of refs and commits, without their trees. My first import looked each commit up among the manifests with
+its text, and took 11 to 29 s: 10,000 generated commits had the same text, which made that quadratic.

@@ -9,7 +9,7 @@ mod worktree_errors;
 
 pub use error::{ApiError, ApiResult, ErrorCode, ErrorDocument};
 pub use local::{LocalQueries, TimelinePosition};
-pub use queries::{DeferredQuery, LeavesQuery, LogQuery, PageRequest, Queries, collect_pages};
+pub use queries::{DeferredQuery, LeavesQuery, LogQuery, PageRequest, Queries};
 pub use records::{
     DeferredPage, DeferredRecord, FileRecord, FilesPage, HeadRecord, HubStatus, LeavesPage, LogPage,
     ManifestRecord, MissingRecord, Page, Revision, VisibleSummary,

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use weir_format::Id;
 use weir_format::limits::{DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE};
 
-use crate::{ApiError, ApiResult, DeferredPage, ErrorCode, FilesPage, LeavesPage, LogPage, Page, Revision};
+use crate::{ApiError, ApiResult, DeferredPage, ErrorCode, FilesPage, LeavesPage, LogPage, Revision};
 
 /// Which page of a list to return.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,24 +74,4 @@ pub trait Queries {
 
     /// Writes the content of `path` in the tree of `manifest_id` to `output`, in bounded memory.
     fn write_file(&self, manifest_id: Id, path: &[u8], output: &mut dyn Write) -> ApiResult<()>;
-}
-
-/// Follows cursors until the list ends or `limit` records are collected. Returns the records, and the cursor of
-/// the rest.
-pub fn collect_pages<P: Page>(
-    limit: Option<usize>,
-    mut fetch_page: impl FnMut(&PageRequest) -> ApiResult<P>,
-) -> ApiResult<(Vec<P::Record>, Option<String>)> {
-    let limit = limit.unwrap_or(usize::MAX);
-    let mut records = Vec::new();
-    let mut cursor = None;
-    loop {
-        let request = PageRequest { limit: Some((limit - records.len()).min(MAX_PAGE_SIZE)), cursor };
-        let (page_records, next_cursor) = fetch_page(&request)?.into_parts();
-        records.extend(page_records);
-        if next_cursor.is_none() || records.len() >= limit {
-            return Ok((records, next_cursor));
-        }
-        cursor = next_cursor;
-    }
 }

@@ -21,15 +21,18 @@ use weir_api::{
 };
 use weir_format::{Id, escape_path};
 use weir_node::ClientConfig;
-use weir_node::tls::{HTTP_PROTOCOL, build_client_config, connect_to_hub};
+use weir_node::tls::{ClientTlsConfig, HTTP_PROTOCOL, build_client_config, connect_to_hub};
 use weir_sync::{HubAddress, Membership};
+
+type Connection = SendRequest<Empty<Bytes>>;
 
 /// Answers [`Queries`] from one hub and no other. Its methods block, so they must not run on a tokio runtime.
 pub struct HubClient {
     hub: HubAddress,
     authorization: header::HeaderValue,
     timeout: Duration,
-    connection: Mutex<SendRequest<Empty<Bytes>>>,
+    tls_config: ClientTlsConfig,
+    connection: Mutex<Connection>,
     runtime: Runtime,
 }
 
@@ -46,13 +49,9 @@ impl HubClient {
             ApiError::new(ErrorCode::Unauthenticated, "the token contains a control character")
         })?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let connection = run_with_timeout(&runtime, &hub, timeout, async {
-            let stream = connect_to_hub(tls_config, &hub).await?;
-            let (sender, connection) = handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
-            tokio::spawn(connection);
-            Ok(sender)
-        })?;
-        Ok(Self { hub, authorization, timeout, connection: Mutex::new(connection), runtime })
+        let connection =
+            run_with_timeout(&runtime, &hub, timeout, open_connection(tls_config.clone(), &hub))?;
+        Ok(Self { hub, authorization, timeout, tls_config, connection: Mutex::new(connection), runtime })
     }
 
     /// Returns the hub's status. A recovering hub answers this too.
@@ -93,9 +92,13 @@ impl HubClient {
             .body(Empty::new())
             .map_err(|error| ApiError::new(ErrorCode::InvalidInput, format!("invalid request: {error}")))?;
         let connection = &mut *self.connection.lock();
-        let response = self.run_request_step(async {
-            connection.ready().await?;
-            connection.send_request(request).await
+        let response = run_with_timeout(&self.runtime, &self.hub, self.timeout, async {
+            if let Ok(response) = exchange_messages(connection, request.clone()).await {
+                return Ok(response);
+            }
+            // The hub closes an idle connection, as while a pager shows the previous page.
+            *connection = open_connection(self.tls_config.clone(), &self.hub).await?;
+            exchange_messages(connection, request).await.map_err(io::Error::other)
         })?;
         let status = response.status();
         if status.is_success() {
@@ -115,16 +118,14 @@ impl HubClient {
     }
 
     fn copy_body(&self, mut response: Response<Incoming>, output: &mut dyn Write) -> ApiResult<()> {
-        while let Some(frame) = self.run_request_step(async { response.frame().await.transpose() })? {
+        let mut read_frame = || {
+            let read = async { response.frame().await.transpose().map_err(io::Error::other) };
+            run_with_timeout(&self.runtime, &self.hub, self.timeout, read)
+        };
+        while let Some(frame) = read_frame()? {
             output.write_all(&frame.into_data().unwrap_or_default())?;
         }
         Ok(())
-    }
-
-    fn run_request_step<T>(&self, step: impl Future<Output = hyper::Result<T>>) -> ApiResult<T> {
-        run_with_timeout(&self.runtime, &self.hub, self.timeout, async {
-            step.await.map_err(io::Error::other)
-        })
     }
 }
 
@@ -153,6 +154,21 @@ impl Queries for HubClient {
         let path = utf8_percent_encode(&escape_path(path), NON_ALPHANUMERIC).to_string();
         self.copy_body(self.send_request(&format!("/v1/manifests/{manifest_id}/files/{path}"))?, output)
     }
+}
+
+async fn open_connection(tls_config: ClientTlsConfig, hub: &HubAddress) -> io::Result<Connection> {
+    let stream = connect_to_hub(tls_config, hub).await?;
+    let (sender, connection) = handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
+    tokio::spawn(connection);
+    Ok(sender)
+}
+
+async fn exchange_messages(
+    connection: &mut Connection,
+    request: Request<Empty<Bytes>>,
+) -> hyper::Result<Response<Incoming>> {
+    connection.ready().await?;
+    connection.send_request(request).await
 }
 
 fn encode_parameters(parameters: &impl Serialize) -> String {

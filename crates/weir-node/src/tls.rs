@@ -28,6 +28,8 @@ const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The server's end of a TLS connection.
 pub type ServerStream = tokio_rustls::server::TlsStream<TcpStream>;
+/// The result of [`build_client_config`].
+pub type ClientTlsConfig = Arc<ClientConfig>;
 /// The client's end of a TLS connection.
 pub type ClientStream = tokio_rustls::client::TlsStream<TcpStream>;
 
@@ -37,7 +39,7 @@ pub fn build_client_config(
     ca_certificate: &str,
     protocol: &[u8],
     hub_key: Option<&CertifiedKey>,
-) -> Result<Arc<ClientConfig>, NodeError> {
+) -> Result<ClientTlsConfig, NodeError> {
     let builder = ClientConfig::builder_with_provider(build_provider())
         .with_safe_default_protocol_versions()
         .map_err(describe_tls_error)?
@@ -86,7 +88,7 @@ pub fn build_server_name(hub_name: &str) -> io::Result<ServerName<'static>> {
 /// Connects to `hub` and verifies that the server is that hub. The caller bounds the time.
 ///
 /// A certificate of another cluster or another hub fails with [`io::ErrorKind::PermissionDenied`].
-pub async fn connect_to_hub(config: Arc<ClientConfig>, hub: &HubAddress) -> io::Result<ClientStream> {
+pub async fn connect_to_hub(config: ClientTlsConfig, hub: &HubAddress) -> io::Result<ClientStream> {
     let server_name = build_server_name(&hub.name)?;
     let socket = prepare_socket(TcpStream::connect(&hub.address).await?)?;
     TlsConnector::from(config).connect(server_name, socket).await.map_err(|error| {

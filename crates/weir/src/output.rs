@@ -1,6 +1,5 @@
 //! Conventions for errors and for the fields of results.
 
-use std::borrow::Cow;
 use std::ffi::OsString;
 use std::io;
 use std::path::Path;
@@ -86,9 +85,9 @@ pub fn format_variant(value: impl Serialize) -> String {
     json!(value).as_str().unwrap_or_default().to_owned()
 }
 
-/// Returns the JSON form of a directory's path, which loses no byte.
-pub fn escape_directory(path: &Path) -> Cow<'_, str> {
-    weir_format::escape_path(path.as_os_str().as_encoded_bytes())
+/// Returns the JSON form of a path on this machine, which loses no byte. serde fails on one that is not UTF-8.
+pub fn escape_local_path(path: &Path) -> String {
+    weir_format::escape_path(path.as_os_str().as_encoded_bytes()).into_owned()
 }
 
 /// Returns `duration` in the unit of every `timings` field.

@@ -12,7 +12,7 @@ use weir_store::disk::MemoryDisk;
 use weir_store::{Arrival, StoreOptions, StoreWriter};
 
 use super::*;
-use crate::{ManifestRecord, Page, collect_pages};
+use crate::{ManifestRecord, Page};
 
 struct Node {
     writer: StoreWriter,
@@ -49,7 +49,15 @@ impl Node {
 }
 
 fn read_in_pages<P: Page>(page_size: usize, list: impl Fn(&PageRequest) -> ApiResult<P>) -> Vec<P::Record> {
-    collect_pages(None, |page| list(&PageRequest { limit: Some(page_size), ..page.clone() })).unwrap().0
+    let (mut records, mut cursor) = (Vec::new(), None);
+    loop {
+        let page_records;
+        (page_records, cursor) = list(&PageRequest { limit: Some(page_size), cursor }).unwrap().into_parts();
+        records.extend(page_records);
+        if cursor.is_none() {
+            return records;
+        }
+    }
 }
 
 fn create_header(branch: &str, parents: &[Id], time_microseconds: i64) -> ManifestHeader {

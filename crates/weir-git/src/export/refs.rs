@@ -22,14 +22,14 @@ pub fn choose_refs(bridge: &Bridge<'_>, branches: &[String]) -> Result<(Vec<Expo
         (Vec::new(), Vec::new(), HashSet::new(), HashSet::new());
     for head in heads.iter().filter(|head| seen_ids.insert(head.id)) {
         let (branch, id) = (head.branch.as_str(), skip_ref_manifests(bridge.history, head.id)?);
-        let obstacle = if named_branches.contains(branch) {
+        let rejection_reason = if named_branches.contains(branch) {
             Some("it has a newer open head")
         } else if branch.match_indices('/').any(|(end, _)| named_branches.contains(&branch[..end])) {
             Some("git cannot hold it beside a branch that its name starts with")
         } else {
             (!is_valid_ref_name(branch)).then_some("git does not allow its name")
         };
-        let ref_name = match obstacle {
+        let ref_name = match rejection_reason {
             _ if head.closed && id != head.id => continue,
             _ if head.closed => format!("refs/weir/closed/{}", head.id),
             Some(reason) => {

@@ -58,11 +58,13 @@ impl ExistingCommits {
         Ok(existing)
     }
 
-    /// Records that the commit `git_id` is a manifest with its `text`, if `exported_ids` says that one became it.
-    pub fn match_exported(&mut self, git_id: &str, text: &CommitText, exported_ids: &HashMap<Id, String>) {
-        let is_source = |id: &&Id| exported_ids.get(id).is_some_and(|exported_id| exported_id == git_id);
-        if let Some(&id) = self.find_by_text(text).iter().find(is_source) {
-            self.ids_by_git_id.entry(git_id.into()).or_insert(id);
+    /// Records that the manifest `id` was exported as the commit `git_id`, unless that commit's `text` disproves it.
+    pub fn insert_exported(&mut self, id: Id, git_id: &str, text: &CommitText) {
+        if self.find_by_text(text).binary_search(&id).is_ok() {
+            self.ids_by_git_id
+                .entry(git_id.into())
+                .and_modify(|known_id| *known_id = id.min(*known_id))
+                .or_insert(id);
         }
     }
 

@@ -56,8 +56,9 @@ impl Bridge<'_> {
             },
         )?;
         let mut existing = ExistingCommits::load_matching(self, objects.values().map(|(text, _)| text))?;
-        let exported_ids = read_id_map(&repository)?;
-        objects.iter().for_each(|(git_id, (text, _))| existing.match_exported(git_id, text, &exported_ids));
+        for (id, git_id) in read_id_map(&repository)? {
+            objects.get(&git_id).inspect(|(text, _)| existing.insert_exported(id, &git_id, text));
+        }
         let known_ids = objects.keys().filter(|git_id| existing.find_by_git_id(git_id).is_some());
         let (known_count, exclusion_lines) =
             (known_ids.clone().count(), join_lines(known_ids.map(|git_id| format!("^{git_id}"))));

@@ -21,7 +21,7 @@ use weir_sync::{HubAddress, NodeState, Request};
 use super::hub::HubArguments;
 use super::status::{PROBE_TIMEOUT, map_hubs};
 use crate::context::Context;
-use crate::output::format_count;
+use crate::output::{escape_local_path, format_count};
 use crate::progress::Progress;
 
 /// Exists once a backup has finished. It holds the result of the latest `backup create`.
@@ -156,7 +156,7 @@ fn restore_backup(directory: &Path, config: &HubConfig, context: &Context) -> Ap
         files.iter().for_each(|file| drop(fs::remove_file(destination.join(file))));
     })?;
     let document = json!({
-        "data_directory": destination,
+        "data_directory": escape_local_path(destination),
         "visible_count": report.visible_count,
         "deferred_count": report.deferred_count,
     });

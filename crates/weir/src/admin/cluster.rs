@@ -1,5 +1,6 @@
 //! `weir cluster`: creating, starting and stopping a cluster.
 
+use std::net::SocketAddr;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -14,6 +15,7 @@ use super::process::{POLL_INTERVAL, SpawnedHub, find_free_addresses, find_hub_pr
 use super::reconfigure::{NewHub, Reconfiguration, parse_new_hub};
 use super::status::{ClusterStatus, HubState, map_hubs, report_hub};
 use crate::context::Context;
+use crate::output::escape_local_path;
 use crate::progress::Progress;
 
 const DEFAULT_HUB_COUNT: usize = 3;
@@ -97,6 +99,11 @@ pub(super) fn parse_hub(text: &str) -> Result<HubAddress, String> {
     let (name, address) = text.split_once('=').ok_or("expected NAME=HOST:PORT")?;
     let hub = HubAddress { name: name.to_owned(), address: address.to_owned() };
     weir_node::validate_hubs(std::slice::from_ref(&hub)).map_err(|error| error.to_string())?;
+    if address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified()) {
+        return Err(format!(
+            "other machines cannot connect to {address}; give the address at which they reach {name}"
+        ));
+    }
     Ok(hub)
 }
 
@@ -104,7 +111,7 @@ pub(super) fn run_cluster_command(command: ClusterCommand, context: &Context) ->
     let status = match command {
         ClusterCommand::Up { directory, hub_count } => {
             let status = start_local_cluster(&directory.resolve(context), hub_count, context)?;
-            let next_step = format!("Next: weir clone {} DIR", status.client_config.display());
+            let next_step = format!("Next: weir clone {} DIR", status.client_config);
             return context.print_result(&status, || status.format_table() + &next_step);
         }
         ClusterCommand::Status(directory) => {
@@ -126,9 +133,13 @@ pub(super) fn run_cluster_command(command: ClusterCommand, context: &Context) ->
 
 fn run_init(path: &Path, hubs: Vec<HubAddress>, context: &Context) -> ApiResult<()> {
     let cluster = ClusterDirectory::create(path, hubs, context)?;
-    let describe_hub = |hub: &HubAddress| json!({ "name": hub.name, "address": hub.address, "config": cluster.get_hub_config_path(&hub.name) });
+    let describe_hub = |hub: &HubAddress| {
+        let config = escape_local_path(&cluster.get_hub_config_path(&hub.name));
+        json!({ "name": hub.name, "address": hub.address, "config": config })
+    };
     let hubs: Vec<_> = cluster.get_hubs().iter().map(describe_hub).collect();
-    context.print_result(&json!({ "hubs": hubs, "client_config": cluster.get_client_config_path() }), || {
+    let client_config = escape_local_path(&cluster.get_client_config_path());
+    context.print_result(&json!({ "hubs": hubs, "client_config": client_config }), || {
         format!(
             "Wrote the cluster's files to {}.\n\
              NAME.toml    copy to that hub's machine, and run `weir hub --config NAME.toml`\n\

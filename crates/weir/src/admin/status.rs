@@ -1,6 +1,5 @@
 //! `weir cluster status`: what each hub is doing.
 
-use std::path::PathBuf;
 use std::time::Duration;
 
 use serde::Serialize;
@@ -10,7 +9,7 @@ use weir_sync::{HubAddress, NodeState};
 use super::directory::ClusterDirectory;
 use super::membership::connect_as_admin;
 use super::process::find_hub_process;
-use crate::output::format_variant;
+use crate::output::{escape_local_path, format_variant};
 use crate::terminal::escape_text;
 
 /// How long a hub gets to report its status.
@@ -21,7 +20,7 @@ pub(super) const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct ClusterStatus {
     pub hubs: Vec<HubReport>,
     /// The file to pass to `weir clone`.
-    pub client_config: PathBuf,
+    pub client_config: String,
 }
 
 /// One hub of a [`ClusterStatus`].
@@ -36,9 +35,9 @@ pub struct HubReport {
     /// The hub's process, if it runs on this machine.
     pub pid: Option<i32>,
     pub api_url: String,
-    pub config: PathBuf,
+    pub config: String,
     /// `None` if the configuration is no longer in the cluster's directory.
-    pub data_directory: Option<PathBuf>,
+    pub data_directory: Option<String>,
 }
 
 /// A hub's state as seen from outside.
@@ -60,7 +59,7 @@ impl ClusterStatus {
         let hubs = map_hubs(cluster.get_hubs(), |hub| report_hub(cluster, hub));
         Ok(Self {
             hubs: hubs.into_iter().collect::<ApiResult<_>>()?,
-            client_config: cluster.get_client_config_path(),
+            client_config: escape_local_path(&cluster.get_client_config_path()),
         })
     }
 
@@ -122,7 +121,7 @@ pub(super) fn report_hub(cluster: &ClusterDirectory, hub: &HubAddress) -> ApiRes
         backlog_batch_count,
         pid: pid.map(|pid| pid.as_raw_pid()),
         api_url: format!("https://{}", hub.address),
-        config: cluster.get_hub_config_path(&hub.name),
-        data_directory: config.map(|config| config.data_directory),
+        config: escape_local_path(&cluster.get_hub_config_path(&hub.name)),
+        data_directory: config.map(|config| escape_local_path(&config.data_directory)),
     })
 }

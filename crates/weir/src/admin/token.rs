@@ -16,7 +16,7 @@ use weir_sync::{Access, AdminChange, Token};
 use super::directory::{ClusterDirectory, DirectoryOption};
 use super::membership::{ClusterView, publish_changes};
 use crate::context::Context;
-use crate::output::format_variant;
+use crate::output::{escape_local_path, format_variant};
 use crate::terminal::escape_text;
 
 // The subcommands of `token`.
@@ -144,7 +144,7 @@ fn create_token(arguments: CreateArguments, context: &Context) -> ApiResult<()> 
         })?;
     document["pending_hubs"] = json!(pending_hubs);
     match &output_path {
-        Some(path) => document["client_config"] = json!(path),
+        Some(path) => document["client_config"] = json!(escape_local_path(path)),
         None => document["token"] = json!(secret),
     }
     report_pending_hubs(&pending_hubs, context);

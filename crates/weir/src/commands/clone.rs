@@ -19,7 +19,7 @@ use crate::context::Context;
 use crate::daemon;
 use crate::leaf::{Leaf, Session};
 use crate::location::Location;
-use crate::output::{PathContext, escape_directory, format_count};
+use crate::output::{PathContext, escape_local_path, format_count};
 
 /// A full replica needs this many times the bytes of a hub's log: the rest is for the index and the working tree.
 const DISK_SPACE_FACTOR: f64 = 1.1;
@@ -122,7 +122,7 @@ pub fn populate_leaf(arguments: &CloneArguments, session: &Session, context: &Co
     let file_count = id.map(|id| check_out(id, staged, session, context)).transpose()?.unwrap_or(0);
     let visible_count = leaf.node.store().get_visible_count();
     let document = json!({
-        "directory": escape_directory(session.tree_root),
+        "directory": escape_local_path(session.tree_root),
         "id": id,
         "changed_file_count": file_count,
         "visible_count": visible_count,

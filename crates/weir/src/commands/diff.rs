@@ -89,6 +89,9 @@ pub fn print_diff(
     session: &Session,
     context: &Context,
 ) -> ApiResult<()> {
+    if diff.changes.is_empty() {
+        session.refuse_patterns(&session.to_tree_paths(&options.paths, context)?)?;
+    }
     if !context.json {
         let mut output = BufWriter::with_capacity(64 << 10, context.get_stdout());
         if options.name_only {

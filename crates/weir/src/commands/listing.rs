@@ -10,6 +10,10 @@ use weir_format::limits::MAX_PAGE_SIZE;
 use crate::arguments::PageOptions;
 use crate::context::Context;
 
+/// Text starts with a small page, so that `weir log | head` reads little. Each later page is larger.
+const FIRST_TEXT_PAGE_SIZE: usize = 256;
+const PAGE_GROWTH_FACTOR: usize = 8;
+
 /// One list, as text lines or as the array `field` of a JSON document.
 pub struct Listing<'a, R> {
     pub field: &'static str,
@@ -30,10 +34,12 @@ impl<R: Serialize> Listing<'_, R> {
         let limit = options.limit.map_or(usize::MAX, |limit| limit as usize);
         let mut cursor = options.cursor.clone();
         let mut printed_count = 0;
+        let mut page_size = if context.json { MAX_PAGE_SIZE } else { FIRST_TEXT_PAGE_SIZE };
         let mut output =
             if context.json { format!("{{\"{}\":[", self.field).into_bytes() } else { Vec::new() };
         loop {
-            let request = PageRequest { limit: Some((limit - printed_count).min(MAX_PAGE_SIZE)), cursor };
+            let request = PageRequest { limit: Some((limit - printed_count).min(page_size)), cursor };
+            page_size = MAX_PAGE_SIZE.min(page_size * PAGE_GROWTH_FACTOR);
             let records;
             (records, cursor) = fetch_page(&request)?.into_parts();
             for record in &records {

@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use serde_json::{Value, json};
 use weir_api::{ApiError, ApiResult, ErrorCode};
+use weir_format::limits::MAX_PARENT_COUNT;
 use weir_format::{Id, escape_path};
 use weir_history::{Conflict, HistoryError};
 use weir_store::HeadQuery;
@@ -43,7 +44,7 @@ pub fn run_merge(
     let resolve = |text: &String| Ok(wait_for_revision(text, session, context)?.id);
     let mut others = arguments.revisions.iter().map(resolve).collect::<ApiResult<Vec<Id>>>()?;
     if arguments.all_heads {
-        others.extend(wait_for_stable_heads(&session.get_tree_state(context)?.branch, session, context)?);
+        others.extend(select_heads(&session.get_tree_state(context)?.branch, session, context)?);
     }
     let start_time = Instant::now();
     let previous_id = session.get_current_id(context)?;
@@ -92,7 +93,7 @@ pub fn run_land(
             context,
         )?;
     }
-    let heads = wait_for_stable_heads(branch, session, context)?;
+    let heads = select_heads(branch, session, context)?;
     let start_time = Instant::now();
     let intent = record_intent(message.as_deref(), session, context)?;
     let commit = select_merge_commit(intent.as_ref());
@@ -216,6 +217,21 @@ fn select_merge_commit<'a>(intent: Option<&CommitIntent<'a>>) -> MergeCommit<'a>
 fn list_open_heads(branch: &str, session: &Session) -> ApiResult<Vec<Id>> {
     let query = HeadQuery { branch: Some(branch), open_only: true, after: None };
     Ok(session.leaf.node.store().list_heads(query, usize::MAX)?.into_iter().map(|head| head.id).collect())
+}
+
+/// Returns the open heads of `branch`, or the newest ones if one merge cannot have them all as parents.
+fn select_heads(branch: &str, session: &Session, context: &Context) -> ApiResult<Vec<Id>> {
+    // The checked-out manifest is a parent too.
+    const MAX_HEAD_COUNT: usize = MAX_PARENT_COUNT - 1;
+    let mut heads = wait_for_stable_heads(branch, session, context)?;
+    if heads.len() > MAX_HEAD_COUNT {
+        context.print_notice(&format!(
+            "notice: merging the newest {MAX_HEAD_COUNT} of {} heads; `weir merge --all-heads` merges the rest",
+            heads.len()
+        ));
+        heads.truncate(MAX_HEAD_COUNT);
+    }
+    Ok(heads)
 }
 
 /// Returns the open heads of `branch`. In a storm of merges of merges it first lets them settle, for at most half

@@ -36,12 +36,20 @@ pub fn run_log(arguments: &LogArguments, session: &Session, context: &Context) -
     };
     let has_no_history = revision.is_none() && !arguments.all;
     let extra_fields = revision.as_ref().map(to_json_object).unwrap_or_default();
+    let mut is_empty = arguments.page.cursor.is_none();
     Listing { field: "manifests", extra_fields, format_record: &format_manifest }.print(
         &arguments.page,
         context,
         |page| match has_no_history {
             true => Ok(LogPage { manifests: Vec::new(), next_cursor: None }),
-            false => queries.list_manifests(&query, page),
+            false => {
+                let page = queries.list_manifests(&query, page)?;
+                is_empty &= page.manifests.is_empty();
+                if is_empty && page.next_cursor.is_none() {
+                    session.refuse_patterns(&paths)?;
+                }
+                Ok(page)
+            }
         },
     )
 }

@@ -24,7 +24,7 @@ use crate::arguments::WorktreeCommand;
 use crate::context::Context;
 use crate::leaf::{Leaf, Session};
 use crate::location::LEAF_LINK;
-use crate::output::{PathContext, escape_directory, format_count};
+use crate::output::{PathContext, escape_local_path, format_count};
 use crate::terminal::escape_text;
 
 const REGISTRY_DIRECTORY: &str = "worktrees";
@@ -63,7 +63,7 @@ fn add_worktree(
         }
     };
     let document =
-        json!({ "directory": escape_directory(&root), "id": id, "changed_file_count": file_count });
+        json!({ "directory": escape_local_path(&root), "id": id, "changed_file_count": file_count });
     context.print_result(&document, || {
         format!("Created {} with {}.", root.display(), format_count(file_count, "file"))
     })
@@ -116,7 +116,8 @@ fn list_worktrees(leaf: &Leaf, context: &Context) -> ApiResult<()> {
         let id_text = state.id.map_or_else(|| "(no commit) ".to_owned(), |id| format!("{id:.12}"));
         text += &escape_text(&format!("{id_text}  {}  {}", state.branch, root.display()));
         text.push('\n');
-        records.push(json!({ "directory": escape_directory(&root), "id": state.id, "branch": state.branch }));
+        records
+            .push(json!({ "directory": escape_local_path(&root), "id": state.id, "branch": state.branch }));
     }
     context.print_result(&json!({ "worktrees": records }), || text)
 }
@@ -172,7 +173,7 @@ fn remove_worktree(directory: &Path, force: bool, leaf: &Leaf, context: &Context
     leaf.trees.release_deleted();
     fs::remove_dir_all(&root).with_path(&root)?;
     let _ = fs::remove_file(get_registry_entry(leaf, &root));
-    context.print_result(&json!({ "directory": escape_directory(&root) }), || {
+    context.print_result(&json!({ "directory": escape_local_path(&root) }), || {
         format!("Removed {}.", root.display())
     })
 }

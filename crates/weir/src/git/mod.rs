@@ -82,6 +82,7 @@ fn run_import(
 ) -> ApiResult<Outcome> {
     let options = ImportOptions { main_branch: arguments.main_branch };
     let path = context.resolve_path(&arguments.source);
+    refuse_url(&arguments.source, "run `git clone --bare URL DIR`, and import DIR")?;
     let result = if arguments.source != Path::new("-") && path.is_dir() {
         bridge.import_repository(&path, &options, &session.sink)
     } else {
@@ -110,8 +111,11 @@ fn run_import(
 fn run_export(arguments: &ExportArguments, bridge: Bridge<'_>, context: &Context) -> ApiResult<Outcome> {
     let branches = &arguments.branches;
     if let Some(destination) = &arguments.destination {
-        let report =
-            bridge.export_repository(branches, &context.resolve_path(destination)).map_err(convert_error)?;
+        refuse_url(destination, "export to a directory, and run `git push` there")?;
+        let path = context.resolve_path(destination);
+        let report = bridge
+            .export_repository(branches, &path)
+            .map_err(|error| convert_error(error).with_context(path.display()))?;
         let text = format!(
             "exported {} and {}",
             format_count(report.commit_count, "commit"),
@@ -129,6 +133,16 @@ fn run_export(arguments: &ExportArguments, bridge: Bridge<'_>, context: &Context
         bridge.export_stream(branches, &mut content).map(|report| document = to_json_object(&report));
     content.insert_into(result.map_err(convert_error), "stream", &mut document)?;
     Ok((document, String::new(), Vec::new()))
+}
+
+/// An export would otherwise create a directory named after the URL.
+fn refuse_url(argument: &Path, hint: &str) -> ApiResult<()> {
+    let text = argument.to_string_lossy();
+    if text.contains("://") || (text.starts_with("git@") && text.contains(':')) {
+        return Err(ApiError::new(ErrorCode::InvalidInput, format!("{text} is a URL, not a local path"))
+            .with_hint(hint));
+    }
+    Ok(())
 }
 
 fn convert_error(error: GitError) -> ApiError {

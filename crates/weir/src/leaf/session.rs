@@ -112,6 +112,18 @@ impl<'a> Session<'a> {
         })
     }
 
+    /// Fails if one of `tree_paths` looks like a pattern. Call it when they matched nothing, since the caller would
+    /// take that for "no changes".
+    pub fn refuse_patterns(&self, tree_paths: &[Vec<u8>]) -> ApiResult<()> {
+        let is_pattern = |path: &&Vec<u8>| {
+            path.iter().any(|byte| b"*?".contains(byte))
+                && self.tree_root.join(OsStr::from_bytes(path)).symlink_metadata().is_err()
+        };
+        let Some(path) = tree_paths.iter().find(is_pattern) else { return Ok(()) };
+        Err(ApiError::new(ErrorCode::NotFound, format!("no file is named {}", escape_path(path)))
+            .with_hint("a PATH is not a pattern: name files or directories, or let the shell expand it"))
+    }
+
     /// Converts arguments to paths from the tree's root. An empty list stands for the whole tree.
     pub fn to_tree_paths(&self, paths: &[PathBuf], context: &Context) -> ApiResult<Vec<Vec<u8>>> {
         let convert =

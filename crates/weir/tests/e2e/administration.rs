@@ -335,3 +335,23 @@ fn reopened_leaf_can_query_a_hub_that_joined_after_its_clone() {
     agent.run_json(&["daemon", "stop"]);
     query_new_hub().expect_success();
 }
+
+#[test]
+fn administration_commands_report_paths_that_are_not_utf8() {
+    use std::os::unix::ffi::OsStrExt;
+    let cluster = Cluster::start(2);
+    let directory = cluster.get_root().join(std::ffi::OsStr::from_bytes(b"caf\xe9"));
+    fs::create_dir(&directory).unwrap();
+    run_in(&directory, &["backup", "create", "../cluster/client.toml", "backup"]).expect_success();
+    for command_line in [
+        "cluster init --directory new --hub a=127.0.0.1:1 b=127.0.0.1:2",
+        "cluster status --directory new",
+        "token create ci --directory ../cluster --output ci.toml",
+        "backup restore backup --config ../cluster/hub-1.toml --data-directory restored",
+    ] {
+        let document = run_in(&directory, &command_line.split(' ').collect::<Vec<_>>()).expect_json();
+        assert!(document.to_string().contains(r"caf\\xE9"), "{document}");
+    }
+    run_in(&directory, &["cluster", "init", "--directory", "other", "--hub", "a=0.0.0.0:1", "b=127.0.0.1:2"])
+        .expect_error(2, "usage");
+}

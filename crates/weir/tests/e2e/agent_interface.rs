@@ -109,6 +109,7 @@ fn list_longer_than_a_page_is_one_document_and_resumes_from_a_cursor() {
     (0..file_count).for_each(|index| agent.write_file(format!("{index:06}"), ""));
     agent.run_json(&["commit", "-m", "Many files"]);
     assert_eq!(agent.run_json(&["files", "main"])["files"].as_array().unwrap().len(), file_count);
+    assert_eq!(agent.run(&["files", "main"]).expect_success().lines().count(), file_count);
     let cursor = get_string(&agent.run_json(&["files", "main", "--limit", "3"]), "next_cursor");
     assert_eq!(
         agent.run_json(&["files", "main", "--limit", "1", "--cursor", &cursor])["files"][0]["path"],

@@ -114,6 +114,11 @@ fn wrong_directory_arguments_get_the_next_step() {
         (&["clone", "../cluster/client.toml", "file"], "new or empty directory"),
         (&["worktree", "remove", ".."], "weir worktree list"),
         (&["-C", "file", "status"], "existing directory"),
+        (&["git", "import", "https://example.com/repository.git"], "git clone"),
+        (&["git", "export", "git@example.com:repository.git"], "git push"),
+        (&["git", "export", "file"], "agent/file"),
+        (&["diff", "--", "*.rs"], "not a pattern"),
+        (&["log", "--all", "--", "fil?"], "not a pattern"),
         (&["commit", "-am", "Add"], "every change"),
         (&["push", "origin", "main"], "no remotes"),
     ] {

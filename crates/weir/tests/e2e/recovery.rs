@@ -194,3 +194,15 @@ fn s6_damaged_blobs_are_never_served_and_are_repaired_from_a_peer() {
     assert!(fs::read_to_string(cluster.get_directory().join("hub-3.log")).unwrap().contains("damaged"));
     cluster.assert_converged(&HUBS, &check_ins);
 }
+
+#[test]
+fn query_client_reconnects_after_the_hub_has_closed_its_connection() {
+    let cluster = Cluster::start(2);
+    let check_in = cluster.push_check_in("hub-1", "before");
+    let client = cluster.connect_http("hub-1").unwrap();
+    check_in.check_served_by(&client).unwrap();
+    cluster.kill_hub("hub-1");
+    assert!(client.get_status().unwrap_err().retryable);
+    cluster.restart();
+    check_in.check_served_by(&client).unwrap();
+}

@@ -12,7 +12,7 @@ use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::json;
 use ureq::SendBody;
-use weir_format::limits::{MAX_BASELINE_CHAIN_LENGTH, MAX_BLOB_BYTES};
+use weir_format::limits::{MAX_BASELINE_CHAIN_LENGTH, MAX_BLOB_BYTES, MAX_PARENT_COUNT};
 
 use super::client::Reply;
 use super::{Api, build_manifest, hash_blob};
@@ -327,4 +327,20 @@ fn flags_and_base64_are_accepted_as_common_tools_write_them() {
         api.get(&format!("/v1/leaves?open={flag}")).expect_json();
     }
     api.post_json("/v1/push?dry_run=maybe", &json!({})).expect_error(400, "invalid_input");
+}
+
+#[test]
+fn more_heads_than_one_merge_takes_are_merged_in_two() {
+    let cluster = Cluster::start(2);
+    let api = Api::connect(&cluster, "hub-1");
+    let root_id = api.push_manifest(&build_manifest(&[], "Root", json!([])));
+    let build_head = |index: usize| build_manifest(&[&root_id], &index.to_string(), json!([]));
+    let manifests: Vec<_> = (0..MAX_PARENT_COUNT + 10).map(build_head).collect();
+    api.post_json("/v1/push", &json!({"manifests": manifests})).expect_json();
+    let agent = cluster.clone_agent("agent", &["--hub", "hub-1"]);
+    let count_heads = || agent.run_json(&["leaves"])["leaves"].as_array().unwrap().len();
+    assert_eq!(count_heads(), manifests.len());
+    agent.run_json(&["land"]);
+    agent.run_json(&["merge", "--all-heads"]);
+    assert_eq!(count_heads(), 1);
 }

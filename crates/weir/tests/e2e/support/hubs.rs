@@ -9,7 +9,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use rand::{RngCore, SeedableRng};
-use weir_api::{ApiResult, HubStatus, Queries, collect_pages};
+use weir_api::{ApiResult, HubStatus, PageRequest, Queries};
 use weir_format::{Artifact, Entry, FileState, Id, Kind, Lane, Manifest, ManifestHeader, Mode, Record};
 use weir_http::HubClient;
 use weir_node::{ClientConfig, NodeError, WireClient};
@@ -77,7 +77,8 @@ impl CheckIn {
     /// Reads the whole tree from `hub`. A refusal is returned; a wrong answer panics.
     #[track_caller]
     pub fn check_served_by(&self, hub: &HubClient) -> ApiResult<()> {
-        let (files, _) = collect_pages(None, |page| hub.list_files(self.id, page))?;
+        let page = PageRequest { limit: Some(self.files.len() + 1), cursor: None };
+        let files = hub.list_files(self.id, &page)?.files;
         assert!(files.iter().map(|file| &file.path).eq(self.files.iter().map(|(path, _)| path)), "{files:?}");
         for (path, expected) in &self.files {
             let mut content = Vec::new();
