@@ -105,4 +105,34 @@ a manifest with a missing file. The four seeds are now part of the fixed set.
 ## The weakened fault limit is restored
 
 Accepting row 1 above was a mistake: it made a sweep pass by hiding a product bug. With the original limit back, 8 of 50,000 seeds that had passed fail
-P5. They stay failing until a hub requests a lost batch from its peers.
+P5. A hub now replaces such a batch ([lost-batches.md](lost-batches.md)). Timing changes move seeds, so direct tests prove that, and the eight seeds
+are in the fixed set only as extra runs.
+
+## The exceptions are removed
+
+The second review had passed rows 2 to 5 as harmless. Removing them showed that three of the four hid something.
+
+| Row | Now | Product change |
+|---|---|---|
+| 2, no dead hub after a lost frame | A hub may die for good once the frame is replaced | A note settles the loss, and a replay joins a stream across a filled gap |
+| 2, no old disk with a lost frame | Allowed. The snapshot only had to remember that it has one | None |
+| 3, no check of the synced bytes | Checked, unless that recovery itself reports a loss or an unreadable manifest, which both make a hub wait | A manifest was promoted before its repair was durable |
+| 4, a rollback judged by vector | Judged by vector or log position | The position file has both |
+| 5, no log flips after a start on a full disk | Allowed | Space for the summary is reserved first ([log-and-summaries.md](log-and-summaries.md)) |
+
+Two limits remain, and both are beyond the promises:
+
+- **No hub dies for good while another has an unreplaced lost frame.** If that hub restarts, it cannot know what the frame held, and the dead hub may
+  have had the only other copy. Waiting for the operator is the right answer to two losses at once (I9). Without this limit 4 of 80,000 seeds waited.
+- **P3 is waived when the lost frame is the last one.** With both copies gone and nothing after it, no byte tells it from a torn write.
+
+## Focused sweeps
+
+At one bug in 75,000 seeds, more seeds of the same kind are a poor use of cores. `--focus data-loss` (two or three hubs, up to 40 faults, mostly
+destructive) and `--focus scoped` (three scoped leaves) draw the rare combinations on purpose. The first found the bugs in
+[lost-batches.md](lost-batches.md#what-stricter-checks-then-found). The first 30,000 seeds of the second found these:
+
+| Fault | Fix |
+|---|---|
+| A scoped leaf waited for a manifest that one hub held, and fetched it. That hub lost its disk. The leaf kept a child that no hub had, and so lacked a head for good | Such a reply waits for two hubs, as a listing does. A manifest that was listed never waits |
+| A hub was down while it was removed. No member dialled it any more, it dialled none, and a recovering member waited for it | Members dial a draining hub |
