@@ -8,12 +8,13 @@ use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use rand::{Rng, RngCore};
 use rand_chacha::ChaCha8Rng;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, timeout_at};
 use weir_format::limits::MAX_BASELINE_CHAIN_LENGTH;
 use weir_format::{Encoding, Entry, FileState, Id, Kind, Lane, Manifest, ManifestHeader, Mode, Record};
 use weir_node::{ClientConfig, WireClient};
 use weir_sync::HubAddress;
 
+use super::timer::PreciseTimer;
 use crate::statistics::to_milliseconds;
 use crate::workload::{generate_arrivals, make_random};
 
@@ -38,6 +39,7 @@ pub struct AgentRecord {
 /// A connection and a tree of at most [`MAX_FILE_COUNT`] files.
 pub struct Agent {
     client: WireClient,
+    timer: PreciseTimer,
     name: String,
     random: ChaCha8Rng,
     shared_tip: Option<Arc<SharedTip>>,
@@ -60,6 +62,7 @@ impl Agent {
         let random = make_random(seed, index as u64);
         Ok(Self {
             client,
+            timer: PreciseTimer::new()?,
             name,
             random,
             shared_tip,
@@ -74,14 +77,12 @@ impl Agent {
         let mut record = AgentRecord::default();
         let arrivals = generate_arrivals(&mut self.random, rate_per_second, duration_seconds);
         for &offset in &arrivals {
-            // The timer rounds up to a millisecond, so start half of one early to be on schedule on average. An
-            // early push is timed from its real start.
-            sleep_until(started + offset - Duration::from_micros(500)).await;
-            let scheduled = (started + offset).min(Instant::now());
-            match timeout_at(scheduled + PUSH_TIMEOUT, self.push_commit())
-                .await
-                .unwrap_or_else(|error| Err(error.into()))
-            {
+            let scheduled = started + offset;
+            let push = async {
+                self.timer.sleep_until(scheduled).await?;
+                self.push_commit().await
+            };
+            match timeout_at(scheduled + PUSH_TIMEOUT, push).await.unwrap_or_else(|error| Err(error.into())) {
                 Ok(records) => {
                     record.latencies_ms.push(to_milliseconds(scheduled.elapsed()));
                     record.pushed_bytes += records.iter().map(Record::get_encoded_length).sum::<usize>();

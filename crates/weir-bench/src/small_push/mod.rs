@@ -1,6 +1,7 @@
 //! The small-push benchmark: push-only agents that speak the wire protocol to the hubs, without leaves.
 
 mod agent;
+mod timer;
 mod verification;
 
 use std::sync::Arc;
