@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::{Bound, Range};
 
-use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use indexmap::IndexMap;
 
 use super::merge::Source;
 use super::page::get_key_prefix;
@@ -16,7 +17,10 @@ const MIN_RESERVED_ENTRY_COUNT: usize = 64 << 10;
 /// The entries of one table. Lookups by hash dominate the write path, and cost a tree several cache misses.
 #[derive(Debug)]
 enum Entries {
-    Hashed(HashMap<Key, Value>),
+    /// Entries are in order of insertion, so recent ones share cache lines, and a miss reads only the small index.
+    Hashed(IndexMap<Key, Value, RandomState>),
+    /// Keys are consecutive 64-bit numbers, so the first one gives the index of every other.
+    Consecutive(Vec<(Key, Value)>),
     Ordered(BTreeMap<Key, Value>),
 }
 
@@ -29,9 +33,10 @@ pub(crate) struct Memtable {
 
 impl Default for Memtable {
     fn default() -> Self {
-        let create_entries = |table: Table| match table.has_hash_keys() {
-            true => Entries::Hashed(HashMap::default()),
-            false => Entries::Ordered(BTreeMap::new()),
+        let create_entries = |table: Table| match table {
+            Table::Timeline => Entries::Consecutive(Vec::new()),
+            _ if table.has_hash_keys() => Entries::Hashed(IndexMap::default()),
+            _ => Entries::Ordered(BTreeMap::new()),
         };
         Self { tables: Table::ALL.map(create_entries), write_count: 0 }
     }
@@ -54,6 +59,7 @@ impl Memtable {
     pub fn get(&self, table: Table, key: &[u8]) -> Option<&Value> {
         match &self.tables[table as usize] {
             Entries::Hashed(map) => map.get(key),
+            Entries::Consecutive(entries) => entries.get(find_index(entries, key)?).map(|(_, value)| value),
             Entries::Ordered(map) => map.get(key),
         }
     }
@@ -62,6 +68,14 @@ impl Memtable {
         self.write_count += 1;
         match &mut self.tables[table as usize] {
             Entries::Hashed(map) => drop(map.insert(key, value)),
+            Entries::Consecutive(entries) => {
+                assert_eq!(
+                    find_index(entries, &key).unwrap_or(0),
+                    entries.len(),
+                    "the keys of {table:?} are consecutive"
+                );
+                entries.push((key, value));
+            }
             Entries::Ordered(map) => match map.entry(key) {
                 Entry::Occupied(entry) if table.has_deletions() => drop(entry.remove()),
                 entry => drop(entry.insert_entry(value)),
@@ -96,6 +110,7 @@ impl Memtable {
     pub(super) fn get_entry_count(&self, table: Table) -> usize {
         match &self.tables[table as usize] {
             Entries::Hashed(map) => map.len(),
+            Entries::Consecutive(entries) => entries.len(),
             Entries::Ordered(map) => map.len(),
         }
     }
@@ -110,10 +125,20 @@ impl Memtable {
                 entries.sort_unstable();
                 Box::new(entries.into_iter().map(|(_, key, value)| Ok((&key[..], &value[..]))))
             }
+            Entries::Consecutive(entries) => {
+                let [start, end] = [range.start, range.end]
+                    .map(|bound| entries.partition_point(|(key, _)| &key[..] < bound));
+                Box::new(entries[start..end.max(start)].iter().map(|(key, value)| Ok((&key[..], &value[..]))))
+            }
             Entries::Ordered(map) => {
                 let bounds = (Bound::Included(range.start), Bound::Excluded(range.end.max(range.start)));
                 Box::new(map.range::<[u8], _>(bounds).map(|(key, value)| Ok((&key[..], &value[..]))))
             }
         }
     }
+}
+
+/// Returns the index that `key` has or would have among consecutive `entries`, unless it is below the first.
+fn find_index(entries: &[(Key, Value)], key: &[u8]) -> Option<usize> {
+    usize::try_from(get_key_prefix(key).checked_sub(get_key_prefix(&entries.first()?.0))?).ok()
 }
