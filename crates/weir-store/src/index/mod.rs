@@ -30,6 +30,8 @@ pub(crate) type Value = SmallVec<[u8; 16]>;
 pub(crate) const END_KEY: &[u8] = &[0xff; 34];
 /// The number of runs that one merge combines.
 const MERGE_WIDTH: usize = 4;
+/// The keys whose filter blocks are loaded together: few enough that their pages stay in the TLB.
+const PREFETCH_KEY_COUNT: usize = 128;
 
 /// One key space of the index. `crate::schema` encodes the keys and values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,6 +114,22 @@ impl Layers {
             return Ok(Some(value));
         }
         self.runs.iter().rev().find_map(|run| run.get(table, key).transpose()).transpose()
+    }
+
+    /// Returns whether each of `keys` has a value. It is faster than a [`Layers::get`] of each, if most have none.
+    pub fn contains_keys(&self, table: Table, keys: &[Key]) -> Result<Vec<bool>, IndexDamage> {
+        let is_frozen = |key: &Key| self.frozen.iter().any(|memtable| memtable.get(table, key).is_some());
+        let mut results: Vec<bool> = keys.iter().map(is_frozen).collect();
+        for run in &self.runs {
+            for (keys, results) in keys.chunks(PREFETCH_KEY_COUNT).zip(results.chunks_mut(PREFETCH_KEY_COUNT))
+            {
+                run.prefetch_filter(table, keys)?;
+                for (key, is_present) in keys.iter().zip(results) {
+                    *is_present = *is_present || run.get(table, key)?.is_some();
+                }
+            }
+        }
+        Ok(results)
     }
 
     /// Calls `visit` with each live entry in `range`, in key order, until it returns false. `newest_entries`

@@ -22,7 +22,7 @@ use super::page::{
     DataPage, FENCES_PER_PAGE, PAGE_BYTES, PAYLOAD_BYTES, compute_checksum, find_partition_point,
     get_key_prefix,
 };
-use super::{IndexDamage, Table, bloom};
+use super::{IndexDamage, Key, Table, bloom};
 use crate::disk::{Access, Disk, DiskFile};
 
 /// The pages of one table in a run.
@@ -138,16 +138,8 @@ impl Run {
 
     pub(super) fn get(&self, table: Table, key: &[u8]) -> Result<Option<&[u8]>, IndexDamage> {
         let section = &self.sections[table as usize];
-        if section.bloom_block_count > 0 {
-            let block_index = bloom::get_block_index(key, section.bloom_block_count);
-            let page =
-                self.get_page(section.get_first_bloom_page() + block_index / bloom::BLOCKS_PER_PAGE)?;
-            if !bloom::may_contain_key(
-                &page[block_index % bloom::BLOCKS_PER_PAGE * bloom::BLOCK_BYTES..],
-                key,
-            ) {
-                return Ok(None);
-            }
+        if self.find_bloom_block(section, key)?.is_some_and(|block| !bloom::may_contain_key(block, key)) {
+            return Ok(None);
         }
         let Some(page_offset) = self.count_pages_through(section, key)?.checked_sub(1) else {
             return Ok(None);
@@ -156,6 +148,26 @@ impl Run {
         let index = page.find_lower_bound(key);
         let entry = (index < page.get_entry_count()).then(|| page.get_entry(index));
         Ok(entry.filter(|entry| entry.0 == key).map(|entry| entry.1))
+    }
+
+    /// Loads the filter blocks of `keys` into the CPU's cache. No branch depends on a load, so their misses overlap.
+    pub(super) fn prefetch_filter(&self, table: Table, keys: &[Key]) -> Result<(), IndexDamage> {
+        for key in keys {
+            std::hint::black_box(
+                self.find_bloom_block(&self.sections[table as usize], key)?.map(|block| block[0]),
+            );
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn find_bloom_block(&self, section: &Section, key: &[u8]) -> Result<Option<&[u8]>, IndexDamage> {
+        if section.bloom_block_count == 0 {
+            return Ok(None);
+        }
+        let block_index = bloom::get_block_index(key, section.bloom_block_count);
+        let page = self.get_page(section.get_first_bloom_page() + block_index / bloom::BLOCKS_PER_PAGE)?;
+        Ok(Some(&page[block_index % bloom::BLOCKS_PER_PAGE * bloom::BLOCK_BYTES..]))
     }
 
     /// Iterates over the entries of `table` that are not below `start`.

@@ -44,6 +44,11 @@ fn layers_match_a_sorted_map_through_checkpoints_and_merges() {
                 let actual = layers.get(table, &key).unwrap().filter(|value| !value.is_empty());
                 assert_eq!(actual, model.get(&key).map(|value| &value[..]));
             }
+            if !table.has_deletions() {
+                let keys: Vec<_> = (0..3000).step_by(7).map(|number| make_key(table, number)).collect();
+                let expected = keys.iter().map(|key| model.contains_key(key)).collect();
+                assert_eq!(layers.contains_keys(table, &keys), Ok(expected));
+            }
             let start = make_key(table, random.random_range(0..3000));
             let mut actual = Vec::new();
             let visit = |key: &[u8], value: &[u8]| {

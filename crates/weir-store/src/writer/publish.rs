@@ -23,8 +23,15 @@ pub(super) fn publish_frame(
     entries: &[Entry<BatchSummary>],
     artifacts: Vec<Artifact>,
 ) -> Result<Published, StoreError> {
+    // Runs are read before the write lock is taken, because a read may fault.
+    let layers = store.shared.state.read().layers.clone();
+    let records = entries.iter().flat_map(Entry::get_records);
+    let keys: Vec<_> = records.map(|record| make_reference_key(record.reference)).collect();
+    let are_in_layers =
+        layers.contains_keys(Table::Artifacts, &keys).map_err(|damage| store.discard_index(damage))?;
     let mut publisher = Publisher {
         store,
+        are_in_layers: are_in_layers.into_iter(),
         artifacts: artifacts.into_iter().map(|artifact| (artifact.reference(), artifact)).collect(),
         manifests: Vec::new(),
         streams: VersionVector::default(),
@@ -50,6 +57,8 @@ pub(super) fn publish_frame(
 
 struct Publisher<'a> {
     store: &'a Store,
+    /// For each record that is yet to be applied, whether a run or a frozen memtable has its artifact.
+    are_in_layers: std::vec::IntoIter<bool>,
     artifacts: HashMap<Reference, Artifact>,
     /// The manifests that are new in this frame.
     manifests: Vec<Manifest>,
@@ -96,16 +105,9 @@ impl Publisher<'_> {
 
     fn apply_records(&mut self, records: &[RecordSummary], arrival: &Arrival) -> Result<(), StoreError> {
         let shared = &self.store.shared;
-        // Runs are read before the write lock is taken, because a read may fault.
-        let layers = shared.state.read().layers.clone();
-        let find_in_layers = |record: &RecordSummary| {
-            layers.get(Table::Artifacts, &make_reference_key(record.reference)).map(|value| value.is_some())
-        };
-        let are_in_layers: Result<Vec<_>, _> = records.iter().map(find_in_layers).collect();
-        let are_in_layers = are_in_layers.map_err(|damage| self.store.discard_index(damage))?;
         let mut state = shared.state.write();
         let index = |(record, is_in_layers)| index_record(&mut state, record, is_in_layers);
-        let are_new: Vec<_> = records.iter().zip(are_in_layers).map(index).collect();
+        let are_new: Vec<_> = records.iter().zip(&mut self.are_in_layers).map(index).collect();
         drop(state);
         let mut gate = shared.gate.lock();
         for (record, is_new) in records.iter().zip(are_new) {
