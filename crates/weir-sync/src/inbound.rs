@@ -183,7 +183,8 @@ fn is_complete(store: &Store, records: &VerifiedRecords) -> bool {
     const MAX_CHECKED_COUNT: usize = 64;
     let is_closed = |reference: Reference| {
         records.records().iter().any(|record| record.reference() == reference)
-            || (store.is_durable(reference) && store.get_deferred(reference).is_none())
+            // Neither takes the gate's lock, which the writer holds while it publishes.
+            || if reference.kind == Kind::Blob { store.is_durable(reference) } else { store.is_closed(reference) }
     };
     let mut references = records.artifacts().iter().flat_map(Artifact::references);
     records.records().len() <= MAX_CHECKED_COUNT
