@@ -1,6 +1,8 @@
 //! Artifact ids, kinds and references.
 
+use std::cmp::Ordering;
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::str::FromStr;
 use std::sync::LazyLock;
 
@@ -10,8 +12,31 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::{FormatError, limits};
 
 /// The BLAKE3 hash of an artifact, in the domain of its [`Kind`]. Its text form is 64 hexadecimal digits.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Id(pub [u8; 32]);
+
+/// The order of the bytes. The prefix almost always decides, without a call of `memcmp`.
+impl Ord for Id {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.get_prefix().cmp(&other.get_prefix()).then_with(|| self.0.cmp(&other.0))
+    }
+}
+
+impl PartialOrd for Id {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+/// Hashers are faster on numbers than on a slice. Every byte counts, because a client chooses the ids that it refers to.
+impl Hash for Id {
+    #[inline]
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.0.as_chunks().0.iter().for_each(|&half| state.write_u128(u128::from_le_bytes(half)));
+    }
+}
 
 impl Id {
     /// Hashes `content` in the domain of `kind`.
@@ -28,6 +53,7 @@ impl Id {
     }
 
     /// Returns the first eight bytes as a number that sorts as the id does.
+    #[inline]
     pub fn get_prefix(&self) -> u64 {
         u64::from_be_bytes(std::array::from_fn(|index| self.0[index]))
     }

@@ -1,9 +1,9 @@
 //! The index from a reference to the deferred artifacts that watch it.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::hash::{BuildHasher, RandomState};
 
+use foldhash::HashMap;
 use weir_format::Reference;
 
 /// Most references have one watcher, which then needs no allocation.
