@@ -3,6 +3,9 @@
 //! A data page holds the entry count, the end offset of each key and each value (all 16-bit little-endian), and then
 //! the keys and values.
 
+use std::convert::Infallible;
+use std::ops::RangeInclusive;
+
 use super::merge::KeyValue;
 
 pub(super) const PAGE_BYTES: usize = 4096;
@@ -26,21 +29,33 @@ pub(super) fn compute_checksum(run_number: u64, page_index: usize, payload: &[u8
     hasher.finalize().to_le_bytes()
 }
 
-/// Returns the first index in `range` for which `is_before` is false. It must be true for a prefix of `range`.
+/// Returns the first index below `count` for which `is_before` is false. It must be true for a prefix of the indexes.
+/// With an `estimate`, the time is logarithmic in its error.
 pub(super) fn find_partition_point<E>(
-    range: std::ops::Range<usize>,
+    count: usize,
+    estimate: Option<usize>,
     mut is_before: impl FnMut(usize) -> Result<bool, E>,
 ) -> Result<usize, E> {
-    let (mut low, mut high) = (range.start, range.end);
-    while low < high {
-        let middle = low + (high - low) / 2;
-        if is_before(middle)? {
-            low = middle + 1;
+    let mut range = 0..count;
+    let (mut next_index, mut step) = (estimate.map(|index| index.min(count.saturating_sub(1))), 1);
+    while !range.is_empty() {
+        // Steps double until they leave the range, which is halved from then on.
+        next_index = next_index.filter(|index| range.contains(index));
+        let index = next_index.unwrap_or(range.start.midpoint(range.end));
+        if is_before(index)? {
+            (range.start, next_index) = (index + 1, next_index.and_then(|index| index.checked_add(step)));
         } else {
-            high = middle;
+            (range.end, next_index) = (index, next_index.and_then(|index| index.checked_sub(step)));
         }
+        step = step.saturating_mul(2);
     }
-    Ok(low)
+    Ok(range.start)
+}
+
+/// Returns about where `prefix` is among `count` hashes that are spread evenly over `prefixes`.
+pub(super) fn interpolate_index(prefix: u64, prefixes: RangeInclusive<u64>, count: usize) -> usize {
+    let (offset, width) = (prefix.saturating_sub(*prefixes.start()), prefixes.end() - prefixes.start());
+    (offset as f64 / (width as f64 + 1.0) * count as f64) as usize
 }
 
 /// A data page whose checksum was verified.
@@ -61,12 +76,11 @@ impl<'a> DataPage<'a> {
         (&data[key_start..key_end], &data[key_end..value_end])
     }
 
-    /// Returns the index of the first entry that is not below `key`.
-    pub fn find_lower_bound(self, key: &[u8]) -> usize {
-        let Ok(index) =
-            find_partition_point::<std::convert::Infallible>(0..self.get_entry_count(), |index| {
-                Ok(self.get_entry(index).0 < key)
-            });
+    /// Returns the index of the first entry that is not below `key`. The search starts at `estimate`, if there is one.
+    pub fn find_lower_bound(self, key: &[u8], estimate: Option<usize>) -> usize {
+        let Ok(index) = find_partition_point::<Infallible>(self.get_entry_count(), estimate, |index| {
+            Ok(self.get_entry(index).0 < key)
+        });
         index
     }
 
