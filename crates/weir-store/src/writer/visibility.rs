@@ -23,7 +23,7 @@ pub(super) fn promote(
     store.check_failure()?;
     let known_manifests: HashMap<_, _> =
         known_manifests.iter().map(|manifest| (manifest.id(), manifest)).collect();
-    let mut visible = Vec::new();
+    let (mut visible, mut previous_parent) = (Vec::new(), None);
     for reference @ Reference { id, kind } in closed {
         if kind == Kind::ChunkList {
             store.shared.state.write().memtable.insert(
@@ -38,7 +38,9 @@ pub(super) fn promote(
             None => store.read_manifest(id).ok().flatten(),
         };
         match manifest {
-            Some(manifest) if publish_manifest(store, id, manifest.header())? => visible.push(id),
+            Some(manifest) if publish_manifest(store, id, manifest.header(), &mut previous_parent)? => {
+                visible.push(id)
+            }
             // Adding it again would close it again, forever.
             Some(manifest) if !manifest.references().any(|needed| gate.is_deferred(needed)) => {
                 return Err(
@@ -54,7 +56,14 @@ pub(super) fn promote(
 }
 
 /// Makes one manifest visible, atomically. Returns false if a manifest that it needs is not visible.
-fn publish_manifest(store: &Store, id: Id, header: &ManifestHeader) -> Result<bool, StoreError> {
+///
+/// `previous_parent` is a parent of the previous manifest, on its branch, and so is not a head. Siblings look it up once.
+fn publish_manifest(
+    store: &Store,
+    id: Id,
+    header: &ManifestHeader,
+    previous_parent: &mut Option<ManifestInfo>,
+) -> Result<bool, StoreError> {
     let view = IndexView::new(store);
     let mut totals = view.state.ledger.visible;
     totals.add_manifest(id);
@@ -69,14 +78,13 @@ fn publish_manifest(store: &Store, id: Id, header: &ManifestHeader) -> Result<bo
         time_microseconds: header.time_microseconds,
         closed: header.closed,
     };
-    if let Some(baseline) = header.baseline
-        && find_ordinal(&view, baseline)?.is_none()
-    {
-        return Ok(false);
-    }
+    let (mut unchecked_baseline, mut branch_parent) = (header.baseline, None);
     let mut writes: Vec<(Table, Key, Value)> = Vec::new();
     for &parent in &header.parents {
-        let parent_info = find_info(&view, parent)?;
+        let known_info = previous_parent.take_if(|info| info.id == parent);
+        let may_be_head = known_info.is_none();
+        let parent_info = if may_be_head { find_info(&view, parent)? } else { known_info };
+        unchecked_baseline.take_if(|baseline| *baseline == parent && parent_info.is_some());
         if parent_info.is_none()
             && view.get_scope_value(ScopeKey::ParentExemption { manifest: id, parent })?.is_none()
         {
@@ -84,10 +92,10 @@ fn publish_manifest(store: &Store, id: Id, header: &ManifestHeader) -> Result<bo
         }
         info.generation = info.generation.max(parent_info.as_ref().map_or(0, |parent| parent.generation) + 1);
         info.has_complete_history &= parent_info.as_ref().is_some_and(|parent| parent.has_complete_history);
-        match parent_info {
-            Some(parent_info) if parent_info.branch != info.branch => {}
-            Some(parent_info) if is_head(&view, &parent_info)? => {
-                writes.push((Table::Heads, make_head_key(&parent_info), Value::new()));
+        match &parent_info {
+            Some(parent_info) if parent_info.branch != info.branch => continue,
+            Some(parent_info) if may_be_head && is_head(&view, parent_info)? => {
+                writes.push((Table::Heads, make_head_key(parent_info), Value::new()));
                 totals.head_count -= 1;
             }
             Some(_) if !is_head_suppressed(&view, parent)? => {}
@@ -97,6 +105,12 @@ fn publish_manifest(store: &Store, id: Id, header: &ManifestHeader) -> Result<bo
                 Value::new(),
             )),
         }
+        branch_parent = parent_info;
+    }
+    if let Some(baseline) = unchecked_baseline
+        && find_ordinal(&view, baseline)?.is_none()
+    {
+        return Ok(false);
     }
     if !is_head_suppressed(&view, id)? && !has_earlier_child(&view, &info)? {
         writes.push((Table::Heads, make_head_key(&info), encode_head_value(info.closed)));
@@ -112,6 +126,7 @@ fn publish_manifest(store: &Store, id: Id, header: &ManifestHeader) -> Result<bo
     let mut state = store.shared.state.write();
     writes.into_iter().for_each(|(table, key, value)| state.memtable.insert(table, key, value));
     state.ledger.visible = totals;
+    *previous_parent = branch_parent;
     Ok(true)
 }
 
