@@ -1,6 +1,6 @@
 //! Runs a hub's or a leaf's state machine on real sockets, threads and clocks.
 //!
-//! One task owns the state machine. Everything else sends it [`Event`]s: a task for each connection, which
+//! One task owns the state machine, on a thread of its own unless the runtime has just one. Everything else sends it [`Event`]s: a task for each connection, which
 //! also decrypts and verifies; the flush thread; background jobs; and [`DriverHandle`]s. It applies all
 //! queued events before it polls for actions, so batches and writes grow with the load and nothing waits
 //! for a timer when there is none.
@@ -10,12 +10,14 @@ mod dialer;
 mod handle;
 mod jobs;
 mod receive;
+mod thread;
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
 use bytes::Bytes;
+use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::{mpsc, watch};
 use weir_sync::{Action, ConnectionId, Input, LogLevel, Request, Response, StateMachine, Status, SyncError};
 
@@ -28,6 +30,7 @@ use crate::metrics::Stage;
 use connection::ConnectionHandle;
 use jobs::JobRunner;
 use receive::ReceivePermit;
+use thread::spawn_on_thread;
 
 /// Bounds the delay that a backlog of events adds to the first one's actions.
 const MAX_EVENTS_PER_POLL: usize = 512;
@@ -54,7 +57,7 @@ enum Event {
     Stop(StopReason),
 }
 
-/// Starts a task on the current runtime that drives `machine`, whose clock began at `start_time`.
+/// Starts to drive `machine`, whose clock began at `start_time`, for as long as the current runtime runs.
 /// `recorded_position` receives each [`Action::RecordPosition`].
 pub(crate) fn start_driver(
     machine: impl StateMachine + 'static,
@@ -64,7 +67,9 @@ pub(crate) fn start_driver(
 ) -> Result<DriverHandle, NodeError> {
     let (event_sender, events) = mpsc::unbounded_channel();
     let handle = DriverHandle::new(machine.store().clone(), machine.shared().clone(), event_sender);
+    let runtime = Handle::current();
     let driver = Driver {
+        runtime: runtime.clone(),
         machine,
         start_time,
         unix_time: 0,
@@ -78,9 +83,14 @@ pub(crate) fn start_driver(
         permits: Vec::new(),
         stop_reason: None,
     };
-    let task = tokio::spawn(driver.run(events));
     let stopped_handle = handle.clone();
-    tokio::spawn(async move { stopped_handle.set_stopped(task.await.unwrap_or(StopReason::Panicked)) });
+    let task = match runtime.runtime_flavor() {
+        RuntimeFlavor::CurrentThread => tokio::spawn(async { Some(driver.run(events).await) }),
+        _ => tokio::spawn(spawn_on_thread("weir-machine", driver.run(events))?),
+    };
+    tokio::spawn(async move {
+        stopped_handle.set_stopped(task.await.ok().flatten().unwrap_or(StopReason::Panicked))
+    });
     Ok(handle)
 }
 
@@ -90,6 +100,8 @@ pub fn get_unix_time() -> u64 {
 }
 
 struct Driver<M> {
+    /// Runs the connections and the background jobs.
+    runtime: Handle,
     machine: M,
     start_time: Instant,
     /// The wall clock as the state machine last heard it.
@@ -160,6 +172,8 @@ impl<M: StateMachine> Driver<M> {
         if !self.has_failed() {
             self.machine.poll_actions(self.start_time.elapsed(), actions);
         }
+        let runtime = self.runtime.clone();
+        let _runtime_guard = runtime.enter();
         for action in actions.drain(..) {
             self.perform_action(action);
         }

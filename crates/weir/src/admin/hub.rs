@@ -12,8 +12,9 @@ use weir_node::{HubConfig, run_hub};
 use super::process::lock_pid_file;
 use crate::context::Context;
 
-/// One task runs the state machine, so more threads than this only add wake-ups.
-const MAX_WORKER_THREAD_COUNT: usize = 8;
+/// Threads for the connections. The state machine, the flush and large frames have others, so more than this only
+/// add wake-ups (journal/small-push-throughput.md).
+const MAX_WORKER_THREAD_COUNT: usize = 4;
 /// How long a stop waits for background jobs. The store recovers from an exit at any point.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
