@@ -109,8 +109,8 @@ fn measure_feed_pacing() {
     };
     let variants = [
         ("neither", with(0.0, 0.0)),
-        ("flush delay", with(0.0, 0.02)),
-        ("paced feed", with(0.05, 0.0)),
+        ("flush delay", with(0.0, 0.06)),
+        ("paced feed", with(0.1, 0.0)),
         ("both", Tuning::default()),
     ];
     for (label, tuning) in variants {
