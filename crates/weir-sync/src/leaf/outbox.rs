@@ -21,6 +21,8 @@ use crate::{ConnectionId, ErrorCode, Message, Response, SyncError, Time};
 const NOTE_KEY: &str = "outbox";
 /// The most pushes in flight in one lane.
 const MAX_IN_FLIGHT_COUNT: usize = 1024;
+/// How many of the oldest unsent writes are read ahead, concurrently, so that the link does not wait for the disk.
+const READ_AHEAD_COUNT: usize = 8;
 /// How many acknowledged manifests are remembered for requests that come just after the acknowledgement.
 const RECENT_MANIFEST_COUNT: usize = 256;
 /// The lowest rate at which a hub is expected to take pushes. It extends the timeout of large ones.
@@ -67,7 +69,8 @@ struct LaneQueue {
     retained_bytes: usize,
     /// When the hub last answered, or was given work while it had none.
     progress_time: Time,
-    is_reading: bool,
+    /// The writes whose bodies are being read from the log.
+    reading: BTreeSet<u64>,
 }
 
 impl Outbox {
@@ -255,15 +258,7 @@ impl Leaf {
         {
             let Some(records) = self.outbox.writes.get_mut(&sequence).and_then(|write| write.body.take())
             else {
-                if !std::mem::replace(&mut queue.is_reading, true) {
-                    self.replica.spawn_job(move |store| {
-                        let result = store
-                            .read_batch(Origin::OUTBOX, sequence)
-                            .map(|batch| batch.map(|batch| batch.body));
-                        Output::OutboxRead { lane, sequence, result }
-                    });
-                }
-                return;
+                return self.read_writes(lane, Some(sequence));
             };
             if queue.sent.is_empty() {
                 queue.progress_time = self.replica.now;
@@ -277,6 +272,22 @@ impl Leaf {
             queue.retained_bytes -= records.len();
             self.replica.send(id, &Message::Push { request_id: sequence, require_visible: true, records });
         }
+        self.read_writes(lane, None);
+    }
+
+    /// Starts to read the bodies that are not in memory: those of `next_sequence` and of the oldest unsent writes.
+    fn read_writes(&mut self, lane: Lane, next_sequence: Option<u64>) {
+        let queue = &mut self.outbox.lanes[lane as usize];
+        for sequence in next_sequence.into_iter().chain(queue.unsent.iter().copied().take(READ_AHEAD_COUNT)) {
+            let lacks_body = self.outbox.writes.get(&sequence).is_some_and(|write| write.body.is_none());
+            if lacks_body && queue.reading.insert(sequence) {
+                self.replica.spawn_job(move |store| {
+                    let result =
+                        store.read_batch(Origin::OUTBOX, sequence).map(|batch| batch.map(|batch| batch.body));
+                    Output::OutboxRead { lane, sequence, result }
+                });
+            }
+        }
     }
 
     pub(super) fn finish_outbox_read(
@@ -285,7 +296,7 @@ impl Leaf {
         sequence: u64,
         result: Result<Option<Bytes>, StoreError>,
     ) {
-        self.outbox.lanes[lane as usize].is_reading = false;
+        self.outbox.lanes[lane as usize].reading.remove(&sequence);
         let Some(write) = self.outbox.writes.get_mut(&sequence) else { return };
         match result
             .and_then(|body| body.ok_or(StoreError::UnreadableBatch { origin: Origin::OUTBOX, sequence }))

@@ -11,6 +11,10 @@ use crate::Time;
 pub(super) const HUB_TARGET_DELAY: Duration = Duration::from_millis(2);
 /// A leaf's probe is answered through its hub's queue. With the same target, its push would yield to that hub's feed.
 pub(super) const LEAF_TARGET_DELAY: Duration = Duration::from_millis(8);
+/// A target is at least this multiple of the jitter, which is averaged over about `JITTER_PROBE_COUNT` probes. Busy
+/// machines delay most probes whatever the rate, which would otherwise fall to its minimum.
+const JITTER_MULTIPLE: f64 = 1.4;
+const JITTER_PROBE_COUNT: u32 = 64;
 /// A decrease takes the ratio of the queueing delay to this off the rate, and at most `MAX_DECREASE`.
 const DECREASE_DELAY: Duration = Duration::from_millis(30);
 const MAX_DECREASE: f64 = 0.5;
@@ -38,6 +42,8 @@ pub(super) struct BulkRate {
     min_rate: f64,
     bytes_per_second: f64,
     growth: f64,
+    /// The moving average of the round trips' second difference. A queue changes steadily, and adds little to it.
+    jitter: Duration,
     /// The minimum round trip of the previous and the current interval.
     base_round_trips: [Duration; 2],
     /// For the same intervals, the highest mean rate that left no queue, or 0.
@@ -58,6 +64,7 @@ impl BulkRate {
             min_rate,
             bytes_per_second: min_rate * INITIAL_RATE_MULTIPLE,
             growth: MAX_GROWTH,
+            jitter: Duration::ZERO,
             base_round_trips: [Duration::MAX; 2],
             sustained_rates: [0.0; 2],
             interval_end_time: now + HISTORY_INTERVAL,
@@ -101,6 +108,8 @@ impl BulkRate {
         self.update_history(now, round_trip);
         let [previous, oldest] = self.recent_round_trips;
         self.recent_round_trips = [round_trip, previous];
+        let difference = (round_trip + oldest).abs_diff(previous * 2).min(self.get_hub_target() * 2);
+        self.jitter = (self.jitter * (JITTER_PROBE_COUNT - 1) + difference) / JITTER_PROBE_COUNT;
         let (base, target, overdue) = (self.get_base(), self.get_target(), self.get_overdue_round_trip());
         // One or two slow probes are usually a thread that was not running. A queue delays consecutive ones.
         let persistent = round_trip.min(previous).min(oldest);
@@ -116,7 +125,7 @@ impl BulkRate {
         } else if round_trip <= base + target {
             self.measure_sustained_rate(now);
             // Between the two targets a queue may be forming, so a leaf's rate grows slowly.
-            let is_prompt = round_trip <= base + HUB_TARGET_DELAY.max(base / 8);
+            let is_prompt = round_trip <= base + self.get_hub_target();
             if is_rate_limited && is_prompt {
                 self.growth = (self.growth * GROWTH_ACCELERATION).min(MAX_GROWTH);
                 self.bytes_per_second *= 1.0 + self.growth;
@@ -158,9 +167,13 @@ impl BulkRate {
         self.base_round_trips[0].min(self.base_round_trips[1])
     }
 
-    /// A long path has more jitter, and a queue is a smaller part of its acknowledgements.
+    /// On a long path a queue is a smaller part of each acknowledgement, and the rate reacts later.
+    fn get_hub_target(&self) -> Duration {
+        HUB_TARGET_DELAY.max(self.get_base() / 8).max(self.jitter.mul_f64(JITTER_MULTIPLE))
+    }
+
     fn get_target(&self) -> Duration {
-        self.target_delay.max(self.get_base() / 8)
+        self.target_delay.max(self.get_hub_target())
     }
 
     fn get_overdue_round_trip(&self) -> Duration {
@@ -170,6 +183,8 @@ impl BulkRate {
 
 #[cfg(test)]
 mod tests {
+    use rand::{Rng, SeedableRng};
+
     use super::*;
 
     /// Sends for 10 s through a link of `capacity` bytes a second, with the round trip `get_base_seconds(time)` plus
@@ -214,5 +229,14 @@ mod tests {
             if probe_count % 10 == 0 { 0.008 } else { 0.002 }
         };
         assert!(run_link(100e6, add_outliers).0 > 0.8);
+    }
+
+    #[test]
+    fn jitter_of_any_size_does_not_hold_the_rate_down() {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        for max_jitter in [0.002, 0.005, 0.01, 0.02] {
+            let (share, _) = run_link(100e6, |_| 0.002 + random.random_range(0.0..max_jitter));
+            assert!(share > 0.7, "jitter of up to {max_jitter} s: share {share}");
+        }
     }
 }
