@@ -41,6 +41,5 @@ All three stay, since they are deployments of one code path: a relay is a leaf t
 - **Worktrees** are best wherever agents may share a store.
 - **Relays** are for sandboxes that need a store of their own.
 
-Not built: verifying a leaf's feed on several cores, which is what T6 needs. Batches depend on each other through delta bases, so it takes a
-scheduler and not just a pool. Not measured: the death of a relay under load, and 3,000 leaves reconnecting in the same instant. Restarting all
+These runs verified a leaf's feed on one core; [parallel-verification.md](parallel-verification.md) has what replaced that. Not measured: the death of a relay under load, and 3,000 leaves reconnecting in the same instant. Restarting all
 the daemons between runs, 100 at a time, and the reconnection of a dead hub's 250 leaves, caused no failure.

@@ -1,0 +1,41 @@
+# Verifying a feed on several cores
+
+## The problem, and how we knew
+
+With one shared leaf on each 4-core machine, 30,000 pushes a minute passed T6's limit and 50,000 gave a p99 of 11 s. Catch-up of a
+history of deltas stopped at about 5,300 pushes a second, a sixth of what hashing on one core allows.
+
+We assumed that one core was simply too slow. Reading the path showed a second cause. A connection verified a frame as soon as it
+arrived, before the state machine had staged the one in front of it. If that one held a base, verification failed part way, and the batch was
+parked and verified again by a job, one batch of an origin at a time, with two thread switches. While a leaf keeps up, that is rare. Once it is
+behind, it has hundreds of frames in flight and a popular file is in many of them. So falling behind made it slower.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| A pool that verifies frames as they arrive | More frames in flight means more missing bases, and a pool's threads stay in every idle leaf (T14) |
+| Threads within one batch only | Helps a merge, and not a backlog of small pushes; leaves the second verification |
+| A graph of records, each started when its base is done | Synchronization for every 30 µs of work |
+| Every record by itself, through unverified bases | Correct, since each hash covers its chain, but the choice of local copies depends on the order |
+| **Verify the frames that have arrived as one group, divided by file** | Chosen |
+
+These were compared on paper.
+
+## The design
+
+- After a batch of deltas, a connection waits until its earlier frames are staged, and then takes the frames that it can read without
+  waiting, up to 512 KiB, or 16 MiB decoded. It never waits for more, so a group is one frame while the node keeps up.
+- A record joins the task of its base, if that is earlier in the group. A task is then the versions of one file, across batches, and
+  is verified in order. Tasks share nothing, and the longest starts first.
+- A group of up to 1.5 MiB decoded runs in the connection's task, with no thread switch. A larger one gets a scoped thread for every 2 MiB,
+  up to 8, which end with it. The same goes for one large push on a hub, or one large commit.
+- A batch may borrow a base from one that is then refused, or parked. It lists those bases, and is verified again alone if one is absent
+  when its turn comes. The writer checks every base once more (I2).
+
+Results are delivered in order, so a small batch waits for a merge in its group: at most the group's 16 MiB and one batch, on all cores.
+Letting it overtake would help only across origins, and a manifest that descends from the merge would be deferred.
+
+Threads are not free. At one for every 1 MiB, with 32 batches in a group, verification took 438 and 447 µs of CPU time a push against 346 and 372
+on one thread. Each new thread faults in a stack, an arena and zstd's contexts. That is why the step is 2 MiB: a passive leaf on a
+shared machine seldom reaches it.
