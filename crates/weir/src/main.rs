@@ -4,7 +4,6 @@
 //! daemon is running, this process opens the leaf and runs the same code.
 
 mod admin;
-mod allocator;
 mod arguments;
 mod commands;
 mod context;

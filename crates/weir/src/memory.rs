@@ -18,7 +18,6 @@ const IDLE_DELAY: Duration = Duration::from_secs(30);
 /// Makes a hub, which is never idle enough to trim, return large buffers as it frees them.
 /// journal/deferred-set.md has the figures.
 pub fn configure_hub_allocator() {
-    crate::allocator::enable_mimalloc();
     // SAFETY: `mallopt` has no preconditions.
     #[cfg(target_env = "gnu")]
     unsafe {

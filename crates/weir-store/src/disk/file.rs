@@ -114,34 +114,6 @@ impl DiskFile for OpenFile {
     }
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        use std::os::fd::AsRawFd;
-        use std::os::unix::fs::OpenOptionsExt;
-        static MODE: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("X_IO").unwrap_or_default());
-        if bytes.len() > 128 << 10 && *MODE == "sfr" {
-            let mut at = offset;
-            let mut rest = bytes;
-            while !rest.is_empty() {
-                let n = ((128 << 10) - at as usize % (128 << 10)).min(rest.len());
-                self.0.write_all_at(&rest[..n], at)?;
-                if n < rest.len() { unsafe { libc::sync_file_range(self.0.as_raw_fd(), at as _, n as _, libc::SYNC_FILE_RANGE_WRITE) }; }
-                at += n as u64;
-                rest = &rest[n..];
-            }
-            return Ok(());
-        }
-        if bytes.len() > 128 << 10 && *MODE == "direct" && std::thread::current().name() == Some("weir-flush") && self.0.metadata()?.len() <= offset {
-            thread_local!(static B: std::cell::RefCell<Vec<u8>> = std::cell::RefCell::new(vec![0; 40 << 20]));
-            let head = offset.next_multiple_of(4096) - offset;
-            let n = (bytes.len() - head as usize) / 4096 * 4096;
-            let f = OpenOptions::new().write(true).custom_flags(libc::O_DIRECT).open(format!("/proc/self/fd/{}", self.0.as_raw_fd()))?;
-            self.0.write_all_at(&bytes[..head as usize], offset)?;
-            self.0.write_all_at(&bytes[head as usize + n..], offset + head + n as u64)?;
-            return B.with_borrow_mut(|b| {
-                let a = b.as_ptr().align_offset(4096);
-                b[a..a + n].copy_from_slice(&bytes[head as usize..][..n]);
-                f.write_all_at(&b[a..a + n], offset + head)
-            });
-        }
         self.0.write_all_at(bytes, offset)
     }
 
