@@ -10,19 +10,80 @@ worse than a slow one.
 
 Both are built, as one piece of code: a scan takes a set of paths, and the watcher only chooses the set. The figures are in
 [docs/performance/working-loop.md](../docs/performance/working-loop.md). After five edits the watcher is about 100 times faster, and its cost does
-not depend on the tree. It loses twice: its first scan also adds 5,000 watches, and after an overflow it pays for the events and then for a full scan.
-The daemon does the first scan in the background. The watcher is the default, and the scan is what remains when it cannot run.
+not depend on the tree. It loses twice: it must first add its watches, and after an overflow it pays for the events and then for a full scan.
+The daemon does both in the background when it can. The watcher is the default, and the scan is what remains when it cannot run.
 
 - **No reader thread, and no marker file to wait for.** inotify queues an event before the write returns, so draining the queue at the start of a command
   is an exact barrier. That is why this uses inotify directly and not the `notify` crate, whose thread and channel would lose that order.
-- **The watcher is never trusted for an overwrite.** An update looks at each of its paths itself. A missed event can delay a commit of an edit, but cannot lose it.
+- **The watcher is never trusted for an overwrite.** An update looks at each of its paths itself.
 - **An untracked-files cache**, as git has, would skip `getdents` for unchanged directories: about a quarter of a scan's CPU in a profile. It only helps the
   fallback, so it was left out.
 
-Two kinds of write have no event: through a mapping that stays open, and through a new hard link in an unwatched directory. My first answer was a full
-background scan, at most once a minute. It looked cheap at 250 ms of CPU. On 100 real machines the handoff's p99 tripled in seconds 65 to 70, when the eight
-trees of each machine ran it together, and that thread took 6.7% of a machine, whose caches were often cold. It also started over whenever a command interrupted
-it. Now an audit checks 256 files every 2 s, keeps its position, and stops when it has seen the tree once after the last command.
+## Writes that have no event
+
+A directory's watch misses two kinds of write: through a mapping that stays open, and through a new hard link in an unwatched directory.
+
+### Two wrong answers
+
+My first answer was a full background scan, at most once a minute. It looked cheap at 250 ms of CPU. On 100 real machines the handoff's p99 tripled in
+seconds 65 to 70, when the eight trees of each machine ran it together, and that thread took 6.7% of a machine, whose caches were often cold. The second was
+an audit of 128 files a second, with a full scan whenever a commit found nothing. It was cheap, and I documented the delay as a limit. But a commit of one
+ordinary and one such edit succeeded with half of the change, and the audit needed up to 8 minutes for 60,000 files. That is a wrong answer, and no audit
+rate fixes it. The commit "Find writes through mappings and outside hard links at once" removed the audit.
+
+### What the kernel tells
+
+On Linux 7.3, with a shared mapping whose descriptor is closed:
+
+| | ext4 | tmpfs | overlayfs on ext4 |
+|---|---|---|---|
+| The first store changes mtime | Yes | Only if the page was not read first | Yes |
+| A second store, 20 ms later, changes mtime | No | No | No |
+| `F_SETLEASE` with `F_RDLCK` fails while the mapping exists | Yes | Yes | **No** |
+| It succeeds after `munmap` | Yes | Yes | Yes |
+
+So a full `lstat` scan is not exact either: it misses the second store. And overlayfs, which had been on the list of watched file systems, hides a mapping
+from the lease. It is now always scanned.
+
+### Options
+
+Only the first and the last were built. The others fail on an argument.
+
+| Option | Why not |
+|---|---|
+| Scan at every command | 164 ms of CPU for each commit. It remains the fallback |
+| `fanotify` on the whole file system | Needs `CAP_SYS_ADMIN`, and each of eight daemons would get the events of all |
+| Search `/proc/*/maps` for writable mappings | Grows with the machine's processes, misses other users and namespaces, and does nothing for links |
+| `IN_OPEN` on directories, and count opens against closes | inotify merges equal consecutive events, so a reader's close can cancel a writer's open. Nothing for links |
+| Hold a lease on every file | 60,000 descriptors, and every writer waits for the daemon |
+| A lasting `IN_OPEN` watch on each inode | The probe's own `open` is an event that looks like anyone's. A build queues one for every use of a header |
+| **A one-shot watch on each inode, and a lease probe** | Chosen |
+
+The rule is short: **a tracked file either has a watch, and had no writer once that watch existed, or every command examines it.** A writer needs an `open`,
+which fires the watch through any name. The order is open, add the watch, probe, `fstat`, so the daemon never sees its own `open`. Running out of watches, an
+overflow, another user's file and a hard link are all the same case: no watch.
+
+Two further changes make it better than a scan. A fingerprint is not kept if the file had a writer when it was read, so a mapped file is hashed by every command
+until it is unmapped, with or without a daemon. That also applies to a large tracked log that stays open, which is the price. And an ignore file that has no
+watch is read again, since a silent write to it changes what is untracked below it.
+
+### What it costs
+
+COSTS
+
+A search of the whole tree fires every watch, so the daemon spends about as much CPU after it as the search did. Under endless events it waits ten times as
+long as its last pass took. I considered leaving files unwatched until six commands had paid for the watches, which would halve the worst case's CPU, and chose the
+commit's latency: an agent usually thinks for seconds between a search and a commit.
+
+The lease has a side effect that I found no way to remove. It exists for one system call, and another process's non-blocking `open` for writing in that time
+gets `EAGAIN`. A blocking one waits, and signals the daemon, with `SIGIO` unless `F_SETSIG` names a signal that is ignored.
+
+### Sharing the watches
+
+The limit is per user, about 120,000 with 16 GB, and the kernel does not say how much is used. A fixed share for each tree is wrong both for one tree and for eight.
+Growing until `ENOSPC` starves an editor, and the next tree's directories. So the trees claim blocks of 512 from half of the limit, by byte-range locks on
+`/proc/sys/fs/inotify/max_user_watches` itself: no file is created, and a claim ends with its process. Containers with their own `/proc` do not see each
+other's locks, so a tree that does meet `ENOSPC` returns half of its watches.
 
 ## Edits within a timestamp tick
 

@@ -8,11 +8,13 @@
 //! tree, and a directory that cannot be watched turns the watcher off.
 
 use std::collections::{BTreeMap, HashMap};
+use std::fs::File;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::OnceLock;
 
 use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use rustix::io::Errno;
 
@@ -39,6 +41,8 @@ pub type UnwatchedFiles = BTreeMap<Box<[u8]>, UnwatchedFile>;
 /// The inotify instance and what each of its watches stands for.
 pub struct WatchRegistry {
     inotify: OwnedFd,
+    /// A mount inside the tree replaces files without an event. It only makes this file ready for one `poll`.
+    mount_table: File,
     prefixes: Mutex<HashMap<i32, Vec<u8>>>,
     pub files: FileWatches,
     /// Why a directory could not be watched.
@@ -46,6 +50,16 @@ pub struct WatchRegistry {
 }
 
 impl WatchRegistry {
+    fn open() -> std::io::Result<Self> {
+        Ok(Self {
+            inotify: inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?,
+            mount_table: File::open("/proc/self/mountinfo")?,
+            prefixes: Mutex::default(),
+            files: FileWatches::new(),
+            failure: OnceLock::new(),
+        })
+    }
+
     /// Watches `directory`. A renamed directory keeps its watch, which is mapped to the new `prefix`.
     pub fn watch_directory(&self, directory: BorrowedFd<'_>, prefix: &[u8]) {
         if self.failure.get().is_some() {
@@ -67,6 +81,9 @@ impl WatchRegistry {
 
     /// Adds the paths of the queued events to `dirty`.
     fn read_events(&mut self, dirty: &mut Scope) {
+        if poll(&mut [PollFd::new(&self.mount_table, PollFlags::PRI)], Some(&Timespec::default())) != Ok(0) {
+            dirty.insert(b"");
+        }
         if self.try_read_events(dirty).is_err() {
             dirty.insert(b"");
             self.files.forget_all();
@@ -120,15 +137,10 @@ pub struct Watcher {
 impl Watcher {
     /// Creates a watcher whose first scan is full and watches the directories.
     pub fn new(is_enabled: bool) -> Self {
-        let inotify = is_enabled.then(|| inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK));
-        let inotify = inotify.and_then(|inotify| inotify.inspect_err(|&error| log_fallback(error)).ok());
         Self {
-            watches: inotify.map(|inotify| WatchRegistry {
-                inotify,
-                prefixes: Mutex::default(),
-                files: FileWatches::new(),
-                failure: OnceLock::new(),
-            }),
+            watches: is_enabled
+                .then(|| WatchRegistry::open().inspect_err(|error| log_fallback(error)).ok())
+                .flatten(),
             dirty: Scope::all(),
             unwatched_files: BTreeMap::new(),
             ignore_files: HashMap::new(),
@@ -214,7 +226,7 @@ impl Watcher {
 
     fn scan_dirty_paths(&mut self, scanner: Scanner<'_>) -> Result<ScanResult> {
         let mut result = scanner.scan_and_watch(&self.dirty, self.watches.as_ref())?;
-        if let Some(&error) = self.watches.as_ref().and_then(|watches| watches.failure.get()) {
+        if let Some(error) = self.watches.as_ref().and_then(|watches| watches.failure.get()) {
             log_fallback(error);
             *self = Self::new(false);
         }
@@ -264,6 +276,6 @@ impl Watcher {
     }
 }
 
-fn log_fallback(error: Errno) {
+fn log_fallback(error: &dyn std::error::Error) {
     tracing::info!(%error, "cannot watch the working tree, so each command scans it");
 }

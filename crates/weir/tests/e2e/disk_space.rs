@@ -1,4 +1,4 @@
-//! Cloning onto a disk that is too small.
+//! Clones on file systems that the test mounts: one that is too small, and others inside the tree.
 
 use std::path::Path;
 use std::process::Command;
@@ -45,4 +45,23 @@ fn clone_that_cannot_fit_is_refused_and_leaves_nothing_and_a_scoped_one_fits() {
     }
     let document = run_clone("12m", "--no-daemon --depth 1 --branch main").expect_json();
     assert_eq!(document["changed_file_count"], 1);
+}
+
+#[test]
+fn file_that_a_mount_replaces_is_reported_as_modified() {
+    let cluster = Cluster::start(2);
+    let directory = cluster.get_root().join("tmpfs");
+    std::fs::create_dir(&directory).unwrap();
+    let probe = run_on_tmpfs(&directory, "1m", "true", &cluster);
+    if probe.exit_status != Some(0) {
+        return eprintln!("skipped, since this user cannot mount a tmpfs: {}", probe.stderr);
+    }
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.write_file("directory/file", "old");
+    agent.commit_and_push("Start");
+    let script = r#"mkdir other && echo new > other/file && "$WEIR" clone "$CONFIG" leaf >&2 && cd leaf &&
+        "$WEIR" status >&2 && sleep 0.1 && mount --bind ../other directory && "$WEIR" --json status;
+        "$WEIR" daemon stop >&2"#;
+    let status = run_on_tmpfs(&directory, "200m", script, &cluster).expect_json();
+    assert_eq!(status["changes"][0]["path"], "directory/file");
 }
