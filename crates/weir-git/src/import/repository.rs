@@ -28,14 +28,17 @@ const EXPORT_ARGUMENTS: [&str; 10] = [
     "--stdin",
 ];
 
-/// A ref, with its commit if it is a branch or a tag of one.
+/// The last holds the open heads that an export could not make a branch.
+const IMPORTED_REF_PREFIXES: [&str; 3] = ["refs/heads/", "refs/tags/", "refs/weir/heads/"];
+
+/// A ref, with its commit if it is imported and names one.
 struct GitRef {
     name: Vec<u8>,
     commit_id: Option<String>,
 }
 
 impl Bridge<'_> {
-    /// Imports the branches of the git repository at `path`, and the commits that only its tags reach. The content
+    /// Imports the branches of the git repository at `path`, and the commits that only its tags and exported heads reach. The content
     /// of commits that were imported or exported before is not read again.
     pub fn import_repository(
         &self,
@@ -115,9 +118,8 @@ fn list_refs(repository: &GitRepository<'_>) -> Result<Vec<GitRef>> {
     let names = repository.run(&["for-each-ref", "--format=%(refname)"], b"")?;
     let mut refs: Vec<_> =
         names.lines().map(|name| GitRef { name: name.to_vec(), commit_id: None }).collect();
-    let is_imported = |git_ref: &GitRef| {
-        git_ref.name.starts_with(b"refs/heads/") || git_ref.name.starts_with(b"refs/tags/")
-    };
+    let is_imported =
+        |git_ref: &GitRef| IMPORTED_REF_PREFIXES.iter().any(|prefix| git_ref.name.starts_with_str(prefix));
     let queries = refs
         .iter()
         .filter(|git_ref| is_imported(git_ref))

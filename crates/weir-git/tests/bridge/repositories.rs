@@ -158,12 +158,20 @@ fn work_goes_from_weir_to_git_and_back_without_duplicates() {
     );
     assert_eq!(git.run(&["rev-list", "--all", "--count"], ""), "5");
     git.run(&["fsck", "--strict"], "");
+    let other_leaf = Leaf::new();
+    assert_eq!(
+        other_leaf.import_repository(&git).imported_count,
+        5,
+        "every open head moves with the repository"
+    );
+    assert_eq!(other_leaf.list_open_branches().len(), 4);
 
     git.import_stream(format_commit("main", 1, "from refs/heads/main^0\n"));
     let error = leaf.get_bridge().export_repository(&[], git.0.path()).unwrap_err();
     assert!(matches!(error, GitError::Process { .. }), "an export must not discard git's commit: {error}");
     let report = leaf.import_repository(&git);
-    assert_eq!((report.imported_count, report.existing_count), (1, 2));
+    assert_eq!((report.imported_count, report.existing_count), (1, 5));
+    assert_eq!(leaf.list_open_branches().len(), 4);
 }
 
 #[test]
