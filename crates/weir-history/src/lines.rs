@@ -79,7 +79,7 @@ impl<'a> LineComparer<'a> {
             let run_end = base_offset + count_common_prefix(&base.text[base_offset..], &text[offset..]);
             // The last line of the base is left out, since without a line feed it may be the start of a longer one.
             let line_ends = base.offsets.get(base_index + 1..base.count_lines()).unwrap_or_default();
-            let run_length = line_ends.iter().take_while(|&&end| end <= run_end).count();
+            let run_length = line_ends.partition_point(|&end| end <= run_end);
             lines.offsets.extend(line_ends[..run_length].iter().map(|end| end - base_offset + offset));
             lines.tokens.extend_from_slice(&base.tokens[base_index..base_index + run_length]);
             base_index += run_length;

@@ -9,7 +9,7 @@ use quick_cache::unsync::Cache;
 use smallvec::SmallVec;
 use weir_format::delta::compose_deltas;
 use weir_format::limits::MAX_DELTA_CHAIN_LENGTH;
-use weir_format::{Artifact, Encoding, FormatError, Id, Record, Reference};
+use weir_format::{Artifact, Encoding, FormatError, Id, Kind, Record, Reference};
 
 use crate::StoreError;
 
@@ -46,6 +46,7 @@ pub(crate) fn reconstruct_artifact(
     let composed_record = compose_chain(&links);
     let result = match &composed_record {
         Some(record) => decode_bases(&links[depth..], cache).and_then(|content| record.decode(&content)),
+        None if let Some(artifact) = cache.and_then(|cache| cache.find_blob(target)) => Ok(artifact),
         None => decode_bases(bases, cache).and_then(|content| target.decode(&content)),
     };
     match result {
@@ -103,8 +104,16 @@ impl BaseCache {
         self.0.lock().set_capacity(capacity_bytes as u64);
     }
 
+    /// Returns the hash-checked blob of the whole `record`, if it is cached. A clone reads each blob once, so this adds none.
+    fn find_blob(&self, record: &Record) -> Option<Artifact> {
+        let is_cacheable = record.kind == Kind::Blob && record.encoding == Encoding::Zstd;
+        let key = is_cacheable.then(|| compute_cache_key(record))?;
+        let content = self.0.lock().get(&key)?.clone();
+        Artifact::parse(Kind::Blob, content).ok().filter(|artifact| artifact.reference().id == record.id)
+    }
+
     fn decompress(&self, record: &Record) -> Result<Bytes, FormatError> {
-        let key = (record.id, crc32fast::hash(&record.payload) ^ record.content_length);
+        let key = compute_cache_key(record);
         if let Some(content) = self.0.lock().get(&key) {
             return Ok(content.clone());
         }
@@ -112,4 +121,8 @@ impl BaseCache {
         self.0.lock().insert(key, content.clone());
         Ok(content)
     }
+}
+
+fn compute_cache_key(record: &Record) -> (Id, u32) {
+    (record.id, crc32fast::hash(&record.payload) ^ record.content_length)
 }

@@ -12,8 +12,8 @@ use weir_format::{Artifact, Id, Kind, Reference};
 use crate::text::{is_binary, mask_differences, merge_text};
 use crate::{History, RecordSink, Result, hash_file};
 
-/// Starting a thread costs about as much as one file, so each thread gets at least this many.
-const MIN_FILES_PER_THREAD: usize = 4;
+/// Starting a thread costs about a third of a typical line merge, so each thread gets at least this many.
+const MIN_FILES_PER_THREAD: usize = 2;
 const MAX_THREAD_COUNT: usize = 8;
 /// A merge keeps this much of the stored content that it reads. A version is an input at several levels of a base.
 const MAX_INPUT_CACHE_BYTES: usize = 32 << 20;

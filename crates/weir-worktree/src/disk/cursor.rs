@@ -1,9 +1,9 @@
-//! Opens directories one component at a time, so that no symlink is followed and no path exceeds `PATH_MAX`.
+//! Opens directories relative to open ones, so that no symlink is followed and a path may exceed `PATH_MAX`.
 
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
-use rustix::fs::{FileType, Mode, OFlags, RawDir};
+use rustix::fs::{FileType, Mode, OFlags, RawDir, ResolveFlags};
 use rustix::io::Errno;
 
 use super::{FileStat, stat_at};
@@ -73,6 +73,13 @@ impl<'a> DirectoryCursor<'a> {
         let mut length = self.stack.last().map_or(0, |&(length, _)| length);
         self.prefix.clear();
         self.prefix.extend_from_slice(prefix);
+        if prefix[length..].iter().filter(|&&byte| byte == b'/').count() > 1
+            && let Ok(directory) = open_descendant(self.get_top(), to_path(&prefix[length..]))
+        {
+            self.stack.truncate(MAX_OPEN_DIRECTORY_COUNT - 1);
+            self.stack.push((prefix.len(), directory));
+            return Ok(Lookup::Found(self.get_top()));
+        }
         for component in prefix[length..].split_inclusive(|&byte| byte == b'/') {
             length += component.len();
             let (parent, name) = (self.get_top(), to_path(component));
@@ -99,6 +106,13 @@ impl<'a> DirectoryCursor<'a> {
     fn get_top(&self) -> BorrowedFd<'_> {
         self.stack.last().map_or(self.root, |(_, directory)| directory.as_fd())
     }
+}
+
+/// Opens a directory several levels down with one system call. If that fails, as it does before Linux 5.6, the caller
+/// goes one level at a time, which also finds the cause.
+fn open_descendant(ancestor: BorrowedFd<'_>, path: &[u8]) -> rustix::io::Result<OwnedFd> {
+    let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+    rustix::fs::openat2(ancestor, path, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS)
 }
 
 /// Opens the directory `name` in `parent` for listing or syncing. Returns `None` if it is not a directory.

@@ -90,11 +90,10 @@ impl OpenTree {
         let history = context.history.with_local_blobs(&self.journal.conflict_records);
         let (plain_context, context) = (context, Context { history: &history, ..context });
         let (plan, mut prefetched) = context.measure("plan", || -> Result<_> {
-            let plan = self.plan_update(context, &update.list_steps())?;
+            let plan = self.plan_update(context, &update.list_steps(), update.new_manifest.is_none())?;
             if update.new_manifest.is_some() {
                 return Ok((plan, Prefetched::new()));
             }
-            plan.check_content_is_stored(context)?;
             let is_small = plan.actions.len() <= MAX_SMALL_UPDATE_FILE_COUNT;
             let prefetched =
                 if is_small { prefetch_content(context, &plan, || false)? } else { Prefetched::new() };

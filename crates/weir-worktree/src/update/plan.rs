@@ -18,7 +18,7 @@ use crate::parallel::map_parallel;
 use crate::path::{is_reserved, split_path, to_prefix};
 use crate::{Context, Error, Result};
 
-const STEPS_PER_THREAD: usize = 128;
+const STEPS_PER_THREAD: usize = 64;
 
 /// The uncommitted work that a step may destroy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -106,17 +106,6 @@ impl Plan<'_> {
     pub fn count_changed_files(&self) -> usize {
         self.actions.iter().filter(|action| action.is_needed()).count()
     }
-
-    /// Fails if the repository lacks any content that the plan writes.
-    pub fn check_content_is_stored(&self, context: Context<'_>) -> Result<()> {
-        let check_action = |(): &mut (), action: &Action<'_>| match action.new.filter(|_| action.is_needed())
-        {
-            Some(file) => check_is_stored(context.history, file.content)
-                .map_err(|error| Error::from_content(&action.path, error)),
-            None => Ok(()),
-        };
-        map_parallel(&self.actions, 4 * STEPS_PER_THREAD, || (), check_action).map(drop)
-    }
 }
 
 pub fn check_is_stored(history: &History, content: Reference) -> Result<(), HistoryError> {
@@ -129,9 +118,22 @@ pub fn check_is_stored(history: &History, content: Reference) -> Result<(), Hist
 
 impl OpenTree {
     /// Plans `steps`, which are in path order, or fails with every path at which uncommitted work is in the way.
-    pub(super) fn plan_update<'a>(&self, context: Context<'_>, steps: &[Step<'a>]) -> Result<Plan<'a>> {
+    /// With `is_content_stored`, it also fails if the repository lacks any content that the plan writes.
+    pub(super) fn plan_update<'a>(
+        &self,
+        context: Context<'_>,
+        steps: &[Step<'a>],
+        is_content_stored: bool,
+    ) -> Result<Plan<'a>> {
         let read_time = self.read_clock()?;
-        let plan_step = |cursor: &mut _, step| self.plan_step(context, cursor, step, read_time);
+        let plan_step = |cursor: &mut _, step| {
+            let (action, is_allowed) = self.plan_step(context, cursor, step, read_time)?;
+            if let Some(file) = action.new.filter(|_| is_content_stored && is_allowed && action.is_needed()) {
+                check_is_stored(context.history, file.content)
+                    .map_err(|error| Error::from_content(&action.path, error))?;
+            }
+            Ok((action, is_allowed))
+        };
         let planned = map_parallel(steps, STEPS_PER_THREAD, || self.create_cursor(), plan_step)?;
         let mut refused_paths: BTreeSet<Vec<u8>> = planned
             .iter()

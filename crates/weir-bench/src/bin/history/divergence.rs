@@ -135,7 +135,7 @@ fn merge_heads(
     let (ours_tree, sink) = (history.load_tree(ours)?, BufferSink::default());
     for conflict in &merge.tree.conflicts {
         let Some(Some(file)) = changes.get_mut(&conflict.path) else { continue };
-        let content = history.read_blob(file.content.id)?;
+        let content = history.read_content(file.content, usize::MAX)?.unwrap_or_default();
         if !arguments.push_conflict_markers {
             new_blobs.remove(&file.content.id);
         }
@@ -163,7 +163,9 @@ fn read_checkout(repository: &Repository, old: Id, new: Id, samples: &mut Sample
     let changes = samples.measure("checkout_diff_ms", || repository.history.diff(Some(old), Some(new)))?;
     let read_blobs = || {
         let files = changes.iter().filter_map(|change| change.new);
-        files.map(|file| Ok(repository.history.read_blob(file.content.id)?.len())).sum::<Result<usize>>()
+        files
+            .map(|file| Ok(repository.history.compute_content_length(file.content)? as usize))
+            .sum::<Result<usize>>()
     };
     let byte_count = samples.measure("checkout_read_ms", read_blobs)?;
     samples.add("checkout_file_count", changes.len());

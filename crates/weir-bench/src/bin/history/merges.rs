@@ -147,8 +147,15 @@ pub fn commit_edits(
     let tree = repository.history.load_tree(parent)?;
     let find_file = |key| tree.find_file(source.get_path(key).as_bytes());
     let read_file = |key| {
-        find_file(key)
-            .map(|file| repository.history.read_blob(file.content.id).expect("the tree is visible").to_vec())
+        find_file(key).map(|file| {
+            repository
+                .history
+                .read_content(file.content, usize::MAX)
+                .ok()
+                .flatten()
+                .expect("the tree is visible")
+                .to_vec()
+        })
     };
     let mut changes = Changes::new();
     for (key, content) in workload::Change::generate(source, random, read_file).0 {
