@@ -23,8 +23,14 @@ const MAX_TRANSITION_COUNT: usize = 48;
 const FLUSH_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// How often the watcher's queue is checked between commands. A file that a build or a search opened loses its watch.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// The next check waits this many times as long as a refresh took, which bounds its CPU time under endless events.
-const POLL_DELAY_FACTOR: u32 = 10;
+/// The same during a flush, which opens files fast enough to overflow the queue within [`POLL_INTERVAL`].
+const FLUSH_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Under endless events, refreshes take one part in this many of the time, after a burst of [`REFRESH_BURST`].
+const REFRESH_SHARE_DIVISOR: u32 = 10;
+const REFRESH_BURST: Duration = Duration::from_secs(3);
+/// A file that changed this recently is likely to be opened again, by the flush or the next checkout. A watch that fires
+/// costs about as much as 15 `lstat` calls (journal/finding-changes.md).
+const MIN_WATCHED_FILE_AGE: Duration = Duration::from_secs(30);
 
 /// When each task is due.
 #[derive(Default)]
@@ -59,6 +65,8 @@ pub fn run_maintenance(shared: &Shared) {
     thread::scope(|scope| {
         let mut flush_thread: Option<ScopedJoinHandle<'_, _>> = None;
         let mut was_after_command = false;
+        // When the time that refreshes have used will have been earned.
+        let mut repayment_time = Instant::now();
 
         let mut schedule = shared.schedule.lock();
         while !schedule.is_stopping {
@@ -73,7 +81,11 @@ pub fn run_maintenance(shared: &Shared) {
                     .then(spawn_flush)
                     .flatten()
                 {
-                    Some(thread) => flush_thread = Some(thread),
+                    Some(thread) => {
+                        flush_thread = Some(thread);
+                        schedule.poll_time =
+                            schedule.poll_time.map(|time| time.min(now + FLUSH_POLL_INTERVAL));
+                    }
                     None => schedule.flush_time = Some(now + FLUSH_RETRY_DELAY),
                 }
             } else if [schedule.refresh_time, schedule.poll_time]
@@ -87,8 +99,13 @@ pub fn run_maintenance(shared: &Shared) {
                 let is_watching = MutexGuard::unlocked(&mut schedule, || {
                     refresh_watcher(shared, is_due, !is_after_command)
                 });
-                schedule.poll_time =
-                    is_watching.then(|| now + POLL_INTERVAL.max(now.elapsed() * POLL_DELAY_FACTOR));
+                let burst_window = REFRESH_BURST * REFRESH_SHARE_DIVISOR;
+                repayment_time =
+                    repayment_time.clamp(now, now + burst_window) + now.elapsed() * REFRESH_SHARE_DIVISOR;
+                let is_flushing = flush_thread.as_ref().is_some_and(|thread| !thread.is_finished());
+                let interval = if is_flushing { FLUSH_POLL_INTERVAL } else { POLL_INTERVAL };
+                schedule.poll_time = is_watching
+                    .then(|| now + interval.max((repayment_time - now).saturating_sub(burst_window)));
             } else if let Some(deadline) =
                 [schedule.refresh_time, schedule.flush_time, schedule.poll_time].into_iter().flatten().min()
             {
@@ -118,7 +135,8 @@ fn refresh_watcher(shared: &Shared, is_due: bool, should_record_edits: bool) -> 
     if is_due || tree.watcher.has_queued_events() {
         let should_stop = || shared.waiting_count.load(Ordering::Relaxed) > 0;
         let (scanner, watcher) = tree.create_scanner();
-        let result = watcher.refresh(Scanner { should_stop: Some(&should_stop), ..scanner });
+        let result =
+            watcher.refresh(Scanner { should_stop: Some(&should_stop), ..scanner }, MIN_WATCHED_FILE_AGE);
         log_failure(result.and_then(|result| match should_record_edits && !should_stop() {
             true => tree.record_recent_edits(result.candidates),
             false => Ok(()),

@@ -238,8 +238,11 @@ impl DirectoryScan<'_, '_> {
             && !watches.files.contains(&[self.prefix, name].concat(), stat.inode)
         {
             // An inode has one watch, which cannot stand for two paths.
-            let file =
-                UnwatchedFile { fingerprint: stat.get_fingerprint(), is_watchable: !stat.is_hard_linked() };
+            let file = UnwatchedFile {
+                fingerprint: stat.get_fingerprint(),
+                changed: stat.changed,
+                is_watchable: !stat.is_hard_linked(),
+            };
             self.unwatched_files.insert(name.into(), file);
         }
     }

@@ -12,6 +12,7 @@ use std::fs::File;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::OnceLock;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -22,16 +23,19 @@ use super::file_watches::{FileWatches, WatchOutcome, add_watch};
 use super::ignore::{IgnoreFileVersion, affects_ignore_rules, read_ignore_file};
 use super::{DIRECTORIES_PER_THREAD, ScanResult, Scanner, Scope};
 use crate::Result;
-use crate::disk::{DirectoryCursor, Fingerprint, check_file_system_is_local, stat_at};
+use crate::disk::{DirectoryCursor, Fingerprint, Timestamp, check_file_system_is_local, stat_at};
 use crate::parallel::map_parallel;
 use crate::path::{is_reserved, split_path, to_path};
 
 /// Adding a file's watch can queue two events, so the queue is drained after this many.
 const FILES_PER_QUEUE_DRAIN: usize = 1024;
+/// More recently changed files than this are watched at once, since examining them would slow every command.
+const MAX_POSTPONED_FILE_COUNT: usize = 4096;
 
 /// A tracked file that matched the index when it was last examined, and has no watch.
 pub struct UnwatchedFile {
     pub fingerprint: Fingerprint,
+    pub changed: Timestamp,
     pub is_watchable: bool,
 }
 
@@ -174,10 +178,11 @@ impl Watcher {
     }
 
     /// Makes the next scan cheaper: examines the paths that had events, and watches the files that are unchanged.
-    pub fn refresh(&mut self, scanner: Scanner<'_>) -> Result<ScanResult> {
+    /// Files that changed less than `min_age` ago are left for a later refresh, unless they are many.
+    pub fn refresh(&mut self, scanner: Scanner<'_>, min_age: Duration) -> Result<ScanResult> {
         self.read_events(scanner.root);
         let scan_result = self.scan_dirty_paths(scanner)?;
-        let result = self.watch_files(scanner);
+        let result = self.watch_files(scanner, min_age);
         self.unwatched_files.retain(|_, files| !files.is_empty());
         result.map(|()| scan_result)
     }
@@ -242,12 +247,19 @@ impl Watcher {
         Ok(result)
     }
 
-    fn watch_files(&mut self, scanner: Scanner<'_>) -> Result<()> {
+    fn watch_files(&mut self, scanner: Scanner<'_>, min_age: Duration) -> Result<()> {
         let Some(watches) = &mut self.watches else { return Ok(()) };
         let mut cursor = DirectoryCursor::new(scanner.root);
         let mut attempt_count = 0;
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let is_recent =
+            |file: &UnwatchedFile| file.changed > now.saturating_sub(min_age).as_nanos() as Timestamp;
+        let mut recent_files =
+            self.unwatched_files.values().flat_map(BTreeMap::values).filter(|file| is_recent(file));
+        let should_postpone = recent_files.nth(MAX_POSTPONED_FILE_COUNT).is_none();
         for (prefix, files) in &mut self.unwatched_files {
-            let watchable_files = files.iter().filter(|(_, file)| file.is_watchable);
+            let watchable_files =
+                files.iter().filter(|(_, file)| file.is_watchable && !(should_postpone && is_recent(file)));
             for name in watchable_files.map(|(name, _)| name.clone()).collect::<Vec<_>>() {
                 scanner.check_interruption()?;
                 let (Some(directory), Some(file)) = (cursor.find(prefix)?, files.get_mut(&name)) else {

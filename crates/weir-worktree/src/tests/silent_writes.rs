@@ -24,7 +24,7 @@ fn map_file(fixture: &Fixture, path: &str) -> MmapMut {
 
 fn refresh_watcher(fixture: &mut Fixture) {
     let (scanner, watcher) = fixture.tree.create_scanner();
-    watcher.refresh(scanner).unwrap();
+    watcher.refresh(scanner, Duration::ZERO).unwrap();
 }
 
 /// Lets the timestamps of all files age until they would prove the content.
@@ -121,6 +121,22 @@ fn a_silent_write_to_an_ignore_file_changes_what_is_ignored() {
     let mut mapping = map_file(&fixture, ".gitignore");
     mapping[2] = b'b';
     assert_eq!(fixture.get_status_lines(), ["modified .gitignore", "added cache/file", "added deep/file.a"]);
+}
+
+#[test]
+fn recently_changed_files_are_left_unwatched_unless_they_are_many() {
+    for (file_count, expected_unwatched_count) in [(10, 10), (5000, 0)] {
+        let paths: Vec<String> = (0..file_count).map(|index| index.to_string()).collect();
+        let mut fixture =
+            Fixture::with_files(true, &paths.iter().map(|path| (path.as_str(), "old")).collect::<Vec<_>>());
+        wait_for_timestamps_to_age();
+        assert_eq!(fixture.get_status_lines(), NO_CHANGES);
+        let (scanner, watcher) = fixture.tree.create_scanner();
+        watcher.refresh(scanner, Duration::from_secs(3600)).unwrap();
+        assert_eq!(watcher.count_unwatched_files(), expected_unwatched_count);
+        write_through_new_link(&fixture, "7", "new");
+        assert_eq!(fixture.get_status_lines(), ["modified 7"]);
+    }
 }
 
 #[test]
