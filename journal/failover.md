@@ -49,3 +49,24 @@ only if some peer is not lagging, or a general overload would send 3,000 leaves 
 After a restart a hub has no leaves. Each leaf remembers its first choice, which is random unless configured, and tries it again
 with backoff and jitter. That restores the even spread with no coordination. When one of five hubs dies, its 200 leaves are on the
 other four within 20 ms, between 30 and 70 on each.
+
+## Leaving sooner when something waits
+
+A paused hub cost every handoff through it 350 ms. Sending the push to a second hub as well is safe, since pushes are idempotent, but the
+receiver's feed would need a second subscription too, and a move does both for the price of a handshake. What costs is a false alarm among
+250 leaves at once. So only a leaf with a push, a request or relayed leaves waiting suspects its hub early: after 200 ms in which nothing at all
+arrived. A shorter time needs faster heartbeats, which are up to 125 ms apart. A hub that is slow but audible keeps the old timeout.
+
+| Handoffs, in ms | 350 ms for all | 200 ms while waiting |
+|---|---|---|
+| Virtual time, from the pause: p50 / max | 317 / 366 | 266 / 267 |
+| 4 hubs and 15 leaves on real machines: p95 / p99 | 166 / 377 | 134 / 239 |
+| Of about 1,650 handoffs, those over 200 ms | 63 | 33 |
+| Moves, returns included | 28 | 27 |
+
+The real runs are one each, of 20 s at 5,000 pushes a minute, in which each hub was paused once for 1.5 s. A hub that is cut off only from its
+peers still answers, and still costs 364 ms. We left that alone: its own timeout for its peers decides, and a false alarm there moves all its leaves.
+
+Three more cases are now tests in virtual time, and needed no change. When the connections of 3,000 leaves are reset at once, with pushes waiting on both
+sides, every leaf has everything within 150 ms, after one failover; that charges nothing for TLS handshakes. A killed or paused relay costs each of its leaves
+one failover, and a fault of the relay's hub none. A leaf that stops reading is sent one credit window, and its neighbour gets the rest of the link.
