@@ -75,3 +75,18 @@ after the command. Neither fix works alone. One arena is as good, but makes the 
 lock, so the thresholds won. The commit's own time varied more between runs (1.0 to 1.3 s) than between settings.
 
 For a leaf that has only ever seen small commits, none of this changes anything: 3.9 to 4.2 MB with or without.
+
+## Timing every command on a large repository
+
+I timed each command and HTTP route once, on a busy machine, with 120,000 commits, 20,000 branches and 50,000 files, one of them 900
+directories deep. Queries with a limit took 15 to 60 ms, or 0.6 s for `log --all -- PATH` of a file changed only by the root. The outliers:
+
+| Command | Before | Cause | After |
+|---|---|---|---|
+| `log`, to its first line | up to 2.4 s | The first page had 100,000 records. Text pages now start at 256 and grow eightfold | 56 ms |
+| `git export`, `git import`, repeated | 13 to 22 s | See [git-bridge.md](git-bridge.md#repeated-exports) | |
+| `worktree remove` of a new tree | 25 to 45 s | Closing the tree synced the files that were about to be deleted | 12 to 23 s |
+| `land` with 20,000 heads | Failed | More parents than a manifest may have | Two merges |
+
+I took the sync for the whole cause of the slow removal, because `rm -rf` of a new tree took 1.1 s. It is not: once the files have reached this
+disk, which is mounted with `discard`, `rm -rf` takes 32 s too.

@@ -58,3 +58,14 @@ tar header needs the length and a chunk list has none. The API is not on the han
 - **The status page uses Basic authentication and no script.** A token in the URL ends up in logs and history. A login form needs cookies
   or a script that holds the token, next to users' text. Browsers attach Basic credentials to cross-site requests, so only `/` accepts them.
   The first screenshot showed long branch and author names pushing the time column out of the window; no assertion had noticed.
+
+## Who chooses the baseline
+
+The guide told clients to name the parent as the baseline and to send a whole tree every 64 check-ins. Our own example client did only the
+first. With 10,000 such check-ins, the first read of a file took 81 ms against 2 ms at 100, and `git export` of the chain took 18 s.
+
+| Option | |
+|---|---|
+| Refuse a chain past a length | A manifest may arrive before its baseline, so the hub cannot always know |
+| Rewrite the baseline silently | The id would no longer follow from the request, which dry runs and children sent first rely on |
+| `"baseline": "auto"` (chosen) | The hub runs the code of `weir commit`. That depends only on the header and the tree, so a retry at another hub gets the same id. It needs visible parents |

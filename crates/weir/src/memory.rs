@@ -3,17 +3,11 @@
 
 use std::time::{Duration, Instant};
 
-use weir_store::{Store, StoreOptions};
-
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// Less growth than this is not worth the page faults that follow a trim.
 const MIN_GROWTH_PAGE_COUNT: u64 = 256;
 /// Worker threads and pending syncs release their memory some seconds after the work, so one trim is not enough.
 const TRIM_COUNT: u32 = 4;
-/// The cache of delta bases while commands arrive. It holds the files that agents' branches differ in.
-const ACTIVE_BASE_CACHE_BYTES: usize = 64 << 20;
-/// How long after the last command that cache returns to a leaf's default size.
-const IDLE_DELAY: Duration = Duration::from_secs(30);
 
 /// Makes a hub, which is never idle enough to trim, return large buffers as it frees them.
 /// journal/deferred-set.md has the figures.
@@ -84,28 +78,4 @@ fn read_anonymous_page_count() -> Option<u64> {
     let mut fields = text.split(' ').skip(1).map(|field| field.parse::<u64>().ok());
     let (resident_count, file_backed_count) = (fields.next()??, fields.next()??);
     resident_count.checked_sub(file_backed_count)
-}
-
-/// Gives a leaf a large cache of delta bases only while commands arrive (journal/diverging-agents.md).
-#[derive(Default)]
-pub struct BaseCacheSizer {
-    /// Set while the cache is large.
-    last_command_time: Option<Instant>,
-}
-
-impl BaseCacheSizer {
-    pub fn handle_command(&mut self, store: &Store) {
-        if self.last_command_time.replace(Instant::now()).is_none() {
-            store.set_base_cache_capacity(ACTIVE_BASE_CACHE_BYTES);
-        }
-    }
-
-    /// Returns whether the cache was shrunk.
-    pub fn shrink_if_idle(&mut self, store: &Store) -> bool {
-        let is_due = self.last_command_time.take_if(|time| time.elapsed() >= IDLE_DELAY).is_some();
-        if is_due {
-            store.set_base_cache_capacity(StoreOptions::for_leaf().base_cache_bytes);
-        }
-        is_due
-    }
 }

@@ -11,6 +11,7 @@ use weir_worktree::CommitRequest;
 
 use super::diff::is_within;
 use super::intent::CommitIntent;
+use super::new_directory::is_incomplete;
 use super::outcome::CommitOutcome;
 use super::retry::{Attempt, RetryRecord};
 use super::revision::{validate_new_branch, wait_for_revision};
@@ -43,6 +44,14 @@ pub fn run_commit(
         record.write_attempt(Attempt { start_id: None, target_id: None })?;
     }
     let result = select_message(arguments, session, context).and_then(|message| {
+        // The commit would be a new root with none of the repository's files, and the newest head of its branch.
+        if session.get_current_id(context)?.is_none() && is_incomplete(session.tree_root) {
+            return Err(ApiError::new(
+                ErrorCode::InvalidState,
+                "this working tree's first checkout has not finished",
+            )
+            .with_hint("run the `weir clone` or `weir worktree add` that was interrupted again"));
+        }
         let intent = CommitIntent::record(&message, session, context)?;
         let request = CommitRequest {
             description: intent.description,

@@ -95,6 +95,11 @@ impl NewDirectory {
     }
 }
 
+/// Returns whether the command that creates the working tree at `root` has not finished.
+pub fn is_incomplete(root: &Path) -> bool {
+    root.join(LEAF_DIRECTORY).join(MARKER_FILE).exists()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -1,5 +1,6 @@
 //! The leaf daemon, its thin client, and the `daemon` command.
 
+mod base_cache;
 pub mod client;
 mod connection;
 mod protocol;

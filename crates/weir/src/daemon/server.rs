@@ -13,6 +13,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_node::{Connectivity, bind_unix_socket};
 
+use super::base_cache::BaseCacheSizer;
 use super::connection::Connection;
 use super::protocol::{self, HEARTBEAT_INTERVAL, Request, Tag};
 use crate::arguments::{Arguments, Command, DaemonCommand};
@@ -20,7 +21,7 @@ use crate::commands;
 use crate::context::Context;
 use crate::leaf::{Leaf, Session};
 use crate::location::{LeafLock, Location};
-use crate::memory::{BaseCacheSizer, HeapTrimmer};
+use crate::memory::HeapTrimmer;
 use crate::output::{ErrorFormat, PathContext, report_error};
 
 /// How long a stopping daemon lets running commands finish. Every command is safe to interrupt.
@@ -145,7 +146,7 @@ impl Server {
         Ok(())
     }
 
-    /// Also forgets the connections whose commands have finished.
+    /// Also removes the connections whose commands have finished.
     fn send_heartbeats(&mut self) {
         self.connections
             .retain(|entry| entry.upgrade().inspect(|connection| connection.send_heartbeat()).is_some());

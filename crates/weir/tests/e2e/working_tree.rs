@@ -75,3 +75,18 @@ fn s15_checkout_replaces_a_symlink_and_leaves_its_target_alone() {
     assert_eq!(bob.run_json(&["status"])["changes"], json!([]));
     assert_eq!(fs::read_dir(&sibling).unwrap().count(), 0);
 }
+
+#[test]
+fn interrupted_clone_takes_no_commit_until_it_has_a_checkout() {
+    let cluster = Cluster::start(2);
+    let first = cluster.clone_agent("first", &[]);
+    first.write_file("existing", "content");
+    let root_id = first.commit_and_push("Start");
+    let agent = cluster.clone_agent("agent", &["--no-checkout"]);
+    agent.write_file(".weir/incomplete", "");
+    agent.write_file("new", "content");
+    agent.try_json(&["commit", "-m", "Add"]).expect_error(1, "invalid_state");
+    agent.run_json(&["checkout", &root_id]);
+    agent.commit_and_push("Add");
+    assert_eq!(agent.run_json(&["leaves"])["leaves"].as_array().unwrap().len(), 1);
+}
