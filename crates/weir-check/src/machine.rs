@@ -193,18 +193,19 @@ impl LeafMachine {
         outcome
     }
 
-    /// Reads each file of the root manifest, which finds and repairs any damage to their blobs.
+    /// Reads each file of the root manifest, which finds and repairs any damage to their blobs. A read that finds
+    /// damage waits for the repair and ends with exit status 4, so it is repeated once.
     fn read_root_files(&self, session: &Session, cli: &Cli) {
         for (path, (_, content)) in Tree::build_root().0 {
-            let start = session.recorder.get_time();
-            match cli.run_command(60, &["cat", &self.root, &path]) {
-                Ok(document) => {
-                    let actual = blake3::hash(document["content"].as_str().unwrap_or_default().as_bytes());
-                    let expected = blake3::hash(&content);
-                    session.recorder.record_response(&cli.node, Expectation::FileContent, expected, actual);
-                }
-                Err(failure) => return failure.record_as(&session.recorder, start, &cli.node, "cat"),
-            }
+            let read_file = || {
+                let start = session.recorder.get_time();
+                let response = cli.run_command(60, &["cat", &self.root, &path]);
+                response.inspect_err(|failure| failure.record_as(&session.recorder, start, &cli.node, "cat"))
+            };
+            let document = read_file().or_else(|_| read_file()).unwrap_or_default();
+            let actual = document["content"].as_str().map(|text| blake3::hash(text.as_bytes()));
+            let expected = Some(blake3::hash(&content));
+            session.recorder.record_response(&cli.node, Expectation::FileContent, expected, actual);
         }
     }
 }
