@@ -105,6 +105,18 @@ In two runs our script removed the leaves before they had converged, and the lef
 
 Jitter is the mean second difference of the round trips, to which a steadily growing queue adds nothing. We took 1.4.
 
+## What it costs a clone
+
+`catch-up large --pushes 150` (630 MB, loopback), on one commit with the pacer's minimum rate made unlimited or not. Six alternating runs, on a
+machine with a load average of 30 to 50; in seconds, median and range.
+
+| | Unpaced | Paced |
+|---|---|---|
+| An empty hub | 2.4 (1.6 to 3.5) | 2.1 (1.7 to 3.5) |
+| A clone | 2.5 (2.0 to 2.6) | 2.8 (2.4 to 3.0) |
+
+In a trace the rate passed 400 MB/s within 0.12 to 0.25 s and then stayed above what the receiver took, so we take the clone's loss for a fixed cost of starting.
+
 ## A commit behind another worktree's gigabyte
 
 Worktrees share an outbox, which was first in, first out in each lane. Worse than we knew, the lane followed the leaf's burst, so any commit over
