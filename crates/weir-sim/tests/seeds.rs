@@ -1,9 +1,10 @@
 //! The fixed seeds that every change must pass.
 
 use rayon::prelude::*;
-use weir_sim::{Scenario, list_crash_scenarios, run_scenario};
+use weir_sim::{Focus, Scenario, list_crash_scenarios, run_scenario};
 
 const SEED_COUNT: u64 = 250;
+const FOCUSED_SEED_COUNT: u64 = 100;
 /// Seeds that found a bug in a large sweep.
 const REGRESSION_SEEDS: [u64; 12] = [
     5_047_525, 6_007_779, 6_033_996, 7_007_621, 7_011_494, 7_023_597, 7_027_029, 7_037_170, 7_037_694,
@@ -24,6 +25,15 @@ fn random_faults_break_no_promise() {
     let failures =
         list_failures((0..SEED_COUNT).into_par_iter().chain(REGRESSION_SEEDS).map(Scenario::from_seed));
     assert!(failures.is_empty(), "run `cargo run --release -p weir-sim -- replay SEED` on {failures:#?}");
+}
+
+#[test]
+fn focused_faults_break_no_promise() {
+    for focus in [Focus::Scoped, Focus::DataLoss] {
+        let seeds = (0..FOCUSED_SEED_COUNT).into_par_iter();
+        let failures = list_failures(seeds.map(|seed| Scenario::from_focused_seed(seed, focus)));
+        assert!(failures.is_empty(), "replay these with the focus {focus:?}: {failures:#?}");
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use weir_format::{Id, Record};
 use weir_store::disk::{Disk, MemoryDisk};
 use weir_store::{Presence, StoreOptions, StoreWriter, verify_log};
-use weir_sync::NodeState;
+use weir_sync::{NodeState, Tuning};
 
 use crate::support::*;
 
@@ -189,4 +189,20 @@ fn a_hub_does_not_answer_without_a_manifest_that_it_lost_after_promoting_it() {
     cluster.start_hub("hub-b");
     cluster.wait_for_state("hub-a", NodeState::Serving);
     assert!(cluster.is_visible("hub-a", manifest.id));
+}
+
+#[test]
+fn a_hub_restarts_before_it_salvages_a_batch_of_its_current_stream() {
+    let mut cluster = Cluster::start_with(2, Tuning { window_bytes: [4 << 10; 2], ..Tuning::default() });
+    // The later blobs evict the first from the caches.
+    let blobs = [1, 2, 3].map(|seed| make_blob(seed, 300 << 10));
+    for blob in &blobs {
+        cluster.push_to_hub("hub-a", std::slice::from_ref(blob)).unwrap();
+    }
+    flip_patterns(&cluster.network.get_node("hub-a").disk, &[".log"], &[&blobs[0].payload[..32]]);
+    restart_with_empty_disk(&mut cluster, "hub-b");
+    cluster.wait_until(|cluster| cluster.network.get_node("hub-a").machine.is_none());
+    cluster.start_hub("hub-a");
+    cluster.wait_for_state("hub-b", NodeState::Serving);
+    assert_eq!(cluster.get_store("hub-b").get_presence(blobs[2].reference()), Ok(Presence::Durable));
 }
