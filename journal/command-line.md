@@ -76,6 +76,10 @@ lock, so the thresholds won. The commit's own time varied more between runs (1.0
 
 For a leaf that has only ever seen small commits, none of this changes anything: 3.9 to 4.2 MB with or without.
 
+Its RSS is mostly code: the kernel maps the pages around each fault, and 8 of the 12 MB of text were resident. A third of that text was `core` and `alloc`
+generics, so I tried `codegen-units = 1`. The executable shrank from 15.9 to 13.7 MB, and the RSS from 15,540 to 14,492 KiB in simultaneous runs, for a slower release
+build. Dropping the text with `madvise` when idle would lower the figure further and free nothing, since the pages are shared, so it was not done.
+
 ## Timing every command on a large repository
 
 I timed each command and HTTP route once, on a busy machine, with 120,000 commits, 20,000 branches and 50,000 files, one of them 900

@@ -9,7 +9,7 @@ worse than a slow one.
 ## Watcher against scan
 
 Both are built, as one piece of code: a scan takes a set of paths, and the watcher only chooses the set. The figures are in
-[docs/performance/working-loop.md](../docs/performance/working-loop.md). After five edits the watcher is about 100 times faster, and its cost does
+[docs/performance/working-loop.md](../docs/performance/working-loop.md). After five edits the watcher is about 30 times faster, and its cost does
 not depend on the tree. It loses twice: it must first add its watches, and after an overflow it pays for the events and then for a full scan.
 The daemon does both in the background when it can. The watcher is the default, and the scan is what remains when it cannot run.
 
@@ -69,11 +69,19 @@ watch is read again, since a silent write to it changes what is untracked below 
 
 ### What it costs
 
-COSTS
+Adding a watch takes seven system calls and 12 to 19 µs of CPU, 0.7 to 1.1 s for 60,000 files, in the background. A profile is flat: `open`, the lookup in
+`/proc/self/fd` and the mark's allocation. Firing one costs the opener about 7 µs. A search of the whole tree fires every watch, so the daemon spends about as much CPU
+after it as the search did, and a command that comes at once pays for a full scan. I considered leaving files unwatched until their `lstat` calls had cost as much as a watch,
+and chose the commit's latency: an agent usually thinks for seconds between a search and a commit.
 
-A search of the whole tree fires every watch, so the daemon spends about as much CPU after it as the search did. Under endless events it waits ten times as
-long as its last pass took. I considered leaving files unwatched until six commands had paid for the watches, which would halve the worst case's CPU, and chose the
-commit's latency: an agent usually thinks for seconds between a search and a commit.
+I overlooked that weir itself opens files, twice:
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Repeated checkouts of 1,120 files took 158 µs of CPU a file, from 125 | Each file was watched 5 ms after it was written, and the next checkout fired the watch: 30% of the profile | Up to 4,096 files that changed in the last 30 s stay unwatched |
+| One `status` in 20 took 65 ms, in two runs of six | Inferred, not traced: the flush after a first commit opens over 8,192 files between two polls, and a long refresh delayed the next poll tenfold | Polls every 100 ms during a flush, and a burst of 3 s before refreshes are held to a tenth of the time |
+
+A third silent change turned up while listing what a scan sees and inotify does not: a mount inside the tree. One `poll` of `/proc/self/mountinfo` for each command finds it.
 
 The lease has a side effect that I found no way to remove. It exists for one system call, and another process's non-blocking `open` for writing in that time
 gets `EAGAIN`. A blocking one waits, and signals the daemon, with `SIGIO` unless `F_SETSIG` names a signal that is ignored.

@@ -39,3 +39,22 @@ Fetching a 60,000-file tree (150 MB of records) without a checkout took 1.17, 1.
 average at 29. The same data through the feed took 1.97 s, because the frames of one connection are verified in turn, while up to 12
 replies are verified in parallel. Two thirds of the 2.7 s of CPU time are decompression and hashing. The serial part is the leaf's
 network thread, with about 0.65 s for TLS, copies and the index.
+
+### Writing files during the download
+
+With its checkout, the clone took 1.8 to 3.2 s on a busy machine. Its stages, in two runs there: download 1.3 s with 3.0 s of the leaf's CPU, on 8 cores; then 0.14 s to
+check 60,000 absent paths, 1.1 to 2.0 s to write, and 0.1 s for the stat cache. So most cores idled during the download, and a quarter of a second was nearly serial.
+
+| Option | Verdict |
+|---|---|
+| Write into the root as blobs arrive | A killed clone would leave part of a manifest that never became visible, and no journal entry could finish it |
+| Stage the files, and rename each | A rename costs about as much as creating the file |
+| **Stage the tree, and rename its top-level entries** | Chosen. The renames are an ordinary journaled update, so recovery needed no new code |
+
+The staging thread reads through a repository that waits for each artifact, and reuses the checkout's writer. It has to guess the manifest before the pull has ended. If
+the branch moves meanwhile, the guess is adopted and an ordinary checkout follows, which costs only the difference. Any failure falls back to the ordinary checkout.
+
+On an otherwise idle machine, alternating, the medians of three clones were 2.38, 1.67 and 1.50 s before, and 1.49, 1.23 and 1.39 s after. The first pair had the most
+stolen CPU time. I had expected more, since the download is half of the time, but the work is about 11 s of CPU, or 1.4 s on 8 cores: what is left is creating the
+files, and decompressing and hashing each blob twice, once to store it and once to write it. That second pass is about a tenth of the profile, and was left.
+A full clone gets its manifests after their blobs, so it does not overlap.
