@@ -72,9 +72,10 @@ parents'. The check now accepts that blob in place of the parent, never both, an
 hub's confirmation. The load did not change, and a second model reviewed the new check for strictness.
 
 Those two were the only reports. The three partitions of that run healed in 1.9, 1.7 and 1.7 s. The same schedules were then
-run again on the fixed code; [testing.md](../docs/testing.md#results) has the counts. The simulator meanwhile found three faults of
-scoped leaves that this checker's runs had passed. Its load never widens a scope or fills a leaf's disk, so zero violations here
-says little about those paths.
+run again on the fixed code, without a violation: 61,626 pushes under 102 faults, and 31,116 under 94. Partitions into two halves, one
+hub and the rest, and three groups healed in 1.7, 1.4 and 2.8 s. The simulator meanwhile found three faults of
+scoped leaves that this checker's runs had passed. Its load did not yet widen a scope or fill a leaf's disk, so zero violations
+said little about those paths.
 
 ## The second version
 
@@ -108,6 +109,14 @@ It found two faults of the product. The first was known: version 0.1.0 left edit
 (132 wrong trees in two rounds). The second was new. A recovering hub with an old disk checked a token before it checked its own
 state, so it answered a revoked read-only token with `forbidden`, from its stale table. No request got through, but a hub must
 not answer before it has caught up (I9). It now answers `recovering`.
+
+One report was the checker's own fault. `weir cat` waits for the repair of a damaged blob and then exits with status 4, and the
+checker stopped reading there, so two other damaged blobs were never read and `weir verify` failed. It now repeats the read once,
+and requires every file.
+
+The first run of this version on real machines found nothing; [testing.md](../docs/testing.md#results) has the latest counts. Checking
+it took 95 s. Comparing each of its 3,233 pulls only with what the leaf's previous pull from that hub did not cover made that 65 s
+(one run each, on a busy machine), with the same report.
 
 ## Wrong guesses
 

@@ -1,8 +1,10 @@
 //! After `weir pull` or `weir scope widen`, a leaf shows all in its scope that its hub showed at the call.
 
+use std::collections::HashMap;
+
 use super::Report;
 use super::history::History;
-use crate::record::Event;
+use crate::record::{Event, Id, Time};
 
 /// Matches a branch name, or a prefix followed by `*`.
 fn matches_glob(glob: &str, branch: &str) -> bool {
@@ -10,6 +12,9 @@ fn matches_glob(glob: &str, branch: &str) -> bool {
 }
 
 pub fn check_pulls(history: &History, report: &mut Report) {
+    // Each hub's manifests in the order in which it showed them, and how many of those a leaf's pulls have covered.
+    let mut timelines: HashMap<&String, Vec<(Time, Id)>> = HashMap::new();
+    let mut checked_counts: HashMap<_, usize> = HashMap::new();
     for record in &history.records {
         let Event::Pulled { node, hub, glob } = &record.event else { continue };
         let (Some(leaf_history), Some(hub_history)) = (history.nodes.get(node), history.nodes.get(hub))
@@ -17,13 +22,20 @@ pub fn check_pulls(history: &History, report: &mut Report) {
             continue;
         };
         report.add_count("pulls", 1);
-        let absent = hub_history.first_shown.iter().find(|&(id, &shown)| {
-            history.is_before(shown, record.start)
+        let timeline = timelines.entry(hub).or_insert_with(|| {
+            let mut timeline: Vec<_> =
+                hub_history.first_shown.iter().map(|(&id, &time)| (time, id)).collect();
+            timeline.sort_unstable();
+            timeline
+        });
+        let end_index = timeline.partition_point(|&(shown, _)| history.is_before(shown, record.start));
+        let start_index = checked_counts.insert((node, hub, glob), end_index).unwrap_or(0).min(end_index);
+        let absent = timeline[start_index..end_index].iter().find(|(_, id)| {
+            leaf_history.first_shown.get(id).is_none_or(|&time| time > record.end)
                 && history.manifests.get(id).is_some_and(|manifest| matches_glob(glob, &manifest.branch))
-                && leaf_history.first_shown.get(id).is_none_or(|&time| time > record.end)
                 && !history.is_lost_with_disk(hub, *id, record.end)
         });
-        if let Some((id, shown)) = absent {
+        if let Some((shown, id)) = absent {
             let description = format!(
                 "{node} pulled {glob} at {}, without {id}, which {hub} showed at {shown}",
                 record.start
