@@ -84,6 +84,8 @@ pub struct Tuning {
     pub feed_flush_delay: Duration,
     /// How long a leaf lets its feed hold batches while nothing waits for them, to take many in one wake-up.
     pub idle_feed_interval: Duration,
+    /// The same within a minute of a push or a wait. It leaves time to verify and fsync within T2's 50 ms.
+    pub active_feed_interval: Duration,
     /// The unconfirmed bytes that may be in flight on one connection, indexed by lane.
     pub window_bytes: [usize; 2],
     /// A push of more than this travels in the bulk lane, and so does the rest of a burst of large writes on a leaf.
@@ -114,8 +116,9 @@ impl Default for Tuning {
             recovery_timeout: Duration::from_secs(1),
             max_fetch_interval: Duration::from_secs(20),
             fetch_rate: 2000,
-            feed_flush_delay: Duration::from_millis(60),
+            feed_flush_delay: Duration::from_millis(20),
             idle_feed_interval: Duration::from_millis(100),
+            active_feed_interval: Duration::from_millis(40),
             window_bytes: [4 << 20, 24 << 20],
             bulk_threshold_bytes: 1 << 20,
             min_bulk_rate: 8e6,

@@ -32,8 +32,10 @@ pub struct Leaf {
     pulls: BTreeMap<u64, Pull>,
     /// The connection of each lane on which the leaf is subscribed to the feed.
     feed_connections: [Option<ConnectionId>; 2],
-    /// The connection on which the leaf last let the feed hold batches, unless it has asked for them since.
-    paced_connection: Option<ConnectionId>,
+    /// The connection on which the leaf lets the feed hold batches, and for how many milliseconds.
+    pace: Option<(ConnectionId, u8)>,
+    /// When the leaf last had a push in flight, or something that waited for the feed.
+    last_active_time: Option<Time>,
 }
 
 /// How far a [`Request::Pull`] has come.
@@ -74,7 +76,8 @@ impl Leaf {
             token: options.token,
             pulls: BTreeMap::new(),
             feed_connections: [None; 2],
-            paced_connection: None,
+            pace: None,
+            last_active_time: None,
         })
     }
 
@@ -251,17 +254,25 @@ impl Leaf {
     /// Lets the feed hold batches while nothing waits for them. Most leaves are idle most of the time, and their
     /// wake-ups and fsyncs would otherwise take the processor and the disk from those that are not.
     fn update_pace(&mut self) {
+        /// How long after a push or a wait the leaf's agent is expected to read it again.
+        const ACTIVE_DURATION: Duration = Duration::from_secs(60);
+        if self.is_feed_awaited() || self.outbox.count_unacknowledged() > 0 {
+            self.last_active_time = Some(self.replica.now);
+        }
+        let interval = match self.last_active_time {
+            Some(time) if self.replica.get_age(time) < ACTIVE_DURATION => {
+                self.replica.tuning.active_feed_interval
+            }
+            _ => self.replica.tuning.idle_feed_interval,
+        };
         let connection = self.feed_connections[0].filter(|_| !self.is_feed_awaited() && self.scope.is_none());
-        let previous = std::mem::replace(&mut self.paced_connection, connection);
-        if previous != connection {
-            let interval_milliseconds =
-                self.replica.tuning.idle_feed_interval.as_millis().try_into().unwrap_or(u8::MAX);
-            previous
-                .into_iter()
-                .for_each(|id| self.replica.send(id, &Message::Pace { interval_milliseconds: 0 }));
-            connection
-                .into_iter()
-                .for_each(|id| self.replica.send(id, &Message::Pace { interval_milliseconds }));
+        let pace = connection.map(|id| (id, interval.as_millis().try_into().unwrap_or(u8::MAX)));
+        let previous = std::mem::replace(&mut self.pace, pace);
+        if previous != pace {
+            let released = previous.filter(|&(id, _)| Some(id) != connection).map(|(id, _)| (id, 0));
+            for (id, interval_milliseconds) in released.into_iter().chain(pace) {
+                self.replica.send(id, &Message::Pace { interval_milliseconds });
+            }
         }
     }
 

@@ -104,12 +104,13 @@ fn measure_feed_pacing() {
     const PUSH_COUNT: usize = 830;
     let with = |interval, delay| Tuning {
         idle_feed_interval: seconds(interval),
+        active_feed_interval: seconds(interval),
         feed_flush_delay: seconds(delay),
         ..Tuning::default()
     };
     let variants = [
         ("neither", with(0.0, 0.0)),
-        ("flush delay", with(0.0, 0.06)),
+        ("flush delay", with(0.0, 0.02)),
         ("paced feed", with(0.1, 0.0)),
         ("both", Tuning::default()),
     ];

@@ -174,6 +174,9 @@ fn a_full_disk_refuses_writes_and_resumes() {
 fn a_small_commit_costs_few_bytes_beyond_its_records() {
     let mut cluster = Cluster::start(3);
     cluster.start_leaf("writer", "hub-a");
+    // The first push after an idle minute also changes the pace of the feed, in 6 bytes.
+    cluster.commit("writer", "topic", &[]);
+    cluster.push("writer");
     cluster.run_for(seconds(0.1));
     let blob = make_blob(1, 500);
     let manifest = make_manifest("main", &[], None, &[blob.reference()]);
@@ -182,6 +185,31 @@ fn a_small_commit_costs_few_bytes_beyond_its_records() {
     cluster.write("writer", &[blob, manifest]);
     cluster.push("writer");
     assert_eq!(cluster.count_traffic("writer", "hub"), record_bytes + 7);
+}
+
+#[test]
+fn a_leaf_whose_agent_was_active_in_the_last_minute_shows_pushes_sooner_without_waiting() {
+    let mut cluster = Cluster::start(2);
+    cluster.start_leaf("writer", "hub-a");
+    cluster.start_leaf("reader", "hub-b");
+    cluster.run_for(seconds(0.5));
+    let measure_max_delay = |cluster: &mut Cluster| {
+        let measure_delay = |_| {
+            let id = cluster.commit("writer", "main", &[]);
+            cluster.wait_until(|cluster| cluster.is_visible("reader", id))
+        };
+        (0..20).map(measure_delay).max().unwrap()
+    };
+    let idle_range = seconds(0.06)..seconds(0.105);
+    let idle_delay = measure_max_delay(&mut cluster);
+    assert!(idle_range.contains(&idle_delay), "{idle_delay:?}");
+    cluster.commit("reader", "topic", &[]);
+    cluster.push("reader");
+    let active_delay = measure_max_delay(&mut cluster);
+    assert!(active_delay < seconds(0.045), "{active_delay:?}");
+    cluster.run_for(seconds(60.0));
+    let idle_delay = measure_max_delay(&mut cluster);
+    assert!(idle_range.contains(&idle_delay), "{idle_delay:?}");
 }
 
 #[test]
