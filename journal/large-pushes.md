@@ -103,7 +103,14 @@ In two runs our script removed the leaves before they had converged, and the lef
 | 1.5 × | 97, 5.8 | 93, 5.2 | 93, 9.9 | 87, 16 |
 | 2 × | 98, 10 | 97, 10 | 97, 14 | 97, 33 |
 
-Jitter is the mean second difference of the round trips, to which a steadily growing queue adds nothing. We took 1.4.
+Jitter is the mean second difference of the round trips, to which a steadily growing queue adds nothing. We took 1.4. Three runs of the
+final code, with the read-ahead, on fresh machines of the same kind and so not alternated with the old code:
+
+| Push, s | On all hubs, s | On all leaves, s | Acknowledgement before the push, p50 / p99 ms | During it | During the feed |
+|---|---|---|---|---|---|
+| 11.7 | 12.4 | 40 | 6.3 / 12 | 12 / 34 | 6.6 / 19 |
+| 10.2 | 11.6 | 38 | 6.4 / 11 | 11 / 35 | 7.0 / 20 |
+| 12.4 | 16.2 | 40 | 7.0 / 12 | 11 / 24 | 7.3 / 19 |
 
 ## What it costs a clone
 
@@ -127,10 +134,12 @@ queued (4.2 s), a commit of 300 KB is on every hub within 0.2 s and one of 3 MiB
 
 ## What remains
 
+- T3 is still missed while hubs receive the push. An acknowledgement then waits on two hubs for an fsync of 3 to 7 ms that is in progress (12 to
+  20 at p99), and for its own, which holds bulk data too. Giving small pushes an fsync of their own was not tried.
 - A hub uses the first answer of three peers, so it does not see a queue in front of one slow receiver. Uncapped, the slowest hub's own
   acknowledgements took 15 / 49 ms while the ring filled its link, and the others' 6 to 8 / 20 to 41.
 - Other leaves get bulk batches in log order, so the 3 MiB commit reaches them after what their hub already has of the gigabyte.
-- A hub still sends one copy for each leaf. The pacer costs that feed a tenth or more of the link.
+- A hub still sends one copy for each leaf. The last leaf had the push after 38 to 40 s, against 37 to 38 unpaced.
 
 ## A failed attempt at the measurement
 
