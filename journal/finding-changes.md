@@ -81,6 +81,10 @@ I overlooked that weir itself opens files, twice:
 | Repeated checkouts of 1,120 files took 158 µs of CPU a file, from 125 | Each file was watched 5 ms after it was written, and the next checkout fired the watch: 30% of the profile | Up to 4,096 files that changed in the last 30 s stay unwatched |
 | One `status` in 20 took 65 ms, in two runs of six | Inferred, not traced: the flush after a first commit opens over 8,192 files between two polls, and a long refresh delayed the next poll tenfold | Polls every 100 ms during a flush, and a burst of 3 s before refreshes are held to a tenth of the time |
 
+With the first change, those checkouts took 100 µs a file, other changes included. Its price is on the commit: in the handoff benchmark with 24 trees, finding changes
+takes 3.2 ms at p50 and 28 ms at p99, where it took 0.1 and 1.1 ms with the audit. I kept the limit, since a watched file would cost the checkout, which is on the same path, more than
+its `lstat` costs the commit. No other limit was measured.
+
 A third silent change turned up while listing what a scan sees and inotify does not: a mount inside the tree. One `poll` of `/proc/self/mountinfo` for each command finds it.
 
 The lease has a side effect that I found no way to remove. It exists for one system call, and another process's non-blocking `open` for writing in that time
