@@ -63,10 +63,15 @@ eight suggests: versions form a tree, and every child of a version at the limit 
 | **an eighth, with chains of 4** | **384, 326** | **39.2** |
 | an eighth, with chains of 2 | 361, 403 | 45.0 |
 
-**Composition by itself gained nothing,** against our guess: the copies between links stay in the L1 and L2 caches, and only the first one,
+**Composition by itself gained nothing,** against our guess. Presumably the copies between links stay in the processor's caches, and only the first one,
 from a cold root, is slow. Its worth is that it yields the local copy for free. That copy is an ordinary delta on the chain's root, so the
 format is unchanged, nothing is compressed, and a file keeps one cached root. Cheap copies then made shorter chains pay. The copy is staged
 before its batch, so it is a whole record when the root is itself in that batch, and when it repairs damage.
+
+**The gain depends on the depth of the history.** On an idle machine, with agents that start again from the initial tree after 200 files, most
+chains are short (4 blobs and 80 KB a push). There the old and new code took 161 and 158, 110 and 99, and 97 and 94 µs, and the log grew by 1%.
+Whole passive daemons, side by side on a busy machine with that workload, took 669, 808 and 1,009 µs a push before and 557, 698 and 867 after.
+That pair also differs by grouped verification and by other work on the index.
 
 **Duplicates were rebuilt,** both a batch that the node already had and a record that it held. The first is now dropped unverified. The second
 is skipped only if the stored record has the same bytes. Any other record with a known id is still rebuilt, because it will be forwarded to
@@ -80,7 +85,7 @@ What is left, of about 350 µs: the hash 90, copying from a cold root 50, decomp
 Only the first two are inherent.
 
 **The replay showed only half of the cost.** In a profile of real passive daemons, verification was under half. The flush thread took 24%, and the
-rest was the kernel, tokio and cold code, once for each wake-up. So the pace of the feed gained more than everything above
+rest was the kernel, tokio and cold code, once for each wake-up. So the pace of the feed gained as much as everything above
 ([feed-and-lanes.md](feed-and-lanes.md)), and [parallel-verification.md](parallel-verification.md) has what T6 needed.
 
 ## What we rejected

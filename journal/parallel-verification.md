@@ -37,5 +37,27 @@ Results are delivered in order, so a small batch waits for a merge in its group:
 Letting it overtake would help only across origins, and a manifest that descends from the merge would be deferred.
 
 Threads are not free. At one for every 1 MiB, with 32 batches in a group, verification took 438 and 447 µs of CPU time a push against 346 and 372
-on one thread. Each new thread faults in a stack, an arena and zstd's contexts. That is why the step is 2 MiB: a passive leaf on a
-shared machine seldom reaches it.
+on one thread. We suspect that each new thread faults in a stack, an arena and zstd's contexts. So the step is 2 MiB, which a passive leaf on
+a shared machine seldom reaches.
+
+## What it gained
+
+| Three alternating runs | Before | One thread | Four threads |
+|---|---|---|---|
+| `feed_replay` of diverged agents (267 KB a push), groups of 64, busy machine: elapsed µs a push | 379, 372, 385 (CPU time) | 311, 273, 396 | 124, 111, 147 |
+| the same in CPU time | | | 360, 387, 474 |
+| Short chains (80 KB a push), groups of 64, idle machine, 4 cores: elapsed µs | | 158, 110, 94 | 93, 90, 65 |
+
+The second history gains less because its groups decode to 5 MB, which is two threads.
+
+| `catch-up edits`, 10,000 pushes, idle machine | Before | After |
+|---|---|---|
+| An empty hub serves after, seconds | 1.73, 1.75, 1.78 | 0.78, 0.83, 0.76 |
+| The same, killed half way | 2.43, 1.97, 2.11 | 0.95, 1.05, 0.95 |
+| A clone | 1.28, 1.47, 1.61 | 0.76, 0.59, 0.49 |
+
+Those figures include composed deltas ([leaf-feed-cost.md](leaf-feed-cost.md)); grouping was not measured without them. One machine cannot
+generate 50,000 diverging pushes a minute, so only a run on many shows whether this meets T6.
+
+**Not built:** a parked batch, whose base comes from another connection, is still verified again one at a time. And a connection does not read
+while it verifies, which limits the catch-up of whole blobs.
