@@ -299,7 +299,7 @@ impl Simulation<'_> {
             }
             (Packet::Accept, Some(connection)) => Input::Connected { connection },
             (Packet::Close, Some(connection)) => {
-                self.network.forget_socket(receiver, connection);
+                self.network.remove_socket(receiver, connection);
                 Input::Disconnected { connection, reason: "closed by the other side".to_owned() }
             }
             (Packet::Frame(body), Some(connection)) => {

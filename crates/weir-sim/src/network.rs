@@ -134,7 +134,7 @@ impl Network {
 
     /// Closes a socket. What it has sent still arrives.
     pub fn close(&mut self, scheduler: &mut Scheduler, node: NodeIndex, id: ConnectionId) {
-        if let Some(direction) = self.forget_socket(node, id) {
+        if let Some(direction) = self.remove_socket(node, id) {
             self.send_packet(scheduler, direction, Packet::Close);
         }
     }
@@ -142,7 +142,7 @@ impl Network {
     /// Closes a socket and loses a random suffix of what it has sent. If `is_silent`, the other
     /// side learns of it only when it next sends.
     pub fn abort(&mut self, scheduler: &mut Scheduler, node: NodeIndex, id: ConnectionId, is_silent: bool) {
-        let Some(direction) = self.forget_socket(node, id) else { return };
+        let Some(direction) = self.remove_socket(node, id) else { return };
         let packets = &mut self.get_socket(direction).packets;
         packets.truncate(scheduler.random.random_range(0..=packets.len()));
         if !is_silent {
@@ -151,7 +151,7 @@ impl Network {
     }
 
     /// Closes a socket without sending anything.
-    pub fn forget_socket(&mut self, node: NodeIndex, id: ConnectionId) -> Option<Direction> {
+    pub fn remove_socket(&mut self, node: NodeIndex, id: ConnectionId) -> Option<Direction> {
         let direction = self.open_sockets.remove(&(node, id))?;
         self.get_socket(direction).id = None;
         Some(direction)

@@ -18,11 +18,6 @@ pub struct Log {
 }
 
 impl History {
-    /// Lists `heads` and their ancestors.
-    pub fn iterate_log(&self, heads: &[Id]) -> Result<Log> {
-        self.iterate_path_log(heads, Vec::new())
-    }
-
     /// Lists those of `heads` and their ancestors that change one of `paths`, which are files or directories.
     /// An empty `paths` selects every manifest.
     ///

@@ -121,8 +121,12 @@ fn path_log_lists_every_change_although_it_jumps_over_skip_deltas() {
                 let changes = compute_changes(&old, &files[&manifest.id()]);
                 changes.iter().any(|change| change.path == path || is_below(&change.path, &path))
             };
-            let expected =
-                fixture.history.iterate_log(&[head]).unwrap().map(Result::unwrap).filter(changes_path);
+            let expected = fixture
+                .history
+                .iterate_path_log(&[head], Vec::new())
+                .unwrap()
+                .map(Result::unwrap)
+                .filter(changes_path);
             let actual =
                 fixture.history.iterate_path_log(&[head], vec![path.clone()]).unwrap().map(Result::unwrap);
             assert_eq!(actual.collect::<Vec<_>>(), expected.collect::<Vec<_>>(), "seed {seed}");

@@ -164,6 +164,7 @@ impl Gate {
     }
 
     /// Returns the number of deferred manifests and chunk lists.
+    #[cfg(test)]
     pub fn get_deferred_count(&self) -> usize {
         self.deferred.len()
     }

@@ -54,11 +54,6 @@ impl Store {
             .map(|loaded| (loaded.artifact.content().clone(), loaded.depth)))
     }
 
-    /// Reads and hash-checks a manifest, if it is visible.
-    pub fn read_visible_manifest(&self, id: Id) -> Result<Option<Manifest>, StoreError> {
-        if self.is_visible(id)? { self.read_manifest(id) } else { Ok(None) }
-    }
-
     /// Returns a hash-checked record that is not a delta, for a fetch by id.
     pub fn read_whole_record(&self, reference: Reference) -> Result<Option<Record>, StoreError> {
         Ok(self.load_artifact(reference)?.map(|loaded| match loaded.depth {

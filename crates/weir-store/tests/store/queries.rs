@@ -128,7 +128,9 @@ fn concurrent_readers_of_real_files_never_see_an_incomplete_manifest() {
         scope.spawn(|| {
             while !is_done.load(Ordering::Relaxed) {
                 for head in store.list_heads(HeadQuery::default(), 5).unwrap() {
-                    for reference in store.read_visible_manifest(head.id).unwrap().unwrap().references() {
+                    assert!(store.is_visible(head.id).unwrap());
+                    let manifest = store.read_artifact(Reference::manifest(head.id)).unwrap().unwrap();
+                    for reference in manifest.references() {
                         assert_eq!(
                             store.read_artifact(reference).unwrap().as_ref(),
                             Some(&workload.artifacts[&reference])

@@ -51,7 +51,7 @@ impl Hub {
             } else if !self.peers.get(hello.name.as_str()).is_some_and(|peer| peer.may_connect()) {
                 format!("the hub {:?} is not a member of this cluster", hello.name)
             } else {
-                self.replica.welcome(id, Role::Peer, hello.name.into(), hello.lane);
+                self.replica.send_welcome(id, Role::Peer, hello.name.into(), hello.lane);
                 self.attach_peer(id);
                 return Ok(());
             };
@@ -66,7 +66,7 @@ impl Hub {
             _ => return Err(self.make_state_error()),
         };
         let role = Role::Client { access: token.access, token_hash: Some(token.hash) };
-        self.replica.welcome(id, role, format!("{}/{}", token.name, hello.name).into(), hello.lane);
+        self.replica.send_welcome(id, role, format!("{}/{}", token.name, hello.name).into(), hello.lane);
         if hello.lane == Lane::Small && self.is_answering_clients() {
             self.send_hub_changes(id);
             self.replica.restart_healing(id);

@@ -161,7 +161,7 @@ impl Hub {
         }
     }
 
-    pub(super) fn forget_listings(&mut self, id: ConnectionId) {
+    pub(super) fn remove_listings(&mut self, id: ConnectionId) {
         self.listings.waiting.remove(&id);
         self.listings.held.retain(|reply| reply.connection != id);
     }

@@ -86,8 +86,8 @@ impl Hub {
                 Event::Message(id, message) => self.handle_message(id, message),
                 Event::Push(id, push, prepared) => self.handle_wire_push(id, push, prepared),
                 Event::Closed(id, reason) => {
-                    self.forget_pushes(id);
-                    self.forget_listings(id);
+                    self.remove_connection_pushes(id);
+                    self.remove_listings(id);
                     self.handle_peer_closed(id, &reason);
                 }
                 Event::Published(published) => self.handle_published(&published),

@@ -406,7 +406,7 @@ impl Hub {
         }
     }
 
-    pub(super) fn forget_pushes(&mut self, id: ConnectionId) {
+    pub(super) fn remove_connection_pushes(&mut self, id: ConnectionId) {
         if self.pushes.unanswered_counts.remove(&id).is_some_and(|count| count > 0) {
             self.drop_pushes(|ticket| ticket.connection == Some(id));
         }

@@ -1,7 +1,7 @@
-//! Going on when no hub can supply a lost batch, which would otherwise block the rest of its stream for good.
+//! Resuming replication when no hub can supply a lost batch, which would otherwise block the rest of its stream for good.
 //!
 //! The hub appends the artifacts that only that batch carried to its own stream, and then replaces the batch with an
-//! empty one. An artifact that it cannot read is given up only when every member has had time to supply it. It stays
+//! empty one. An artifact that it cannot read is skipped only when every member has had time to supply it. It stays
 //! in a note, and is appended if it is ever repaired.
 //!
 //! A hub that finds a lost frame at its start has a gap in a stream instead. Once it has caught up with its peers, it
@@ -36,7 +36,7 @@ pub(super) struct Salvage {
     next_pass_time: Time,
     /// The last time at which no batch was lost, or no peer could have supplied one.
     wait_start_time: Time,
-    /// When the artifacts were listed, until all are appended or given up.
+    /// When the artifacts were listed, until all are appended or skipped.
     listing_time: Option<Time>,
     /// Whether a listing is due although no batch is lost.
     is_listing_requested: bool,
@@ -88,7 +88,7 @@ impl Salvage {
         (self.is_listing_requested, self.next_pass_time) = (true, Time::ZERO);
     }
 
-    /// Whether every listed artifact is appended or given up.
+    /// Whether every listed artifact is appended or skipped.
     pub fn is_idle(&self) -> bool {
         !self.is_listing_requested && self.listing_time.is_none()
     }
@@ -186,10 +186,11 @@ impl Hub {
 
     /// Ends a pass. The empty batches follow the artifacts and the note in the log, so they are durable last.
     fn replace_salvaged_batches(&mut self) {
-        let may_give_up = self.salvage.listing_time.is_some_and(|time| self.has_asked_every_member(time));
+        let has_asked_every_member =
+            self.salvage.listing_time.is_some_and(|time| self.has_asked_every_member(time));
         let (replica, salvage) = (&mut self.replica, &mut self.salvage);
         salvage.batches.retain(|&(origin, sequence)| replica.store.is_batch_lost(origin, sequence));
-        if !salvage.unreadable.is_subset(&salvage.noted) && !may_give_up {
+        if !salvage.unreadable.is_subset(&salvage.noted) && !has_asked_every_member {
             return;
         }
         if salvage.unreadable != salvage.noted {

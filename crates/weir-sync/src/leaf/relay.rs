@@ -104,7 +104,7 @@ impl Leaf {
             ));
         }
         let role = Role::Client { access: Access::Read, token_hash: None };
-        self.replica.welcome(id, role, hello.name.into(), hello.lane);
+        self.replica.send_welcome(id, role, hello.name.into(), hello.lane);
         Ok(())
     }
 }

@@ -110,7 +110,8 @@ impl BulkRate {
         self.recent_round_trips = [round_trip, previous];
         let difference = (round_trip + oldest).abs_diff(previous * 2).min(self.get_hub_target() * 2);
         self.jitter = (self.jitter * (JITTER_PROBE_COUNT - 1) + difference) / JITTER_PROBE_COUNT;
-        let (base, target, overdue) = (self.get_base(), self.get_target(), self.get_overdue_round_trip());
+        let (base, target, overdue) =
+            (self.get_base_round_trip(), self.get_target(), self.get_overdue_round_trip());
         // One or two slow probes are usually a thread that was not running. A queue delays consecutive ones.
         let persistent = round_trip.min(previous).min(oldest);
         if persistent > overdue {
@@ -163,13 +164,13 @@ impl BulkRate {
         self.base_round_trips[1] = self.base_round_trips[1].min(round_trip);
     }
 
-    fn get_base(&self) -> Duration {
+    fn get_base_round_trip(&self) -> Duration {
         self.base_round_trips[0].min(self.base_round_trips[1])
     }
 
     /// On a long path a queue is a smaller part of each acknowledgement, and the rate reacts later.
     fn get_hub_target(&self) -> Duration {
-        HUB_TARGET_DELAY.max(self.get_base() / 8).max(self.jitter.mul_f64(JITTER_MULTIPLE))
+        HUB_TARGET_DELAY.max(self.get_base_round_trip() / 8).max(self.jitter.mul_f64(JITTER_MULTIPLE))
     }
 
     fn get_target(&self) -> Duration {
@@ -177,7 +178,7 @@ impl BulkRate {
     }
 
     fn get_overdue_round_trip(&self) -> Duration {
-        self.get_base().saturating_add(self.get_target() * OVERDUE_TARGET_MULTIPLE)
+        self.get_base_round_trip().saturating_add(self.get_target() * OVERDUE_TARGET_MULTIPLE)
     }
 }
 

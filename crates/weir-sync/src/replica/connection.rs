@@ -130,7 +130,7 @@ impl Replica {
     }
 
     /// Completes the handshake of an accepted connection.
-    pub fn welcome(&mut self, id: ConnectionId, role: Role, name: Arc<str>, lane: Lane) {
+    pub fn send_welcome(&mut self, id: ConnectionId, role: Role, name: Arc<str>, lane: Lane) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         (connection.role, connection.name, connection.lane) = (role, name, lane);
         self.send(

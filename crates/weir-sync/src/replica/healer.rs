@@ -143,7 +143,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn forget_deferred(&mut self, visible: &[Id]) {
+    pub(super) fn remove_fetch_attempts(&mut self, visible: &[Id]) {
         let mut attempts = self.shared.lock_attempts();
         if !attempts.is_empty() {
             visible.iter().for_each(|&id| drop(attempts.remove(&Reference::manifest(id))));

@@ -306,7 +306,7 @@ impl Replica {
             self.consume_bytes(id, byte_count);
         }
         if !published.visible.is_empty() {
-            self.forget_deferred(&published.visible);
+            self.remove_fetch_attempts(&published.visible);
             published.visible.iter().for_each(|&id| self.answer_visibility_waiters(id, &Ok(Response::Done)));
             self.push_action(Action::Visible(published.visible.clone()));
         }

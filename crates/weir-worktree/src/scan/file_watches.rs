@@ -83,7 +83,7 @@ impl FileWatches {
         outcome
     }
 
-    /// Forgets the watch with `descriptor`, which has fired, and returns its path.
+    /// Drops the record of the watch with `descriptor`, which has fired, and returns its path.
     pub fn take_path(&mut self, descriptor: i32) -> Option<Box<[u8]>> {
         let (path, key) = self.files.remove(&descriptor)?;
         if self.descriptors.get(&key) == Some(&descriptor) {
@@ -92,8 +92,8 @@ impl FileWatches {
         Some(path)
     }
 
-    /// Forgets every watch, since any may have fired. Watching a file again ends its old watch.
-    pub fn forget_all(&mut self) {
+    /// Drops the record of every watch, since any may have fired. Watching a file again ends its old watch.
+    pub fn clear_tables(&mut self) {
         self.files.clear();
         self.descriptors.clear();
     }
@@ -104,7 +104,7 @@ impl FileWatches {
         for &descriptor in self.files.keys() {
             let _ = inotify::remove_watch(inotify, descriptor);
         }
-        self.forget_all();
+        self.clear_tables();
     }
 }
 

@@ -90,7 +90,7 @@ impl WatchRegistry {
         }
         if self.try_read_events(dirty).is_err() {
             dirty.insert(b"");
-            self.files.forget_all();
+            self.files.clear_tables();
         }
     }
 

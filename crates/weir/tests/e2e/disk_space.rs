@@ -1,6 +1,6 @@
 //! Clones on file systems that the test mounts: one that is too small, and others inside the tree.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use crate::support::hubs::generate_bytes;
@@ -15,15 +15,22 @@ fn run_on_tmpfs(directory: &Path, size: &str, script: &str, cluster: &Cluster) -
     command.env_remove("WEIR_TOKEN").run()
 }
 
+/// Returns `None`, and says that the test is skipped, if this user cannot mount a tmpfs.
+fn create_mount_point(cluster: &Cluster) -> Option<PathBuf> {
+    let directory = cluster.get_root().join("tmpfs");
+    std::fs::create_dir(&directory).unwrap();
+    let probe = run_on_tmpfs(&directory, "1m", "true", cluster);
+    if probe.exit_status != Some(0) {
+        eprintln!("skipped, since this user cannot mount a tmpfs: {}", probe.stderr);
+        return None;
+    }
+    Some(directory)
+}
+
 #[test]
 fn clone_that_cannot_fit_is_refused_and_leaves_nothing_and_a_scoped_one_fits() {
     let cluster = Cluster::start(2);
-    let directory = cluster.get_root().join("tmpfs");
-    std::fs::create_dir(&directory).unwrap();
-    let probe = run_on_tmpfs(&directory, "1m", "true", &cluster);
-    if probe.exit_status != Some(0) {
-        return eprintln!("skipped, since this user cannot mount a tmpfs: {}", probe.stderr);
-    }
+    let Some(directory) = create_mount_point(&cluster) else { return };
     let agent = cluster.clone_agent("agent", &[]);
     agent.write_file("file", "content");
     agent.commit_and_push("Start");
@@ -50,12 +57,7 @@ fn clone_that_cannot_fit_is_refused_and_leaves_nothing_and_a_scoped_one_fits() {
 #[test]
 fn file_that_a_mount_replaces_is_reported_as_modified() {
     let cluster = Cluster::start(2);
-    let directory = cluster.get_root().join("tmpfs");
-    std::fs::create_dir(&directory).unwrap();
-    let probe = run_on_tmpfs(&directory, "1m", "true", &cluster);
-    if probe.exit_status != Some(0) {
-        return eprintln!("skipped, since this user cannot mount a tmpfs: {}", probe.stderr);
-    }
+    let Some(directory) = create_mount_point(&cluster) else { return };
     let agent = cluster.clone_agent("agent", &[]);
     agent.write_file("directory/file", "old");
     agent.commit_and_push("Start");

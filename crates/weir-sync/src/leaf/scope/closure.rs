@@ -120,7 +120,7 @@ impl Closure {
 
     /// Drops the unexamined heads of an earlier listing, which may be stale, and returns every manifest that may
     /// still become visible.
-    pub fn forget_queued_heads(&mut self) -> impl Iterator<Item = Id> + '_ {
+    pub fn remove_queued_heads(&mut self) -> impl Iterator<Item = Id> + '_ {
         self.queue.retain(|(_, target)| !target.is_head);
         self.list_incomplete().chain(self.queue.iter().map(|&(id, _)| id))
     }

@@ -104,7 +104,7 @@ impl ScopedSync {
 
     fn restart(&mut self) {
         (self.stage, self.query) = (Stage::Heads { after: None, seen: HashSet::new() }, None);
-        self.late_ids = self.closure.forget_queued_heads().collect();
+        self.late_ids = self.closure.remove_queued_heads().collect();
         self.barriers.values_mut().for_each(|barrier| *barrier = Barrier::Unsent);
         self.add_revisions();
     }
@@ -157,7 +157,7 @@ impl ScopedSync {
 
     pub fn handle_fetched(&mut self, replica: &mut Replica, reply: FetchReply) {
         for id in self.closure.handle_fetched(replica, reply) {
-            if self.rules.forget_absent_revision(replica, id) {
+            if self.rules.remove_absent_revision(replica, id) {
                 self.closure.abandon_target(id);
                 let error = SyncError::new(ErrorCode::NotFound, format!("the hub has no manifest {id}"));
                 self.fail_requests(replica, &error);

@@ -77,8 +77,8 @@ impl Rules {
         Ok(())
     }
 
-    /// Returns whether `id` is one of the revisions. A widening forgets it, so that it fails only one request.
-    pub fn forget_absent_revision(&mut self, replica: &mut Replica, id: Id) -> bool {
+    /// Returns whether `id` is one of the revisions. It is removed from each widening, so that it fails only one request.
+    pub fn remove_absent_revision(&mut self, replica: &mut Replica, id: Id) -> bool {
         let is_revision = self.0.iter().any(|scope| scope.revisions.contains(&id));
         if is_revision {
             self.0.iter_mut().skip(1).for_each(|scope| scope.revisions.retain(|&revision| revision != id));
