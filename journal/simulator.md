@@ -136,3 +136,6 @@ destructive) and `--focus scoped` (three scoped leaves) draw the rare combinatio
 |---|---|
 | A scoped leaf waited for a manifest that one hub held, and fetched it. That hub lost its disk. The leaf kept a child that no hub had, and so lacked a head for good | Such a reply waits for two hubs, as a listing does. A manifest that was listed never waits |
 | A hub was down while it was removed. No member dialled it any more, it dialled none, and a recovering member waited for it | Members dial a draining hub |
+
+After those fixes, 305,000 new seeds had no failure: 120,000 without a focus, 140,000 on data loss and 45,000 on scoped leaves. They ran on
+successive commits, while other work changed the code.
