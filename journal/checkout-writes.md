@@ -61,6 +61,6 @@ half; `write`, `ftruncate` and `futimens` 15%; opening and closing directories 1
 - **Use the file on disk as the delta base.** It is an ancestor of the target for about half of the files, and would save their
   decompression: an estimated 7%. It needs a store interface that stops a chain at a caller's content.
 - **`openat2` with the whole path** instead of a descriptor for each directory: at most 10%, with a second code path for kernels before 5.6 and
-  for sandboxes that filter it.
+  for sandboxes that filter it. It was added later, since the old path is the fallback anyway ([diverging-agents.md](diverging-agents.md)).
 - **Reuse the inode of a deleted file for an added one.** It would make additions as cheap as overwrites. A process that still has the
   deleted file open would then write into an unrelated file, so no.

@@ -57,8 +57,8 @@ path, since a file `a` hides `a/b`. 3,000 agents, two heads, 6,000 pushes, both 
 | Files merged on up to 8 threads, one evaluation for two heads, and a search that reads only paths | 26 ms | 114 ms |
 
 The filter and the faster search together took the median lookup from 23 to 5 µs. The second step gained little here, on a machine with no idle cores, and
-I did not measure its parts separately. What remains is flat: lookups, zstd, hashing. Trimming common lines before interning them
-is untried.
+I did not measure its parts separately. What remains is flat: lookups, zstd, hashing. [diverging-agents.md](diverging-agents.md)
+has the next steps.
 
 ## The line merge
 
