@@ -83,7 +83,7 @@ I overlooked that weir itself opens files, twice:
 
 With the first change, those checkouts took 100 µs a file, other changes included. Its price is on the commit: in the handoff benchmark with 24 trees, finding changes
 takes 3.2 ms at p50 and 28 ms at p99, where it took 0.1 and 1.1 ms with the audit. I kept the limit, since a watched file would cost the checkout, which is on the same path, more than
-its `lstat` costs the commit. No other limit was measured.
+its `lstat` costs the commit. No other limit was measured. The second change was run only on a busy machine, where the slowest of 40 `status` commands took 31 ms.
 
 A third silent change turned up while listing what a scan sees and inotify does not: a mount inside the tree. One `poll` of `/proc/self/mountinfo` for each command finds it.
 
