@@ -2,7 +2,8 @@
 
 T8 asks for 16,000 pushes a second from 512 agents on three hubs with 12 cores, at a p99 of 100 ms. The first run reached
 11,158, on a busy machine. On a quiet one an earlier commit had a p99 of 115 to 131 ms at that rate, and saturated at 19,000 to 20,000.
-[docs/performance/small-pushes.md](../docs/performance/small-pushes.md) has the current figures.
+[docs/performance/small-pushes.md](../docs/performance/small-pushes.md) has the current figures. There were two rounds of work; the second starts at
+[The state machine's 50 µs](#the-state-machines-50-µs).
 
 ## The roofline
 
@@ -101,7 +102,7 @@ The rejected variants again, at saturation and load 10 to 12:
 So eviction is worth 0 to 3%. The thread and the allocator together are worth 4 to 10%, which the busy machine had hidden. They were not
 measured apart, and the allocator's defaults would miss T11.
 
-## What is left
+## What the first round left
 
 The state machine is the limit, with the disk close behind. Of its time, 55% is publishing: cache misses in the memtable (a push
 has 6.5 artifacts), the gate, and the head and timeline entries. A quarter is in libc, mostly freeing what other threads allocated.
@@ -117,3 +118,103 @@ Each change of timing sent the simulator's known seeds along new paths. Both fau
 - A scoped leaf sends a commit to its hub before its own fsync. With a full disk, the commit got children on the hub, the leaf listed the
   heads, and only then did the commit become visible locally. Nothing connected it to its descendants, so it stayed a head. The leaf now treats its
   own invisible commits like any manifest that was incomplete during a listing.
+
+## The state machine's 50 µs
+
+This round was measured on virtual machines that ran nothing else, although their hosts did. The first finding was that **the unchanged binary saturates at 22,000 to 25,000
+a second there** (once at 17,000, as a machine's first run). Much of the miss above was the other work on the machine, which I had ruled out.
+
+The plan was to publish frames on another thread. I dropped it after the first profile: the state machine, the 12 cores and the disk were all
+within 30% of each other, so moving work between threads would only reach the next limit, and removing work helps the leaves too. It would also
+have let the state machine see a half-published frame, an interleaving that the simulator, whose jobs are atomic, cannot produce.
+
+| Change | What it removes |
+|---|---|
+| Memtable entries in order of insertion, and the timeline as an array | A table of 72-byte slots, up to 37 MB, that every lookup entered at random; a B-tree for keys that count up |
+| Filters probed for a whole frame, run by run, after a pass of plain loads | Cache misses in series. [index.md](index.md) records that overlapping them across runs had not helped |
+| No gate lock when a push is prepared | Connection threads asleep for as long as a frame's promotion |
+| Ids compared and hashed as numbers | Calls of `memcmp` and of the slice hasher |
+| Interpolation search in runs | Most probes of two binary searches |
+| A parent that is also the baseline, or the previous manifest's parent, looked up once | One to three lookups for each manifest |
+| The state machine on its own thread | Moves between cores, and woken connection tasks that queue behind it |
+| Four connection threads, not eight | Wake-ups: three hubs had 27 busy threads on 12 cores |
+
+Each by itself: the final code with one change taken out, at saturation for 1.5 s, in three rounds of random order. The host was contended in the first round, which spans
+30 to 49 µs and says nothing.
+
+| Without | State machine, µs a push | Thousands a second | Gain, from the last two rounds |
+|---|---|---|---|
+| Nothing | 38.2, 35.0, 33.1 | 24.2, 26.4, 27.4 | |
+| The gate lock's removal | 48.0, 44.9, 36.8 | 19.5, 21.4, 25.5 | 8 to 24% |
+| Own thread | 44.0, 35.5, 36.5 | 20.8, 25.3, 24.9 | 4 to 10% |
+| The memtable's order | 30.5, 36.4, 36.1 | 28.8, 25.2, 25.5 | 5 to 8% |
+| Filters by frame | 30.6, 36.1, 36.3 | 28.4, 25.5, 25.2 | 4 to 9% |
+| Ids as numbers | 49.4, 35.9, 34.6 | 19.0, 25.6, 27.0 | 2 to 3%: within noise |
+| Interpolation | 36.1, 34.7, 34.0 | 25.2, 25.9, 26.6 | 2 to 3%: within noise |
+| Four threads | 30.3, 34.2, 33.7 | 29.5, 26.0, 26.6 | 2 to 3%: within noise |
+| The shared parent | 42.9, 34.8, 33.9 | 21.4, 26.5, 27.0 | None |
+
+The largest gain was the smallest change, one line that I had made in passing: a thread that sleeps on a lock does not show in a CPU profile.
+
+Together, in the one uncontended pair, saturation rose from 23,983 to 29,116 a second (the old binary's warm-up run reached 26,304), and the state machine fell from 38.5 to 31.2 µs a push.
+**That is not margin enough for a contended host**: with 49 s of CPU wait in a 75 s series the new binary saturated at 19,902, and its p99 at 16,000 was 831 ms. It was not run again.
+Below saturation it also uses 5 to 12% more CPU than the old one (451 to 460 µs a push at 16,000, against 401 to 437), probably for the extra thread's wake-ups.
+
+Interpolation and the shared parent were meant for T10, where the profile of a promotion was mostly searches of runs. With 200,000 deferred manifests and a million other blobs, in thousands of blobs a second:
+
+| | Blobs that nothing waits for | Blobs that promote manifests |
+|---|---|---|
+| The previous release | 436, 467, 366 | 183, 189, 129 |
+| The final code, alternately | 511, 541, 418 | 172, 159, 133 |
+| Without interpolation, later | 569, 527, 510 | 176, 187, 157 |
+| Without the shared parent, later | 493, 487, 376 | 156, 153, 119 |
+
+Plain arrivals gained 15%. **Promotion gained nothing**, and no figure shows that interpolation helps. Its profile moved to cache misses in the gate's watchers (11%) and ordered maps (7%), and to
+the tree of 200,000 heads with its key comparisons (13%). Prefetching the watchers for a whole frame is the next thing to try.
+
+### What lost
+
+Saturation in thousands a second, 2 s of load, in rotation. Each row adds to "glibc" or to the row that it names. The switches are in the commit
+"Try mimalloc, direct writes and early writeback on a hub".
+
+| Variant | First machine | Second machine | T11, MB | Kept |
+|---|---|---|---|---|
+| The previous release | 23.1, 24.8 | 17.1, 24.5, 22.4 | 187 to 197 | |
+| glibc, with the index changes (the first three on the first machine) | 25.4, 23.3 | 27.2, 24.6, 22.4 | 202 | |
+| Four connection threads | | 26.0, 24.2, 25.5 | | |
+| **Four, and own thread** | | 28.4, 24.7, 26.3 | | Yes |
+| mimalloc below 1 MiB | 26.2, 26.9 | | **276** | |
+| The same and own thread | 28.2, 28.8 | | | |
+| The same with four connection threads | 31.4, 30.2 | | | |
+| mimalloc for every size | 27.8, 30.3 | | **359** | |
+| mimalloc below 1 MiB, no huge pages | | 25.3, 25.0, 25.7 | 198 | |
+| The same with four connection threads | | 27.7, 26.5, 26.5 | | |
+| The same and own thread | | 29.8, 26.4, 28.8 | | |
+| mimalloc for every size, no huge pages, four threads | | 30.2, 27.0, 27.2 | **342** | |
+| mimalloc, own thread, and `sync_file_range` after each 128 KiB | 27.3, 28.7 | | | |
+| mimalloc, own thread, and `O_DIRECT` for a frame's aligned middle | 23.7, 24.4 | | | |
+| mimalloc and own thread, on tmpfs | 34.1 | | | |
+
+**mimalloc** is worth about 7% in the one form that meets T11. It was enabled only in hubs, by a global allocator that chooses at run time. An idle leaf's RSS still
+rose from 11.5 to 12.3 MB in one sample (14.0 while the allocator was inlined, which added 1.3 MB of code), and T14 has no margin. Blobs that promote manifests fell from
+171,000 and 179,000 a second to 162,000 and 142,000. That, and an unsafe allocator of our own, is too much for 7% above a target that is met.
+
+**Own thread** won 7 of 8 pairs, by 6% on average. The first round had rejected it because the runtime could stop under it. The thread now has its own timers, and is cancelled with
+the task that waits for it.
+
+**Direct writes.** Three writers with `fdatasync` reached 641 MB/s buffered and 1,363 MB/s direct at 256 KiB, and 1,313 and 2,283 at 2 MiB, so I expected a gain. The trial lost 16%. Frames are
+not aligned, so it wrote their ends through the page cache, which makes two writes in series, and it copied each frame once more. A single padded write should do better, and tmpfs bounds its gain at about 20%.
+It was not built: a promotion reads each manifest on the state machine's thread, and delta bases and slow subscribers read recent frames, all of which would go to the device.
+
+## Three milliseconds at 83 a second
+
+The roofline said 0.4 ms and the benchmark 3.0. Half of the difference was the benchmark: tokio's timer rounds up to a millisecond, and so does its `epoll` timeout, while the generator allowed for
+half of one. Latency runs from the scheduled start, so that counted against the hub. With a `timerfd` for each agent, the unchanged hub has a p50 of 1.7 ms. The rest, on that machine:
+
+| Part | ms |
+|---|---|
+| The second of three simultaneous writes of 11.8 KB with `fdatasync`, from a script, every 12 ms (one alone: 0.50) | 0.65 |
+| The rest of the hub's own time to acknowledge, 1.17 on average: four messages and four thread switches, on cores that were idle | 0.5 |
+| The agent's timer, building its commit, two more messages, and verification | 0.55 |
+
+The roofline assumed a disk and cores that are kept busy by a loop. Waking an idle virtual core costs about 30 µs, and a write to a socket took 41 µs on average. Only spinning would remove that, which a hub that shares a machine should not do.
