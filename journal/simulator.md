@@ -139,3 +139,16 @@ destructive) and `--focus scoped` (three scoped leaves) draw the rare combinatio
 
 After those fixes, 305,000 new seeds had no failure: 120,000 without a focus, 140,000 on data loss and 45,000 on scoped leaves. They ran on
 successive commits, while other work changed the code.
+
+## Third review
+
+A model that wrote none of this compared the tests with those of release 0.1.0. None of the changes hides a fault that the promises cover.
+
+| Change | Against 0.1.0 | Verdict |
+|---|---|---|
+| No dead hub while a lost frame is unreplaced | Stricter: any lost frame used to exclude it | Two losses at once, which end in a wait and not in a wrong answer |
+| P3 is waived for a lost last frame, which always stops the hub | Stricter: every lost frame waived P3 and stopped the hub | Wider than its reason. The hub's own recovery or its position file revealed 4,087 of 17,621 such losses. With P3 required for those, 15,000 new data-loss seeds pass |
+| The check of the synced bytes skips a recovery that reports a loss | Stricter: it skipped any node with a lost frame. Such a report without that fault now fails | Sound, since a lost frame no longer resets P3's record |
+| "Every batch is readable" in place of "every frame is replaced" | Stricter: neither was checked | A frame without batches holds nothing that a peer reads, and every artifact is read too |
+| The byte count of a small commit, measured after a first push | Weaker: the first push was no longer counted | That push costs 6 more bytes, for the feed's pace. Both counts can be exact |
+| The bulk pacer's queue bound, raised from 6 to 12 ms while it was written | A new test | No promise depends on it, but the finished pacer needs only 5.5 ms |
