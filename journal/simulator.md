@@ -152,3 +152,5 @@ A model that wrote none of this compared the tests with those of release 0.1.0. 
 | "Every batch is readable" in place of "every frame is replaced" | Stricter: neither was checked | A frame without batches holds nothing that a peer reads, and every artifact is read too |
 | The byte count of a small commit, measured after a first push | Weaker: the first push was no longer counted | That push costs 6 more bytes, for the feed's pace. Both counts can be exact |
 | The bulk pacer's queue bound, raised from 6 to 12 ms while it was written | A new test | No promise depends on it, but the finished pacer needs only 5.5 ms |
+
+So the waiver now applies only to a loss that nothing reveals, the byte count is exact for both pushes, and the pacer's bound is 6 ms again.

@@ -170,6 +170,15 @@ impl Node {
         }
     }
 
+    /// Whether a start would report lost entries, or find the log behind the recorded position.
+    pub fn is_loss_evident(&self) -> bool {
+        self.recover_synced_state().is_ok_and(|(writer, report)| {
+            let position = DurablePosition::of_store(writer.store());
+            report.lost_entry_count > 0
+                || self.recorded_position.as_ref().is_some_and(|recorded| position.is_behind(&recorded.1))
+        })
+    }
+
     /// Returns the store that the node would recover if it lost every unsynced write now.
     pub fn recover_synced_store(&self) -> CheckResult<Store> {
         Ok(self.recover_synced_state()?.0.store().clone())

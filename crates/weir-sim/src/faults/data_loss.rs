@@ -73,10 +73,6 @@ impl Simulation<'_> {
         let frames: Vec<_> = frames.collect();
         let Some(copies) = frames.choose(random).cloned() else { return false };
         let is_last = frames.last() == Some(&copies);
-        if is_last {
-            // Nothing tells the loss of the last frame from a torn write.
-            node.shown.clear();
-        }
         node.disk.write_back();
         for (name, range) in <[_; 2]>::from(copies) {
             range.for_each(|offset| {
@@ -95,6 +91,11 @@ impl Simulation<'_> {
                 .iter()
                 .filter(|name| name.ends_with(".run"))
                 .for_each(|name| drop(self.nodes[node_index].disk.remove(name)));
+        }
+        let node = &mut self.nodes[node_index];
+        if is_last && !node.is_loss_evident() {
+            // Nothing tells the loss of this frame from a torn write.
+            node.shown.clear();
         }
         true
     }

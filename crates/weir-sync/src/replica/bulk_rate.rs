@@ -216,7 +216,7 @@ mod tests {
     fn the_rate_fills_links_of_any_capacity_with_a_short_queue() {
         for capacity in [12e6, 100e6, 1e9, 5e9] {
             let (share, max_delay) = run_link(capacity, |_| 0.002);
-            assert!(share > 0.85 && max_delay < 0.012, "{capacity} B/s: share {share}, delay {max_delay} s");
+            assert!(share > 0.85 && max_delay < 0.006, "{capacity} B/s: share {share}, delay {max_delay} s");
         }
         assert!(run_link(100e6, |_| 0.08).0 > 0.8);
     }

@@ -175,16 +175,16 @@ fn a_small_commit_costs_few_bytes_beyond_its_records() {
     let mut cluster = Cluster::start(3);
     cluster.start_leaf("writer", "hub-a");
     // The first push after an idle minute also changes the pace of the feed, in 6 bytes.
-    cluster.commit("writer", "topic", &[]);
-    cluster.push("writer");
-    cluster.run_for(seconds(0.1));
-    let blob = make_blob(1, 500);
-    let manifest = make_manifest("main", &[], None, &[blob.reference()]);
-    let record_bytes = blob.get_encoded_length() + manifest.get_encoded_length();
-    cluster.network.traffic.clear();
-    cluster.write("writer", &[blob, manifest]);
-    cluster.push("writer");
-    assert_eq!(cluster.count_traffic("writer", "hub"), record_bytes + 7);
+    for (seed, overhead_bytes) in [(1, 7 + 6), (2, 7)] {
+        cluster.run_for(seconds(0.1));
+        let blob = make_blob(seed, 500);
+        let manifest = make_manifest("main", &[], None, &[blob.reference()]);
+        let record_bytes = blob.get_encoded_length() + manifest.get_encoded_length();
+        cluster.network.traffic.clear();
+        cluster.write("writer", &[blob, manifest]);
+        cluster.push("writer");
+        assert_eq!(cluster.count_traffic("writer", "hub"), record_bytes + overhead_bytes);
+    }
 }
 
 #[test]
