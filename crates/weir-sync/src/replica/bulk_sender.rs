@@ -25,12 +25,6 @@ const SLICE_SECONDS: f64 = 0.0005;
 const MAX_BURST_TIME: Duration = Duration::from_micros(1500);
 /// While hubs have data waiting, clients get one slice in this many.
 const CLIENT_SLICE_PERIOD: u64 = 8;
-/// Once hubs have been sent this much in the last one to two `BURST_INTERVAL`s, a large push is passing through, and
-/// clients together get no more than hubs do. Feeding them all at once would slow the push and small pushes alike.
-const BURST_BYTES: usize = 8 << 20;
-const BURST_INTERVAL: Duration = Duration::from_millis(250);
-/// How often clients that are held back by a burst are considered again.
-const BURST_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The parts of one frame.
 type Frame = VecDeque<Bytes>;
@@ -43,7 +37,6 @@ pub(crate) struct BulkSender {
     rate: BulkRate,
     next_send_time: Time,
     slice_count: u64,
-    interval_end_time: Time,
     /// Whether all queues have been empty at some time since the last answer to a probe.
     has_been_idle: bool,
 }
@@ -55,8 +48,6 @@ struct Class {
     current: Option<(ConnectionId, Frame)>,
     /// The connections that have whole frames waiting, in round-robin order.
     queues: VecDeque<Queue>,
-    /// The bytes sent in the previous and the current `BURST_INTERVAL`.
-    recent_bytes: [usize; 2],
 }
 
 struct Queue {
@@ -100,7 +91,6 @@ impl BulkSender {
             rate: BulkRate::new(now, HUB_TARGET_DELAY, tuning.min_bulk_rate),
             next_send_time: now,
             slice_count: 0,
-            interval_end_time: Time::ZERO,
             has_been_idle: false,
         }
     }
@@ -142,35 +132,10 @@ impl BulkSender {
         self.classes.iter().all(Class::is_empty)
     }
 
-    fn advance_interval(&mut self, now: Time) {
-        if now >= self.interval_end_time {
-            let is_consecutive = now < self.interval_end_time + BURST_INTERVAL;
-            for class in &mut self.classes {
-                class.recent_bytes = [if is_consecutive { class.recent_bytes[1] } else { 0 }, 0];
-            }
-            self.interval_end_time = now + BURST_INTERVAL;
-        }
-    }
-
-    /// A frame that has begun is always finished, because its connection's other messages wait for it.
-    fn are_clients_held(&self) -> bool {
-        let [hub_bytes, client_bytes] =
-            self.classes.each_ref().map(|class| class.recent_bytes.iter().sum::<usize>());
-        self.classes[1].current.is_none() && hub_bytes >= BURST_BYTES && client_bytes >= hub_bytes
-    }
-
-    fn has_sendable_data(&self) -> bool {
-        !self.classes[0].is_empty() || !(self.classes[1].is_empty() || self.are_clients_held())
-    }
-
     fn take_slice(&mut self, max_bytes: usize) -> Option<(ConnectionId, Bytes)> {
         self.slice_count += 1;
         let first_index = usize::from(self.slice_count.is_multiple_of(CLIENT_SLICE_PERIOD));
-        let class_count = if self.are_clients_held() { 1 } else { 2 };
-        [first_index, 1 - first_index].into_iter().filter(|&index| index < class_count).find_map(|index| {
-            let class = &mut self.classes[index];
-            class.take_slice(max_bytes).inspect(|(_, slice)| class.recent_bytes[1] += slice.len())
-        })
+        [first_index, 1 - first_index].into_iter().find_map(|index| self.classes[index].take_slice(max_bytes))
     }
 }
 
@@ -210,7 +175,6 @@ impl Replica {
             self.bulk_sender.probe_connections.clone().into_iter().for_each(|id| self.send(id, &probe));
         }
         let sender = &mut self.bulk_sender;
-        sender.advance_interval(self.now);
         let rate = match sender.probe_connections.is_empty() {
             true => f64::INFINITY,
             false => sender.rate.get_bytes_per_second(self.now),
@@ -224,11 +188,7 @@ impl Replica {
             self.bulk_sender.rate.record_send(slice.len());
             self.write_frames(id, slice);
         }
-        let sender = &mut self.bulk_sender;
-        sender.has_been_idle |= !sender.has_sendable_data();
-        if !sender.has_sendable_data() && !sender.is_empty() {
-            return self.wake_at(self.now + BURST_POLL_INTERVAL);
-        }
+        self.bulk_sender.has_been_idle |= self.bulk_sender.is_empty();
         // Also when the queues are empty: a leaf's outbox refills them in the next poll.
         self.wake_at(self.bulk_sender.next_send_time);
     }
@@ -242,7 +202,7 @@ impl Replica {
         let sender = &mut self.bulk_sender;
         let probe_time = Duration::from_micros(request_id - FIRST_PROBE_ID);
         if sender.rate.finish_probe(self.now, probe_time, !sender.has_been_idle) {
-            sender.has_been_idle = !sender.has_sendable_data();
+            sender.has_been_idle = sender.is_empty();
         }
     }
 
