@@ -41,5 +41,5 @@ All three stay, since they are deployments of one code path: a relay is a leaf t
 - **Worktrees** are best wherever agents may share a store.
 - **Relays** are for sandboxes that need a store of their own.
 
-These runs verified a leaf's feed on one core; [parallel-verification.md](parallel-verification.md) has what replaced that. Not measured: the death of a relay under load, and 3,000 leaves reconnecting in the same instant. Restarting all
-the daemons between runs, 100 at a time, and the reconnection of a dead hub's 250 leaves, caused no failure.
+These runs verified a leaf's feed on one core; [parallel-verification.md](parallel-verification.md) has what replaced that.
+[handoff-tail.md](handoff-tail.md) compares the three shapes again after that and later changes.

@@ -112,6 +112,25 @@ final code, with the read-ahead, on fresh machines of the same kind and so not a
 | 10.2 | 11.6 | 38 | 6.4 / 11 | 11 / 35 | 7.0 / 20 |
 | 12.4 | 16.2 | 40 | 7.0 / 12 | 11 / 24 | 7.3 / 19 |
 
+## Holding the feed, on twelve hubs
+
+Back on 12 hubs and 100 leaves, the pacer fixed the ring: every hub had a 1 GB push within 1.5 s of its acknowledgement, and every leaf within 20 s. But the
+push ran at 43 MB/s where the old throttle had reached 59, and others' acknowledgement p99 during it was 86 ms where it had been 37. These machines' links
+carried about 400 MB/s, four times what we saw then, so the two are not alike. With that much room each hub fed all eight leaves while the push arrived.
+
+We guessed that the feed slowed the push, and tried a limit: while hubs are being sent over 8 MiB in half a second, clients together get no more than hubs do.
+It is the commit "Try holding clients' bulk feed while a large push passes through". Only the hubs ran it, and the runs did not alternate.
+
+| | Push, MB/s | Acknowledgement p99 during it, ms | In the time after it | Last leaf after the acknowledgement, s |
+|---|---|---|---|---|
+| The pacer | 43, and 46 with no other load | 86 | 40 | 8, 20 |
+| Holding the feed | 52, 44, 37 | 30, 37, 51 | 69, 69, 83 | 47, 41, 38 |
+
+The guess was wrong about the rate, and the limit only moves the tail from the push to the feed after it, which then lasts longer. We reverted it. The rate fell
+with each push, while the pushing machine's disk filled: a leaf stores its push in its outbox and again from its feed, so three pushes took its last 5.4 GB.
+That machine's samples were lost, and two handoffs to it failed with `disk_full`. Two copies on a disk of 100 MB/s would allow 50 MB/s, which is about what we
+see, though holding the feed should then have helped more. The next step is to trace the uploader, and to store its own batches by reference.
+
 ## What it costs a clone
 
 `catch-up large --pushes 150` (630 MB, loopback), on one commit with the pacer's minimum rate made unlimited or not. Six alternating runs, on a
