@@ -10,11 +10,11 @@ Its first run, on the development machine at a load average above 100 and with 1
 checkout correct, but they queued: the handoff's p50 was 58 s and its p99 132 s. The acknowledgement's p50 was 2.8 ms and its
 p99 46 ms. That run could not separate the product's cost from the machine's load, so it was repeated on an idle machine.
 
-## The comparison
+## The first comparison
 
 The baseline alternated with `ff30d66eea915fbeb28152ef0d242ef9b96e691f`, 90 commits later, with no warm-up, a new cluster for
-each run and a new seed for each pair. Both were built with `CARGO_PROFILE_RELEASE_LTO=off`. The command, the machine and
-replicated git's figures from the same benchmark are in [one-machine.md](../docs/performance/one-machine.md). Each commit ran
+each run and a new seed for each pair. Both were built with `CARGO_PROFILE_RELEASE_LTO=off`. The workload and the machine
+are those of [one-machine.md](../docs/performance/one-machine.md). Each commit ran
 its own load generator; the workload is the same in both. Cells are p50 / p99 / maximum, in the order of the runs.
 
 | Commit | Seed | Handoffs | Handoff, ms | Acknowledgement, ms | Propagation bound, ms | Files in a checkout |
@@ -57,3 +57,50 @@ The ranges of each stage's p50 over the runs, in ms:
 This comparison does not separate the 90 commits. The single changes are in [finding-changes.md](finding-changes.md),
 [checkout-writes.md](checkout-writes.md), [working-tree-durability.md](working-tree-durability.md), [merges.md](merges.md) and
 [leaf-feed-cost.md](leaf-feed-cost.md).
+
+## The second comparison found a regression
+
+The baseline alternated with `cbe4a3f`, "State which commit the working-loop figures measure", three times each, with no warm-up.
+Both were built with thin LTO and one codegen unit, and ran with `fs.inotify.max_user_watches=4194304`. Only the later commit
+logged at `debug`. Its figures, and replicated git's, are in [one-machine.md](../docs/performance/one-machine.md). The baseline's:
+
+| Seed | Handoffs | Failures | Handoff, ms | Acknowledgement, ms | Propagation bound, ms | Files in a checkout |
+|---|---|---|---|---|---|---|
+| 8301 | 5,015 | 1,468 | 3,816 / infinite | 2.2 / 302 / 990 | 31 / infinite | 277 / 881 / 1,186 |
+| 8302 | 5,011 | 0 | 106 / 583 / 916 | 2.0 / 26 / 67 | 18 / 63 / 110 | 126 / 322 / 395 |
+| 8303 | 4,996 | 0 | 336 / 23,883 / 30,368 | 1.8 / 37 / 136 | 20 / 115 / 234 | 258 / 790 / 1,104 |
+
+With seed 8301 the baseline wrote 77 GB and filled the disk. Besides the failures, the run reported 1,313 violations. The first was a
+checkout that failed with `disk_full`, and the others were not examined. Its other runs had none.
+
+**I expected a gain, and the later commit lost at p50 in all three pairs, and at p99 in the two that the baseline survived.** Its
+handoff's p50 was 11–40 s, where `ff30d66` had 40–58 ms in the first comparison. Waits for the host's CPUs do not explain it: 7–21 s a
+run over 32 cores, against 5–43 s for the baseline. The ranges over the runs without failures, in ms:
+
+| Stage | Baseline, p50 | Later, p50 | Baseline, p99 | Later, p99 |
+|---|---|---|---|---|
+| A commit's scan, with the wait for the tree's lock | 20–41 | 16–22 | 90–125 | 2,138–3,144 |
+| Of that, the wait for the lock | | 0 | | 2,106–3,132 |
+| Making the commit durable | 10–21 | 3.3–5.0 | 59–102 | 19–31 |
+| Writing a checkout, with the wait for the lock | 27–58 | 32–41 | 105–163 | 2,299–3,626 |
+| The same for each file (the ratio of the medians) | 0.21–0.22 | 0.06–0.09 | | |
+
+The work itself is faster. The tail is the lock, and the backlog then makes checkouts two to four times as large.
+
+**The probable cause** is `WatchQuota::claim_block`, which a daemon calls under the tree's lock for every 512 file watches. It
+searches from the first block each time, with three `fcntl` calls for each block of another tree, and each call walks the file's whole
+list of locks. 24 trees that claim together interleave about 2,800 one-byte locks, which therefore do not coalesce. The same calls,
+replayed from one Python thread on a temporary file with 24 owners, once for each size:
+
+| Blocks already claimed | Calls for one claim | CPU, ms |
+|---|---|---|
+| 256 | 738 | 2.0 |
+| 1,024 | 2,946 | 16 |
+| 2,800 | 8,052 | 107 |
+
+The kernel serializes the calls on one file, so 24 daemons at 107 ms would each wait 2.6 s, which matches the measured waits. The
+runs were not profiled, and no fix was measured. A search that starts at a random block and continues after the tree's last claim
+would keep each tree's locks adjacent and few. The default limit of this machine, a quarter of the one set here, allows 1,024 blocks.
+
+Deleting each run's files from 32 processes did not help much: it still took 84–96 s. The last run's report was complete, but the
+time limit ended its deletion, and git's third idle run was skipped for time.
