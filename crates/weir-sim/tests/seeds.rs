@@ -10,6 +10,8 @@ const REGRESSION_SEEDS: [u64; 12] = [
     5_047_525, 6_007_779, 6_033_996, 7_007_621, 7_011_494, 7_023_597, 7_027_029, 7_037_170, 7_037_694,
     7_038_503, 7_039_542, 7_095_429,
 ];
+/// The same, with [`Focus::Scoped`].
+const SCOPED_REGRESSION_SEEDS: [u64; 1] = [25_000_472];
 
 /// Returns a description of each of `scenarios` that has a violation.
 fn list_failures(scenarios: impl ParallelIterator<Item = Scenario>) -> Vec<String> {
@@ -29,8 +31,8 @@ fn random_faults_break_no_promise() {
 
 #[test]
 fn focused_faults_break_no_promise() {
-    for focus in [Focus::Scoped, Focus::DataLoss] {
-        let seeds = (0..FOCUSED_SEED_COUNT).into_par_iter();
+    for (focus, regression_seeds) in [(Focus::Scoped, &SCOPED_REGRESSION_SEEDS[..]), (Focus::DataLoss, &[])] {
+        let seeds = (0..FOCUSED_SEED_COUNT).into_par_iter().chain(regression_seeds.par_iter().copied());
         let failures = list_failures(seeds.map(|seed| Scenario::from_focused_seed(seed, focus)));
         assert!(failures.is_empty(), "replay these with the focus {focus:?}: {failures:#?}");
     }

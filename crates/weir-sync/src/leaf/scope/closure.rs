@@ -48,6 +48,8 @@ impl Target {
 pub(super) struct Closure {
     /// The targets that have not been examined.
     queue: VecDeque<(Id, Target)>,
+    /// The targets whose stored manifest could not be read, each with the time of the next attempt.
+    unreadable: VecDeque<(Time, Id, Target)>,
     /// The depth to which each recently examined manifest is being held.
     depths: HashMap<Id, u32>,
     /// The targets that are absent.
@@ -121,6 +123,7 @@ impl Closure {
     /// Drops the unexamined heads of an earlier listing, which may be stale, and returns every manifest that may
     /// still become visible.
     pub fn remove_queued_heads(&mut self) -> impl Iterator<Item = Id> + '_ {
+        self.queue.extend(self.unreadable.drain(..).map(|(_, id, target)| (id, target)));
         self.queue.retain(|(_, target)| !target.is_head);
         self.list_incomplete().chain(self.queue.iter().map(|&(id, _)| id))
     }
@@ -136,7 +139,10 @@ impl Closure {
 
     /// Whether more manifests may turn out to be needed.
     pub fn is_planning(&self) -> bool {
-        !self.queue.is_empty() || self.requested_manifest_count > 0 || self.ancestor_request_id.is_some()
+        !self.queue.is_empty()
+            || !self.unreadable.is_empty()
+            || self.requested_manifest_count > 0
+            || self.ancestor_request_id.is_some()
     }
 
     pub fn is_fetching(&self) -> bool {
@@ -179,10 +185,14 @@ impl Closure {
         if replica.storage.get_fault().is_some() {
             return;
         }
+        while let Some((_, id, target)) = self.unreadable.pop_front_if(|(time, ..)| *time <= replica.now) {
+            self.add_target(id, target);
+        }
         for _ in 0..STEP_SIZE {
             let Some((id, target)) = self.queue.pop_front() else { break };
             self.examine_target(replica, id, target);
         }
+        self.unreadable.front().into_iter().for_each(|&(time, ..)| replica.wake_at(time));
         if !self.queue.is_empty() {
             return replica.wake_at(replica.now);
         }
@@ -223,7 +233,11 @@ impl Closure {
             Some(info) => info.parents,
             None => match replica.store.read_artifact(reference) {
                 Ok(Some(Artifact::Manifest(manifest))) => manifest.header().parents.clone(),
-                _ => return,
+                // The error is transient, or the next attempt finds the manifest damaged and requests it.
+                _ => {
+                    let retry_time = replica.now + replica.tuning.heartbeat_interval;
+                    return self.unreadable.push_back((retry_time, id, target));
+                }
             },
         };
         self.add_parents(replica, id, &parents, target);
