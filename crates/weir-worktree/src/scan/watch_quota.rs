@@ -5,17 +5,23 @@
 
 use std::fs::File;
 use std::io::{self, Read};
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 
 const WATCH_LIMIT_PATH: &str = "/proc/sys/fs/inotify/max_user_watches";
-const WATCHES_PER_BLOCK: usize = 512;
+const MIN_WATCHES_PER_BLOCK: usize = 512;
+/// Every lock command walks all locks of the file, under one kernel lock. So a high limit gives larger blocks, not more.
+const MAX_BLOCK_COUNT: usize = 256;
 
 /// How many files one tree may watch. The other half of the limit is left to directories and to other programs.
 pub struct WatchQuota {
     limit_file: File,
     /// The byte offsets that stand for this user's blocks.
-    block_offsets: std::ops::Range<i64>,
+    block_offsets: Range<i64>,
+    watches_per_block: usize,
     claimed_offsets: Vec<i64>,
+    /// Where the next search begins. The blocks before it were taken when it was last moved.
+    next_offset: i64,
     max_watch_count: usize,
 }
 
@@ -30,13 +36,16 @@ impl WatchQuota {
     fn from_limit_file(mut limit_file: File) -> io::Result<Self> {
         let mut text = String::new();
         limit_file.read_to_string(&mut text)?;
-        let user_watch_count: u32 = text.trim().parse().map_err(io::Error::other)?;
+        let user_watch_count: usize = text.trim().parse().map_err(io::Error::other)?;
         let first_offset = i64::from(rustix::process::geteuid().as_raw()) << 24;
-        let block_count = i64::from(user_watch_count) / 2 / WATCHES_PER_BLOCK as i64;
+        let watches_per_block = (user_watch_count / 2 / MAX_BLOCK_COUNT).max(MIN_WATCHES_PER_BLOCK);
+        let block_count = (user_watch_count / 2 / watches_per_block) as i64;
         Ok(Self {
             limit_file,
             block_offsets: first_offset..first_offset + block_count,
+            watches_per_block,
             claimed_offsets: Vec::new(),
+            next_offset: first_offset,
             max_watch_count: usize::MAX,
         })
     }
@@ -44,7 +53,7 @@ impl WatchQuota {
     /// Returns whether the tree may have `watch_count` watches, and claims a block if that takes one.
     pub fn try_reserve(&mut self, watch_count: usize) -> bool {
         watch_count <= self.max_watch_count
-            && (watch_count <= self.claimed_offsets.len() * WATCHES_PER_BLOCK
+            && (watch_count <= self.claimed_offsets.len() * self.watches_per_block
                 || self.claim_block().unwrap_or(false))
     }
 
@@ -54,24 +63,26 @@ impl WatchQuota {
     }
 
     fn claim_block(&mut self) -> io::Result<bool> {
-        let mut offset = self.block_offsets.start;
-        while offset < self.block_offsets.end {
-            if self.claimed_offsets.binary_search(&offset).is_ok() {
-                offset += 1;
+        let Range { start, end } = self.block_offsets;
+        for offset in (self.next_offset..end).chain(start..self.next_offset) {
+            if self.claimed_offsets.contains(&offset) || self.is_locked_by_other_tree(offset)? {
                 continue;
             }
-            // A read-only file takes only shared locks. Locking before testing lets no two trees keep one block.
+            // A read-only file takes only shared locks. Testing again after locking lets no two trees keep one block.
             self.run_lock_command(libc::F_OFD_SETLK, libc::F_RDLCK, offset)?;
-            let other_lock = self.run_lock_command(libc::F_OFD_GETLK, libc::F_WRLCK, offset)?;
-            if libc::c_int::from(other_lock.l_type) == libc::F_UNLCK {
-                let index = self.claimed_offsets.partition_point(|&claimed| claimed < offset);
-                self.claimed_offsets.insert(index, offset);
+            if !self.is_locked_by_other_tree(offset)? {
+                self.claimed_offsets.push(offset);
+                self.next_offset = offset + 1;
                 return Ok(true);
             }
             self.run_lock_command(libc::F_OFD_SETLK, libc::F_UNLCK, offset)?;
-            offset = (offset + 1).max(other_lock.l_start + other_lock.l_len);
         }
         Ok(false)
+    }
+
+    fn is_locked_by_other_tree(&self, offset: i64) -> io::Result<bool> {
+        let lock = self.run_lock_command(libc::F_OFD_GETLK, libc::F_WRLCK, offset)?;
+        Ok(libc::c_int::from(lock.l_type) != libc::F_UNLCK)
     }
 
     fn run_lock_command(
@@ -80,6 +91,8 @@ impl WatchQuota {
         lock_type: libc::c_int,
         offset: i64,
     ) -> io::Result<libc::flock> {
+        #[cfg(test)]
+        tests::LOCK_COMMAND_COUNT.set(tests::LOCK_COMMAND_COUNT.get() + 1);
         let (l_type, l_whence) = (lock_type as libc::c_short, libc::SEEK_SET as libc::c_short);
         let mut lock = libc::flock { l_type, l_whence, l_start: offset, l_len: 1, l_pid: 0 };
         // SAFETY: the file is open, and the lock commands take a pointer to one `flock`.
@@ -90,7 +103,13 @@ impl WatchQuota {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
     use super::*;
+
+    thread_local! {
+        pub static LOCK_COMMAND_COUNT: Cell<usize> = const { Cell::new(0) };
+    }
 
     fn reserve_up_to(quota: &mut WatchQuota, max_count: usize) -> usize {
         (1..=max_count).take_while(|&count| quota.try_reserve(count)).count()
@@ -108,5 +127,17 @@ mod tests {
         drop(first);
         assert_eq!(reserve_up_to(&mut second, 3500), 3500);
         assert_eq!(reserve_up_to(&mut third, 10_000), 512);
+    }
+
+    #[test]
+    fn trees_that_grow_together_each_pass_over_the_blocks_once() {
+        let limit_file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&limit_file, "4194304\n").unwrap();
+        let mut quotas =
+            [(); 24].map(|()| WatchQuota::from_limit_file(limit_file.reopen().unwrap()).unwrap());
+        for watch_count in 1..=60_000 {
+            assert!(quotas.iter_mut().all(|quota| quota.try_reserve(watch_count)));
+        }
+        assert!(LOCK_COMMAND_COUNT.get() <= quotas.len() * MAX_BLOCK_COUNT, "{}", LOCK_COMMAND_COUNT.get());
     }
 }
