@@ -97,6 +97,17 @@ Growing until `ENOSPC` starves an editor, and the next tree's directories. So th
 `/proc/sys/fs/inotify/max_user_watches` itself: no file is created, and a claim ends with its process. Containers with their own `/proc` do not see each
 other's locks, so a tree that does meet `ENOSPC` returns half of its watches.
 
+### Claiming the quota
+
+Trees claim watches in blocks, by locking bytes of one file. Each claim first searched from the start, with three calls for each block of another tree, and
+24 trees under a high limit stalled their commands for seconds ([baseline.md](baseline.md)). The runs on real machines had that code too, but with 8 trees and
+a quarter of the limit their wait for the tree's lock stayed under 55 ms in the runs that we examined, so we missed it there.
+
+| Option | Verdict |
+|---|---|
+| Start at a random block, so that a tree's locks are adjacent and coalesce | Not built. When the blocks are nearly all taken, trees meet at the end of each other's runs and interleave again |
+| **At most 256 blocks, whatever the limit; continue after the last claim; test a block before locking it** | Chosen. A tree passes over the blocks once, and a test counts the calls. It wastes up to one block a tree, and a 257th tree examines every file |
+
 ## Edits within a timestamp tick
 
 A file that is edited twice in one tick, at the same size, keeps its metadata. git's rule is to distrust entries as new as the index, and hash them again. weir

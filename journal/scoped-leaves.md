@@ -58,3 +58,15 @@ On an otherwise idle machine, alternating, the medians of three clones were 2.38
 stolen CPU time. I had expected more, since the download is half of the time, but the work is about 11 s of CPU, or 1.4 s on 8 cores: what is left is creating the
 files, and decompressing and hashing each blob twice, once to store it and once to write it. That second pass is about a tenth of the profile, and was left.
 A full clone gets its manifests after their blobs, so it does not overlap.
+
+## A read error that cut the history short
+
+One of 100,000 focused seeds (25000472, `--focus scoped`) left a leaf without the third generation of one head, for good. The head was stored but deferred
+when the leaf restarted, so the leaf read it from the log to find its parents. That read failed with `ENOMEM`, and the code dropped the target: `_ => return`.
+Nothing else asks again, since the parents that were exempted earlier are not missing references. A widening could report success in the same way.
+
+The target is now examined again after 100 ms, and pulls wait for it. We went through the other reads of the log in the protocol code: admin records,
+fetches, the outbox and salvage all retry or report already.
+
+Our first two direct tests passed without the fix. We blamed a stale head whose listing names the target a second time, but the disk had drawn `EIO`, which
+the store itself retries. The test now runs over eight disk seeds, and fails without the fix.

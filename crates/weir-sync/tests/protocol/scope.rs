@@ -6,6 +6,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use weir_format::{Id, Record};
 use weir_store::HeadQuery;
+use weir_store::disk::DiskOperation;
 use weir_sync::{ErrorCode, Request, Response, Scope};
 
 use crate::support::*;
@@ -280,4 +281,26 @@ fn a_scoped_leaf_is_not_served_a_manifest_that_one_hub_holds() {
     assert!(!cluster.is_visible("reader", manifest.id));
     cluster.network.blocked.clear();
     cluster.wait_until_visible("reader", manifest.id);
+}
+
+#[test]
+fn a_read_error_on_a_deferred_head_does_not_cut_its_history_short() {
+    // The seed chooses the error number. The store itself retries only after `EIO`.
+    for disk_seed in 0..8 {
+        let mut cluster = Cluster::start(2);
+        let line = push_line(&mut cluster, "main", None, None, 4);
+        let scope = make_scope(&["main"], Some(1), &[]);
+        start_scoped_leaf(&mut cluster, &scope);
+        // The pull makes the leaf flush the head before its blob arrives.
+        cluster.begin_request("scoped", Request::Pull);
+        cluster.wait_until(|cluster| !cluster.get_store("scoped").list_deferred(0, 1).is_empty());
+        cluster.network.kill("scoped");
+        let node = cluster.network.get_node("scoped");
+        node.disk = node.disk.snapshot(disk_seed);
+        start_scoped_leaf(&mut cluster, &scope);
+        cluster.network.get_node("scoped").disk.fail_next(DiskOperation::Read);
+        let widening = Request::WidenScope { scope: make_scope(&["main"], Some(4), &[]) };
+        assert_eq!(cluster.request("scoped", widening), Ok(Response::Done));
+        assert_eq!(list_visible(&cluster), line.into_iter().collect());
+    }
 }
