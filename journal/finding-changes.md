@@ -101,7 +101,7 @@ other's locks, so a tree that does meet `ENOSPC` returns half of its watches.
 
 Trees claim watches in blocks, by locking bytes of one file. Each claim first searched from the start, with three calls for each block of another tree, and
 24 trees under a high limit stalled their commands for seconds ([baseline.md](baseline.md)). The runs on real machines had that code too, but with 8 trees and
-a quarter of the limit their wait for the tree's lock stayed under 55 ms in the runs that we examined, so we missed it there.
+a quarter of the limit their wait for the tree's lock stayed under 100 ms in the three runs that we examined, so we missed it there.
 
 | Option | Verdict |
 |---|---|
