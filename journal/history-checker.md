@@ -124,3 +124,14 @@ it took 95 s. Comparing each of its 3,233 pulls only with what the leaf's previo
   repairs in that run, and no tree that `status` called clean was wrong.
 - After a restore of every hub from a backup, the leaves were one check-in ahead for 15 s with no alarm, which looked like a
   violation of P5 and matched the runbook. The digest comparison closed the gap within 30 s, so the runbook was too modest.
+
+## The runs for 0.2.0
+
+| Commit | Load | Acknowledged pushes | Faults | T5 | Violations |
+|---|---|---|---|---|---|
+| "Add a check of a rolling upgrade between two builds" | 693 s | 69,157 | 102 | 2.3 s | 0 |
+| "Feed clients at the full bulk rate again", with new seeds | 769 s | 74,342 | 120 | 3.0 s | 1 |
+
+The violation was of the promise that every error under faults is retryable, and of none of P1 to P5. A leaf scoped by depth needed four older
+manifests for a merge just as its machine was cut off. `merge` discarded the fetch's error, a timeout, and reported `history_missing` with exit
+status 1, which tells an agent not to repeat the command. It takes a merge beyond the scope during an outage: one met that, in a run with 2,252 merges.
