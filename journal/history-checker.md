@@ -130,7 +130,7 @@ it took 95 s. Comparing each of its 3,233 pulls only with what the leaf's previo
 | Commit | Load | Acknowledged pushes | Faults | T5 | Violations |
 |---|---|---|---|---|---|
 | "Add a check of a rolling upgrade between two builds" | 693 s | 69,157 | 102 | 2.3 s | 0 |
-| "Feed clients at the full bulk rate again", with new seeds | 769 s | 74,342 | 120 | 3.0 s | 1 |
+| "Feed clients at the full bulk rate again", with new seeds | 769 s | 74,342 | 118 | 3.0 s | 1 |
 
 The violation was of the promise that every error under faults is retryable, and of none of P1 to P5. A leaf scoped by depth needed four older
 manifests for a merge just as its machine was cut off. `merge` discarded the fetch's error, a timeout, and reported `history_missing` with exit
