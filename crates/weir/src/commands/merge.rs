@@ -275,9 +275,15 @@ fn run_with_history(
         };
         let scope = Scope { branches: Vec::new(), depth: Some(depth), revisions: missing.clone() };
         let is_repeated = std::mem::replace(&mut fetched_ids, missing.clone()) == missing;
-        if is_repeated || session.leaf.widen_scope(scope, context).is_err() {
-            return Err(HistoryError::HistoryMissing { missing }.into());
+        let history_error = ApiError::from(HistoryError::HistoryMissing { missing });
+        if is_repeated {
+            return Err(history_error);
         }
+        // Any other error keeps its code, so that the caller knows whether to retry.
+        session.leaf.widen_scope(scope, context).map_err(|error| match error.code {
+            ErrorCode::NotFound => history_error,
+            _ => error.with_context(&history_error.message),
+        })?;
         depth = depth.saturating_mul(4);
     }
 }

@@ -48,8 +48,11 @@ fn s14_shallow_leaf_fetches_the_merge_base_or_says_that_history_is_missing() {
     if outcome.exit_status == Some(0) {
         assert_eq!(outcome.parse_json()["id"], merge_id.as_str());
     } else {
-        outcome.expect_error(1, "history_missing");
+        let error = outcome.expect_error(4, "timeout");
+        assert!(get_string(&error, "message").contains("history is missing"), "{error}");
         assert_eq!(offline.read_file("shared"), "left\n2\n3\n4\n5\n6\n7\nlast\n");
+        cluster.restart();
+        assert_eq!(offline.run_json(&["merge", &right_id])["id"], merge_id.as_str());
     }
 }
 
