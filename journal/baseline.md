@@ -14,7 +14,7 @@ p99 46 ms. That run could not separate the product's cost from the machine's loa
 
 The baseline alternated with `ff30d66eea915fbeb28152ef0d242ef9b96e691f`, 90 commits later, with no warm-up, a new cluster for
 each run and a new seed for each pair. Both were built with `CARGO_PROFILE_RELEASE_LTO=off`. The workload and the machine
-are those of [one-machine.md](../docs/performance/one-machine.md). Each commit ran
+are those of [one-machine.md](../docs/performance/one-machine.md), but with 60,000 files and 60 s of load. Each commit ran
 its own load generator; the workload is the same in both. Cells are p50 / p99 / maximum, in the order of the runs.
 
 | Commit | Seed | Handoffs | Handoff, ms | Acknowledgement, ms | Propagation bound, ms | Files in a checkout |
@@ -62,7 +62,20 @@ This comparison does not separate the 90 commits. The single changes are in [fin
 
 The baseline alternated with `cbe4a3f`, "State which commit the working-loop figures measure", three times each, with no warm-up.
 Both were built with thin LTO and one codegen unit, and ran with `fs.inotify.max_user_watches=4194304`. Only the later commit
-logged at `debug`. Its figures, and replicated git's, are in [one-machine.md](../docs/performance/one-machine.md). The baseline's:
+logged at `debug`. The trees had 60,000 files, and the load lasted 60 s. Replicated git ran between the runs; its figures are in
+[one-machine.md](../docs/performance/one-machine.md). The later commit's, with the cores 85–90% busy:
+
+| Measure | Seed 8301 | Seed 8302 | Seed 8303 |
+|---|---|---|---|
+| Handoffs | 5,015 | 5,011 | 4,996 |
+| Failures, violations | 0, 0 | 0, 0 | 0, 0 |
+| Handoff, from the scheduled start until the checkout returns, **seconds** | 40 / 109 / 122 | 21 / 80 / 94 | 11 / 62 / 75 |
+| Durable at the sender until visible at the receiver, ms | 23 / 60 / 117 | 27 / 67 / 114 | 26 / 62 / 122 |
+| A commit's acknowledgement, ms | 1.1 / 14 / 30 | 1.1 / 15 / 69 | 1.0 / 14 / 45 |
+| A checkout's wait for its working tree's lock, ms (p50 / p99) | 0 / 3,577 | 0 / 2,815 | 0 / 2,256 |
+| Files that a checkout changes | 500 / 1,200 / 1,522 | 500 / 1,379 / 1,768 | 438 / 1,275 / 1,682 |
+
+The baseline's:
 
 | Seed | Handoffs | Failures | Handoff, ms | Acknowledgement, ms | Propagation bound, ms | Files in a checkout |
 |---|---|---|---|---|---|---|
@@ -99,8 +112,47 @@ replayed from one Python thread on a temporary file with 24 owners, once for eac
 | 2,800 | 8,052 | 107 |
 
 The kernel serializes the calls on one file, so 24 daemons at 107 ms would each wait 2.6 s, which matches the measured waits. The
-runs were not profiled, and no fix was measured. A search that starts at a random block and continues after the tree's last claim
+runs were not profiled, and no fix was measured then. A search that starts at a random block and continues after the tree's last claim
 would keep each tree's locks adjacent and few. The default limit of this machine, a quarter of the one set here, allows 1,024 blocks.
 
 Deleting each run's files from 32 processes did not help much: it still took 84–96 s. The last run's report was complete, but the
 time limit ended its deletion, and git's third idle run was skipped for time.
+
+## The third comparison, after the fix
+
+The baseline alternated with `e311500`, "Claim file watches in few blocks, and continue after the last claim"
+([finding-changes.md](finding-changes.md) has the design), three times each, with no warm-up. Both had the build, the watch limit
+and the command of [one-machine.md](../docs/performance/one-machine.md), which has the later commit's figures. No run had a failure
+or a violation. The baseline's:
+
+| Seed | Handoffs | Handoff, ms | Its worst 10 s, p99 | Acknowledgement, ms | Propagation bound, ms | Files in a checkout |
+|---|---|---|---|---|---|---|
+| 9401 | 2,508 | 169 / 1,579 / 2,857 | 1,849 | 2.2 / 35 / 71 | 20 / 99 / 158 | 134 / 384 / 476 |
+| 9402 | 2,456 | 100 / 534 / 791 | 609 | 2.3 / 24 / 53 | 18 / 74 / 115 | 132 / 359 / 453 |
+| 9403 | 2,526 | 78 / 515 / 862 | 596 | 2.1 / 27 / 58 | 15 / 64 / 97 | 124 / 379 / 452 |
+
+**The stall did not recur, and the later commit's handoff won all three pairs at p50 and at p99.** No checkout waited more than 1.9 ms
+for its tree's lock. The ranges over the runs, in ms:
+
+| Stage | Baseline, p50 | Later, p50 | Baseline, p99 | Later, p99 |
+|---|---|---|---|---|
+| A commit's scan, with the wait for the tree's lock | 13–27 | 5.0–5.7 | 78–97 | 28–35 |
+| Of that, the wait for the lock | | 0 | | 6.8–11 |
+| Making the commit durable | 8.0–18 | 3.5–4.0 | 60–96 | 29–58 |
+| A merge's work before it is made durable | 21–44 | 7.1–8.2 | 104–134 | 34–36 |
+| Writing a checkout, with the wait for the lock | 18–35 | 8.7–11 | 79–110 | 42–60 |
+| Of that, the working tree's sync | | 2.1–2.8 | | 33–52 |
+| Waiting for an idle sending agent | 0.3–0.5 | 0.3 | 92–809 | 2.6–4.9 |
+
+The baseline built little backlog here, so its checkouts were only 11–34% larger at p50. That makes this the closest of the three
+comparisons to equal work. The later commit's tail is again the disk's syncs.
+
+**This does not isolate the fix.** To fit six runs into the time limit, I halved the trees to 30,000 files and the load to 30 s. The
+unfixed commit was not run at that size, nor the fixed one at 60,000 files. The old code would have claimed about 1,400 blocks, and the
+replay above then suggests waits of about 0.7 s; that is an interpolation. The halving was more cautious than needed: a run took
+105–132 s of the 175 s allowed, 38–46 s of it for the deletion.
+
+**The later commit used more CPU over a whole run**, set-up and deletion included: 1,195–1,549 s against 1,072–1,159 s. It also took
+72–85 s to reach its report, against 66–69 s. Samples every 10 s place the excess before the load, when the leaves clone and the
+daemons start; during the load the cores were about 45–50% busy, against 50–65%. Adding 720,000 file watches is a candidate, but the runs
+were not profiled. Waits for the host's CPUs were similar: 8–27 s a run over 32 cores, against 8–24 s for the baseline.
