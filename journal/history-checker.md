@@ -130,8 +130,19 @@ it took 95 s. Comparing each of its 3,233 pulls only with what the leaf's previo
 | Commit | Load | Acknowledged pushes | Faults | T5 | Violations |
 |---|---|---|---|---|---|
 | "Add a check of a rolling upgrade between two builds" | 693 s | 69,157 | 102 | 2.3 s | 0 |
-| "Feed clients at the full bulk rate again", with new seeds | 769 s | 74,342 | 118 | 3.0 s | 1 |
+| "Feed clients at the full bulk rate again", with new seeds | 769 s | 74,342 | 118 | 3.0 s | One error code |
+| "Claim file watches in few blocks, and continue after the last claim" | Aborted after 5 minutes, when that violation was fixed | | | | Not checked |
+| "Keep the error of a merge's history fetch", with the second run's seeds | 755 s | 73,448 | 118 | 2.4 s | One timeline (P3) |
 
-The violation was of the promise that every error under faults is retryable, and of none of P1 to P5. A leaf scoped by depth needed four older
+The second run's violation was of the promise that every error under faults is retryable, and of none of P1 to P5. A leaf scoped by depth needed four older
 manifests for a merge just as its machine was cut off. `merge` discarded the fetch's error, a timeout, and reported `history_missing` with exit
 status 1, which tells an agent not to repeat the command. It takes a merge beyond the scope during an outage: one met that, in a run with 2,252 merges.
+The merge now keeps the fetch's error. No merge of the last run met that case, so only S14's test shows the fix.
+
+The last run's violation is a documented limit, met for the first time. Two drawn faults followed each other: a hub was rolled back with its
+position file, and was then cut off. In the second run it reached its peers just before the partition. In the last one it started listening
+0.25 s after the cut, found no sign of a loss, and stopped waiting for peers after 1 s, as I9 allows. At the heal a client's request arrived
+0.23 s before the first peer's vector, and got the snapshot's timeline. We neither excused the case in the checker nor repeated the run.
+
+A restarted hub could stay in `recovering` until at least one peer has answered, which would have prevented this. A hub that restarts alone would then
+serve no reads, although it can acknowledge no push either way. That is not built.
