@@ -156,3 +156,10 @@ replay above then suggests waits of about 0.7 s; that is an interpolation. The h
 72–85 s to reach its report, against 66–69 s. Samples every 10 s place the excess before the load, when the leaves clone and the
 daemons start; during the load the cores were about 45–50% busy, against 50–65%. Adding 720,000 file watches is a candidate, but the runs
 were not profiled. Waits for the host's CPUs were similar: 8–27 s a run over 32 cores, against 8–24 s for the baseline.
+
+### At full size again
+
+Three later runs of the fixed code at 60,000 files, not alternated with anything, are in [one-machine.md](../docs/performance/one-machine.md). With seed 8301
+on a quiet machine the handoff's p99 was 297 ms, where the unfixed code had 109 s, and a checkout's wait for its lock had a p99 of 0.4 ms instead of 3,577. So
+the quota was the cause. But the other two runs collapsed as well, for another reason: the lock waits stayed short, and every fsync took about 70 ms. One shared
+the machine with builds and the other had a contended host. We did not find out whether weir's own writes contribute; the baseline also collapsed in some runs.
