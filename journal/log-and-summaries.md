@@ -40,6 +40,11 @@ device has nothing. Reading around the page cache would detect that, but then ha
 writes the last frame again and fsyncs it, which is right whatever happened before. Only a frame with neither a summary
 nor a successor needs it, so a restart costs at most one fsync for each segment that it replays.
 
+A summary file has the same problem, and is derived data, so its pages are evicted after the failure and the next replay writes them again. Both
+fixes had only the simulator as a test, and the first one's planted bug failed 1 seed in 1,000. `tests/store/io_errors.rs` now fails every fsync of a
+workload in turn, restarts, and requires the log files alone, and then the summaries alone, to hold every batch as the device has them. It fails
+without either fix. Listing every fsync for it showed one that lacked the eviction: recovery's, after it truncates a summary.
+
 ## A full disk
 
 Dropping the staged batches would be simplest, but peers may already hold their sequence numbers. So the same frame is

@@ -99,6 +99,12 @@ reasoned away:
 
 After both fixes, 3,000 seeds (15,130 injections of each of the three kinds) passed.
 
+A third bug was found by reading, after the store's own ([log-and-summaries.md](log-and-summaries.md#a-failed-fsync)). The simulated fsync could fail,
+but a later one then wrote everything, which Linux does not do. With a failed fsync of one journal file, the next open read it from the page cache,
+took it for durable, and overwrote the other. A power loss then left no valid journal, or one from before a confirmed command. The file is now written
+again after the failure, which makes its pages dirty. Writing it again at every open, as the store does, would add a block write to each
+command that runs without a daemon, and a write to the one file that must stay intact.
+
 The simulation was checked once against a real file system: ext4 on a loop device, whose image was copied just after a checkout of 450 files and an
 fsynced edit of one, and then mounted. All 450 differed from the manifest. `weir status` repaired 449 and reported the edit. A checkout of a 400 MB file
 onto the same 300 MB file system failed with `No space left on device`, and left the tree clean at its old manifest.

@@ -38,7 +38,8 @@ struct State {
     mutation_count: u64,
     crash_mutation_number: Option<u64>,
     has_crashed: bool,
-    pending_failures: Vec<DiskOperation>,
+    /// Each scheduled error, with the number of its operations that succeed first.
+    pending_failures: Vec<(DiskOperation, u64)>,
     capacity_bytes: u64,
 }
 
@@ -52,9 +53,13 @@ impl State {
         if self.has_crashed {
             return Err(io::Error::other("injected crash"));
         }
-        let Some(index) = self.pending_failures.iter().position(|failure| *failure == operation) else {
+        let Some(index) = self.pending_failures.iter().position(|failure| failure.0 == operation) else {
             return Ok(());
         };
+        if self.pending_failures[index].1 > 0 {
+            self.pending_failures[index].1 -= 1;
+            return Ok(());
+        }
         self.pending_failures.swap_remove(index);
         // Callers distinguish a failure of the medium from a transient lack of resources.
         Err(if self.random.random() { Errno::IO } else { Errno::NOMEM }.into())
@@ -181,7 +186,17 @@ impl MemoryDisk {
     /// Fails the next `operation` once, with `EIO` or `ENOMEM`. A failed write stores a prefix of its bytes. A failed
     /// sync behaves as on Linux: the lost sectors stay in the cache and are never written.
     pub fn fail_next(&self, operation: DiskOperation) {
-        self.state.lock().pending_failures.push(operation);
+        self.fail_after(operation, 0);
+    }
+
+    /// As [`MemoryDisk::fail_next`], after `success_count` such operations have succeeded.
+    pub fn fail_after(&self, operation: DiskOperation, success_count: u64) {
+        self.state.lock().pending_failures.push((operation, success_count));
+    }
+
+    /// Returns whether a scheduled error has yet to happen.
+    pub fn has_pending_failure(&self) -> bool {
+        !self.state.lock().pending_failures.is_empty()
     }
 
     /// Cancels the errors scheduled by [`MemoryDisk::fail_next`].

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::reservation::SummaryReservation;
-use super::segments::{make_failure, make_write_error};
+use super::segments::{make_failure, make_write_error, sync_summary_file};
 use super::{Entry, Frame, LogCursor, Part, Segments};
 use crate::{StoreError, StoreOptions};
 
@@ -65,7 +65,10 @@ impl Tail {
             if size > offset && (has_torn_tail || part == Part::Summary) {
                 let file = segments.open(cursor.segment, part)?;
                 file.set_size(offset)?;
-                file.sync_data()?;
+                match part {
+                    Part::Log => file.sync_data()?,
+                    Part::Summary => sync_summary_file(&*file)?,
+                }
             }
         }
         let reservation = SummaryReservation::new(cursor.segment, cursor.get_offset(Part::Summary), options);

@@ -4,7 +4,7 @@ use weir_format::Origin;
 use weir_store::disk::{Disk, DiskOperation, MemoryDisk};
 use weir_store::{Presence, StoreError};
 
-use crate::support::{ORIGIN, Workload, append, open, remove_index, try_open};
+use crate::support::{ORIGIN, Workload, append, list_files, open, remove_index, try_open, zero_file};
 
 const COMMIT_COUNT: usize = 36;
 
@@ -154,10 +154,7 @@ fn check_redundancy_on_full_disk(workload: &Workload, disk: &MemoryDisk) {
     disk.set_capacity(Some(0));
     let expected_sequence = open(disk).store().get_durable_sequence(ORIGIN);
     disk.write_back();
-    for name in disk.list().unwrap().iter().filter(|name| name.ends_with(".log")) {
-        let file = disk.open(name).unwrap();
-        file.write_all_at(&vec![0; file.get_size().unwrap() as usize], 0).unwrap();
-    }
+    list_files(disk, ".log").iter().for_each(|name| zero_file(disk, name));
     remove_index(disk);
     let (writer, report) = try_open(disk).unwrap();
     assert_eq!(

@@ -5,8 +5,8 @@ use weir_store::disk::{Disk, MemoryDisk};
 use weir_store::{Presence, StoreError, StoreWriter, verify_log};
 
 use crate::support::{
-    ORIGIN, Workload, append, commit, make_blob, make_header, make_manifest, open, remove_index,
-    sync_all_files, try_open,
+    ORIGIN, Workload, append, commit, list_files, make_blob, make_header, make_manifest, open, remove_index,
+    scrub_store, sync_all_files, try_open, zero_file,
 };
 
 fn create_synced_disk(workload: &Workload) -> MemoryDisk {
@@ -14,19 +14,6 @@ fn create_synced_disk(workload: &Workload) -> MemoryDisk {
     workload.deliver(&mut open(&disk));
     sync_all_files(&disk);
     disk
-}
-
-fn list_files(disk: &MemoryDisk, suffix: &str) -> Vec<String> {
-    disk.list().unwrap().into_iter().filter(|name| name.ends_with(suffix)).collect()
-}
-
-fn scrub_store(writer: &mut StoreWriter) -> Result<(), StoreError> {
-    let pass_count = writer.store().get_status().scrub_pass_count;
-    while writer.store().get_status().scrub_pass_count == pass_count {
-        writer.request_scrub_step();
-        writer.run_jobs()?;
-    }
-    Ok(())
 }
 
 /// Supplies whole records, as a peer would.
@@ -157,8 +144,7 @@ fn the_scrub_finds_the_artifacts_and_batches_of_frames_that_both_files_lose_befo
     for name in list_files(&original, ".log") {
         let disk = original.snapshot(0);
         for name in [name.replace(".log", ".summary"), name] {
-            let file = disk.open(&name).unwrap();
-            file.write_all_at(&vec![0; file.get_size().unwrap() as usize], 0).unwrap();
+            zero_file(&disk, &name);
         }
         let mut writer = open(&disk);
         scrub_store(&mut writer).unwrap();
@@ -196,6 +182,30 @@ fn the_scrub_finds_the_artifacts_and_batches_of_frames_that_both_files_lose_befo
         assert_eq!((report.lost_entry_count, writer.store().get_vector()), (0, peer.store().get_vector()));
         workload.check_visible_index(writer.store());
     }
+}
+
+#[test]
+fn settling_a_loss_writes_again_the_notes_that_only_the_checkpoint_holds() {
+    let disk = MemoryDisk::new(0);
+    let mut writer = open(&disk);
+    writer.set_note("key", "value".into()).unwrap();
+    writer.flush().unwrap();
+    let first_frames = [".log", ".summary"].map(|suffix| {
+        let name = list_files(&disk, suffix).remove(0);
+        (disk.read_file(&name).unwrap().len(), name)
+    });
+    writer.request_checkpoint();
+    commit(&mut writer, &[Record::from_artifact(&make_blob("content"))]);
+    for (length, name) in first_frames {
+        disk.open(&name).unwrap().write_all_at(&vec![0; length], 0).unwrap();
+    }
+    scrub_store(&mut writer).unwrap();
+    assert!(writer.can_settle_loss());
+    writer.settle_loss().unwrap();
+    writer.flush().unwrap();
+    remove_index(&disk);
+    let (writer, report) = try_open(&disk).unwrap();
+    assert_eq!((report.lost_entry_count, writer.store().get_note("key")), (0, Some("value".into())));
 }
 
 #[test]

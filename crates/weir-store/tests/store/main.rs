@@ -3,6 +3,7 @@
 mod crash;
 mod damage;
 mod deltas;
+mod io_errors;
 mod mapped_runs;
 mod model;
 mod queries;

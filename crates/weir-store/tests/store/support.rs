@@ -46,6 +46,24 @@ pub fn sync_all_files(disk: &MemoryDisk) {
     disk.sync_directory().unwrap();
 }
 
+pub fn list_files(disk: &MemoryDisk, suffix: &str) -> Vec<String> {
+    disk.list().unwrap().into_iter().filter(|name| name.ends_with(suffix)).collect()
+}
+
+pub fn scrub_store(writer: &mut StoreWriter) -> Result<(), StoreError> {
+    let pass_count = writer.store().get_status().scrub_pass_count;
+    while writer.store().get_status().scrub_pass_count == pass_count {
+        writer.request_scrub_step();
+        writer.run_jobs()?;
+    }
+    Ok(())
+}
+
+pub fn zero_file(disk: &MemoryDisk, name: &str) {
+    let file = disk.open(name).unwrap();
+    file.write_all_at(&vec![0; file.get_size().unwrap() as usize], 0).unwrap();
+}
+
 pub fn remove_index(disk: &MemoryDisk) {
     let names = disk.list().unwrap();
     let index_names = names.iter().filter(|name| name.ends_with(".run") || name.starts_with("checkpoint"));

@@ -4,7 +4,7 @@
 //! are overwritten in place, so an fsync writes one block and needs no file system journal commit.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -43,9 +43,8 @@ impl JournalFile {
             FILE_NAMES.map(|name| File::options().read(true).write(true).open(directory.join(name)));
         let files = [first?, second?];
         let mut journals = Vec::new();
-        for (file_index, mut file) in files.iter().enumerate() {
-            let mut bytes = Vec::new();
-            file.read_to_end(&mut bytes)?;
+        for (file_index, file) in files.iter().enumerate() {
+            let bytes = read_file(file)?;
             journals.extend(
                 decode_journal(&bytes).map(|(generation, journal)| (generation, file_index, journal)),
             );
@@ -81,12 +80,23 @@ impl JournalFile {
         Ok(())
     }
 
+    /// A failure can leave cached pages that count as clean and never reach the device. The next open would retain
+    /// this file and overwrite the other, so the pages are written again, which makes them dirty.
     fn sync_file(&self, file_index: usize) -> io::Result<()> {
+        let file = &self.files[file_index];
         #[cfg(test)]
-        return crate::tests::faults::sync_journal(&self.files[file_index], FILE_NAMES[file_index]);
+        let result = crate::tests::faults::sync_journal(file, FILE_NAMES[file_index]);
         #[cfg(not(test))]
-        self.files[file_index].sync_data()
+        let result = file.sync_data();
+        // The caller gets the error of the fsync, whatever the result of the write.
+        result.inspect_err(|_| drop(read_file(file).and_then(|bytes| file.write_all_at(&bytes, 0))))
     }
+}
+
+fn read_file(file: &File) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; file.metadata()?.len() as usize];
+    file.read_exact_at(&mut bytes, 0)?;
+    Ok(bytes)
 }
 
 fn encode_journal(journal: &Journal, generation: u64) -> Vec<u8> {

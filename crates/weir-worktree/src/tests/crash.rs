@@ -81,3 +81,21 @@ fn a_power_loss_at_any_step_leaves_no_damage_as_uncommitted_work() {
 fn a_full_disk_at_any_step_leaves_the_tree_whole() {
     check_every_step(Failure::DiskFull);
 }
+
+#[test]
+fn a_power_loss_after_a_failed_fsync_of_the_journal_keeps_the_last_confirmed_state() {
+    for step in 0.. {
+        for seed in 0..20 {
+            let mut simulation = Simulation::new();
+            simulation.fixture.tree.set_branch("confirmed").unwrap();
+            if !simulation.inject(step, Fault::DiskFull, |fixture| drop(fixture.tree.set_branch("failed"))) {
+                return;
+            }
+            simulation.fixture.reopen();
+            simulation.fixture.tree.save_journal().unwrap();
+            simulation.cut_power(&mut ChaCha8Rng::seed_from_u64(seed));
+            let branch = simulation.fixture.get_state().branch;
+            assert!(["confirmed", "failed"].contains(&&*branch), "seed {seed}, step {step}: {branch}");
+        }
+    }
+}

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
+use std::time::UNIX_EPOCH;
 
 use rustix::io::Errno;
 
@@ -78,7 +79,12 @@ pub fn sync_journal(file: &File, name: &'static str) -> io::Result<()> {
     if !is_simulating() {
         return file.sync_data();
     }
-    reach_fault_point()?;
+    // A failed fsync leaves the pages clean, so no later one writes them until the file is written again. The
+    // modification time marks that state.
+    reach_fault_point().inspect_err(|_| file.set_modified(UNIX_EPOCH).unwrap())?;
+    if file.metadata()?.modified()? == UNIX_EPOCH {
+        return Ok(());
+    }
     let mut content = vec![0; file.metadata()?.len() as usize];
     file.read_exact_at(&mut content, 0)?;
     FAULTS.with_borrow_mut(|faults| faults.synced_journals.insert(name, content));
