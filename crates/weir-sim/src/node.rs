@@ -58,6 +58,7 @@ pub struct DiskFaults {
 }
 
 /// How far the log of a store has come.
+#[derive(Clone)]
 pub struct DurablePosition {
     vector: VersionVector,
     log_position: LogPosition,
@@ -78,6 +79,8 @@ pub struct OldDisk {
     pub disk: MemoryDisk,
     pub position: DurablePosition,
     pub has_lost_frame: bool,
+    pub flipped_extensions: BTreeSet<String>,
+    pub recorded_position: Option<(Bytes, DurablePosition)>,
 }
 
 pub struct Node {

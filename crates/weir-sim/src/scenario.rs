@@ -39,6 +39,8 @@ pub enum Focus {
     Scoped,
     /// Few hubs, and many faults that destroy stored data
     DataLoss,
+    /// Machines that are rolled back with their position files, among partitions and restarts
+    Rollback,
 }
 
 /// Everything that determines a run.
@@ -140,6 +142,17 @@ impl Scenario {
                 scenario.fault_kinds.retain(|_| random.random());
                 scenario.fault_kinds.extend([BitFlip, BitFlip, LostFrame, LostFrame, OldDisk, EmptyDisk]);
                 scenario.duration = scenario.duration.max(Duration::from_millis(1500));
+                (scenario.may_lose_data, scenario.tuning.digest_interval) =
+                    (true, Tuning::default().digest_interval);
+            }
+            Focus::Rollback => {
+                use FaultKind::{Crash, Isolation, OldDisk, OldMachine, Partition, Pause};
+                scenario.leaves.truncate(1);
+                scenario.fault_kinds.retain(|_| random.random_ratio(1, 4));
+                scenario
+                    .fault_kinds
+                    .extend([OldMachine, OldMachine, OldDisk, Isolation, Isolation, Partition, Crash, Pause]);
+                scenario.duration = scenario.duration.max(Duration::from_secs(4));
                 (scenario.may_lose_data, scenario.tuning.digest_interval) =
                     (true, Tuning::default().digest_interval);
             }

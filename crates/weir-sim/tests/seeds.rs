@@ -31,7 +31,9 @@ fn random_faults_break_no_promise() {
 
 #[test]
 fn focused_faults_break_no_promise() {
-    for (focus, regression_seeds) in [(Focus::Scoped, &SCOPED_REGRESSION_SEEDS[..]), (Focus::DataLoss, &[])] {
+    for (focus, regression_seeds) in
+        [(Focus::Scoped, &SCOPED_REGRESSION_SEEDS[..]), (Focus::DataLoss, &[]), (Focus::Rollback, &[])]
+    {
         let seeds = (0..FOCUSED_SEED_COUNT).into_par_iter().chain(regression_seeds.par_iter().copied());
         let failures = list_failures(seeds.map(|seed| Scenario::from_focused_seed(seed, focus)));
         assert!(failures.is_empty(), "replay these with the focus {focus:?}: {failures:#?}");

@@ -74,7 +74,7 @@ pub struct Tuning {
     pub connection_timeout: Duration,
     /// The silence after which a client's connection is closed.
     pub client_timeout: Duration,
-    /// How long a hub whose disk shows no loss waits for absent peers at its start (I9).
+    /// How long a hub whose disk shows no loss waits for the other peers, once it has caught up with one (I9).
     pub recovery_timeout: Duration,
     /// The longest delay between two requests for a missing artifact.
     pub max_fetch_interval: Duration,

@@ -1,10 +1,11 @@
 //! The faults that destroy durable data, kept within what two copies can survive.
 
+use std::convert::identity;
 use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use weir_format::Reference;
+use weir_format::{Id, Reference};
 use weir_store::Presence;
 use weir_store::disk::{Disk, MemoryDisk};
 use weir_sync::NodeState;
@@ -146,33 +147,44 @@ impl Simulation<'_> {
             _ if node.is_hub() && !self.can_lose_data(node_index) => return false,
             (FaultKind::EmptyDisk, _) => (MemoryDisk::new(self.scheduler.random.random()), true),
             (_, Some(old)) => {
-                let is_evident = node
-                    .recorded_position
-                    .as_ref()
-                    .is_some_and(|recorded| old.position.is_behind(&recorded.1));
+                let is_evident = kind == FaultKind::OldDisk
+                    && node
+                        .recorded_position
+                        .as_ref()
+                        .is_some_and(|recorded| old.position.is_behind(&recorded.1));
                 (old.disk.snapshot(self.scheduler.random.random()), is_evident)
             }
             _ => return false,
         };
         self.stop_node(node_index, true, downtime);
+        // I9: a hub catches up with every peer if its loss is evident, and otherwise with at least one.
+        let peers = self.select_nodes(Node::is_hub).into_iter().filter(|&index| index != node_index);
+        let must_return = |id: &Id| {
+            let mut is_shown = peers.clone().map(|index| self.nodes[index].shown.contains(id));
+            match is_evident {
+                true => self.acknowledged.visible.contains(id) || is_shown.any(identity),
+                false => is_shown.all(identity),
+            }
+        };
+        let node = &self.nodes[node_index];
+        let shown = node.shown.iter().copied().filter(|id| node.is_hub() && must_return(id)).collect();
         let node = &mut self.nodes[node_index];
+        node.shown = shown;
         if kind == FaultKind::EmptyDisk && self.scheduler.random.random() {
             node.recorded_position = None;
         }
-        // I9: a hub whose loss is evident catches up before it answers, so it shows again whatever
-        // was acknowledged. The rest may have had no other copy.
-        let must_catch_up = node.is_hub() && is_evident;
-        node.shown.retain(|id| must_catch_up && self.acknowledged.visible.contains(id));
         node.unacknowledged.clear();
         node.widenings.clear();
-        let has_lost_frame =
-            kind == FaultKind::OldDisk && node.old_disk.as_ref().is_some_and(|old| old.has_lost_frame);
-        node.disk_faults = DiskFaults {
-            is_unreliable: node.disk_faults.is_unreliable,
-            has_lost_frame,
-            ..DiskFaults::default()
-        };
-        (node.disk, node.old_disk, node.is_degraded) = (disk, None, true);
+        node.disk_faults =
+            DiskFaults { is_unreliable: node.disk_faults.is_unreliable, ..DiskFaults::default() };
+        if let Some(old) = node.old_disk.take().filter(|_| kind != FaultKind::EmptyDisk) {
+            node.disk_faults.has_lost_frame = old.has_lost_frame;
+            node.disk_faults.flipped_extensions = old.flipped_extensions;
+            if kind == FaultKind::OldMachine {
+                node.recorded_position = old.recorded_position;
+            }
+        }
+        (node.disk, node.is_degraded) = (disk, true);
         true
     }
 }

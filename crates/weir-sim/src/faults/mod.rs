@@ -36,6 +36,8 @@ pub enum FaultKind {
     /// Destroys both copies of one frame of a hub's log, and sometimes its index.
     LostFrame,
     OldDisk,
+    /// An old disk together with the position file of its time. Only [`crate::Focus::Rollback`] has it.
+    OldMachine,
     EmptyDisk,
     ClockJump,
 }
@@ -78,6 +80,7 @@ impl FaultKind {
             Self::BitFlip => "faults: bit flips",
             Self::LostFrame => "faults: lost log frames",
             Self::OldDisk => "faults: old disks",
+            Self::OldMachine => "faults: old disks with their position files",
             Self::EmptyDisk => "faults: empty disks",
             Self::ClockJump => "faults: clock jumps",
         }
@@ -142,6 +145,8 @@ impl Simulation<'_> {
                         position: DurablePosition::of_store(&node.recover_synced_store()?),
                         disk: node.disk.snapshot(self.scheduler.random.random()),
                         has_lost_frame: node.disk_faults.has_lost_frame,
+                        flipped_extensions: node.disk_faults.flipped_extensions.clone(),
+                        recorded_position: node.recorded_position.clone(),
                     });
                 }
             }
@@ -234,7 +239,7 @@ impl Simulation<'_> {
             }
             FaultKind::BitFlip => return self.flip_bit(node_index, duration),
             FaultKind::LostFrame => return self.destroy_frame(node_index, duration / 4),
-            FaultKind::OldDisk | FaultKind::EmptyDisk => {
+            FaultKind::OldDisk | FaultKind::OldMachine | FaultKind::EmptyDisk => {
                 return self.replace_disk(kind, node_index, duration / 2);
             }
             FaultKind::ClockJump => {

@@ -29,6 +29,8 @@ const SCHEDULE_RESOLUTION: Duration = Duration::from_millis(2);
 pub(crate) struct Publisher {
     /// The last batch of each origin that may be sent.
     limit: VersionVector,
+    /// The last batch of each origin that was sent to any peer.
+    sent: VersionVector,
     /// The origins whose limit rose since the last round.
     changed_origins: BTreeSet<Origin>,
     subscriptions: BTreeMap<ConnectionId, Subscription>,
@@ -112,6 +114,10 @@ impl Publisher {
 
     pub fn limit(&self) -> &VersionVector {
         &self.limit
+    }
+
+    pub fn sent(&self) -> &VersionVector {
+        &self.sent
     }
 
     pub fn remove_subscription(&mut self, id: ConnectionId) {
@@ -391,6 +397,11 @@ impl Replica {
         let Some(connection) = self.connections.get_mut(&id).filter(|_| !batches.is_empty()) else { return };
         connection.sent_bytes += batches.iter().map(|batch| batch.body.len() as u64).sum::<u64>();
         self.counters.sent_batch_count += batches.len() as u64;
+        if connection.role == Role::Peer {
+            for batch in batches {
+                self.mesh.sent.advance(batch.origin, batch.sequence);
+            }
+        }
         if self.is_background_connection(id) {
             batches
                 .chunks(1)

@@ -94,6 +94,8 @@ fn a_replaced_frame_is_no_loss_when_the_index_is_rebuilt() {
     ["hub-a", "hub-b", "hub-c"].iter().for_each(|hub| cluster.network.kill(hub));
     assert_eq!(verify_log(&disk).unwrap().violations, [""; 0]);
     disk.remove("checkpoint").unwrap();
+    // Its only peer is empty, and so can supply nothing. With a loss, it would wait for hub-c.
+    restart_with_empty_disk(&mut cluster, "hub-b");
     cluster.start_hub("hub-a");
     cluster.wait_for_state("hub-a", NodeState::Isolated);
     check_history(&cluster, "hub-a", &history);

@@ -80,6 +80,115 @@ fn an_old_machine_is_detected_by_a_peer() {
     assert_eq!(cluster.get_status("hub-a").waiting_for, ["hub-b"]);
 }
 
+/// Rolls hub-a back, with its position file, to before a manifest that hub-b and, with `reaches_hub_c`, hub-c hold.
+/// Then restarts all hubs, so that no peer remembers its position, with hub-a cut off. Returns the manifest.
+fn roll_back_isolated_machine(cluster: &mut Cluster, reaches_hub_c: bool) -> Id {
+    cluster.run_for(seconds(0.1));
+    let node = cluster.network.get_node("hub-a");
+    let (old_disk, old_position) = (node.disk.snapshot(1), node.recorded_position.clone());
+    let id = push_without_hub_c(cluster);
+    cluster.start_hub("hub-b");
+    if !reaches_hub_c {
+        cluster.partition("hub-c", &["hub-b"]);
+    }
+    cluster.start_hub("hub-c");
+    let node = cluster.network.get_node("hub-a");
+    (node.disk, node.recorded_position) = (old_disk, old_position);
+    cluster.partition("hub-a", &["hub-b", "hub-c"]);
+    cluster.start_hub("hub-a");
+    cluster.run_for(seconds(30.0));
+    let status = cluster.get_status("hub-a");
+    assert_eq!(status.state, NodeState::Recovering);
+    assert_eq!(status.waiting_for, ["hub-b", "hub-c"]);
+    assert!(status.detail.unwrap().contains("rolled back"));
+    id
+}
+
+fn heal_link(cluster: &mut Cluster, names: [&str; 2]) {
+    cluster
+        .network
+        .blocked
+        .retain(|(sender, receiver)| ![sender, receiver].iter().all(|name| names.contains(&name.as_str())));
+}
+
+/// Checks that `id` is visible on hub-a as soon as that answers queries.
+fn check_first_answer(cluster: &mut Cluster, id: Id) {
+    cluster.wait_until(|cluster| cluster.get_status("hub-a").state != NodeState::Recovering);
+    assert!(cluster.is_visible("hub-a", id));
+}
+
+#[test]
+fn an_old_machine_that_starts_isolated_answers_only_after_a_peer() {
+    let mut cluster = Cluster::start(3);
+    let id = roll_back_isolated_machine(&mut cluster, true);
+    heal_link(&mut cluster, ["hub-a", "hub-c"]);
+    check_first_answer(&mut cluster, id);
+}
+
+#[test]
+fn a_peer_that_is_lost_during_the_catch_up_does_not_end_the_recovery() {
+    let mut cluster = Cluster::start(3);
+    let id = roll_back_isolated_machine(&mut cluster, true);
+    heal_link(&mut cluster, ["hub-a", "hub-c"]);
+    cluster.wait_until(|cluster| cluster.get_status("hub-a").backlog_batch_count > 0);
+    cluster.network.kill("hub-c");
+    cluster.run_for(seconds(30.0));
+    assert_eq!(cluster.get_status("hub-a").state, NodeState::Recovering);
+    heal_link(&mut cluster, ["hub-a", "hub-b"]);
+    check_first_answer(&mut cluster, id);
+}
+
+#[test]
+fn a_stale_peer_that_connects_first_does_not_end_the_recovery_at_once() {
+    let mut cluster = Cluster::start(3);
+    let id = roll_back_isolated_machine(&mut cluster, false);
+    heal_link(&mut cluster, ["hub-a", "hub-c"]);
+    cluster.wait_until(|cluster| cluster.get_status("hub-a").waiting_for == ["hub-b"]);
+    cluster.run_for(seconds(0.3));
+    heal_link(&mut cluster, ["hub-a", "hub-b"]);
+    check_first_answer(&mut cluster, id);
+}
+
+/// Returns a cluster in which hub-a resumed from a snapshot of its memory and disk, and a manifest that `writer` took
+/// after the snapshot. The snapshot is the hub of a second cluster that ran identically.
+fn resume_memory_snapshot(writer: &str) -> (Cluster, Id) {
+    let [mut cluster, mut snapshot] = [3, 3].map(Cluster::start);
+    let manifest = make_manifest("main", &[], None, &[]);
+    cluster.push_to_hub(writer, std::slice::from_ref(&manifest)).unwrap();
+    cluster.run_for(seconds(0.5));
+    cluster.network.kill("hub-a");
+    cluster.run_for(seconds(0.1));
+    snapshot.network.reset_connections("hub-a");
+    cluster.network.nodes.extend(snapshot.network.nodes.remove_entry("hub-a"));
+    (cluster, manifest.id)
+}
+
+#[test]
+fn a_hub_that_resumes_from_a_memory_snapshot_reuses_no_sequence_number() {
+    let (mut cluster, _) = resume_memory_snapshot("hub-a");
+    let request_id = cluster.begin_hub_push("hub-a", &[make_blob(1, 10)]);
+    cluster.partition("hub-a", &["hub-b", "hub-c"]);
+    cluster.run_for(seconds(0.1));
+    cluster.network.blocked.clear();
+    cluster.run_for(seconds(2.0));
+    let reply = cluster.network.nodes["hub-a"].replies.get(&request_id);
+    assert!(!matches!(reply, Some(Ok(_))), "a peer confirmed another batch with the same number: {reply:?}");
+}
+
+#[test]
+fn a_hub_that_resumes_from_a_memory_snapshot_restarts_and_waits_for_every_peer() {
+    for writer in ["hub-a", "hub-b"] {
+        let (mut cluster, id) = resume_memory_snapshot(writer);
+        cluster.network.kill("hub-b");
+        cluster.wait_until(|cluster| cluster.network.nodes["hub-a"].machine.is_none());
+        cluster.start_hub("hub-a");
+        cluster.run_for(seconds(10.0));
+        assert_eq!(cluster.get_status("hub-a").waiting_for, ["hub-b"]);
+        cluster.start_hub("hub-b");
+        check_first_answer(&mut cluster, id);
+    }
+}
+
 #[test]
 fn a_lost_frame_that_was_made_up_for_is_no_loss_at_the_next_start() {
     let mut cluster = Cluster::start(3);

@@ -115,7 +115,7 @@ fn data_of_version_0_1_0_opens_whole_and_stays_usable() {
     let agents = LEAF_NAMES.map(|name| Agent::new(cluster.get_root().join(name), name));
     let [leaf, scoped, merging] = &agents;
 
-    // Each node is first read alone, so that no peer can supply what it fails to open.
+    // Each node is first read without the others, so that no peer can supply what it fails to open.
     for name in HUB_NAMES {
         assert_contains(
             &verify_hub(&cluster, name),
@@ -133,9 +133,14 @@ fn data_of_version_0_1_0_opens_whole_and_stays_usable() {
         agent.run_json(&["verify"]);
     }
     let chunked_content = "a line of a file that is split into chunks\n".repeat(125_000);
-    for name in HUB_NAMES {
-        let _hub = cluster.spawn_hub(name);
-        cluster.wait_for_state(name, weir_sync::NodeState::Isolated);
+    for (name, peer) in HUB_NAMES.into_iter().zip(HUB_NAMES.into_iter().rev()) {
+        // A hub answers only after a peer has, and this one has nothing to supply.
+        let mut config = read_table(&cluster.get_hub_config(peer));
+        config.insert("data_directory".into(), format!("empty-{peer}.data").into());
+        config.insert("position_file".into(), format!("empty-{peer}.position").into());
+        fs::write(cluster.get_hub_config(&format!("empty-{peer}")), config.to_string()).unwrap();
+        let _hubs = [name, &format!("empty-{peer}")].map(|name| cluster.spawn_hub(name));
+        cluster.wait_for_state(name, weir_sync::NodeState::Serving);
         assert_same_repository(&cluster, merging, &["--hub", name], "merging");
         for path in ["chunked", "source/text"] {
             assert!(leaf.run(&["cat", "main", path, "--hub", name]).expect_success() == leaf.read_file(path));

@@ -19,13 +19,13 @@ fn copy_directory(source: &Path, target: &Path) {
     Command::new("cp").arg("-a").args([source, target]).run().expect_success();
 }
 
-/// Asserts that hub-1 waits for hub-2, and neither answers nor acknowledges meanwhile (I9).
-fn assert_waits_for_absent_peer(cluster: &Cluster, check_in: &CheckIn) {
-    // A hub whose disk showed no loss would have gone on without the peer by then.
+/// Asserts that hub-1 waits for `peers`, which include hub-2, and neither answers nor acknowledges meanwhile (I9).
+fn assert_waits_for_absent_peers(cluster: &Cluster, check_in: &CheckIn, peers: &[&str]) {
+    // A hub that does not need them would have gone on by then.
     let minimum_age = 2.0 * weir_sync::Tuning::default().recovery_timeout.as_secs_f64();
     let status = cluster.wait_for_status("hub-1", "has waited", |status| {
         assert_eq!(status.node.state, NodeState::Recovering);
-        status.node.state_age_seconds > minimum_age && status.node.waiting_for == ["hub-2"]
+        status.node.state_age_seconds > minimum_age && status.node.waiting_for == peers
     });
     assert!(status.node.detail.unwrap().contains("hub-2"));
     let error = check_in.check_served_by(&cluster.connect_http("hub-1").unwrap()).unwrap_err();
@@ -64,7 +64,7 @@ fn hub_with_an_empty_disk_waits_for_the_only_other_copy() {
     fs::remove_dir_all(cluster.get_hub("hub-1").data_directory).unwrap();
     fs::remove_file(cluster.get_directory().join("hub-1.position")).ok();
     let _hubs = ["hub-1", "hub-3"].map(|name| cluster.spawn_hub(name));
-    assert_waits_for_absent_peer(&cluster, &check_in);
+    assert_waits_for_absent_peers(&cluster, &check_in, &["hub-2"]);
     let _hub = cluster.spawn_hub("hub-2");
     cluster.assert_converged(&HUBS, &[check_in]);
 }
@@ -85,9 +85,46 @@ fn hub_with_an_old_disk_notices_the_rollback_from_its_position_file() {
     fs::remove_dir_all(&data_directory).unwrap();
     fs::rename(snapshot, &data_directory).unwrap();
     let _hubs = ["hub-1", "hub-3"].map(|name| cluster.spawn_hub(name));
-    assert_waits_for_absent_peer(&cluster, &check_in);
+    assert_waits_for_absent_peers(&cluster, &check_in, &["hub-2"]);
     let _hub = cluster.spawn_hub("hub-2");
     cluster.assert_converged(&HUBS, &[old_check_in, check_in]);
+}
+
+#[test]
+fn hub_that_is_rolled_back_with_its_position_file_answers_only_after_a_peer() {
+    let cluster = Cluster::start(3);
+    cluster.stop();
+    let snapshot = cluster.get_root().join("snapshot");
+    copy_directory(&cluster.get_directory(), &snapshot);
+    cluster.restart();
+    let check_in = cluster.push_check_in("hub-1", "after the snapshot");
+    cluster.stop();
+    fs::remove_dir_all(cluster.get_hub("hub-1").data_directory).unwrap();
+    for name in ["hub-1.data", "hub-1.position"] {
+        fs::rename(snapshot.join(name), cluster.get_directory().join(name)).unwrap();
+    }
+    let _hub = cluster.spawn_hub("hub-1");
+    assert_waits_for_absent_peers(&cluster, &check_in, &HUBS[1..]);
+    let _hubs = ["hub-2", "hub-3"].map(|name| cluster.spawn_hub(name));
+    cluster.assert_converged(&HUBS, &[check_in]);
+}
+
+#[test]
+fn replacing_its_dead_peers_releases_the_last_hub() {
+    for hub_count in [2, 3] {
+        let cluster = Cluster::start(hub_count);
+        let check_in = cluster.push_check_in("hub-1", "before");
+        HUBS[..hub_count].iter().for_each(|name| cluster.kill_hub(name));
+        let _hub = cluster.spawn_hub("hub-1");
+        assert_waits_for_absent_peers(&cluster, &check_in, &HUBS[1..hub_count]);
+        if hub_count == 3 {
+            let command = ["remove-hub", "hub-3", "--force", "--timeout", "3"];
+            // No second hub can acknowledge the removal yet, but hub-1 applies it.
+            assert_eq!(cluster.run_cluster_command(&command).parse_json()["error"]["retryable"], true);
+        }
+        cluster.run_cluster_command(&["replace-hub", "hub-2", "hub-4"]).expect_success();
+        cluster.assert_converged(&["hub-1", "hub-4"], &[check_in, cluster.push_check_in("hub-1", "after")]);
+    }
 }
 
 #[test]
@@ -99,7 +136,7 @@ fn removing_the_absent_peer_releases_a_hub_with_an_empty_disk() {
     cluster.kill_hub("hub-2");
     fs::remove_dir_all(cluster.get_hub("hub-1").data_directory).unwrap();
     let _hub = cluster.spawn_hub("hub-1");
-    assert_waits_for_absent_peer(&cluster, &check_in);
+    assert_waits_for_absent_peers(&cluster, &check_in, &["hub-2"]);
     cluster.run_cluster_command(&["remove-hub", "hub-3"]).expect_error(4, "recovering");
     cluster.run_cluster_command(&["remove-hub", "hub-2"]).expect_success();
     cluster.assert_converged(&["hub-1", "hub-3"], &[check_in, cluster.push_check_in("hub-1", "afterwards")]);

@@ -1,25 +1,21 @@
 //! Catching up after a start, before the hub confirms or answers anything (I9).
 //!
-//! A hub whose disk shows no loss waits briefly for its peers, and catches up with those that respond. One whose
-//! disk shows loss must catch up with every peer, since any one of them may hold the only other copy of a push that
-//! this hub confirmed.
+//! A hub whose disk shows no loss may still have been rolled back with its whole machine. So it catches up with one
+//! peer, waits briefly for the others, and catches up with those that respond. One whose disk shows loss must catch up
+//! with every peer, since any one of them may hold the only other copy of a push that this hub confirmed.
+
+mod loss;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use weir_format::codec::{Reader, write_varint};
 use weir_format::{Lane, VersionVector};
-use weir_store::{LogPosition, RecoveryReport};
+use weir_store::LogPosition;
 
 use super::Hub;
 use super::peers::Peer;
 use crate::replica::Replica;
-use crate::{Action, ConnectionId, Message, NodeState, PeerState, Time};
-
-/// The note that says whether the store holds all that the hub ever confirmed.
-const NOTE_KEY: &str = "recovery";
-const COMPLETE: &[u8] = b"complete";
-const INCOMPLETE: &[u8] = b"incomplete";
+use crate::{ConnectionId, Message, NodeState, PeerState, Time};
 
 /// How far a hub with lost frames is in sending the artifacts that its streams no longer carry.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -37,6 +33,10 @@ pub(super) struct Recovery {
     completion_position: Option<LogPosition>,
     start_time: Time,
     start_vector: VersionVector,
+    /// When this process had first caught up with a peer.
+    first_catch_up_time: Option<Time>,
+    /// Whether the log says why the recovery takes long.
+    has_logged_delay: bool,
     /// What each peer held when it connected to this process.
     targets: BTreeMap<Arc<str>, VersionVector>,
     /// The peers that may add salvaged artifacts to their streams, each with the id of the request for its new target.
@@ -46,7 +46,7 @@ pub(super) struct Recovery {
     target_requests: Vec<(ConnectionId, u64)>,
     /// The last time at which a member was not responsive.
     absence_time: Time,
-    /// The log position in the last [`Action::RecordPosition`], and its time.
+    /// The log position in the last [`crate::Action::RecordPosition`], and its time.
     recorded: Option<(LogPosition, Time)>,
     /// Whether the driver has asked for its last flush, after which no later tick would record the position.
     pub is_stopping: bool,
@@ -60,6 +60,8 @@ impl Recovery {
             completion_position: None,
             start_time: replica.now,
             start_vector: replica.storage.durable.clone(),
+            first_catch_up_time: None,
+            has_logged_delay: false,
             targets: BTreeMap::new(),
             renewals: BTreeMap::new(),
             salvage: SalvageStage::Complete,
@@ -72,38 +74,6 @@ impl Recovery {
 }
 
 impl Hub {
-    pub(super) fn detect_local_loss(&mut self, recorded_position: Option<&[u8]>, report: &RecoveryReport) {
-        let is_behind = |position: &[u8]| {
-            let reader = &mut Reader::new(position);
-            let log_position = self.replica.store.get_status().durable_position;
-            !VersionVector::read_from(reader).is_ok_and(|recorded| self.recovery.start_vector.includes(&recorded))
-                // An older position file ends after the vector.
-                || reader.read_varint("log position").is_ok_and(|recorded| recorded > log_position)
-        };
-        let loss = match self.replica.store.get_note(NOTE_KEY).as_deref() {
-            None => "its disk is new or empty",
-            Some(INCOMPLETE) => "it restarted before it had recovered from an empty or old disk",
-            _ if report.lost_entry_count > 0 => "part of its log is unreadable",
-            _ if recorded_position.is_some_and(is_behind) => {
-                "its log is behind the position that it last recorded"
-            }
-            _ => return,
-        };
-        if self.replica.store.has_lost_frames() {
-            self.recovery.salvage = SalvageStage::CatchingUp;
-        }
-        self.record_loss(loss);
-    }
-
-    /// Notes the loss in the log first, because the catch-up that follows erases the other evidence.
-    fn record_loss(&mut self, loss: &'static str) {
-        if self.recovery.loss.is_none() {
-            self.replica.set_note(NOTE_KEY, INCOMPLETE);
-            (self.recovery.loss, self.recovery.is_complete) = (Some(loss), false);
-            self.update_state();
-        }
-    }
-
     /// Takes a peer's vector. `is_first` means that it cannot have heard from this process before.
     pub(super) fn set_recovery_target(&mut self, name: &Arc<str>, peer: &PeerState, is_first: bool) {
         let durable = &self.replica.storage.durable;
@@ -154,6 +124,12 @@ impl Hub {
         if self.peers.values().any(|peer| peer.is_member && !peer.is_responsive(&self.replica)) {
             self.recovery.absence_time = self.replica.now;
         }
+        if self.replica.get_state() == NodeState::Recovering
+            && self.replica.get_state_age() >= self.replica.tuning.connection_timeout
+            && !std::mem::replace(&mut self.recovery.has_logged_delay, true)
+        {
+            self.replica.log_warning(self.describe_state().unwrap_or_default());
+        }
         self.recovery.target_requests.retain(|&(id, _)| self.replica.is_established(id));
         // Two hubs may be salvaging, so neither waits for the other's renewed target first.
         let is_behind = |(name, peer): (&Arc<str>, &Peer)| self.is_waiting_for(name, peer, false);
@@ -179,7 +155,8 @@ impl Hub {
     }
 
     fn is_waiting_for(&self, name: &str, peer: &Peer, needs_renewed_target: bool) -> bool {
-        let is_early = self.replica.get_age(self.recovery.start_time) < self.replica.tuning.recovery_timeout;
+        let is_early = (self.recovery.first_catch_up_time)
+            .is_none_or(|time| self.replica.get_age(time) < self.replica.tuning.recovery_timeout);
         let is_outdated =
             needs_renewed_target && self.recovery.loss.is_some() && self.recovery.renewals.contains_key(name);
         let target = self.recovery.targets.get(name).filter(|_| !is_outdated);
@@ -210,6 +187,11 @@ impl Hub {
                 .into_iter()
                 .for_each(|name| self.request_recovery_target(name));
         }
+        if self.recovery.first_catch_up_time.is_none()
+            && self.recovery.targets.values().any(|target| self.replica.storage.durable.includes(target))
+        {
+            self.recovery.first_catch_up_time = Some(self.replica.now);
+        }
         if !self.administration.unreadable_ids.is_empty() {
             return false;
         }
@@ -232,16 +214,6 @@ impl Hub {
         self.recovery.is_complete
     }
 
-    /// Notes in the log that the loss is repaired, and returns whether that is durable. A hub that served before it
-    /// is would, after a crash, wait for every peer again, even for one that has died since.
-    fn record_completion(&mut self) -> bool {
-        if self.recovery.completion_position.is_none() {
-            self.recovery.completion_position =
-                self.replica.write_entry(|writer| writer.set_note(NOTE_KEY, COMPLETE.into())).ok();
-        }
-        self.recovery.completion_position.is_some_and(|position| self.replica.storage.is_durable(position))
-    }
-
     pub(super) fn describe_recovery(&self) -> String {
         let (peers, backlog) = (self.list_awaited_peers().join(", "), self.count_backlog());
         match (self.administration.unreadable_ids.first(), self.recovery.loss) {
@@ -258,23 +230,11 @@ impl Hub {
                 "{loss}, so it must catch up with every peer; it is waiting for {peers} ({backlog} batches behind). \
                  If one of them is gone for good, run `weir cluster remove-hub`"
             ),
+            (None, None) if self.recovery.first_catch_up_time.is_none() => format!(
+                "only a peer can tell whether it was rolled back, so it must catch up with one of {peers} \
+                 ({backlog} batches behind). If all are gone for good, run `weir cluster replace-hub`"
+            ),
             (None, None) => format!("it is waiting for {peers} ({backlog} batches behind)"),
-        }
-    }
-
-    /// Records the durable vector and log position outside the data directory, where they reveal a rollback of the disk.
-    pub(super) fn record_position(&mut self) {
-        let log_position = self.replica.store.get_status().durable_position;
-        let is_due = self.recovery.recorded.is_none_or(|(recorded_position, time)| {
-            (self.recovery.is_stopping || self.replica.get_age(time) >= self.replica.tuning.recovery_timeout)
-                && recorded_position != log_position
-        });
-        if self.recovery.is_complete && is_due {
-            let mut position = Vec::new();
-            self.replica.storage.durable.write_to(&mut position);
-            write_varint(&mut position, log_position);
-            self.recovery.recorded = Some((log_position, self.replica.now));
-            self.replica.push_action(Action::RecordPosition(position.into()));
         }
     }
 }

@@ -1,0 +1,106 @@
+//! Noticing that a hub has lost data, and keeping that evidence until it has caught up.
+
+use bytes::Bytes;
+use weir_format::VersionVector;
+use weir_format::codec::{Reader, write_varint};
+use weir_store::{LogPosition, RecoveryReport, StoreError};
+
+use super::SalvageStage;
+use crate::{Action, Hub, PeerState};
+
+/// The note that says whether the store holds all that the hub ever confirmed.
+const NOTE_KEY: &str = "recovery";
+const COMPLETE: &[u8] = b"complete";
+const INCOMPLETE: &[u8] = b"incomplete";
+
+impl Hub {
+    pub(in crate::hub) fn detect_local_loss(
+        &mut self,
+        recorded_position: Option<&[u8]>,
+        report: &RecoveryReport,
+    ) {
+        let is_behind = |position: &[u8]| {
+            let reader = &mut Reader::new(position);
+            let log_position = self.replica.store.get_status().durable_position;
+            !VersionVector::read_from(reader).is_ok_and(|recorded| self.recovery.start_vector.includes(&recorded))
+                // An older position file ends after the vector.
+                || reader.read_varint("log position").is_ok_and(|recorded| recorded > log_position)
+        };
+        let loss = match self.replica.store.get_note(NOTE_KEY).as_deref() {
+            None => "its disk is new or empty",
+            Some(INCOMPLETE) => "it restarted before it had recovered from an empty or old disk",
+            _ if report.lost_entry_count > 0 => "part of its log is unreadable",
+            _ if recorded_position.is_some_and(is_behind) => {
+                "its log is behind the position that it last recorded"
+            }
+            _ => return,
+        };
+        if self.replica.store.has_lost_frames() {
+            self.recovery.salvage = SalvageStage::CatchingUp;
+        }
+        self.record_loss(loss);
+    }
+
+    /// Notes the loss in the log first, because the catch-up that follows erases the other evidence.
+    pub(super) fn record_loss(&mut self, loss: &'static str) {
+        if self.recovery.loss.is_none() {
+            self.replica.set_note(NOTE_KEY, INCOMPLETE);
+            (self.recovery.loss, self.recovery.is_complete) = (Some(loss), false);
+            self.update_state();
+        }
+    }
+
+    /// Restarts the hub if `peer` shows that this very process was rolled back, as by a snapshot of its machine's
+    /// memory, and returns whether it did. Going on would reuse sequence numbers (I6), and peers would confirm a new
+    /// batch because they hold the old one.
+    pub(in crate::hub) fn detect_process_rollback(
+        &mut self,
+        name: &str,
+        peer: &PeerState,
+        is_first: bool,
+    ) -> bool {
+        let (sent, durable) = (self.replica.mesh.sent(), &self.replica.storage.durable);
+        let is_rolled_back = self.origins.iter().any(|&origin| peer.durable.get(origin) > sent.get(origin))
+            || (self.recovery.is_complete && !is_first && !durable.includes(&peer.remembered));
+        if is_rolled_back {
+            self.record_loss("it was rolled back while it ran");
+            // The next start finds its log behind this position, even if the note of the loss is not durable.
+            self.replica.push_action(Action::RecordPosition(encode_position(&peer.durable, 0)));
+            let reason =
+                format!("the hub was rolled back while it ran: {name} has batches that it once held");
+            self.replica.stop_if_failed(&StoreError::Failed { reason });
+        }
+        is_rolled_back
+    }
+
+    /// Notes in the log that the loss is repaired, and returns whether that is durable. A hub that served before it
+    /// is would, after a crash, wait for every peer again, even for one that has died since.
+    pub(super) fn record_completion(&mut self) -> bool {
+        if self.recovery.completion_position.is_none() {
+            self.recovery.completion_position =
+                self.replica.write_entry(|writer| writer.set_note(NOTE_KEY, COMPLETE.into())).ok();
+        }
+        self.recovery.completion_position.is_some_and(|position| self.replica.storage.is_durable(position))
+    }
+
+    /// Records the durable vector and log position outside the data directory, where they reveal a rollback of the disk.
+    pub(in crate::hub) fn record_position(&mut self) {
+        let log_position = self.replica.store.get_status().durable_position;
+        let is_due = self.recovery.recorded.is_none_or(|(recorded_position, time)| {
+            (self.recovery.is_stopping || self.replica.get_age(time) >= self.replica.tuning.recovery_timeout)
+                && recorded_position != log_position
+        });
+        if self.recovery.is_complete && is_due {
+            let position = encode_position(&self.replica.storage.durable, log_position);
+            self.recovery.recorded = Some((log_position, self.replica.now));
+            self.replica.push_action(Action::RecordPosition(position));
+        }
+    }
+}
+
+fn encode_position(vector: &VersionVector, log_position: LogPosition) -> Bytes {
+    let mut position = Vec::new();
+    vector.write_to(&mut position);
+    write_varint(&mut position, log_position);
+    position.into()
+}
