@@ -92,7 +92,7 @@ impl From<HistoryError> for ApiError {
             HistoryError::Missing(reference) => ApiError::from_unknown(reference),
             HistoryError::Damaged(_) => ApiError::new(ErrorCode::Damaged, message).with_hint(DAMAGE_HINT),
             HistoryError::HistoryMissing { missing } => ApiError::new(ErrorCode::HistoryMissing, message)
-                .with_hint("connect to a hub and retry, or run `weir scope widen`")
+                .with_hint("run `weir scope widen --depth N` with a depth that covers the history")
                 .with_detail("missing_ancestors", missing),
             HistoryError::AmbiguousRevert(_) => ApiError::new(ErrorCode::InvalidInput, message),
             HistoryError::Format(cause) => cause.into(),

@@ -79,20 +79,7 @@ pub fn run_land(
         "run `weir commit -m MESSAGE` first, or discard them with `weir restore`",
         context,
     )?;
-    session.leaf.pull(context, || Ok(()))?;
-    if let Some(scope) = session
-        .leaf
-        .node
-        .get_status()?
-        .scope
-        .filter(|_| list_open_heads(branch, session).is_ok_and(|heads| heads.is_empty()))
-    {
-        // The target may be outside the scope. Landing without its heads would fork it.
-        session.leaf.widen_scope(
-            Scope { branches: vec![branch.clone()], depth: scope.depth, revisions: Vec::new() },
-            context,
-        )?;
-    }
+    pull_branch(branch, session, context)?;
     let heads = select_heads(branch, session, context)?;
     let start_time = Instant::now();
     let intent = record_intent(message.as_deref(), session, context)?;
@@ -100,6 +87,20 @@ pub fn run_land(
     let request = MergeRequest { others: &heads, keep_all_parents: true, branch: Some(branch), commit };
     let outcome = apply_merge(request, record, session, context)?;
     finish_merge(outcome, "Landed as", start_time, true, session, context)
+}
+
+/// Pulls, and adds `branch` to a scope that does not name it. The heads that such a leaf shows, of `--rev` or of its own
+/// commits, may be outdated, and landing on them would fork the branch.
+fn pull_branch(branch: &str, session: &Session, context: &Context) -> ApiResult<()> {
+    session.leaf.pull(context, || Ok(()))?;
+    match session.leaf.node.get_status()?.scope {
+        Some(scope) if !scope.branches.iter().any(|pattern| pattern == "*" || pattern == branch) => {
+            let addition =
+                Scope { branches: vec![branch.to_owned()], depth: scope.depth, revisions: Vec::new() };
+            session.leaf.widen_scope(addition, context)
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Runs `revert`. A retry reverts what the first attempt did, or returns the commit that it made.
@@ -259,7 +260,6 @@ fn run_with_history(
     operation: impl Fn(&WorkingTree, weir_worktree::Context<'_>) -> weir_worktree::Result<MergeOutcome>,
 ) -> ApiResult<MergeOutcome> {
     let mut depth = INITIAL_FETCH_DEPTH;
-    let mut fetched_ids = Vec::new();
     loop {
         let result = session.use_tree(context, "Writing files", |tree, tree_context| {
             match operation(tree, tree_context) {
@@ -274,16 +274,12 @@ fn run_with_history(
             Err(missing) => missing,
         };
         let scope = Scope { branches: Vec::new(), depth: Some(depth), revisions: missing.clone() };
-        let is_repeated = std::mem::replace(&mut fetched_ids, missing.clone()) == missing;
-        let history_error = ApiError::from(HistoryError::HistoryMissing { missing });
-        if is_repeated {
-            return Err(history_error);
-        }
-        // Any other error keeps its code, so that the caller knows whether to retry.
-        session.leaf.widen_scope(scope, context).map_err(|error| match error.code {
-            ErrorCode::NotFound => history_error,
-            _ => error.with_context(&history_error.message),
-        })?;
+        // An error keeps its code: a hub that lacks these manifests is behind the one that sent their descendants.
+        session
+            .leaf
+            .widen_scope(scope, context)
+            .and_then(|()| missing.iter().try_for_each(|&id| session.leaf.queries.require_visible(id)))
+            .map_err(|error| error.with_context(HistoryError::HistoryMissing { missing }))?;
         depth = depth.saturating_mul(4);
     }
 }

@@ -1,6 +1,7 @@
 //! Leaves that hold part of the repository.
 
-use crate::support::{Agent, Cluster, collect_field, get_string};
+use crate::support::proxy::Network;
+use crate::support::{Agent, Cluster, collect_field, get_string, wait_until};
 
 fn count_manifests(agent: &Agent) -> usize {
     agent.run_json(&["log", "--all"])["manifests"].as_array().unwrap().len()
@@ -44,16 +45,11 @@ fn s14_shallow_leaf_fetches_the_merge_base_or_says_that_history_is_missing() {
 
     offline.run_json(&["daemon", "stop"]);
     cluster.stop();
-    let outcome = offline.try_json(&["merge", &right_id, "--timeout", "1"]);
-    if outcome.exit_status == Some(0) {
-        assert_eq!(outcome.parse_json()["id"], merge_id.as_str());
-    } else {
-        let error = outcome.expect_error(4, "timeout");
-        assert!(get_string(&error, "message").contains("history is missing"), "{error}");
-        assert_eq!(offline.read_file("shared"), "left\n2\n3\n4\n5\n6\n7\nlast\n");
-        cluster.restart();
-        assert_eq!(offline.run_json(&["merge", &right_id])["id"], merge_id.as_str());
-    }
+    let error = offline.try_json(&["merge", &right_id, "--timeout", "1"]).expect_error(4, "timeout");
+    assert!(get_string(&error, "message").contains("history is missing"), "{error}");
+    assert_eq!(offline.read_file("shared"), "left\n2\n3\n4\n5\n6\n7\nlast\n");
+    cluster.restart();
+    assert_eq!(offline.run_json(&["merge", &right_id])["id"], merge_id.as_str());
 }
 
 #[test]
@@ -107,4 +103,62 @@ fn shallow_clone_has_exactly_the_files_of_its_manifest_while_the_branch_moves() 
             assert!(!agent.directory.join(".weir/worktree/staging").exists());
         }
     });
+}
+
+#[test]
+fn merge_is_retryable_while_the_hub_lacks_the_merge_base() {
+    let cluster = Cluster::start(3);
+    let network = Network::interpose(&cluster);
+    network.isolate_hub("hub-3");
+    let author = cluster.clone_agent("author", &["--hub", "hub-1"]);
+    let [left_id, right_id] = build_fork(&author, 500);
+    let agent = cluster.clone_agent("agent", &["--hub", "hub-1", "--depth", "1", "--no-daemon"]);
+    agent.run_json(&["checkout", &left_id]);
+
+    let config_path = agent.directory.join(".weir").join(weir_node::LEAF_CONFIG_FILE);
+    let mut config = weir_node::ClientConfig::load(&config_path).unwrap();
+    config.preferred_hub = Some("hub-3".to_owned());
+    config.save(&config_path).unwrap();
+    ["hub-1", "hub-2"].into_iter().for_each(|name| cluster.kill_hub(name));
+    let error = agent.try_json(&["merge", &right_id]).expect_error(4, "unknown_id");
+    assert!(get_string(&error, "message").contains("history is missing"), "{error}");
+    assert_eq!(agent.read_file("shared"), "left\n2\n3\n4\n5\n6\n7\nlast\n");
+
+    network.heal();
+    cluster.restart();
+    wait_until("the merge succeeds", || {
+        let outcome = agent.try_json(&["merge", &right_id]);
+        assert!(matches!(outcome.exit_status, Some(0 | 4)), "{outcome:?}");
+        outcome.exit_status == Some(0)
+    });
+    assert_eq!(agent.read_file("shared"), "left\n2\n3\n4\n5\n6\n7\nright\n");
+}
+
+#[test]
+fn land_merges_the_heads_of_a_target_outside_the_scope() {
+    let cluster = Cluster::start(2);
+    let author = cluster.clone_agent("author", &[]);
+    author.write_file("root", "content");
+    let root_id = author.commit_and_push("Root");
+    author.run_json(&["checkout", "--new-branch", "topic"]);
+    author.write_file("topic", "content");
+    author.commit_and_push("Start a topic");
+    // Each leaf shows no head of `main`, an outdated one, or only its own.
+    for (name, options, branch) in [
+        ("none", ["--branch", "topic"], "topic"),
+        ("outdated", ["--rev", &root_id], "fix"),
+        ("own", ["--branch", "topic"], "main"),
+    ] {
+        let agent = cluster.clone_agent(name, &options);
+        author.run_json(&["checkout", "main"]);
+        author.write_file("latest", name);
+        author.commit_and_push("Advance main");
+        agent.write_file(name, "content");
+        agent.run_json(&["commit", "-m", "Add a file", "--branch", branch]);
+        let id = get_string(&agent.run_json(&["land"]), "id");
+        assert!(agent.directory.join("latest").exists(), "the leaf {name:?} did not merge the head of main");
+        assert_eq!(agent.read_file("latest"), name);
+        author.run_json(&["wait", &id]);
+        assert_eq!(collect_field(&author.run_json(&["leaves", "--branch", "main"])["leaves"], "id"), [id]);
+    }
 }
