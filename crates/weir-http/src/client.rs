@@ -183,7 +183,10 @@ fn run_with_timeout<T>(
 ) -> ApiResult<T> {
     match runtime.block_on(async { tokio::time::timeout(timeout, operation).await }) {
         Ok(Ok(value)) => Ok(value),
-        Ok(Err(error)) if error.kind() == io::ErrorKind::PermissionDenied => {
+        // The certificate is not that hub's. A firewall causes the same kind, but as an error of the system.
+        Ok(Err(error))
+            if error.kind() == io::ErrorKind::PermissionDenied && error.raw_os_error().is_none() =>
+        {
             Err(ApiError::new(ErrorCode::Incompatible, error.to_string()))
         }
         Ok(Err(error)) => Err(create_unavailable_error(hub, error)),
@@ -200,4 +203,22 @@ fn create_unavailable_error(hub: &HubAddress, reason: impl Display) -> ApiError 
         format!("cannot query hub {} at {}: {reason}", hub.name, hub.address),
     )
     .with_hint("retry, or ask another hub")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn prohibited_route_is_retryable_and_a_wrong_certificate_is_not() {
+        const EACCES: i32 = 13;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let hub = HubAddress { name: "hub-1".to_owned(), address: "127.0.0.1:1".to_owned() };
+        let get_code = |error| {
+            run_with_timeout::<()>(&runtime, &hub, Duration::MAX, async { Err(error) }).unwrap_err().code
+        };
+        assert_eq!(get_code(io::Error::from_raw_os_error(EACCES)), ErrorCode::Unavailable);
+        let certificate_error = io::Error::new(io::ErrorKind::PermissionDenied, "the certificate is invalid");
+        assert_eq!(get_code(certificate_error), ErrorCode::Incompatible);
+    }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinError;
 use weir_api::{ApiError, ApiResult, ErrorCode, HubStatus, LocalQueries};
 use weir_format::limits::{MAX_BUFFERED_BODY_BYTES, MAX_WAIT_SECONDS};
 use weir_format::{Id, Record};
@@ -58,7 +59,7 @@ impl Context {
             let _permit = permit;
             work(&context.0.queries)
         });
-        task.await.map_err(|error| ApiError::new(ErrorCode::Internal, error.to_string()))?
+        task.await.map_err(convert_join_error)?
     }
 
     /// Runs `query` and serializes its result, both off the runtime's threads.
@@ -131,5 +132,24 @@ impl Context {
             }
             error => error.into(),
         })
+    }
+}
+
+/// A task is cancelled when the hub stops, which is retryable. A panic is a bug.
+pub fn convert_join_error(error: JoinError) -> ApiError {
+    let code = if error.is_cancelled() { ErrorCode::Unavailable } else { ErrorCode::Internal };
+    ApiError::new(code, error.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn work_that_a_stopping_runtime_cancels_is_retryable() {
+        let build_runtime = || tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let stopped_runtime = build_runtime().handle().clone();
+        let error = build_runtime().block_on(stopped_runtime.spawn_blocking(|| ())).unwrap_err();
+        assert!(convert_join_error(error).retryable);
     }
 }

@@ -1,5 +1,7 @@
 //! The parts of a request: parameters, the id in the path, and the body.
 
+use std::error::Error;
+use std::io;
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
@@ -99,9 +101,19 @@ pub async fn read_body_piece(body: &mut Body) -> ApiResult<Option<Bytes>> {
     let frame = tokio::time::timeout(BODY_IDLE_TIMEOUT, body.frame()).await.map_err(|_| {
         ApiError::new(ErrorCode::Timeout, format!("the request body stalled for {BODY_IDLE_TIMEOUT:?}"))
     })?;
-    let frame =
-        frame.transpose().map_err(|error| create_input_error(format!("invalid request body: {error}")))?;
-    Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
+    Ok(frame.transpose().map_err(convert_body_error)?.map(|frame| frame.into_data().unwrap_or_default()))
+}
+
+/// Malformed chunk framing is the client's error. A connection that ends within the body is retryable.
+fn convert_body_error(error: axum::Error) -> ApiError {
+    let mut causes = std::iter::successors(error.source(), |&cause| cause.source());
+    match causes.find_map(|cause| cause.downcast_ref::<io::Error>()).map(io::Error::kind) {
+        Some(io::ErrorKind::InvalidInput | io::ErrorKind::InvalidData) => {
+            create_input_error(format!("invalid request body: {error}"))
+        }
+        _ => ApiError::new(ErrorCode::Unavailable, format!("the request body was cut off: {error}"))
+            .with_hint("send the same request again, here or at another hub"),
+    }
 }
 
 /// Reads a body of at most `limit` bytes. Hold the permit until the bytes and what is made of them are dropped.

@@ -7,13 +7,14 @@ mod writer;
 use axum::body::{Body, HttpBody};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use weir_api::{ApiError, ApiResult, ErrorCode};
+use weir_api::{ApiResult, ErrorCode};
 use weir_format::limits::{MAX_BLOB_BYTES, MAX_JSON_BODY_BYTES};
 use weir_format::{FormatError, Kind, Record, Reference};
 
 use self::documents::EncodedPush;
 use self::encoder::{FileEncoder, encode_chunks};
 use self::writer::{HubNames, ManifestResult, Writer};
+use super::context::convert_join_error;
 use super::request::{
     NoParameters, Parameters, PathId, deserialize_flag, parse_json, read_body, read_body_piece,
 };
@@ -140,7 +141,7 @@ async fn join_windows(
     while windows.len() > max_pending_count
         && let Some(result) = windows.join_next().await
     {
-        hub_names.extend(result.map_err(|error| ApiError::new(ErrorCode::Internal, error.to_string()))??);
+        hub_names.extend(result.map_err(convert_join_error)??);
     }
     Ok(hub_names)
 }

@@ -3,11 +3,14 @@
 use std::io::{self, Read};
 
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use ureq::SendBody;
 use weir_format::limits::{MAX_BLOB_BYTES, MAX_MESSAGE_BYTES};
+use weir_node::tls::{HTTP_PROTOCOL, build_client_config, connect_to_hub};
 
 use super::client::Reply;
 use super::{Api, build_manifest, hash_blob};
+use crate::support::hubs::block_on;
 use crate::support::{Cluster, get_string};
 
 #[track_caller]
@@ -114,6 +117,34 @@ fn invalid_blobs_are_refused() {
     api.start_request("POST", "/v1/blobs", &[], SendBody::from_reader(&mut interrupted_body)).unwrap_err();
     api.send("POST", "/v1/blobs", b"after the interruption").expect_json();
     assert_eq!(api.get("/v1/status").expect_json()["blob_count"], 1);
+}
+
+#[test]
+fn truncated_body_is_retryable_and_a_malformed_one_is_not() {
+    let cluster = Cluster::start(2);
+    let config = cluster.load_client_config();
+    for (rest_of_request, expected_code) in [
+        ("Content-Length: 100\r\n\r\npart", "unavailable"),
+        ("Transfer-Encoding: chunked\r\n\r\n64\r\npart", "unavailable"),
+        ("Transfer-Encoding: chunked\r\n\r\nnot a length\r\n", "invalid_input"),
+    ] {
+        let request = format!(
+            "POST /v1/blobs HTTP/1.1\r\nHost: hub\r\nAuthorization: Bearer {}\r\n{rest_of_request}",
+            config.token
+        );
+        let mut response = String::new();
+        block_on(async {
+            let tls_config = build_client_config(&config.ca_certificate, HTTP_PROTOCOL, None).unwrap();
+            let mut stream = connect_to_hub(tls_config, &config.hubs[0]).await?;
+            stream.write_all(request.as_bytes()).await?;
+            stream.shutdown().await?;
+            stream.read_to_string(&mut response).await
+        })
+        .unwrap();
+        let document: Value = serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap();
+        assert_eq!(document["error"]["code"], expected_code, "{document}");
+    }
+    expect_empty_store(&Api::connect(&cluster, "hub-1"));
 }
 
 struct FailingReader;
