@@ -22,6 +22,9 @@ pub enum GitError {
     /// git could not be started, or it failed.
     #[error("`git {subcommand}` failed: {reason}")]
     Process { subcommand: String, reason: String },
+    /// git was killed, or its refs changed meanwhile. The same call may succeed.
+    #[error("{0}")]
+    Interrupted(String),
     /// Reading or writing the weir repository, or the stream, failed.
     #[error(transparent)]
     History(#[from] HistoryError),

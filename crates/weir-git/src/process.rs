@@ -1,6 +1,7 @@
 //! Running git on one repository.
 
 use std::io::{BufRead, BufReader, BufWriter, Read, Write};
+use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::{ChildStdin, ChildStdout, Command, Stdio};
 
@@ -9,6 +10,7 @@ use bstr::ByteSlice;
 use crate::{GitError, Result};
 
 const PIPE_BUFFER_BYTES: usize = 256 << 10;
+const SIGPIPE: i32 = 13;
 
 /// The git repository at a path: a working tree's root, its `.git` directory, or a bare repository.
 pub struct GitRepository<'a>(pub &'a Path);
@@ -84,6 +86,9 @@ impl GitRepository<'_> {
         let status = child.wait()?;
         match result {
             Ok(value) if status.success() => Ok(value),
+            _ if status.signal().is_some_and(|signal| signal != SIGPIPE) => {
+                Err(GitError::Interrupted(format!("`git {}` was killed ({status})", arguments[0])))
+            }
             // git was ended by the closed pipe.
             Err(error) if status.success() || matches!(status.code(), None | Some(141)) => Err(error),
             // git saw its input end early.

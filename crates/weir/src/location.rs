@@ -63,12 +63,6 @@ impl Location {
     }
 }
 
-/// Makes git and weir ignore all of `directory`, which holds secrets and may be inside someone's working tree.
-pub fn exclude_from_commits(directory: &Path) -> ApiResult<()> {
-    let path = directory.join(".gitignore");
-    fs::write(&path, "*\n").with_path(&path)
-}
-
 /// Exclusive ownership of a leaf's store and working trees. The kernel releases it when the process ends.
 pub struct LeafLock {
     _file: File,

@@ -17,6 +17,7 @@ mod memory;
 mod output;
 mod process;
 mod progress;
+mod secrets;
 mod terminal;
 mod usage;
 

@@ -2,7 +2,9 @@
 
 use std::io;
 use std::os::unix::process::CommandExt;
-use std::process::{Command, Stdio};
+use std::process::{Command, ExitStatus, Stdio};
+
+use weir_api::ErrorCode;
 
 /// Builds a command that runs this executable in a new session, with no stdin, and without the caller's
 /// current directory or descriptors: an inherited pipe would keep whoever reads it waiting.
@@ -19,4 +21,10 @@ pub fn build_detached_command() -> io::Result<Command> {
         });
     }
     Ok(command)
+}
+
+/// Returns the code for a background process that has ended with `exit_status` while it was starting: `failure_code`
+/// if it failed by itself, and a retryable one if it was killed or stopped.
+pub fn classify_exit(exit_status: ExitStatus, failure_code: ErrorCode) -> ErrorCode {
+    if matches!(exit_status.code(), None | Some(0)) { ErrorCode::Unavailable } else { failure_code }
 }

@@ -84,9 +84,8 @@ impl Bridge<'_> {
                 Ok((stream, trees.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?))
             })?;
         }
-        let make_race_error = |git_id: &str| GitError::Commit {
-            git_id: git_id.to_owned(),
-            reason: "a ref moved during the import: run the import again".to_owned(),
+        let make_race_error = |git_id: &str| {
+            GitError::Interrupted(format!("git commit {git_id}: a ref moved during the import"))
         };
         let mut revisions = HashMap::new();
         for (index, commit) in stream.commits.iter_mut().enumerate() {

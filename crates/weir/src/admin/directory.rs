@@ -10,7 +10,7 @@ use weir_node::{AdminConfig, HubConfig, keep_known_addresses, lock_directory, up
 use weir_sync::{HubAddress, Membership};
 
 use crate::context::Context;
-use crate::location::{Location, exclude_from_commits};
+use crate::secrets::{check_secret_path, exclude_from_commits};
 
 const ADMIN_FILE: &str = "admin.toml";
 const CLIENT_FILE: &str = "client.toml";
@@ -69,23 +69,19 @@ impl ClusterDirectory {
         let lock = lock_directory(path, context.get_timeout())?;
         let cluster = Self { path: path.to_owned(), admin, _lock: Some(lock) };
         let hub_paths = cluster.get_hubs().iter().map(|hub| cluster.get_hub_config_path(&hub.name));
-        let mut paths =
-            [path.join(ADMIN_FILE), cluster.get_client_config_path()].into_iter().chain(hub_paths);
-        if let Some(existing) = paths.find(|path| path.exists()) {
+        let paths: Vec<_> =
+            [path.join(ADMIN_FILE), cluster.get_client_config_path()].into_iter().chain(hub_paths).collect();
+        if let Some(existing) = paths.iter().find(|path| path.exists()) {
             return Err(ApiError::new(ErrorCode::AlreadyExists, format!("{} exists", existing.display()))
                 .with_hint("choose another directory; a cluster's keys are never overwritten"));
         }
         if std::fs::read_dir(path)?.next().is_none() {
             exclude_from_commits(path)?;
-        } else if Location::find(&path.canonicalize()?).is_ok() {
-            let message = format!(
-                "{} has other files of a working tree, so its keys would be committed",
-                path.display()
-            );
-            return Err(
-                ApiError::new(ErrorCode::InvalidInput, message).with_hint("name a new or empty directory")
-            );
         }
+        paths
+            .iter()
+            .try_for_each(|path| check_secret_path(path))
+            .map_err(|error| error.with_hint("name a new or empty directory"))?;
         cluster.admin.save(&path.join(ADMIN_FILE))?;
         client.save(&cluster.get_client_config_path())?;
         cluster
@@ -121,9 +117,11 @@ impl ClusterDirectory {
 
     /// Issues a key to the hub `name`, one of `members`, and writes its configuration.
     pub fn write_hub_config(&self, name: &str, members: &[HubAddress]) -> ApiResult<()> {
+        let path = self.get_hub_config_path(name);
+        check_secret_path(&path)?;
         let mut admin = self.admin.clone();
         admin.client.hubs = members.to_vec();
-        Ok(generate_hub_config(&admin, name)?.save(&self.get_hub_config_path(name))?)
+        Ok(generate_hub_config(&admin, name)?.save(&path)?)
     }
 
     /// Replaces the result of [`ClusterDirectory::get_hubs`].

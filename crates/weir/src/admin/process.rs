@@ -16,7 +16,7 @@ use rustix::process::{Flock, FlockType, Pid, Signal, fcntl_getlk, kill_process};
 use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_node::{HubConfig, IoContext};
 
-use crate::process::build_detached_command;
+use crate::process::{build_detached_command, classify_exit};
 
 /// The interval at which administration commands check a condition that they wait for.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -90,10 +90,13 @@ impl SpawnedHub {
     /// Fails with the hub's own error if it has exited.
     pub fn check_running(&mut self) -> ApiResult<()> {
         let Some(exit_status) = self.child.try_wait()? else { return Ok(()) };
+        let code = classify_exit(exit_status, ErrorCode::Io);
         let log = read_log_tail(&self.log_path).unwrap_or_default();
-        let cause =
-            log.lines().rev().find_map(|line| line.strip_prefix("error: ")).unwrap_or("no error was logged");
-        Err(ApiError::new(ErrorCode::Io, format!("a hub stopped while starting ({exit_status}): {cause}"))
+        // If the hub was killed, an error in its log is that of an earlier start.
+        let logged_error =
+            log.lines().rev().find_map(|line| line.strip_prefix("error: ")).filter(|_| code == ErrorCode::Io);
+        let cause = logged_error.unwrap_or("no error was logged");
+        Err(ApiError::new(code, format!("a hub stopped while starting ({exit_status}): {cause}"))
             .with_hint(format!("see {}", self.log_path.display())))
     }
 }

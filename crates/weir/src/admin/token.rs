@@ -17,6 +17,7 @@ use super::directory::{ClusterDirectory, DirectoryOption};
 use super::membership::{ClusterView, publish_changes};
 use crate::context::Context;
 use crate::output::{escape_local_path, format_variant};
+use crate::secrets::check_secret_path;
 use crate::terminal::escape_text;
 
 // The subcommands of `token`.
@@ -48,7 +49,7 @@ pub struct CreateArguments {
     /// Expire after this time, such as 90m, 12h or 30d [default: never]
     #[arg(long, value_name = "DURATION", value_parser = parse_lifetime)]
     expires_in: Option<Duration>,
-    /// Write a client.toml with the token to FILE, instead of printing the secret
+    /// Write a client.toml with the token to FILE, instead of printing the secret; refused if a commit could take FILE
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
 }
@@ -118,6 +119,7 @@ fn create_token(arguments: CreateArguments, context: &Context) -> ApiResult<()> 
     if let Some(path) = output_path.as_ref().filter(|path| path.exists()) {
         return Err(ApiError::new(ErrorCode::AlreadyExists, format!("{} exists", path.display())));
     }
+    output_path.as_deref().map(check_secret_path).transpose()?;
     let membership = ClusterView::fetch_current(&cluster)?.membership;
     let mut reports = membership.list_tokens().map(|(token, is_revoked)| TokenReport::new(token, is_revoked));
     if reports.any(|report| report.name == arguments.name && report.state == TokenState::Active) {

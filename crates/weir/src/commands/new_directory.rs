@@ -9,8 +9,8 @@ use std::path::{Path, PathBuf};
 use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_node::LEAF_DIRECTORY;
 
-use crate::location::exclude_from_commits;
 use crate::output::PathContext;
+use crate::secrets::exclude_from_commits;
 
 /// Exists in the metadata directory, and is locked, while a command is creating the tree. If it exists and is
 /// not locked, that command was killed.

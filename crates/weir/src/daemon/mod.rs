@@ -20,6 +20,7 @@ use crate::arguments::DaemonCommand;
 use crate::context::Context;
 use crate::location::{LeafLock, Location};
 use crate::output::PathContext;
+use crate::process::{build_detached_command, classify_exit};
 
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -51,7 +52,7 @@ pub fn run_command(command: DaemonCommand, context: &Context, command_line: &[Os
 pub fn start_daemon(location: &Location, context: &Context) -> ApiResult<()> {
     let log_path = location.get_log_path();
     let log_file = File::options().create(true).append(true).open(&log_path).with_path(&log_path)?;
-    let mut command = crate::process::build_detached_command()?;
+    let mut command = build_detached_command()?;
     command.args(["daemon", "run", "--json", "--timeout", &context.get_timeout().as_secs_f64().to_string()]);
     command.arg("-C").arg(location.get_clone_root());
     let mut child = command.stdout(Stdio::piped()).stderr(log_file).spawn()?;
@@ -62,8 +63,10 @@ pub fn start_daemon(location: &Location, context: &Context) -> ApiResult<()> {
     match serde_json::from_str::<ErrorDocument>(&document) {
         Ok(ErrorDocument { error }) if error.code != ErrorCode::AlreadyExists => Err(error),
         _ if document.is_empty() => {
-            let message = format!("the daemon ended while starting ({})", child.wait()?);
-            Err(ApiError::new(ErrorCode::Internal, message).with_hint(format!("see {}", log_path.display())))
+            let exit_status = child.wait()?;
+            let message = format!("the daemon ended while starting ({exit_status})");
+            Err(ApiError::new(classify_exit(exit_status, ErrorCode::Internal), message)
+                .with_hint(format!("see {}", log_path.display())))
         }
         _ => Ok(()),
     }

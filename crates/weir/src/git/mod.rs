@@ -155,6 +155,9 @@ fn convert_error(error: GitError) -> ApiError {
             invalid_input.with_hint("no commit was imported; rewrite that commit in git first")
         }
         GitError::Process { .. } => invalid_input,
+        GitError::Interrupted(message) => {
+            ApiError::new(ErrorCode::Unavailable, message).with_hint("run the same command again")
+        }
         GitError::UnknownBranch(_) => ApiError { code: ErrorCode::NotFound, ..invalid_input },
         GitError::History(error) => error.into(),
     }

@@ -223,32 +223,3 @@ fn show_compares_a_root_with_nothing_and_a_merge_with_its_own_branch() {
     assert!(text.contains("    Second paragraph\n"), "{text}");
     assert!(text.ends_with(&agent.run(&["diff", &root_id, &main_id]).expect_success()), "{text}");
 }
-
-#[test]
-fn keys_and_tokens_inside_a_working_tree_are_not_committed() {
-    let cluster = Cluster::start(2);
-    let agent = cluster.clone_agent("agent", &[]);
-    let initialize = |directory| {
-        agent.try_json(&[
-            "cluster",
-            "init",
-            "--directory",
-            directory,
-            "--hub",
-            "a=127.0.0.1:1",
-            "b=127.0.0.1:2",
-        ])
-    };
-    initialize("keys").expect_success();
-    initialize(".").expect_error(1, "invalid_input");
-    assert_eq!(agent.run_json(&["status"])["changes"], json!([]));
-    let run_git = |arguments: &[&str]| {
-        std::process::Command::new("git")
-            .args(arguments)
-            .current_dir(cluster.get_root())
-            .run()
-            .expect_success()
-    };
-    run_git(&["init", "--quiet"]);
-    assert_eq!(run_git(&["status", "--porcelain"]), "");
-}

@@ -1,10 +1,11 @@
 //! The daemon's life cycle, and what its clients see when it fails.
 
 use std::fs;
-use std::process::Stdio;
+use std::process::{Child, ExitStatus, Stdio};
 
 use crate::support::{
-    Agent, Cluster, CommandExt, Signal, get_string, is_process_running, send_signal, wait_until,
+    Agent, Cluster, CommandExt, Signal, build_command, get_string, is_process_running, send_signal,
+    wait_until,
 };
 
 const UNKNOWN_ID: &str = "1111111111111111111111111111111111111111111111111111111111111111";
@@ -110,4 +111,46 @@ fn debug_log_level_records_visible_manifests_and_an_unknown_level_is_refused() {
     agent.write_file("file", "content");
     let id = agent.commit_and_push("Add a file");
     assert!(agent.read_file(".weir/daemon.log").contains(&format!(" DEBUG manifest {id} is visible\n")));
+}
+
+#[test]
+fn daemon_that_is_killed_while_it_starts_is_retryable() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    // Opening a FIFO that has no reader blocks the daemon before it reports that it is running.
+    let pid_path = agent.directory.join(".weir/daemon.pid");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pid_path, rustix::fs::Mode::RWXU).unwrap();
+    let start = agent.build_command(&["daemon", "start"]).stderr(Stdio::null()).spawn().unwrap();
+    let exit_status = kill_first_child(start);
+    fs::remove_file(pid_path).unwrap();
+    assert_eq!(exit_status.code(), Some(4));
+    agent.run_json(&["daemon", "start"]);
+}
+
+#[test]
+fn hub_that_is_killed_while_it_starts_is_retryable() {
+    let cluster = Cluster::start(2);
+    // A hub with an empty disk does not serve while its only peer is paused, so `cluster up` keeps waiting.
+    cluster.kill_hub("hub-1");
+    fs::remove_dir_all(cluster.get_hub("hub-1").data_directory).unwrap();
+    cluster.signal_hub("hub-2", Signal::STOP);
+    let mut command = build_command(["cluster", "up", "--timeout", "600", "--directory"]);
+    let start = command.arg(cluster.get_directory()).stderr(Stdio::null()).spawn().unwrap();
+    assert_eq!(kill_first_child(start).code(), Some(4));
+    cluster.signal_hub("hub-2", Signal::CONT);
+    cluster.restart();
+}
+
+/// Kills the first process that `parent` starts, and returns the exit status of `parent`.
+fn kill_first_child(mut parent: Child) -> ExitStatus {
+    let parent_field = format!("PPid:\t{}\n", parent.id());
+    let is_child = |pid: &u32| {
+        fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|status| status.contains(&parent_field))
+    };
+    wait_until("the command has started a process", || {
+        let entries = fs::read_dir("/proc").unwrap().flatten();
+        let child_pid = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).find(is_child);
+        child_pid.map(|pid| send_signal(pid, Signal::KILL)).is_some()
+    });
+    parent.wait().unwrap()
 }

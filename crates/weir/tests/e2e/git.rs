@@ -1,16 +1,10 @@
 //! `git import` and `git export` against a running cluster. The crate weir-git tests the conversion in depth.
 
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::process::Command;
 
-use crate::support::{Cluster, CommandExt};
-
-fn run_git(directory: &Path, arguments: &[&str], input: &[u8]) -> String {
-    std::fs::create_dir_all(directory).unwrap();
-    let mut command = Command::new("git");
-    command.current_dir(directory).args(arguments).env("GIT_CONFIG_GLOBAL", "/dev/null");
-    command.run_with_input(input).expect_success()
-}
+use crate::support::{Cluster, CommandExt, run_git};
 
 /// Imports `stream` into a new git repository, and returns the id of `main`.
 fn create_repository(directory: &Path, stream: &[u8]) -> String {
@@ -83,4 +77,28 @@ fn an_agents_commit_on_imported_history_fast_forwards_the_git_repository() {
 
     agent.try_json(&["git", "import", cluster.get_root().to_str().unwrap()]).expect_error(1, "invalid_input");
     agent.try_json(&["git", "export", "--branch", "absent"]).expect_error(1, "not_found");
+}
+
+#[test]
+fn killed_git_process_is_retryable() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    let mock_path = cluster.get_root().join("git");
+    fs::write(&mock_path, "#!/bin/sh\nkill -KILL $$\n").unwrap();
+    fs::set_permissions(&mock_path, fs::Permissions::from_mode(0o755)).unwrap();
+    for arguments in [["--json", "git", "import", ".."], ["--json", "git", "export", "../exported"]] {
+        agent.build_command(&arguments).env("PATH", cluster.get_root()).run().expect_error(4, "unavailable");
+    }
+}
+
+#[test]
+fn shallow_leaf_exports_only_after_it_has_the_whole_history() {
+    let cluster = Cluster::start(2);
+    let author = cluster.clone_agent("author", &[]);
+    let arguments = ["git", "import", "-", "--push"];
+    author.build_command(&arguments).run_with_input(build_stream().as_bytes()).expect_success();
+    let agent = cluster.clone_agent("agent", &["--depth", "1"]);
+    agent.try_json(&["git", "export", "../exported"]).expect_error(1, "history_missing");
+    agent.run_json(&["scope", "widen", "--depth", "1000000"]);
+    assert_eq!(agent.run_json(&["git", "export", "../exported"])["commit_count"], 100);
 }

@@ -18,6 +18,7 @@ mod protocol;
 mod recovery;
 mod retries;
 mod scope;
+mod secrets;
 mod shared_leaf;
 mod snapshots;
 mod support;

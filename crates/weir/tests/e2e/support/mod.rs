@@ -11,7 +11,9 @@ use std::time::{Duration, Instant};
 
 pub use agent::Agent;
 pub use cluster::Cluster;
-pub use process::{CommandExt, Outcome, build_command, is_process_in, is_process_running, send_signal};
+pub use process::{
+    CommandExt, Outcome, build_command, is_process_in, is_process_running, run_git, send_signal,
+};
 pub use rustix::process::Signal;
 pub use terminal::run_on_terminal;
 

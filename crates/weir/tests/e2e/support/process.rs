@@ -16,6 +16,14 @@ pub fn build_command(arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> 
     command
 }
 
+/// Runs git in `directory`, which is created if it is absent. Asserts success and returns stdout.
+pub fn run_git(directory: &Path, arguments: &[&str], input: &[u8]) -> String {
+    std::fs::create_dir_all(directory).unwrap();
+    let mut command = Command::new("git");
+    command.current_dir(directory).args(arguments).env("GIT_CONFIG_GLOBAL", "/dev/null");
+    command.run_with_input(input).expect_success()
+}
+
 /// Runs a command to its end.
 pub trait CommandExt {
     /// Runs the command with an empty stdin.
