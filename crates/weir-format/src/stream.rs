@@ -123,6 +123,11 @@ impl VersionVector {
         other.iter().all(|(origin, sequence)| self.get(origin) >= sequence)
     }
 
+    /// Returns the batches that both vectors have.
+    pub fn intersect(&self, other: &Self) -> Self {
+        self.iter().map(|(origin, sequence)| (origin, sequence.min(other.get(origin)))).collect()
+    }
+
     /// Returns the entries that are past those of `other`.
     pub fn get_changes_since(&self, other: &Self) -> Self {
         self.iter().filter(|&(origin, sequence)| sequence > other.get(origin)).collect()

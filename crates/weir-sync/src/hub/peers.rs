@@ -28,7 +28,7 @@ pub(super) struct Peer {
     /// What the peer last reported as durable.
     pub durable: VersionVector,
     /// What the peer's earlier processes reported, until it has recovered (I9).
-    remembered: VersionVector,
+    pub remembered: VersionVector,
     /// How many times this process has sent the peer its vector in full.
     synchronize_count: u32,
     next_dial_times: [Time; 2],
@@ -72,6 +72,11 @@ impl Peer {
     /// Returns the established connection of `lane`.
     pub fn get_connection(&self, replica: &Replica, lane: Lane) -> Option<ConnectionId> {
         self.connections[lane as usize].filter(|&id| replica.is_established(id))
+    }
+
+    /// Returns all that the peer has reported as durable since it last recovered.
+    pub fn get_announced(&self) -> VersionVector {
+        self.remembered.iter().chain(self.durable.iter()).collect()
     }
 
     pub fn list_connections(&self) -> Vec<ConnectionId> {
@@ -136,7 +141,7 @@ impl Hub {
         if lane == Lane::Small {
             (peer.state, peer.probe) = (None, None);
             peer.synchronize_count += 1;
-            peer.remembered.merge(&peer.durable);
+            peer.remembered = peer.get_announced();
             let durable = self.replica.storage.durable.clone();
             self.replica
                 .connections

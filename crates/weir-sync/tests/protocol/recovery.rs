@@ -80,13 +80,50 @@ fn an_old_machine_is_detected_by_a_peer() {
     assert_eq!(cluster.get_status("hub-a").waiting_for, ["hub-b"]);
 }
 
+#[test]
+fn an_old_machine_is_detected_by_a_peer_that_has_restarted() {
+    let mut cluster = Cluster::start(3);
+    cluster.run_for(seconds(0.1));
+    let node = cluster.network.get_node("hub-a");
+    let old_machine = (node.disk.snapshot(1), node.recorded_position.clone());
+    cluster.push_to_hub("hub-b", &[make_blob(2, 10)]).unwrap();
+    cluster.run_for(seconds(1.5));
+    let id = push_without_hub_c(&mut cluster);
+    let node = cluster.network.get_node("hub-a");
+    (node.disk, node.recorded_position) = old_machine;
+    check_waits_for_hub_b(&mut cluster, id);
+}
+
+#[test]
+fn a_peer_that_missed_the_end_of_a_recovery_reports_no_second_loss() {
+    let mut cluster = Cluster::start(3);
+    // Both peers hear that hub-a holds a batch, which neither receives.
+    cluster.network.bandwidths.extend(["hub-b", "hub-c"].map(|peer| (("hub-a".into(), peer.into()), 1e5)));
+    cluster.begin_hub_push("hub-a", &[make_blob(1, 3 << 20)]);
+    cluster.run_for(seconds(2.0));
+    cluster.network.bandwidths.clear();
+    cluster.replace_machine("hub-a");
+    cluster.network.blocked.insert(("hub-c".into(), "hub-a".into()));
+    cluster.start_hub("hub-a");
+    cluster.wait_until(|cluster| cluster.get_status("hub-a").waiting_for == ["hub-c"]);
+    cluster.partition("hub-a", &["hub-b"]);
+    heal_link(&mut cluster, ["hub-a", "hub-c"]);
+    cluster.wait_for_state("hub-a", NodeState::Serving);
+    cluster.network.kill("hub-c");
+    cluster.run_for(seconds(10.0));
+    cluster.network.blocked.clear();
+    cluster.run_for(seconds(10.0));
+    assert_eq!(cluster.get_status("hub-a").state, NodeState::Serving);
+}
+
 /// Rolls hub-a back, with its position file, to before a manifest that hub-b and, with `reaches_hub_c`, hub-c hold.
-/// Then restarts all hubs, so that no peer remembers its position, with hub-a cut off. Returns the manifest.
+/// Then restarts all hubs with hub-a cut off, and without the position files that would tell it of the loss. Returns the manifest.
 fn roll_back_isolated_machine(cluster: &mut Cluster, reaches_hub_c: bool) -> Id {
     cluster.run_for(seconds(0.1));
     let node = cluster.network.get_node("hub-a");
     let (old_disk, old_position) = (node.disk.snapshot(1), node.recorded_position.clone());
     let id = push_without_hub_c(cluster);
+    HUBS.iter().for_each(|hub| cluster.network.get_node(hub).recorded_position = None);
     cluster.start_hub("hub-b");
     if !reaches_hub_c {
         cluster.partition("hub-c", &["hub-b"]);

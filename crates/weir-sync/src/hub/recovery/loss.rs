@@ -1,11 +1,9 @@
 //! Noticing that a hub has lost data, and keeping that evidence until it has caught up.
 
-use bytes::Bytes;
-use weir_format::VersionVector;
-use weir_format::codec::{Reader, write_varint};
-use weir_store::{LogPosition, RecoveryReport, StoreError};
+use weir_store::{RecoveryReport, StoreError};
 
 use super::SalvageStage;
+use super::position::RecordedPosition;
 use crate::{Action, Hub, PeerState};
 
 /// The note that says whether the store holds all that the hub ever confirmed.
@@ -19,20 +17,19 @@ impl Hub {
         recorded_position: Option<&[u8]>,
         report: &RecoveryReport,
     ) {
-        let is_behind = |position: &[u8]| {
-            let reader = &mut Reader::new(position);
-            let log_position = self.replica.store.get_status().durable_position;
-            !VersionVector::read_from(reader).is_ok_and(|recorded| self.recovery.start_vector.includes(&recorded))
-                // An older position file ends after the vector.
-                || reader.read_varint("log position").is_ok_and(|recorded| recorded > log_position)
-        };
+        let log_position = self.replica.store.get_status().durable_position;
+        let is_behind = recorded_position.map(RecordedPosition::decode).is_some_and(|position| {
+            let Ok(position) = position else { return true };
+            for (name, vector) in position.peer_vectors {
+                self.peers.entry(name).and_modify(|peer| peer.remembered = vector);
+            }
+            !self.recovery.start_vector.includes(&position.vector) || position.log_position > log_position
+        });
         let loss = match self.replica.store.get_note(NOTE_KEY).as_deref() {
             None => "its disk is new or empty",
             Some(INCOMPLETE) => "it restarted before it had recovered from an empty or old disk",
             _ if report.lost_entry_count > 0 => "part of its log is unreadable",
-            _ if recorded_position.is_some_and(is_behind) => {
-                "its log is behind the position that it last recorded"
-            }
+            _ if is_behind => "its log is behind the position that it last recorded",
             _ => return,
         };
         if self.replica.store.has_lost_frames() {
@@ -61,11 +58,14 @@ impl Hub {
     ) -> bool {
         let (sent, durable) = (self.replica.mesh.sent(), &self.replica.storage.durable);
         let is_rolled_back = self.origins.iter().any(|&origin| peer.durable.get(origin) > sent.get(origin))
-            || (self.recovery.is_complete && !is_first && !durable.includes(&peer.remembered));
+            || (self.recovery.is_complete
+                && !is_first
+                && !durable.includes(&peer.remembered.intersect(&peer.durable)));
         if is_rolled_back {
             self.record_loss("it was rolled back while it ran");
             // The next start finds its log behind this position, even if the note of the loss is not durable.
-            self.replica.push_action(Action::RecordPosition(encode_position(&peer.durable, 0)));
+            let position = RecordedPosition { vector: peer.durable.clone(), ..self.get_position() };
+            self.replica.push_action(Action::RecordPosition(position.encode()));
             let reason =
                 format!("the hub was rolled back while it ran: {name} has batches that it once held");
             self.replica.stop_if_failed(&StoreError::Failed { reason });
@@ -82,25 +82,4 @@ impl Hub {
         }
         self.recovery.completion_position.is_some_and(|position| self.replica.storage.is_durable(position))
     }
-
-    /// Records the durable vector and log position outside the data directory, where they reveal a rollback of the disk.
-    pub(in crate::hub) fn record_position(&mut self) {
-        let log_position = self.replica.store.get_status().durable_position;
-        let is_due = self.recovery.recorded.is_none_or(|(recorded_position, time)| {
-            (self.recovery.is_stopping || self.replica.get_age(time) >= self.replica.tuning.recovery_timeout)
-                && recorded_position != log_position
-        });
-        if self.recovery.is_complete && is_due {
-            let position = encode_position(&self.replica.storage.durable, log_position);
-            self.recovery.recorded = Some((log_position, self.replica.now));
-            self.replica.push_action(Action::RecordPosition(position));
-        }
-    }
-}
-
-fn encode_position(vector: &VersionVector, log_position: LogPosition) -> Bytes {
-    let mut position = Vec::new();
-    vector.write_to(&mut position);
-    write_varint(&mut position, log_position);
-    position.into()
 }

@@ -5,10 +5,12 @@
 //! with every peer, since any one of them may hold the only other copy of a push that this hub confirmed.
 
 mod loss;
+mod position;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use weir_format::{Lane, VersionVector};
 use weir_store::LogPosition;
 
@@ -46,8 +48,8 @@ pub(super) struct Recovery {
     target_requests: Vec<(ConnectionId, u64)>,
     /// The last time at which a member was not responsive.
     absence_time: Time,
-    /// The log position in the last [`crate::Action::RecordPosition`], and its time.
-    recorded: Option<(LogPosition, Time)>,
+    /// The last [`crate::Action::RecordPosition`], and its time.
+    recorded: Option<(Bytes, Time)>,
     /// Whether the driver has asked for its last flush, after which no later tick would record the position.
     pub is_stopping: bool,
 }

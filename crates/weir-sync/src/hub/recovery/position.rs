@@ -1,0 +1,98 @@
+//! The position that a hub records outside its data directory, where it reveals a rollback of the disk.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use weir_format::codec::{Reader, write_bytes, write_varint};
+use weir_format::{FormatError, VersionVector};
+use weir_store::LogPosition;
+
+use crate::{Action, Hub};
+
+#[derive(Default)]
+pub(super) struct RecordedPosition {
+    pub vector: VersionVector,
+    pub log_position: LogPosition,
+    /// What each peer has announced and this hub holds too. It reveals a rollback of that peer's whole machine.
+    pub peer_vectors: BTreeMap<Arc<str>, VersionVector>,
+}
+
+impl RecordedPosition {
+    pub fn encode(&self) -> Bytes {
+        let mut output = Vec::new();
+        self.vector.write_to(&mut output);
+        write_varint(&mut output, self.log_position);
+        for (name, vector) in &self.peer_vectors {
+            write_bytes(&mut output, name.as_bytes());
+            vector.write_to(&mut output);
+        }
+        output.into()
+    }
+
+    /// A file of 0.1.0 ends after the vector, and one of 0.2.0 after the log position.
+    pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+        let reader = &mut Reader::new(bytes);
+        let mut position = Self { vector: VersionVector::read_from(reader)?, ..Self::default() };
+        if !reader.is_empty() {
+            position.log_position = reader.read_varint("log position")?;
+        }
+        while !reader.is_empty() {
+            let name = reader.read_text("peer name", usize::MAX)?;
+            position.peer_vectors.insert(name.into(), VersionVector::read_from(reader)?);
+        }
+        Ok(position)
+    }
+}
+
+impl Hub {
+    pub(super) fn get_position(&self) -> RecordedPosition {
+        let vector = self.replica.storage.durable.clone();
+        // A batch that only the peer held may be gone for good after it has recovered from a loss.
+        let peers =
+            self.peers.iter().map(|(name, peer)| (name.clone(), peer.get_announced().intersect(&vector)));
+        let log_position = self.replica.store.get_status().durable_position;
+        RecordedPosition { peer_vectors: peers.collect(), vector, log_position }
+    }
+
+    /// Records the position if it has changed, at most once in `recovery_timeout` until the hub stops.
+    pub(in crate::hub) fn record_position(&mut self) {
+        let is_due = self.recovery.recorded.as_ref().is_none_or(|&(_, time)| {
+            self.recovery.is_stopping || self.replica.get_age(time) >= self.replica.tuning.recovery_timeout
+        });
+        if self.recovery.is_complete && is_due {
+            let position = self.get_position().encode();
+            if self.recovery.recorded.as_ref().is_none_or(|(recorded, _)| *recorded != position) {
+                self.recovery.recorded = Some((position.clone(), self.replica.now));
+                self.replica.push_action(Action::RecordPosition(position));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_format::{Lane, Origin};
+
+    use super::*;
+
+    #[test]
+    fn position_files_of_every_release_decode() {
+        let vector: VersionVector = [(Origin::from_random(42, Lane::Small), 7)].into_iter().collect();
+        let peer_vectors = BTreeMap::from([("hub-b".into(), vector.clone())]);
+        let mut bytes = Vec::new();
+        vector.write_to(&mut bytes);
+        let additions = [Vec::new(), vec![9], [b"\x05hub-b", &bytes[..]].concat()];
+        let expected_fields = [(0, BTreeMap::new()), (9, BTreeMap::new()), (9, peer_vectors)];
+        for (addition, expected) in additions.into_iter().zip(expected_fields) {
+            bytes.extend(addition);
+            let position = RecordedPosition::decode(&bytes).unwrap();
+            assert_eq!(
+                (&position.vector, (position.log_position, position.peer_vectors)),
+                (&vector, expected)
+            );
+        }
+        assert_eq!(RecordedPosition::decode(&bytes).unwrap().encode(), bytes);
+        assert!(RecordedPosition::decode(&bytes[..bytes.len() - 1]).is_err());
+    }
+}
