@@ -111,7 +111,16 @@ fn assert_same_repository(cluster: &Cluster, agent: &Agent, hub_option: &[&str],
 
 #[test]
 fn data_of_version_0_1_0_opens_whole_and_stays_usable() {
-    let cluster = unpack_release("0.1.0");
+    check_release("0.1.0");
+}
+
+#[test]
+fn data_of_version_0_2_0_opens_whole_and_stays_usable() {
+    check_release("0.2.0");
+}
+
+fn check_release(version: &str) {
+    let cluster = unpack_release(version);
     let agents = LEAF_NAMES.map(|name| Agent::new(cluster.get_root().join(name), name));
     let [leaf, scoped, merging] = &agents;
 
