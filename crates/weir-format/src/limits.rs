@@ -92,6 +92,8 @@ pub const MAX_DECODED_BATCH_BYTES: usize = 1 << 30;
 pub const MAX_LOG_ENTRY_BYTES: usize = 512 << 20;
 /// The most threads that verify the records of one connection.
 pub const MAX_VERIFICATION_THREAD_COUNT: usize = 8;
+/// The most threads that merge the files of one merge.
+pub const MAX_MERGE_THREAD_COUNT: usize = 8;
 /// The most threads that one working tree operation uses.
 pub const MAX_WORKING_TREE_THREAD_COUNT: usize = 16;
 /// The largest `.gitignore` or `.weirignore` file.

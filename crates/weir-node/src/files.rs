@@ -1,9 +1,9 @@
 //! Durable creation of private files and directories.
 
-use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
+
+use weir_os::files::{create_directory, replace_file, sync_directory};
 
 use crate::error::{IoContext, NodeError};
 
@@ -11,24 +11,14 @@ use crate::error::{IoContext, NodeError};
 /// fsynced; a crash leaves either the old or the new content.
 pub fn write_private_file(path: &Path, content: &[u8]) -> Result<(), NodeError> {
     let temporary_path = path.with_added_extension(format!("{:016x}.tmp", rand::random::<u64>()));
-    let write_and_rename = || -> io::Result<()> {
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&temporary_path)?;
-        file.write_all(content)?;
-        file.sync_all()?;
-        fs::rename(&temporary_path, path)?;
-        File::open(get_parent_directory(path))?.sync_all()
-    };
-    write_and_rename()
-        .inspect_err(|_| drop(fs::remove_file(&temporary_path)))
+    replace_file(path, &temporary_path, 0o600, |file| file.write_all(content))
+        .and_then(|()| sync_directory(get_parent_directory(path)))
         .with_operation(|| format!("write {}", path.display()))
 }
 
 /// Durably creates `path` and its missing ancestors, with mode 0700.
 pub(crate) fn create_private_directory(path: &Path) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-    DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
-    path.ancestors().skip(1).take(missing_count).try_for_each(|parent| File::open(parent)?.sync_all())
+    create_directory(path, 0o700)
 }
 
 /// Returns the directory that contains `path`, which is `.` for a bare file name.

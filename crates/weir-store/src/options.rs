@@ -1,6 +1,7 @@
 //! The sizes that differ between hubs, leaves and tests. None of them changes an answer or the stored format.
 
 use weir_format::limits::MAX_VERIFICATION_THREAD_COUNT;
+use weir_os::threads::get_core_count;
 
 /// Memory and file sizes of a store.
 #[derive(Clone, Debug)]
@@ -33,9 +34,7 @@ impl StoreOptions {
             max_segment_bytes: 256 << 20,
             batch_cache_bytes: 8 << 20,
             base_cache_bytes: 64 << 20,
-            verification_thread_count: std::thread::available_parallelism()
-                .map_or(1, usize::from)
-                .min(MAX_VERIFICATION_THREAD_COUNT),
+            verification_thread_count: get_core_count().min(MAX_VERIFICATION_THREAD_COUNT),
             verification_thread_bytes: 2 << 20,
             promotion_step_size: 4096,
             scrub_step_bytes: 4 << 20,

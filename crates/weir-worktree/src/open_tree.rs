@@ -12,6 +12,7 @@ use std::sync::Arc;
 use rustix::fs::{AtFlags, StatxFlags, Timespec, Timestamps, UTIME_NOW};
 use weir_format::{FileState, Id, validate_branch};
 use weir_history::Change;
+use weir_os::files::sync_directory;
 
 use crate::disk::{DirectoryCursor, FileStat, Fingerprint, Timestamp};
 use crate::error::IoContext;
@@ -66,9 +67,9 @@ impl OpenTree {
         let create_files = || {
             fs::create_dir_all(&temporary_path)?;
             JournalFile::create(&temporary_path, &Journal { state, ..Journal::default() })?;
-            File::open(&temporary_path)?.sync_all()?;
+            sync_directory(&temporary_path)?;
             fs::rename(&temporary_path, &state_path)?;
-            state_path.ancestors().skip(1).take(2).try_for_each(|path| File::open(path)?.sync_all())
+            state_path.ancestors().skip(1).take(2).try_for_each(sync_directory)
         };
         create_files().in_operation("create", state_path.as_os_str().as_bytes())
     }

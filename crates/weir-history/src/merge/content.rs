@@ -1,26 +1,19 @@
 //! The line merges of one tree merge, and the content that they produce, most of which is never stored.
 
-use std::sync::LazyLock;
-use std::sync::atomic::{AtomicUsize, Ordering};
-
 use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use weir_format::limits::{MAX_BLOB_BYTES, MAX_TEXT_MERGE_BYTES};
+use weir_format::limits::{MAX_BLOB_BYTES, MAX_MERGE_THREAD_COUNT, MAX_TEXT_MERGE_BYTES};
 use weir_format::{Artifact, Id, Kind, Reference};
+use weir_os::threads::{get_core_count, map_on_threads};
 
 use crate::text::{is_binary, mask_differences, merge_text};
 use crate::{History, RecordSink, Result, hash_file};
 
 /// Starting a thread costs about a third of a typical line merge, so each thread gets at least this many.
 const MIN_FILES_PER_THREAD: usize = 2;
-const MAX_THREAD_COUNT: usize = 8;
 /// A merge keeps this much of the stored content that it reads. A version is an input at several levels of a base.
 const MAX_INPUT_CACHE_BYTES: usize = 32 << 20;
-
-/// Reading the core count takes several system calls.
-static THREAD_COUNT: LazyLock<usize> =
-    LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREAD_COUNT));
 
 /// The inputs of a line merge. Without a base, the base is empty.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -95,7 +88,9 @@ impl<'a> ContentMerger<'a> {
     /// Runs the line merges that [`ContentMerger::merge_content`] will be asked for, in parallel.
     pub fn merge_contents(&mut self, mut jobs: Vec<ContentInputs>) -> Result<()> {
         jobs.retain(|inputs| !self.outputs.contains_key(inputs));
-        for (inputs, result) in map_in_parallel(&jobs, |&inputs| Ok((inputs, self.compute_merge(inputs)?)))? {
+        let results =
+            map_on_threads(&jobs, choose_thread_count(jobs.len()), |&inputs| self.compute_merge(inputs))?;
+        for (inputs, result) in jobs.into_iter().zip(results) {
             self.outputs.insert(inputs, result.as_ref().map(|(output, _)| *output));
             self.merged_contents.extend(result.map(|(output, merged)| (output.content, merged)));
         }
@@ -110,14 +105,18 @@ impl<'a> ContentMerger<'a> {
     ) -> Result<()> {
         let jobs: Vec<_> =
             contents.filter_map(|content| self.merged_contents.get_key_value(&content)).collect();
-        map_in_parallel(&jobs, |&(content, MergedContent { bytes, delta_base })| {
-            if [content.kind, delta_base.kind] != [Kind::Blob; 2] {
-                return self.history.write_content(bytes.clone(), Some(*delta_base), sink).map(drop);
-            }
-            let artifact = Artifact::Blob { id: content.id, content: bytes.clone() };
-            let read_base = |id| Ok(self.read_stored_content(Reference::blob(id))?.unwrap_or_default());
-            self.history.write_artifact(&artifact, Some(delta_base.id), read_base, sink)
-        })?;
+        map_on_threads(
+            &jobs,
+            choose_thread_count(jobs.len()),
+            |&(content, MergedContent { bytes, delta_base })| {
+                if [content.kind, delta_base.kind] != [Kind::Blob; 2] {
+                    return self.history.write_content(bytes.clone(), Some(*delta_base), sink).map(drop);
+                }
+                let artifact = Artifact::Blob { id: content.id, content: bytes.clone() };
+                let read_base = |id| Ok(self.read_stored_content(Reference::blob(id))?.unwrap_or_default());
+                self.history.write_artifact(&artifact, Some(delta_base.id), read_base, sink)
+            },
+        )?;
         Ok(())
     }
 
@@ -148,27 +147,6 @@ impl<'a> ContentMerger<'a> {
     }
 }
 
-/// Returns the results in any order. The threads end with the call, since an idle leaf must stay small.
-fn map_in_parallel<T: Sync, U: Send>(
-    items: &[T],
-    function: impl Fn(&T) -> Result<U> + Sync,
-) -> Result<Vec<U>> {
-    let next_index = AtomicUsize::new(0);
-    let run_worker = || -> Result<Vec<U>> {
-        std::iter::from_fn(|| items.get(next_index.fetch_add(1, Ordering::Relaxed))).map(&function).collect()
-    };
-    let thread_count = match items.len() / MIN_FILES_PER_THREAD {
-        0 | 1 => return run_worker(),
-        count => count.min(*THREAD_COUNT),
-    };
-    std::thread::scope(|scope| {
-        // If a thread cannot be started, the others do its share.
-        let spawn_worker = |_| std::thread::Builder::new().spawn_scoped(scope, run_worker).ok();
-        let workers: Vec<_> = (1..thread_count).filter_map(spawn_worker).collect();
-        let mut results = run_worker()?;
-        for worker in workers {
-            results.extend(worker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?);
-        }
-        Ok(results)
-    })
+fn choose_thread_count(file_count: usize) -> usize {
+    (file_count / MIN_FILES_PER_THREAD).min(MAX_MERGE_THREAD_COUNT).min(get_core_count())
 }

@@ -1,9 +1,9 @@
 //! Runs a hub's or a leaf's state machine on real sockets, threads and clocks.
 //!
-//! One task owns the state machine, on a thread of its own unless the runtime has just one. Everything else sends it [`Event`]s: a task for each connection, which
-//! also decrypts and verifies; the flush thread; background jobs; and [`DriverHandle`]s. It applies all
-//! queued events before it polls for actions, so batches and writes grow with the load and nothing waits
-//! for a timer when there is none.
+//! One task owns the state machine, on a thread of its own unless the runtime has just one. Everything else sends it
+//! [`Event`]s: a task for each connection, which also decrypts and verifies; the flush thread; background jobs; and
+//! [`DriverHandle`]s. It applies all queued events before it polls for actions, so batches and writes grow with the
+//! load and nothing waits for a timer when there is none.
 
 mod connection;
 mod dialer;

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
+use weir_os::files::{create_directory, sync_directory};
 
 use super::{Access, Disk, DiskFile};
 
@@ -30,11 +31,7 @@ impl FileDisk {
     /// Opens `directory`, durably creating it and its ancestors if they do not exist.
     pub fn open(directory: impl AsRef<Path>) -> io::Result<Self> {
         let directory = std::path::absolute(directory)?;
-        let created_count = directory.ancestors().take_while(|path| !path.exists()).count();
-        fs::create_dir_all(&directory).map_err(|error| add_path(error, &directory))?;
-        for parent in directory.ancestors().skip(1).take(created_count) {
-            File::open(parent)?.sync_all()?;
-        }
+        create_directory(&directory, 0o777).map_err(|error| add_path(error, &directory))?;
         Ok(Self { directory })
     }
 
@@ -85,7 +82,7 @@ impl Disk for FileDisk {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        File::open(&self.directory)?.sync_all()
+        sync_directory(&self.directory)
     }
 
     fn get_available_bytes(&self) -> io::Result<u64> {

@@ -1,14 +1,15 @@
 //! Divides the records of consecutive bodies among threads.
 //!
 //! Records depend on each other only through delta bases, so the versions of one file form a task, and tasks are
-//! independent. The threads are scoped: an idle node has none, and a small input runs on the calling thread.
+//! independent. A small input runs on the calling thread.
 
 use std::cmp::Reverse;
+use std::convert::Infallible;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::thread;
 
 use foldhash::{HashMap, HashSet};
 use weir_format::{Id, Kind, Record};
+use weir_os::threads::map_on_threads;
 
 use super::record::{RecordVerifier, VerifiedRecord};
 use crate::{Store, StoreError};
@@ -108,25 +109,12 @@ impl Run<'_> {
     }
 
     fn verify_on_threads(&self, thread_count: usize) -> Vec<Outcome> {
-        let (tasks, next_index) = (self.divide_into_tasks(), AtomicUsize::new(0));
-        let run_worker = || {
-            let mut outcomes = Vec::new();
-            while let Some(task) = tasks.get(next_index.fetch_add(1, Ordering::Relaxed)) {
-                self.verify_task(task.addresses.iter().copied(), &mut outcomes);
-            }
-            outcomes
-        };
-        let mut outcomes = thread::scope(|scope| {
-            // If the process may start no more threads, the others do the work.
-            let start_worker =
-                |_| thread::Builder::new().name("weir-verify".into()).spawn_scoped(scope, run_worker).ok();
-            let workers: Vec<_> = (1..thread_count.min(tasks.len())).map_while(start_worker).collect();
-            let mut outcomes = run_worker();
-            for worker in workers {
-                outcomes.extend(worker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
-            }
-            outcomes
+        let Ok(task_outcomes) = map_on_threads(&self.divide_into_tasks(), thread_count, |task| {
+            let mut outcomes = Vec::with_capacity(task.addresses.len());
+            self.verify_task(task.addresses.iter().copied(), &mut outcomes);
+            Ok::<_, Infallible>(outcomes)
         });
+        let mut outcomes: Vec<_> = task_outcomes.into_iter().flatten().collect();
         outcomes.sort_unstable_by_key(|outcome| outcome.address);
         outcomes
     }

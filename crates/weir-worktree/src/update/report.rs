@@ -8,6 +8,7 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use weir_format::escape_path;
+use weir_os::files::{replace_file, sync_directory};
 
 use super::plan::{Action, Found, Plan, check_is_stored};
 use crate::disk::{DirectoryCursor, open_file};
@@ -40,7 +41,7 @@ impl OpenTree {
         lines.extend(earlier_lines.map(|(path, found)| (path.into(), found.to_owned())));
         let report: String = lines.iter().map(|(path, found)| format!("{path}\t{found}\n")).collect();
         write_atomically(&report_path, |output| output.write_all(report.as_bytes()))
-            .and_then(|()| directory.ancestors().take(2).try_for_each(|path| File::open(path)?.sync_all()))
+            .and_then(|()| directory.ancestors().take(2).try_for_each(sync_directory))
             .in_operation("write", path_bytes)?;
         self.journal.repaired_file_count = lines.len();
         Ok(())
@@ -71,9 +72,5 @@ fn save_found_file(
 
 /// The file is durable once its directory is synced.
 fn write_atomically(path: &Path, write: impl FnOnce(&mut File) -> io::Result<()>) -> io::Result<()> {
-    let temporary_path = path.with_file_name("temporary");
-    let mut output = File::create(&temporary_path)?;
-    write(&mut output)?;
-    output.sync_all()?;
-    fs::rename(temporary_path, path)
+    replace_file(path, &path.with_file_name("temporary"), 0o666, write)
 }

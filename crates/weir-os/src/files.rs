@@ -1,0 +1,65 @@
+//! Creates directories and replaces files so that a power loss leaves the old state or the new one.
+
+use std::fs::{self, DirBuilder, File};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::Path;
+
+/// Makes the creations, renames and removals in the directory `path` durable.
+pub fn sync_directory(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+/// Durably creates `path` and its missing ancestors, with `mode` less the umask.
+pub fn create_directory(path: &Path, mode: u32) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    DirBuilder::new().recursive(true).mode(mode).create(&path)?;
+    path.ancestors().skip(1).take(missing_count).try_for_each(sync_directory)
+}
+
+/// Creates `temporary_path` with `mode` less the umask, fills it with `write`, fsyncs it and renames it to `path`.
+/// The rename is durable after a [`sync_directory`]. A file that a crash left at `temporary_path` is removed first.
+pub fn replace_file(
+    path: &Path,
+    temporary_path: &Path,
+    mode: u32,
+    write: impl FnOnce(&mut File) -> io::Result<()>,
+) -> io::Result<()> {
+    // If the removal fails and the file exists, its creation reports that.
+    let remove_temporary_file = || drop(fs::remove_file(temporary_path));
+    remove_temporary_file();
+    let mut file = File::options().write(true).create_new(true).mode(mode).open(temporary_path)?;
+    write(&mut file)
+        .and_then(|()| file.sync_all())
+        .and_then(|()| fs::rename(temporary_path, path))
+        .inspect_err(|_| remove_temporary_file())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    fn read_mode(path: &Path) -> u32 {
+        fs::metadata(path).unwrap().permissions().mode() & 0o777
+    }
+
+    #[test]
+    fn a_replacement_is_whole_or_absent_and_leaves_no_temporary_file() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().join("parent/child");
+        create_directory(&directory, 0o700).unwrap();
+        assert_eq!([directory.parent().unwrap(), &directory].map(read_mode), [0o700; 2]);
+
+        let (path, temporary_path) = (directory.join("file"), directory.join("temporary"));
+        fs::write(&temporary_path, "what a crash left").unwrap();
+        replace_file(&path, &temporary_path, 0o600, |file| file.write_all(b"old")).unwrap();
+        let write_and_fail = |file: &mut File| file.write_all(b"new").and(Err(io::Error::other("expected")));
+        replace_file(&path, &temporary_path, 0o600, write_and_fail).unwrap_err();
+        assert_eq!((fs::read(&path).unwrap(), read_mode(&path)), (b"old".to_vec(), 0o600));
+        assert!(!temporary_path.exists());
+    }
+}
