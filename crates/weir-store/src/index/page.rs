@@ -4,7 +4,6 @@
 //! the keys and values.
 
 use std::convert::Infallible;
-use std::ops::RangeInclusive;
 
 use super::merge::KeyValue;
 
@@ -30,32 +29,20 @@ pub(super) fn compute_checksum(run_number: u64, page_index: usize, payload: &[u8
 }
 
 /// Returns the first index below `count` for which `is_before` is false. It must be true for a prefix of the indexes.
-/// With an `estimate`, the time is logarithmic in its error.
 pub(super) fn find_partition_point<E>(
     count: usize,
-    estimate: Option<usize>,
     mut is_before: impl FnMut(usize) -> Result<bool, E>,
 ) -> Result<usize, E> {
     let mut range = 0..count;
-    let (mut next_index, mut step) = (estimate.map(|index| index.min(count.saturating_sub(1))), 1);
     while !range.is_empty() {
-        // Steps double until they leave the range, which is halved from then on.
-        next_index = next_index.filter(|index| range.contains(index));
-        let index = next_index.unwrap_or(range.start.midpoint(range.end));
+        let index = range.start.midpoint(range.end);
         if is_before(index)? {
-            (range.start, next_index) = (index + 1, next_index.and_then(|index| index.checked_add(step)));
+            range.start = index + 1;
         } else {
-            (range.end, next_index) = (index, next_index.and_then(|index| index.checked_sub(step)));
+            range.end = index;
         }
-        step = step.saturating_mul(2);
     }
     Ok(range.start)
-}
-
-/// Returns about where `prefix` is among `count` hashes that are spread evenly over `prefixes`.
-pub(super) fn interpolate_index(prefix: u64, prefixes: RangeInclusive<u64>, count: usize) -> usize {
-    let (offset, width) = (prefix.saturating_sub(*prefixes.start()), prefixes.end() - prefixes.start());
-    (offset as f64 / (width as f64 + 1.0) * count as f64) as usize
 }
 
 /// A data page whose checksum was verified.
@@ -76,9 +63,9 @@ impl<'a> DataPage<'a> {
         (&data[key_start..key_end], &data[key_end..value_end])
     }
 
-    /// Returns the index of the first entry that is not below `key`. The search starts at `estimate`, if there is one.
-    pub fn find_lower_bound(self, key: &[u8], estimate: Option<usize>) -> usize {
-        let Ok(index) = find_partition_point::<Infallible>(self.get_entry_count(), estimate, |index| {
+    /// Returns the index of the first entry that is not below `key`.
+    pub fn find_lower_bound(self, key: &[u8]) -> usize {
+        let Ok(index) = find_partition_point::<Infallible>(self.get_entry_count(), |index| {
             Ok(self.get_entry(index).0 < key)
         });
         index

@@ -20,7 +20,7 @@ use weir_format::codec::{Reader, write_varint};
 use super::merge::KeyValue;
 use super::page::{
     DataPage, FENCES_PER_PAGE, PAGE_BYTES, PAYLOAD_BYTES, compute_checksum, find_partition_point,
-    get_key_prefix, interpolate_index,
+    get_key_prefix,
 };
 use super::{IndexDamage, Key, Table, bloom};
 use crate::disk::{Access, Disk, DiskFile};
@@ -149,13 +149,7 @@ impl Run {
             return Ok(None);
         };
         let page = DataPage(self.get_page(section.first_page + page_offset)?);
-        let mut estimate = None;
-        if section.has_hash_keys() {
-            let prefixes =
-                self.get_fence(section, page_offset)?..=self.get_fence(section, page_offset + 1)?;
-            estimate = Some(interpolate_index(get_key_prefix(key), prefixes, page.get_entry_count()));
-        }
-        let index = page.find_lower_bound(key, estimate);
+        let index = page.find_lower_bound(key);
         let entry = (index < page.get_entry_count()).then(|| page.get_entry(index));
         Ok(entry.filter(|entry| entry.0 == key).map(|entry| entry.1))
     }
@@ -190,15 +184,13 @@ impl Run {
             DataPage::EMPTY
         };
         let next_pages = next_page..section.get_first_fence_page();
-        Ok(RunEntries { run: self, page, index: page.find_lower_bound(start, None), next_pages })
+        Ok(RunEntries { run: self, page, index: page.find_lower_bound(start), next_pages })
     }
 
     /// Returns the number of data pages whose first key is at most `key`.
     fn count_pages_through(&self, section: &Section, key: &[u8]) -> Result<usize, IndexDamage> {
         let prefix = get_key_prefix(key);
-        let page_count = section.data_page_count;
-        let estimate = section.has_hash_keys().then(|| interpolate_index(prefix, 0..=u64::MAX, page_count));
-        find_partition_point(page_count, estimate, |page_offset| {
+        find_partition_point(section.data_page_count, |page_offset| {
             let fence = self.get_fence(section, page_offset)?;
             if fence != prefix {
                 return Ok(fence < prefix);
@@ -207,12 +199,9 @@ impl Run {
         })
     }
 
-    /// Returns the prefix of the first key of a data page, and the highest prefix after the last page.
+    /// Returns the prefix of the first key of a data page.
     #[inline]
     fn get_fence(&self, section: &Section, page_offset: usize) -> Result<u64, IndexDamage> {
-        if page_offset == section.data_page_count {
-            return Ok(u64::MAX);
-        }
         let fences = self.get_page(section.get_first_fence_page() + page_offset / FENCES_PER_PAGE)?;
         Ok(get_key_prefix(&fences[page_offset % FENCES_PER_PAGE * 8..]))
     }

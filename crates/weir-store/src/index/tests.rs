@@ -85,15 +85,3 @@ fn a_flipped_bit_in_any_page_is_an_error_and_never_a_wrong_answer() {
         disk.flip_bit(&Run::format_name(1), offset, 3).unwrap();
     }
 }
-
-#[test]
-fn the_partition_point_does_not_depend_on_the_estimate() {
-    for count in 0..40 {
-        for expected in 0..=count {
-            for estimate in (0..45).chain([usize::MAX]).map(Some).chain([None]) {
-                let is_before = |index| if index < count { Ok(index < expected) } else { Err(index) };
-                assert_eq!(page::find_partition_point(count, estimate, is_before), Ok(expected));
-            }
-        }
-    }
-}
