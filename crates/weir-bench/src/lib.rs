@@ -4,4 +4,5 @@ pub mod handoff;
 pub mod process;
 pub mod small_push;
 pub mod statistics;
+pub mod usage;
 pub mod workload;

@@ -12,6 +12,7 @@ mod id;
 pub mod limits;
 mod manifest;
 mod name;
+pub mod path;
 mod record;
 mod stream;
 mod text;

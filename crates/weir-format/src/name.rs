@@ -6,6 +6,7 @@ use bstr::{ByteSlice, ByteVec};
 
 use crate::FormatError;
 use crate::limits::{MAX_BRANCH_BYTES, MAX_PATH_BYTES, MAX_PATH_COMPONENT_BYTES};
+use crate::path::is_reserved;
 
 /// Checks that `path` may appear in a manifest.
 pub fn validate_path(path: &[u8]) -> Result<(), FormatError> {
@@ -24,9 +25,7 @@ fn find_component_defect(component: &[u8]) -> Option<&'static str> {
     match component {
         b"" => Some("it has an empty component"),
         b"." | b".." => Some("it has a `.` or `..` component"),
-        _ if component.eq_ignore_ascii_case(b".weir") || component.eq_ignore_ascii_case(b".git") => {
-            Some("it has a `.weir` or `.git` component")
-        }
+        _ if is_reserved(component) => Some("it has a `.weir` or `.git` component"),
         _ if component.len() > MAX_PATH_COMPONENT_BYTES => Some("it has a component of over 255 bytes"),
         _ => None,
     }
@@ -53,8 +52,7 @@ pub fn validate_branch(branch: &str) -> Result<(), FormatError> {
 pub fn validate_symlink_target(path: &[u8], target: &[u8]) -> Result<(), FormatError> {
     FormatError::check_limit("symlink target length", target.len() as u64, MAX_PATH_BYTES)?;
     if target.is_empty() || target.contains(&0) {
-        let reason = "it is a symlink whose target is empty or contains a NUL byte";
-        return Err(FormatError::InvalidPath { path: escape_path(path).into_owned(), reason });
+        return Err(make_path_error(path, "it is a symlink whose target is empty or contains a NUL byte"));
     }
     Ok(())
 }

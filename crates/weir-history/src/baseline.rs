@@ -113,8 +113,8 @@ pub(crate) fn find_skip_target(manifest: &Manifest) -> Option<Id> {
 /// new delta, and `hash` is uniformly distributed.
 ///
 /// A collapse is due when it joins links of similar size that fill two thirds of the room above the links that stay.
-/// The hash draws a budget with a heavy tail, and the
-/// longest due collapse within it wins. So of many commits on one parent, only a few write a large delta.
+/// The hash draws a budget with a heavy tail, and the longest due collapse within it wins. So of many commits on one
+/// parent, only a few write a large delta.
 fn choose_collapse_length(entry_counts: &[usize], hash: u64) -> usize {
     let costs = entry_counts.iter().map(|count| count + 1);
     let forced_length = (entry_counts.len() + 1).saturating_sub(MAX_BASELINE_CHAIN_LENGTH).max(1);

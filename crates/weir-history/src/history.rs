@@ -10,7 +10,7 @@ use crate::local_blobs::LocalBlobRepository;
 use crate::{Change, GraphNode, HistoryError, Layer, Repository, Result, Tree};
 
 /// Holds the chains of a few trees of 600,000 files. Memory is used only as manifests are read.
-const DEFAULT_CACHE_BYTES: usize = 256 << 20;
+const MAX_CACHE_BYTES: usize = 256 << 20;
 /// The estimated size of a cached manifest's parsed header and cache entry.
 const CACHE_ENTRY_BYTES: usize = 512;
 /// The estimated size of an entry's part of a [`Layer`]'s filter and table.
@@ -24,14 +24,9 @@ pub struct History {
 }
 
 impl History {
-    /// Reads through `repository`, with the default cache size.
+    /// Reads through `repository`, with an empty cache.
     pub fn new(repository: Arc<dyn Repository>) -> Self {
-        Self::with_cache_capacity(repository, DEFAULT_CACHE_BYTES)
-    }
-
-    /// Reads through `repository`, and caches at most `capacity_bytes` of manifests.
-    pub fn with_cache_capacity(repository: Arc<dyn Repository>, capacity_bytes: usize) -> Self {
-        let cache = ManifestCache { manifests: LruCache::unbounded(), used_bytes: 0, capacity_bytes };
+        let cache = ManifestCache { manifests: LruCache::unbounded(), used_bytes: 0 };
         Self { repository, cache: Arc::new(Mutex::new(cache)) }
     }
 
@@ -92,7 +87,6 @@ impl History {
 struct ManifestCache {
     manifests: LruCache<Id, Layer>,
     used_bytes: usize,
-    capacity_bytes: usize,
 }
 
 impl ManifestCache {
@@ -104,7 +98,7 @@ impl ManifestCache {
         if self.manifests.put(manifest.id(), manifest).is_none() {
             self.used_bytes += weight;
         }
-        while self.used_bytes > self.capacity_bytes
+        while self.used_bytes > MAX_CACHE_BYTES
             && let Some((_, evicted)) = self.manifests.pop_lru()
         {
             self.used_bytes -= get_weight(&evicted);

@@ -42,4 +42,5 @@ pub use merge::{Conflict, ConflictKind, Merge, MergeRequest, TreeMerge};
 pub use patch::{get_git_mode, quote_path, write_patch};
 pub use repository::{GraphNode, RecordSink, Repository};
 pub use store::StoreSink;
-pub use tree::{Change, Layer, Tree, iterate_ancestors};
+pub use tree::{Change, Layer, Tree};
+pub use weir_format::path::iterate_ancestors;

@@ -10,10 +10,10 @@ use rcgen::{
     KeyPair, KeyUsagePurpose,
 };
 use rustls::pki_types::CertificateDer;
+use weir_sync::HubAddress;
 
 use crate::config::parse_address;
 use crate::error::NodeError;
-use weir_sync::HubAddress;
 
 /// rcgen's default is P-384, for which ring has no assembly (journal/small-push-throughput.md).
 const KEY_ALGORITHM: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;

@@ -3,29 +3,24 @@
 //! Its directory holds `config.toml`, the store and the feed socket. The caller holds the lock that keeps
 //! other processes out of it. An idle leaf has two threads, one for the network and one for fsync.
 
-use std::os::unix::net::UnixListener;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tokio::io::BufReader;
-use tokio::sync::Semaphore;
 use weir_format::limits::MAX_NAME_BYTES;
 use weir_format::{Id, Record};
 use weir_store::{Store, StoreError, StoreOptions};
 use weir_sync::{Leaf, Request, Response, Scope, SharedState, Status, Tuning, load_membership};
 
 use crate::config::ClientConfig;
-use crate::descriptors::{ACCEPT_RETRY_DELAY, get_client_connection_limit};
 use crate::driver::{Dialer, DriverHandle, PendingRequest, StopReason, get_unix_time, start_driver};
 use crate::error::{IoContext, NodeError};
+use crate::feed_socket::{bind_feed_socket, serve_feed};
 use crate::files::create_private_directory;
-use crate::frames::READ_BUFFER_BYTES;
 use crate::storage::open_store;
 use crate::tls::{WIRE_PROTOCOL, build_client_config};
-use crate::unix_socket::bind_unix_socket;
 
 /// The name of a leaf's directory inside its first working tree.
 pub const LEAF_DIRECTORY: &str = ".weir";
@@ -96,7 +91,7 @@ impl LeafHandle {
             .with_operation(|| "start the leaf's runtime".into())?;
         let context = runtime.enter();
         let feed_listener = (connectivity == Connectivity::Daemon)
-            .then(|| bind_unix_socket(&directory.join(FEED_SOCKET_FILE)).and_then(register_listener))
+            .then(|| bind_feed_socket(&directory.join(FEED_SOCKET_FILE)))
             .transpose()
             .with_operation(|| format!("listen on {}", directory.join(FEED_SOCKET_FILE).display()))?;
         let driver = start_driver(machine, Instant::now(), dialer, None)?;
@@ -249,30 +244,4 @@ fn build_leaf_name(directory: &Path) -> String {
 
 fn get_relay_socket(relay_working_tree: &Path) -> PathBuf {
     relay_working_tree.join(LEAF_DIRECTORY).join(FEED_SOCKET_FILE)
-}
-
-fn register_listener(listener: UnixListener) -> std::io::Result<tokio::net::UnixListener> {
-    listener.set_nonblocking(true)?;
-    tokio::net::UnixListener::from_std(listener)
-}
-
-async fn serve_feed(driver: DriverHandle, listener: tokio::net::UnixListener) {
-    let connection_permits = Arc::new(Semaphore::new(get_client_connection_limit()));
-    loop {
-        match listener.accept().await {
-            // A leaf that is refused here takes its feed from a hub.
-            Ok((stream, _)) => {
-                let Ok(permit) = connection_permits.clone().try_acquire_owned() else { continue };
-                let driver = driver.clone();
-                tokio::spawn(async move {
-                    driver.serve_connection(BufReader::with_capacity(READ_BUFFER_BYTES, stream), None).await;
-                    drop(permit);
-                });
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection to the feed socket");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-            }
-        }
-    }
 }

@@ -10,6 +10,7 @@ mod config;
 mod descriptors;
 mod driver;
 mod error;
+mod feed_socket;
 mod files;
 mod frames;
 mod hub;

@@ -12,10 +12,10 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
+use weir_sync::HubAddress;
 
 use crate::certificates::{CertifiedKey, format_hub_identity};
 use crate::error::NodeError;
-use weir_sync::HubAddress;
 
 /// The ALPN name of the wire protocol. It has no version: the first message carries one, so that a
 /// mismatch is refused with a readable error.
@@ -80,7 +80,7 @@ pub(crate) fn build_server_config(
 }
 
 /// Returns the name that the certificate of the hub `hub_name` must contain.
-pub fn build_server_name(hub_name: &str) -> io::Result<ServerName<'static>> {
+fn build_server_name(hub_name: &str) -> io::Result<ServerName<'static>> {
     ServerName::try_from(format_hub_identity(hub_name))
         .map_err(|_| io::Error::new(io::ErrorKind::InvalidInput, format!("invalid hub name {hub_name:?}")))
 }

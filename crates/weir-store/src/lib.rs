@@ -1,8 +1,8 @@
 //! The artifact log, index and closure gate of a weir node. docs/storage.md describes the design and the files.
 //!
 //! A [`Store`] reads from any thread. The one [`StoreWriter`] stages [`VerifiedRecords`] in memory, and hands out
-//! the jobs that do its I/O. The crate has no thread, clock or randomness of its own, and reaches files only through
-//! [`disk::Disk`], so the simulator runs it unchanged.
+//! the jobs that do its I/O. The crate has no clock or randomness of its own, starts threads only to verify large
+//! inputs, and reaches files only through [`disk::Disk`], so the simulator runs it unchanged.
 //!
 //! ```
 //! use std::sync::Arc;
@@ -21,6 +21,7 @@
 pub mod disk;
 pub mod gate;
 
+mod base_cache;
 mod chain;
 mod checkpoint;
 mod error;

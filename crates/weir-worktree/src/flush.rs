@@ -5,16 +5,15 @@ use std::fs::File;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 
-use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 
-use crate::disk::DirectoryCursor;
+use crate::disk::{DirectoryCursor, open_for_reading};
 use crate::error::IoContext;
 use crate::index::IndexWrite;
 use crate::{Error, Result};
+use weir_format::path::{iterate_ancestors, split_path};
 
 use crate::open_tree::OpenTree;
-use crate::path::{iterate_ancestors, split_path};
 
 /// A job that is awaited syncs the whole file system instead of more than this many paths.
 const MAX_AWAITED_FSYNC_COUNT: usize = 64;
@@ -160,9 +159,8 @@ impl FlushJob {
 fn sync_path(cursor: &mut DirectoryCursor<'_>, path: &[u8]) -> Result<bool> {
     let (prefix, name) = split_path(path);
     let Some(directory) = cursor.find(prefix)? else { return Ok(true) };
-    let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
     let name = if name.is_empty() { b"." } else { name };
-    match rustix::fs::openat(directory, name, flags, Mode::empty()).map(rustix::fs::fsync) {
+    match open_for_reading(directory, name).map(rustix::fs::fsync) {
         // A removal is synced with its directory, and a special file has nothing to sync.
         Err(Errno::NOENT) | Ok(Err(Errno::INVAL)) => Ok(true),
         // A symlink or an unreadable file.

@@ -30,7 +30,6 @@ mod journal;
 mod maintenance;
 mod open_tree;
 mod parallel;
-mod path;
 mod scan;
 #[cfg(test)]
 mod tests;

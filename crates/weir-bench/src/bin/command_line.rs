@@ -10,6 +10,7 @@ use clap::Parser;
 use serde_json::{Value, json};
 use weir_bench::process::{LocalCluster, Weir, get_text};
 use weir_bench::statistics::{summarize_samples, to_milliseconds};
+use weir_bench::usage::read_process_field;
 
 /// Times whole `weir` processes on a repository of one file, and prints JSON lines.
 #[derive(Parser)]
@@ -108,12 +109,6 @@ fn measure_idle_leaves(weir: &Weir, root: &Path, config: &str, leaf_count: usize
     });
     println!("{report}");
     Ok(())
-}
-
-fn read_process_field(pid: u64, file: &str, key: &str) -> Result<u64> {
-    let text = fs::read_to_string(format!("/proc/{pid}/{file}"))?;
-    let value = text.lines().find_map(|line| line.strip_prefix(key)?.split_whitespace().next());
-    Ok(value.with_context(|| format!("/proc/{pid}/{file} has no {key}"))?.parse()?)
 }
 
 fn read_cpu_nanoseconds(pid: u64) -> Result<u64> {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use rustix::time::{ClockId, clock_gettime};
+use weir_bench::usage::get_process_cpu_time;
 use weir_format::{Batch, Kind};
 use weir_store::disk::FileDisk;
 use weir_store::{Arrival, Store, StoreOptions, StoreWriter, UnverifiedRecords};
@@ -98,22 +98,21 @@ struct Timings {
 }
 
 fn replay_batches(leaves: &mut [StoreWriter], batches: &[Batch], group_size: usize) -> Result<Timings> {
-    let get_cpu_time = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime));
     let mut timings = Timings::default();
     for group in batches.chunks(group_size) {
         for leaf in leaves.iter_mut() {
-            let (start_cpu_time, start_time) = (get_cpu_time()?, Instant::now());
+            let (start_cpu_time, start_time) = (get_process_cpu_time(), Instant::now());
             let bodies = group.iter().map(|batch| UnverifiedRecords::parse(batch.body.clone())).collect();
             let results = leaf.store().verify_bodies(bodies);
             timings.verify_wall_time += start_time.elapsed();
-            let verified_cpu_time = get_cpu_time()?;
+            let verified_cpu_time = get_process_cpu_time();
             for (batch, records) in group.iter().zip(results) {
                 leaf.append(batch.origin, batch.sequence, records?, Arrival::default())?;
             }
             leaf.flush()?;
             leaf.run_jobs()?;
             timings.verify_cpu_time += verified_cpu_time - start_cpu_time;
-            timings.store_cpu_time += get_cpu_time()? - verified_cpu_time;
+            timings.store_cpu_time += get_process_cpu_time() - verified_cpu_time;
         }
     }
     Ok(timings)

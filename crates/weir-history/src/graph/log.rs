@@ -2,10 +2,11 @@
 
 use std::collections::{BinaryHeap, HashSet};
 
+use weir_format::path::is_within;
 use weir_format::{Id, Manifest};
 
 use crate::baseline::find_skip_target;
-use crate::tree::{is_selected, touches_path};
+use crate::tree::touches_path;
 use crate::{History, Result, Tree};
 
 /// Manifests with children before their parents, read as they are requested. It ends at a scoped leaf's horizon.
@@ -73,7 +74,7 @@ impl History {
 fn has_changes(old: &Tree, new: &Tree, paths: &[Vec<u8>]) -> bool {
     paths.iter().any(|path| match [old, new].map(|tree| tree.iterate_directory(path).next().is_some()) {
         [false, false] => old.find_file(path) != new.find_file(path),
-        [true, true] => old.diff(new).iter().any(|change| is_selected(&change.path, path)),
+        [true, true] => old.diff(new).iter().any(|change| is_within(&change.path, path)),
         _ => true,
     })
 }

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use weir_format::FileState;
 use weir_format::limits::MAX_PATH_COMPONENT_BYTES;
+use weir_format::path::{iterate_ancestors, split_path};
 
 use super::virtual_tree::{Merger, NodeIndex};
 use super::{Conflict, ConflictKind, TreeMerge};
-use crate::tree::iterate_ancestors;
 use crate::{Change, RecordSink, Result, Tree};
 
 impl Merger<'_> {
@@ -75,7 +75,7 @@ impl Draft {
 
     /// Moves the file at `path` to the first free one of `PATH~conflict`, `PATH~conflict2` and so on.
     fn move_file_aside(&mut self, path: &[u8]) {
-        let name_start = iterate_ancestors(path).last().map_or(0, |directory| directory.len() + 1);
+        let name_start = split_path(path).0.len();
         let make_path = |number: u64| {
             let suffix = if number == 1 { "~conflict".to_owned() } else { format!("~conflict{number}") };
             [&path[..path.len().min(name_start + MAX_PATH_COMPONENT_BYTES - suffix.len())], suffix.as_bytes()]

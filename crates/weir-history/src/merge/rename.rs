@@ -10,6 +10,7 @@ use std::rc::Rc;
 use foldhash::HashMap;
 use foldhash::quality::FixedState;
 use weir_format::limits::MAX_RENAME_PAIR_COUNT;
+use weir_format::path::split_path;
 use weir_format::{FileState, Id, Kind, Mode, Reference};
 
 use super::ConflictKind;
@@ -173,7 +174,7 @@ impl Pairing {
 }
 
 fn get_file_name(path: &[u8]) -> &[u8] {
-    path.rsplit(|&byte| byte == b'/').next().unwrap_or(path)
+    split_path(path).1
 }
 
 /// A file as a multiset of lines.

@@ -3,10 +3,11 @@
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
+use weir_format::path::iterate_ancestors;
 use weir_format::{Entry, FileState};
 
+use super::Tree;
 use super::overlay::{Overlay, OverlayEntry};
-use super::{Tree, iterate_ancestors};
 
 /// A path whose file differs between two trees. `None` means that there is no file.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -6,6 +6,7 @@ mod overlay;
 
 use std::sync::Arc;
 
+use weir_format::path::iterate_ancestors;
 use weir_format::{Entry, FileState, Id, Manifest};
 
 pub use self::diff::Change;
@@ -89,16 +90,6 @@ impl Tree {
             .take_while(move |entry| entry.path.starts_with(&prefix))
             .filter_map(|entry| Some((entry.path, entry.file?)))
     }
-}
-
-/// Iterates over the directories that contain `path`, outermost first.
-pub fn iterate_ancestors(path: &[u8]) -> impl Iterator<Item = &[u8]> {
-    (0..path.len()).filter(|&index| path[index] == b'/').map(|index| &path[..index])
-}
-
-/// Returns whether `path` is `selection` or is below it.
-pub(crate) fn is_selected(path: &[u8], selection: &[u8]) -> bool {
-    path.strip_prefix(selection).is_some_and(|rest| rest.first().is_none_or(|&byte| byte == b'/'))
 }
 
 /// Returns whether the entries of `layer` can change the file or the directory at `path`.

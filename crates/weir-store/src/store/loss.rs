@@ -33,7 +33,7 @@ pub(crate) struct Loss {
 
 impl Loss {
     /// Adds `range`, and returns how many of its entries were not in `ranges` before.
-    pub fn add_range(&mut self, range: Range<LogPosition>) -> u64 {
+    fn add_range(&mut self, range: Range<LogPosition>) -> u64 {
         let overlapping =
             self.ranges.extract_if(.., |other| other.start <= range.end && range.start <= other.end);
         let (merged, known_count) = overlapping.fold((range.clone(), 0), |(merged, count), other| {

@@ -20,7 +20,7 @@ use weir_format::{Origin, Record, Reference, VersionVector};
 use self::batches::BatchCache;
 use self::loss::Loss;
 pub(crate) use self::loss::{SETTLED_LOSS_NOTE_KEY, SKIPPED_ENTRIES_NOTE_KEY, encode_ranges};
-use crate::chain::BaseCache;
+use crate::base_cache::BaseCache;
 use crate::checkpoint::{CHECKPOINT_NAME, Ledger};
 use crate::gate::Gate;
 use crate::index::{Layers, Memtable, Table};

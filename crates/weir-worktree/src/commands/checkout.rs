@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use weir_format::path::{is_within, to_prefix};
 use weir_format::{Id, validate_branch};
 
 use crate::open_tree::OpenTree;
-use crate::path::{is_within, to_prefix};
 use crate::scan::Scope;
 use crate::update::{Overwrite, Update};
 use crate::{Context, Error, Result, TreeState};

@@ -2,6 +2,7 @@
 
 mod checkout;
 mod commit;
+mod markers;
 mod merge;
 mod merge_output;
 mod status;

@@ -2,13 +2,13 @@
 
 use std::os::fd::AsFd;
 
+use weir_format::path::iterate_ancestors;
 use weir_format::{FileState, validate_path};
 use weir_history::Change;
 
 use crate::disk::{DirectoryCursor, Fingerprint, hash_path};
 use crate::open_tree::OpenTree;
 use crate::parallel::map_parallel;
-use crate::path::iterate_ancestors;
 use crate::scan::{Candidate, Scope};
 use crate::{Result, TreeState};
 

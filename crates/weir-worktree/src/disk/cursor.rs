@@ -5,11 +5,11 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use rustix::fs::{FileType, Mode, OFlags, RawDir, ResolveFlags};
 use rustix::io::Errno;
+use weir_format::path::{split_path, to_path};
 
 use super::{FileStat, stat_at};
 use crate::Result;
 use crate::error::IoContext;
-use crate::path::{split_path, to_path};
 
 /// How many directories a cursor keeps open. Deeper ones replace the last.
 const MAX_OPEN_DIRECTORY_COUNT: usize = 12;

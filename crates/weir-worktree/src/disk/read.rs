@@ -6,12 +6,12 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use rustix::fs::{OFlags, SeekFrom};
 use rustix::io::Errno;
+use weir_format::path::split_path;
 use weir_format::{FileState, Mode, Reference};
 use weir_history::{HistoryError, hash_file};
 
 use super::{DirectoryCursor, FileStat, Fingerprint, Timestamp, has_writer, stat_at};
 use crate::error::IoContext;
-use crate::path::split_path;
 use crate::{Error, Result};
 
 /// The content of a regular file or the target of a symlink, with metadata from before it is read.

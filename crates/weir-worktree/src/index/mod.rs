@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::LazyLock;
 
+use weir_format::path::{iterate_ancestors, split_path, to_prefix};
 use weir_format::{FileState, Id};
 
 pub use self::file::{IndexFile, IndexWrite};
 use crate::disk::{FileStat, Fingerprint};
-use crate::path::{iterate_ancestors, split_path, to_prefix};
 
 /// A tracked file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -9,11 +9,11 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use rustix::fs::inotify::{self, WatchFlags};
 use rustix::io::Errno;
+use weir_format::path::split_path;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::watch_quota::WatchQuota;
 use crate::disk::{FileStat, Fingerprint, has_writer, open_for_reading};
-use crate::path::split_path;
 
 /// The result of [`FileWatches::add`].
 pub enum WatchOutcome {

@@ -8,12 +8,12 @@ use std::rc::Rc;
 use gix_ignore::glob::pattern::Case;
 use gix_ignore::glob::{Pattern, wildmatch};
 use weir_format::limits::MAX_IGNORE_FILE_BYTES;
+use weir_format::path::{iterate_ancestors, split_path, to_path};
 use weir_format::{FormatError, Mode, normalize_encoding};
 
 use crate::Result;
 use crate::disk::{DirectoryCursor, open_file};
 use crate::error::IoContext;
-use crate::path::{iterate_ancestors, split_path, to_path};
 
 /// The ignore files of a directory. A rule in a later one takes precedence.
 const IGNORE_FILE_NAMES: [&[u8]; 2] = [b".gitignore", b".weirignore"];

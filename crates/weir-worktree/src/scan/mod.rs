@@ -8,6 +8,7 @@ mod file_watches;
 mod ignore;
 mod scope;
 mod watch_quota;
+mod watch_registry;
 mod watcher;
 
 use std::collections::BTreeMap;
@@ -15,16 +16,17 @@ use std::os::fd::{AsFd, BorrowedFd};
 
 use rustix::fs::FileType;
 use weir_format::Mode;
+use weir_format::path::{is_reserved, split_path, to_path, to_prefix};
 
 use self::ignore::{IgnoreFileVersion, IgnoreMatcher};
 pub use self::scope::Scope;
+use self::watch_registry::WatchRegistry;
 pub use self::watcher::Watcher;
-use self::watcher::{UnwatchedFile, UnwatchedFiles, WatchRegistry};
+use self::watcher::{UnwatchedFile, UnwatchedFiles};
 use crate::disk::{DirectoryCursor, FileStat, list_directory, open_directory, stat_at};
 use crate::error::IoContext;
 use crate::index::{Directory, Index, IndexEntry};
 use crate::parallel::map_parallel;
-use crate::path::{is_reserved, split_path, to_path, to_prefix};
 use crate::{Error, Result};
 
 const DIRECTORIES_PER_THREAD: usize = 16;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::path::iterate_ancestors;
+use weir_format::path::iterate_ancestors;
 
 /// A set of paths, each of which stands for everything at and below it. The empty path is the whole tree.
 #[derive(Clone, Debug, Default)]

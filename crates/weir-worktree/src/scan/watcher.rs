@@ -1,6 +1,6 @@
 //! Narrows a scan to the paths that can have changed.
 //!
-//! Directory watches report names that appear and disappear, and [`FileWatches`] report files that may have a writer.
+//! Directory watches report names that appear and disappear, and file watches report files that may have a writer.
 //! A tracked file without a watch is examined by every scan, so a missing watch costs time and never an answer.
 //!
 //! The kernel queues an event before the system call that caused it returns, and each scan starts by draining the
@@ -8,24 +8,18 @@
 //! tree, and a directory that cannot be watched turns the watcher off.
 
 use std::collections::{BTreeMap, HashMap};
-use std::fs::File;
-use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::OnceLock;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::time::{Duration, SystemTime};
 
-use parking_lot::Mutex;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
-use rustix::io::Errno;
+use weir_format::path::{split_path, to_path};
 
-use super::file_watches::{FileWatches, WatchOutcome, add_watch};
-use super::ignore::{IgnoreFileVersion, affects_ignore_rules, read_ignore_file};
+use super::file_watches::WatchOutcome;
+use super::ignore::{IgnoreFileVersion, read_ignore_file};
+use super::watch_registry::WatchRegistry;
 use super::{DIRECTORIES_PER_THREAD, ScanResult, Scanner, Scope};
 use crate::Result;
-use crate::disk::{DirectoryCursor, Fingerprint, Timestamp, check_file_system_is_local, stat_at};
+use crate::disk::{DirectoryCursor, Fingerprint, Timestamp, stat_at};
 use crate::parallel::map_parallel;
-use crate::path::{is_reserved, split_path, to_path};
 
 /// Adding a file's watch can queue two events, so the queue is drained after this many.
 const FILES_PER_QUEUE_DRAIN: usize = 1024;
@@ -41,91 +35,6 @@ pub struct UnwatchedFile {
 
 /// The unwatched files directly in one directory, by name.
 pub type UnwatchedFiles = BTreeMap<Box<[u8]>, UnwatchedFile>;
-
-/// The inotify instance and what each of its watches stands for.
-pub struct WatchRegistry {
-    inotify: OwnedFd,
-    /// A mount inside the tree replaces files without an event. It only makes this file ready for one `poll`.
-    mount_table: File,
-    prefixes: Mutex<HashMap<i32, Vec<u8>>>,
-    pub files: FileWatches,
-    /// Why a directory could not be watched.
-    failure: OnceLock<Errno>,
-}
-
-impl WatchRegistry {
-    fn open() -> std::io::Result<Self> {
-        Ok(Self {
-            inotify: inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?,
-            mount_table: File::open("/proc/self/mountinfo")?,
-            prefixes: Mutex::default(),
-            files: FileWatches::new(),
-            failure: OnceLock::new(),
-        })
-    }
-
-    /// Watches `directory`. A renamed directory keeps its watch, which is mapped to the new `prefix`.
-    pub fn watch_directory(&self, directory: BorrowedFd<'_>, prefix: &[u8]) {
-        if self.failure.get().is_some() {
-            return;
-        }
-        let flags = WatchFlags::CREATE
-            | WatchFlags::DELETE
-            | WatchFlags::MOVE
-            | WatchFlags::MODIFY
-            | WatchFlags::ATTRIB
-            | WatchFlags::ONLYDIR;
-        let result = check_file_system_is_local(directory)
-            .and_then(|()| add_watch(self.inotify.as_fd(), directory, flags));
-        match result {
-            Ok(descriptor) => drop(self.prefixes.lock().insert(descriptor, prefix.to_vec())),
-            Err(error) => drop(self.failure.set(error)),
-        }
-    }
-
-    /// Adds the paths of the queued events to `dirty`.
-    fn read_events(&mut self, dirty: &mut Scope) {
-        if poll(&mut [PollFd::new(&self.mount_table, PollFlags::PRI)], Some(&Timespec::default())) != Ok(0) {
-            dirty.insert(b"");
-        }
-        if self.try_read_events(dirty).is_err() {
-            dirty.insert(b"");
-            self.files.clear_tables();
-        }
-    }
-
-    /// Fails if an event may have been lost.
-    fn try_read_events(&mut self, dirty: &mut Scope) -> rustix::io::Result<()> {
-        let prefixes = self.prefixes.get_mut();
-        let mut buffer = [MaybeUninit::uninit(); 32 << 10];
-        let mut events = inotify::Reader::new(&self.inotify, &mut buffer);
-        // Events that arrive during the loop belong to the next scan, so a busy writer cannot prolong it.
-        let mut remaining_event_count = rustix::io::ioctl_fionread(&self.inotify)? / 16;
-        let mut result = Ok(());
-        while remaining_event_count > 0 || !events.is_buffer_empty() {
-            remaining_event_count = remaining_event_count.saturating_sub(1);
-            let event = match events.next() {
-                Err(Errno::AGAIN) => break,
-                event => event?,
-            };
-            if event.events().intersects(ReadFlags::QUEUE_OVERFLOW | ReadFlags::UNMOUNT) {
-                result = Err(Errno::OVERFLOW);
-            } else if let Some(path) = self.files.take_path(event.wd()) {
-                dirty.insert(&path);
-            } else if event.events().contains(ReadFlags::IGNORED) {
-                prefixes.remove(&event.wd());
-            } else if let (Some(prefix), Some(name)) = (prefixes.get(&event.wd()), event.file_name()) {
-                let name = name.to_bytes();
-                if affects_ignore_rules(name) {
-                    dirty.insert(to_path(prefix));
-                } else if !is_reserved(name) {
-                    dirty.insert(&[prefix, name].concat());
-                }
-            }
-        }
-        result
-    }
-}
 
 /// Tracks the paths that may differ from the index. When it is off, every scan is a full scan.
 pub struct Watcher {

@@ -6,6 +6,7 @@ use std::fs;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use weir_format::path::is_within;
 use weir_format::{Id, Kind, Mode};
 
 use super::faults::{FAULTS, Fault, PAGE_BYTES};
@@ -14,7 +15,6 @@ use super::operation::get_seed_count;
 use super::simulation::Simulation;
 use crate::REPAIR_REPORT_PATH;
 use crate::disk::FileStat;
-use crate::path::is_within;
 
 fn reboot(fixture: &mut Fixture) {
     FAULTS.with_borrow_mut(|faults| faults.boot_count += 1);

@@ -9,13 +9,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tempfile::TempDir;
+use weir_format::path::{is_within, iterate_ancestors};
 use weir_format::{Entry, FileState, Id, Mode};
 use weir_history::{History, MemoryRepository, RecordSink};
 
 use super::faults::{FAULTS, Faults};
 use crate::flush::Urgency;
 use crate::open_tree::OpenTree;
-use crate::path::{is_within, iterate_ancestors};
 use crate::{CheckoutRequest, CommitRequest, Context, Description, Result, TreeState};
 
 pub const DESCRIPTION: Description<'static> =

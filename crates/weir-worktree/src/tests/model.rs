@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use weir_format::Mode;
+use weir_format::path::{is_within, iterate_ancestors, split_path};
 use weir_history::{HistoryError, MergeRequest, TreeMerge};
 
 use super::faults::FAULTS;
 use super::fixture::{Files, Fixture, assert_same_files, list_different_paths, remove_overlapping};
 use super::operation::{Command, Edit, IGNORE_RULE, get_seed_count, store_random_commit};
-use crate::path::{is_within, iterate_ancestors, split_path};
 use crate::{Error, TreeState};
 
 /// The tree before a command.

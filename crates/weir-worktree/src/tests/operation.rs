@@ -5,10 +5,10 @@ use std::os::unix::fs::FileExt;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use weir_format::path::is_within;
 use weir_format::{Id, Mode};
 
 use super::fixture::{Content, DESCRIPTION, Files, Fixture, remove_overlapping};
-use crate::path::is_within;
 use crate::{CheckoutRequest, MergeCommit, MergeRequest, Result};
 
 /// `a.o` sorts between `a` and `a/`, and is the name that the ignore file matches.

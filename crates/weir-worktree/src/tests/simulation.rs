@@ -8,6 +8,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use weir_format::path::is_within;
 use weir_format::{Id, Kind, Mode, Reference};
 use weir_history::Repository;
 
@@ -16,7 +17,6 @@ use super::fixture::{Content, Files, Fixture, list_different_paths};
 use super::operation::{Command, Edit, store_random_commit};
 use crate::TreeState;
 use crate::open_tree::STATE_DIRECTORY;
-use crate::path::is_within;
 
 /// The number and the birth time of the inode of each file.
 type Inodes = BTreeMap<Vec<u8>, (u64, Option<std::time::SystemTime>)>;

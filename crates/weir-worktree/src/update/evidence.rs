@@ -6,12 +6,12 @@
 use std::collections::BTreeMap;
 
 use weir_format::FileState;
+use weir_format::path::{iterate_ancestors, split_path};
 use weir_history::Change;
 
 use crate::Result;
 use crate::journal::ReplacedPaths;
 use crate::open_tree::OpenTree;
-use crate::path::{iterate_ancestors, split_path};
 
 impl OpenTree {
     /// Durably journals what the agent left at those of `observations` that a recovery would check.

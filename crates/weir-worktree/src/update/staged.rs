@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::RenameFlags;
 use weir_format::Id;
+use weir_format::path::is_reserved;
 use weir_history::HistoryError;
 
 use super::plan::{Action, Found, Plan};
@@ -18,7 +19,6 @@ use crate::error::IoContext;
 use crate::index::{Index, IndexEntry, IndexFile};
 use crate::journal::{Phase, Transition, TreeState};
 use crate::open_tree::{OpenTree, STATE_DIRECTORY};
-use crate::path::is_reserved;
 use crate::{Context, Result};
 
 const STAGING_DIRECTORY: &str = ".weir/worktree/staging";

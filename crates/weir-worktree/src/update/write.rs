@@ -10,13 +10,13 @@ use bytes::Bytes;
 use rustix::fs::{AtFlags, OFlags, Timespec, Timestamps, UTIME_OMIT};
 use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
+use weir_format::path::{iterate_ancestors, split_path, to_prefix};
 use weir_format::{FileState, Kind, Mode};
 
-use super::plan::{Action, Found, Plan, list_subtree};
-use crate::disk::{DirectoryCursor, FileStat, Fingerprint, stat_at};
+use super::plan::{Action, Found, Plan};
+use crate::disk::{DirectoryCursor, FileStat, Fingerprint, list_subtree, stat_at};
 use crate::error::IoContext;
 use crate::parallel::map_parallel;
-use crate::path::{iterate_ancestors, split_path, to_prefix};
 use crate::{Context, Error, Result};
 
 const FILES_PER_THREAD: usize = 8;

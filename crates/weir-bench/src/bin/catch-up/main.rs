@@ -15,6 +15,7 @@ use tokio::runtime::Runtime;
 use weir_api::HubStatus;
 use weir_bench::process::{LocalCluster, Weir};
 use weir_bench::statistics::{summarize_samples, to_milliseconds};
+use weir_bench::usage::read_process_field;
 use weir_format::Lane;
 use weir_http::HubClient;
 use weir_node::{ClientConfig, HubConfig};
@@ -209,6 +210,5 @@ fn remove_directory(directory: &Path) -> Result<()> {
 }
 
 fn read_peak_resident_kilobytes(pid: u32) -> Option<u64> {
-    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-    status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse().ok()
+    read_process_field(pid, "status", "VmHWM:").ok()
 }

@@ -1,6 +1,6 @@
 //! Two hub processes, and the clients that load and observe the first.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -10,6 +10,7 @@ use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 use weir_api::HubStatus;
 use weir_bench::process::{LocalCluster, Weir};
+use weir_bench::usage::read_process_field;
 use weir_format::{Lane, Record};
 use weir_http::HubClient;
 use weir_node::{ClientConfig, WireClient};
@@ -96,21 +97,18 @@ impl TestCluster {
         }
     }
 
-    fn get_process_directory(&self) -> Result<PathBuf> {
-        let status = self.hubs.run_command(&["status"])?;
-        Ok(format!("/proc/{}", status["hubs"][0]["pid"].as_u64().context("the first hub has no pid")?).into())
+    fn get_pid(&self) -> Result<u64> {
+        self.hubs.run_command(&["status"])?["hubs"][0]["pid"].as_u64().context("the first hub has no pid")
     }
 
     /// Returns the first hub's anonymous resident memory.
     pub fn read_anonymous_mb(&self) -> Result<f64> {
-        let status = std::fs::read_to_string(self.get_process_directory()?.join("status"))?;
-        let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).context("no RssAnon")?;
-        Ok((line.trim_end_matches("kB").trim().parse::<f64>()? * 1.024 / 1000.0).round())
+        Ok((read_process_field(self.get_pid()?, "status", "RssAnon:")? as f64 * 1.024 / 1000.0).round())
     }
 
     /// Returns the user and system time of the first hub.
     pub fn read_cpu_time(&self) -> Result<Duration> {
-        let text = std::fs::read_to_string(self.get_process_directory()?.join("stat"))?;
+        let text = std::fs::read_to_string(format!("/proc/{}/stat", self.get_pid()?))?;
         let fields = text.rsplit(')').next().unwrap_or_default().split_whitespace();
         let tick_count = fields.skip(11).take(2).map(str::parse::<u64>).sum::<Result<u64, _>>()?;
         Ok(Duration::from_millis(tick_count * 10))

@@ -7,9 +7,9 @@ use anyhow::Result;
 use clap::Args;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
-use rustix::time::{ClockId, clock_gettime};
 use serde_json::json;
 use weir_bench::statistics::summarize_samples;
+use weir_bench::usage::get_process_cpu_time;
 use weir_bench::workload::{SourceTree, sample_zipf};
 use weir_format::{Id, Kind, Record};
 use weir_history::{HistoryError, MergeRequest, RecordSink};
@@ -48,10 +48,7 @@ impl Samples {
 
     /// Runs `function`, and records the CPU time of all threads in milliseconds.
     fn measure<T>(&mut self, name: &'static str, function: impl FnOnce() -> T) -> T {
-        let read_clock = || {
-            let time = clock_gettime(ClockId::ProcessCPUTime);
-            time.tv_sec as f64 * 1e3 + time.tv_nsec as f64 / 1e6
-        };
+        let read_clock = || get_process_cpu_time().as_secs_f64() * 1e3;
         let start_time = read_clock();
         let result = function();
         self.0.entry(name).or_default().push(read_clock() - start_time);

@@ -9,11 +9,12 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Distribution, Zipf};
 use serde_json::{Value, json};
+use weir_bench::usage::{get_thread_cpu_time, read_process_field};
 use weir_format::{Artifact, Entry, FileState, Kind, Manifest, ManifestHeader, Mode, Record, encode_records};
 use weir_store::StoreOptions;
 
+use crate::open_store;
 use crate::pipeline::append_batch;
-use crate::{get_cpu_time, open_store, read_process_counter};
 
 const FILE_COUNT: u64 = 2000;
 const FILE_BYTES: usize = 25_000;
@@ -39,7 +40,7 @@ pub fn measure_feed(directory: &Path, batch_count: u64, base_cache_bytes: Option
     }
     writer.flush()?;
     let (distribution, mut tip) = (Zipf::new(FILE_COUNT as f64, 1.0)?, None);
-    let old_written_bytes = read_process_counter("self/io", "write_bytes")?;
+    let old_written_bytes = read_process_field("self", "io", "write_bytes:")?;
     let mut cpu_times = [Duration::ZERO; 3];
     for batch_index in 0..batch_count {
         let (mut records, mut states) = (Vec::new(), BTreeMap::new());
@@ -68,19 +69,19 @@ pub fn measure_feed(directory: &Path, batch_count: u64, base_cache_bytes: Option
         records.push(Record::from_artifact(&Artifact::Manifest(manifest)));
         let body = encode_records(&records);
 
-        let start_time = get_cpu_time();
+        let start_time = get_thread_cpu_time();
         let batch = writer.store().verify_body(body)?;
-        let verified_time = get_cpu_time();
+        let verified_time = get_thread_cpu_time();
         append_batch(&mut writer, batch_index, batch)?;
         ensure!(writer.flush()?.visible == Vec::from_iter(tip));
-        let flushed_time = get_cpu_time();
+        let flushed_time = get_thread_cpu_time();
         writer.run_jobs()?;
         cpu_times[0] += verified_time - start_time;
         cpu_times[1] += flushed_time - verified_time;
-        cpu_times[2] += get_cpu_time() - flushed_time;
+        cpu_times[2] += get_thread_cpu_time() - flushed_time;
     }
     let [verify, flush, jobs] = cpu_times.map(|time| time.as_micros() as u64 / batch_count);
-    let written_bytes = (read_process_counter("self/io", "write_bytes")? - old_written_bytes) / batch_count;
+    let written_bytes = (read_process_field("self", "io", "write_bytes:")? - old_written_bytes) / batch_count;
     Ok(
         json!({ "cpu_us_per_batch": { "verify": verify, "flush": flush, "jobs": jobs }, "written_bytes_per_batch": written_bytes }),
     )

@@ -13,12 +13,13 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Distribution, Zipf};
 use serde_json::{Value, json};
+use weir_bench::usage::read_process_field;
 use weir_format::{Artifact, Entry, FileState, Id, Kind, Manifest, ManifestHeader, Mode, Record, Reference};
 use weir_history::{GraphNode, History, HistoryError, Repository};
 use weir_store::StoreOptions;
 
+use crate::open_store;
 use crate::pipeline::run_pipeline;
-use crate::{open_store, read_process_counter};
 
 pub const BLOBS_PER_MANIFEST: u64 = 4;
 pub const PATH_COUNT: usize = 1000;
@@ -202,7 +203,7 @@ pub fn build_store(directory: &Path, manifest_count: u64) -> Result<Value> {
         "log_bytes": status.log_bytes,
         "index_bytes": status.index_bytes,
         "run_count": status.index_run_count,
-        "written_bytes": read_process_counter("self/io", "write_bytes")?,
+        "written_bytes": read_process_field("self", "io", "write_bytes:")?,
     });
     Ok(report)
 }

@@ -9,10 +9,10 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use weir_bench::process::{LocalCluster, Weir, confine_to_cores, get_text};
 use weir_bench::small_push::{SmallPushOptions, run_small_pushes};
+use weir_bench::usage::read_anonymous_megabytes;
 use weir_node::ClientConfig;
 
 use crate::queries::evict_files;
-use crate::read_process_counter;
 
 const HUB_COUNT: usize = 3;
 
@@ -58,7 +58,7 @@ pub fn measure_hubs(directory: &Path, hub_core_count: usize, load: &SmallPushOpt
         ])
     };
     ensure!(reports.iter().all(|report| report.failure_count == 0), "a push failed");
-    let loaded_rss_mb = read_anonymous_megabytes(&get_first_hub(&cluster)?)?;
+    let loaded_rss_mb = read_hub_megabytes(&get_first_hub(&cluster)?)?;
     confine_to_cores(0..hub_core_count)?;
     Ok(json!({
         "offered_acknowledged_p50_p99_max": reports.iter().map(to_row).collect::<Vec<_>>(),
@@ -72,8 +72,8 @@ fn get_first_hub(cluster: &LocalCluster) -> Result<Value> {
     Ok(cluster.run_command(&["status"])?["hubs"][0].take())
 }
 
-fn read_anonymous_megabytes(hub: &Value) -> Result<u64> {
-    Ok(read_process_counter(&format!("{}/status", hub["pid"]), "RssAnon")? * 1024 / 1_000_000)
+fn read_hub_megabytes(hub: &Value) -> Result<u64> {
+    read_anonymous_megabytes(&hub["pid"])
 }
 
 /// A cold restart kills every hub, because pages that one has mapped cannot be evicted.
@@ -96,5 +96,5 @@ fn measure_restart(cluster: &LocalCluster, is_cold: bool) -> Result<Value> {
     let hub = cluster.run_command(&["up"])?["hubs"][0].take();
     let elapsed = start_time.elapsed();
     ensure!(hub["state"] == "serving", "the hub is not serving: {hub}");
-    Ok(json!({ "ms": elapsed.as_millis(), "anonymous_rss_mb": read_anonymous_megabytes(&hub)? }))
+    Ok(json!({ "ms": elapsed.as_millis(), "anonymous_rss_mb": read_hub_megabytes(&hub)? }))
 }

@@ -9,11 +9,9 @@ mod writes;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::{Parser, Subcommand};
-use rustix::time::{ClockId, clock_gettime};
 use weir_bench::small_push::SmallPushOptions;
 use weir_store::disk::FileDisk;
 use weir_store::{RecoveryReport, StoreOptions, StoreWriter};
@@ -91,19 +89,6 @@ fn main() -> Result<()> {
 
 fn open_store(directory: &Path, options: StoreOptions) -> Result<(StoreWriter, RecoveryReport)> {
     Ok(StoreWriter::open(Arc::new(FileDisk::open(directory)?), options)?)
-}
-
-/// Returns the CPU time of the calling thread.
-fn get_cpu_time() -> Duration {
-    let time = clock_gettime(ClockId::ThreadCPUTime);
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
-}
-
-/// Returns a counter of `/proc/FILE_NAME`.
-fn read_process_counter(file_name: &str, key: &str) -> Result<u64> {
-    let text = std::fs::read_to_string(Path::new("/proc").join(file_name))?;
-    let line = text.lines().find_map(|line| line.strip_prefix(key)?.strip_prefix(':'));
-    Ok(line.and_then(|line| line.split_whitespace().next()).with_context(|| format!("no {key}"))?.parse()?)
 }
 
 /// Returns the 50th and 99th percentiles and the maximum.

@@ -7,10 +7,11 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use serde_json::{Value, json};
 use weir_bench::statistics::to_milliseconds;
+use weir_bench::usage::get_thread_cpu_time;
 use weir_format::{Lane, Origin};
 use weir_store::{Arrival, FlushJob, FlushResult, JobResult, StoreWriter, VerifiedRecords};
 
-use crate::{get_cpu_time, list_percentiles};
+use crate::list_percentiles;
 
 const ORIGIN_COUNT: u64 = 12;
 const MAX_STAGED_BYTES: usize = 8 << 20;
@@ -41,7 +42,7 @@ pub fn run_pipeline(
     let start_time = Instant::now();
     let mut elapsed = Duration::ZERO;
     let mut pending: VecDeque<(u64, usize, Instant)> = VecDeque::new();
-    let (mut latencies, start_cpu_time) = (Vec::new(), get_cpu_time());
+    let (mut latencies, start_cpu_time) = (Vec::new(), get_thread_cpu_time());
     let (mut batch_index, mut pending_record_count, mut job_count, mut is_exhausted) = (0, 0, 0, false);
     while !is_exhausted || !pending.is_empty() || job_count > 0 {
         let is_full =
@@ -85,7 +86,7 @@ pub fn run_pipeline(
     }
     let report = json!({
         "seconds": elapsed.as_secs_f64(),
-        "writer_cpu_seconds": (get_cpu_time() - start_cpu_time).as_secs_f64(),
+        "writer_cpu_seconds": (get_thread_cpu_time() - start_cpu_time).as_secs_f64(),
         "durable_latency_ms": list_percentiles(latencies),
     });
     Ok((elapsed, report))

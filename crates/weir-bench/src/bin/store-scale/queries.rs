@@ -8,12 +8,13 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use serde_json::{Value, json};
+use weir_bench::usage::{get_thread_cpu_time, read_anonymous_megabytes, read_process_field};
 use weir_format::{Id, Kind, Reference};
 use weir_history::History;
 use weir_store::{HeadQuery, Presence, Store, StoreOptions};
 
 use crate::history::{BLOBS_PER_MANIFEST, PATH_COUNT, make_blob_content, make_path};
-use crate::{get_cpu_time, list_percentiles, open_store, read_process_counter};
+use crate::{list_percentiles, open_store};
 
 const PAGE_SIZE: usize = 100;
 /// The files of a checkout.
@@ -47,8 +48,8 @@ pub fn measure_queries(directory: &Path, is_cold: bool) -> Result<Value> {
     let (writer, recovery) = open_store(directory, StoreOptions::for_hub())?;
     let mut report = json!({
         "open_ms": start_time.elapsed().as_millis(),
-        "open_cpu_ms": get_cpu_time().as_millis(),
-        "open_read_mb": read_process_counter("self/io", "read_bytes")? / 1_000_000,
+        "open_cpu_ms": get_thread_cpu_time().as_millis(),
+        "open_read_mb": read_process_field("self", "io", "read_bytes:")? / 1_000_000,
         "replayed_entry_count": recovery.replayed_entry_count,
         "is_index_rebuilt": recovery.is_index_rebuilt,
     });
@@ -56,8 +57,8 @@ pub fn measure_queries(directory: &Path, is_cold: bool) -> Result<Value> {
     measure_visible_index(store, &mut report)?;
     measure_history(store, &mut report)?;
     measure_blobs(store, &mut report)?;
-    report["anonymous_rss_mb"] = json!(read_process_counter("self/status", "RssAnon")? * 1024 / 1_000_000);
-    report["read_mb"] = json!(read_process_counter("self/io", "read_bytes")? / 1_000_000);
+    report["anonymous_rss_mb"] = json!(read_anonymous_megabytes("self")?);
+    report["read_mb"] = json!(read_process_field("self", "io", "read_bytes:")? / 1_000_000);
     Ok(report)
 }
 

@@ -7,11 +7,12 @@ use std::time::Instant;
 use anyhow::{Result, anyhow, ensure};
 use rand::RngCore;
 use serde_json::{Value, json};
+use weir_bench::usage::{read_anonymous_megabytes, read_process_field};
 use weir_format::{Artifact, Encoding, Kind, Record};
 use weir_store::{Store, StoreOptions, VerifiedRecords};
 
 use crate::pipeline::{append_batch, run_pipeline};
-use crate::{list_percentiles, open_store, read_process_counter};
+use crate::{list_percentiles, open_store};
 
 const PRODUCER_COUNT: u64 = 4;
 const BATCH_BYTES: usize = 64 << 10;
@@ -57,7 +58,7 @@ pub fn measure_ingest(directory: &Path, blob_count: u64, blob_bytes: usize) -> R
     let rate = blob_count as f64 / elapsed.as_secs_f64();
     report["blobs_per_second"] = json!(rate.round());
     report["mb_per_second"] = json!((rate * blob_bytes as f64 / 1e6).round());
-    report["anonymous_rss_mb"] = json!(read_process_counter("self/status", "RssAnon")? * 1024 / 1_000_000);
+    report["anonymous_rss_mb"] = json!(read_anonymous_megabytes("self")?);
     Ok(report)
 }
 
@@ -83,6 +84,6 @@ pub fn measure_flushes(directory: &Path, push_count: u64, is_prewritten: bool) -
     }
     drop(sender);
     results.iter().try_for_each(|result| writer.finish_job(result))?;
-    let written_bytes = read_process_counter("self/io", "write_bytes")?;
+    let written_bytes = read_process_field("self", "io", "write_bytes:")?;
     Ok(json!({ "flush_us": list_percentiles(samples), "written_bytes_per_push": written_bytes / push_count }))
 }

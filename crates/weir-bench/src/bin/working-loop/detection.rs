@@ -5,8 +5,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use rustix::time::{ClockId, clock_gettime};
 use weir_bench::statistics::to_milliseconds;
+use weir_bench::usage::get_process_cpu_time;
 use weir_bench::workload::{SourceTree, make_random};
 use weir_history::MemoryRepository;
 use weir_worktree::{CommitRequest, Context, Description, WorkingTree};
@@ -83,13 +83,12 @@ pub fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> Result<R
 
 /// Waits until the process is idle, and returns the CPU time that it used meanwhile, in milliseconds.
 fn measure_background_cpu_time() -> f64 {
-    let read_cpu_time = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
-    let start_cpu_time = read_cpu_time();
+    let start_cpu_time = get_process_cpu_time();
     loop {
-        let previous_cpu_time = read_cpu_time();
+        let previous_cpu_time = get_process_cpu_time();
         std::thread::sleep(IDLE_DURATION);
-        if read_cpu_time() - previous_cpu_time < IDLE_DURATION / 100 {
-            return to_milliseconds(read_cpu_time() - start_cpu_time);
+        if get_process_cpu_time() - previous_cpu_time < IDLE_DURATION / 100 {
+            return to_milliseconds(get_process_cpu_time() - start_cpu_time);
         }
     }
 }
