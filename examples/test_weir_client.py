@@ -1,10 +1,12 @@
 """Tests weir_client.py against the cluster whose client.toml is named by WEIR_CLIENT_CONFIG."""
 
+import http.client
 import os
 import unittest
 from dataclasses import replace
 from itertools import islice
 from pathlib import Path
+from unittest.mock import patch
 
 from weir_client import Client, WeirError
 
@@ -46,3 +48,15 @@ class ClientTest(unittest.TestCase):
             self.client.push_files({"../outside": b""}, "invalid", "Invalid path")
         self.assertEqual(context.exception.code, "invalid_path")
         self.assertFalse(context.exception.retryable)
+
+    def test_cut_off_response_is_retried_at_another_hub(self) -> None:
+        manifest_id = self.client.push_files({"a": b"whole"}, "retry", "Add")["id"]
+        read_body = http.client.HTTPResponse.read
+
+        def read_or_fail(response: http.client.HTTPResponse) -> bytes:
+            if self.client.hub_index == 0:
+                raise http.client.IncompleteRead(b"wh")
+            return read_body(response)
+
+        with patch.object(http.client.HTTPResponse, "read", read_or_fail):
+            self.assertEqual(self.client.read_file(manifest_id, "a"), b"whole")

@@ -13,15 +13,17 @@ import ssl
 import sys
 import time
 import tomllib
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 from datetime import UTC, datetime
+from functools import partial
 from itertools import islice
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 from urllib.parse import quote, urlencode
 
 JsonObject = dict[str, Any]
+Result = TypeVar("Result")
 
 SOCKET_TIMEOUT_SECONDS = 60.0
 RETRY_DELAY_SECONDS = 0.2
@@ -70,11 +72,11 @@ class Client:
                 raise WeirError(json.load(response)["error"])
         return response
 
-    def send(self, method: str, target: str, body: bytes | None = None) -> http.client.HTTPResponse:
-        """Sends a request, with retries. Every write is idempotent, so a retry is safe."""
+    def run_with_retries(self, operation: Callable[[], Result]) -> Result:
+        """Runs `operation`, with retries. Every write is idempotent, so a retry is safe."""
         for _ in range(MAX_ATTEMPT_COUNT - 1):
             try:
-                return self.send_once(method, target, body)
+                return operation()
             except WeirError as error:
                 if not error.retryable:
                     raise
@@ -82,13 +84,21 @@ class Client:
                 pass
             self.hub_index = (self.hub_index + 1) % len(self.addresses)
             time.sleep(RETRY_DELAY_SECONDS)
-        return self.send_once(method, target, body)
+        return operation()
+
+    def request_bytes(self, method: str, target: str, body: bytes | None = None) -> bytes:
+        """Sends a request and reads the response. One that is cut off is retried too."""
+
+        def exchange_messages() -> bytes:
+            with self.send_once(method, target, body) as response:
+                return response.read()
+
+        return self.run_with_retries(exchange_messages)
 
     def request_json(self, method: str, target: str, body: bytes | None = None) -> JsonObject:
         """Sends a request and parses the response."""
-        with self.send(method, target, body) as response:
-            document: JsonObject = json.load(response)
-            return document
+        document: JsonObject = json.loads(self.request_bytes(method, target, body))
+        return document
 
     def list_records(self, path: str, key: str, **parameters: str) -> Iterator[JsonObject]:
         """Yields the records under `key` from every page of a list."""
@@ -102,8 +112,7 @@ class Client:
     def read_file(self, manifest_id: str, path: str) -> bytes:
         """Returns one file of a manifest, after waiting for the manifest to become visible."""
         target = f"/v1/manifests/{manifest_id}/files/{quote(path)}?wait_seconds={WAIT_SECONDS}"
-        with self.send("GET", target) as response:
-            return response.read()
+        return self.request_bytes("GET", target)
 
     def push_files(self, files: Mapping[str, bytes], branch: str, message: str) -> JsonObject:
         """Pushes a check-in that writes `files` on top of one open head of `branch`."""
@@ -129,7 +138,7 @@ class Client:
         while True:
             target = "/v1/events" if cursor is None else f"/v1/events?cursor={quote(cursor)}"
             try:
-                response = self.send("GET", target)
+                response = self.run_with_retries(partial(self.send_once, "GET", target, None))
             except WeirError as error:
                 if error.code != "invalid_cursor":
                     raise
@@ -185,7 +194,7 @@ def main() -> None:
             events = client.follow_events("start" if arguments.from_start else None)
             for manifest in islice(events, arguments.count):
                 print(json.dumps(manifest), flush=True)
-    except (WeirError, OSError) as error:
+    except (WeirError, OSError, http.client.HTTPException) as error:
         sys.exit(f"error: {error}")
 
 
