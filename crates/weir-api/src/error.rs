@@ -18,9 +18,6 @@ macro_rules! error_codes {
         }
 
         impl ErrorCode {
-            /// Every code.
-            pub const ALL: &[ErrorCode] = &[$(ErrorCode::$variant),*];
-
             /// Returns the name that appears in JSON.
             pub fn as_str(self) -> &'static str {
                 match self { $(ErrorCode::$variant => $name,)* }

@@ -11,7 +11,6 @@ mod submodules;
 mod trees;
 mod warning;
 
-use weir_format::Id;
 use weir_history::History;
 use weir_store::{Head, HeadQuery, Store};
 
@@ -19,8 +18,6 @@ pub use self::error::{GitError, Result};
 pub use self::export::{ExportReport, ExportedRef};
 pub use self::import::{ImportOptions, ImportReport, ImportedBranch};
 pub use self::warning::{Warning, WarningKind};
-
-const PAGE_SIZE: usize = 4096;
 
 /// A leaf's repository, as the destination of an import or the source of an export.
 #[derive(Clone, Copy)]
@@ -35,14 +32,6 @@ pub struct Bridge<'a> {
 impl Bridge<'_> {
     /// Returns the heads of `branch`, or of all branches, ordered by branch and then newest first.
     fn list_heads(&self, branch: Option<&str>, open_only: bool) -> Result<Vec<Head>> {
-        let mut heads: Vec<Head> = Vec::new();
-        loop {
-            let after: Option<Id> = heads.last().map(|head| head.id);
-            let page = self.store.list_heads(HeadQuery { branch, open_only, after }, PAGE_SIZE)?;
-            if page.is_empty() {
-                return Ok(heads);
-            }
-            heads.extend(page);
-        }
+        Ok(self.store.list_heads(HeadQuery { branch, open_only, after: None }, usize::MAX)?)
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! With `defer`, a process builds the options of its own subcommand only, which saves 0.2 ms at each start
 //! (journal/command-line.md). A doc comment on a subcommand's type would then replace its help summary, so those
-//! types have none, here and in `admin` and `git`.
+//! types have none, here and in `admin` and `commands::git`.
 
 use std::ffi::OsString;
 use std::path::PathBuf;
@@ -13,7 +13,7 @@ use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_format::Id;
 
 use crate::admin::AdminCommand;
-use crate::git::GitCommand;
+use crate::commands::git::GitCommand;
 
 const EXIT_STATUS_HELP: &str = "\
 Exit status: 0 success; 1 error; 2 usage; 3 merge conflicts; 4 not yet (safe to retry).

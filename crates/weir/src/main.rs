@@ -9,7 +9,7 @@ mod commands;
 mod context;
 mod daemon;
 mod demo;
-mod git;
+mod json_content;
 mod leaf;
 mod location;
 mod logging;

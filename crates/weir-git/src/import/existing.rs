@@ -9,7 +9,9 @@ use weir_format::Id;
 
 use crate::commit::{CommitText, ID_EXTENSION, REF_EXTENSION};
 use crate::trees::TREES_EXTENSION;
-use crate::{Bridge, PAGE_SIZE, Result};
+use crate::{Bridge, Result};
+
+const PAGE_SIZE: usize = 4096;
 
 #[derive(Clone, Default)]
 pub struct ExistingCommits {

@@ -11,10 +11,10 @@ use weir_format::{FileState, Id, Reference, escape_path};
 use weir_history::{Change, quote_path, write_patch};
 use weir_worktree::PathChange;
 
-use super::query::JsonContent;
 use super::revision::resolve_revision;
 use crate::arguments::{DiffArguments, DiffOptions};
 use crate::context::Context;
+use crate::json_content::JsonContent;
 use crate::leaf::Session;
 use crate::terminal::escape_text;
 

@@ -1,22 +1,21 @@
-//! `merge`, `land` and `revert`.
+//! `merge` and `land`, and the steps that `revert` shares with them.
 
 use std::time::Instant;
 
 use serde_json::{Value, json};
 use weir_api::{ApiError, ApiResult, ErrorCode};
-use weir_format::limits::MAX_PARENT_COUNT;
 use weir_format::{Id, escape_path};
 use weir_history::{Conflict, HistoryError};
-use weir_store::HeadQuery;
 use weir_sync::Scope;
 use weir_worktree::{MergeCommit, MergeOutcome, MergeRequest, WorkingTree};
 
+use super::heads::{pull_branch, select_heads};
 use super::intent::CommitIntent;
 use super::outcome::CommitOutcome;
 use super::retry::{Attempt, RetryRecord};
 use super::revision::{require_current_id, validate_new_branch, wait_for_revision};
 use super::status::require_clean_tree;
-use crate::arguments::{LandArguments, MergeArguments, RevertArguments};
+use crate::arguments::{LandArguments, MergeArguments};
 use crate::context::Context;
 use crate::leaf::Session;
 use crate::output::format_count;
@@ -89,82 +88,6 @@ pub fn run_land(
     finish_merge(outcome, "Landed as", start_time, true, session, context)
 }
 
-/// Pulls, and adds `branch` to a scope that does not name it. The heads that such a leaf shows, of `--rev` or of its own
-/// commits, may be outdated, and landing on them would fork the branch.
-fn pull_branch(branch: &str, session: &Session, context: &Context) -> ApiResult<()> {
-    session.leaf.pull(context, || Ok(()))?;
-    match session.leaf.node.get_status()?.scope {
-        Some(scope) if !scope.branches.iter().any(|pattern| pattern == "*" || pattern == branch) => {
-            let addition =
-                Scope { branches: vec![branch.to_owned()], depth: scope.depth, revisions: Vec::new() };
-            session.leaf.widen_scope(addition, context)
-        }
-        _ => Ok(()),
-    }
-}
-
-/// Runs `revert`. A retry reverts what the first attempt did, or returns the commit that it made.
-pub fn run_revert(
-    arguments: &RevertArguments,
-    record: &RetryRecord,
-    session: &Session,
-    context: &Context,
-) -> ApiResult<()> {
-    const VERB: &str = "Reverted with";
-    // This comes first, so that if `REV` already means an earlier attempt's revert, that attempt's record exists.
-    let mut target_id = wait_for_revision(&arguments.revision, session, context)?.id;
-    let start_time = Instant::now();
-    let start_id = session.get_current_id(context)?;
-    // A daemon that was paused must not go on beside, or after, the retry of a caller that has timed out.
-    session.leaf.check_caller(context)?;
-    if let Some(outcome) = find_pending_outcome(record, session, context)? {
-        return finish_merge(outcome, VERB, start_time, false, session, context);
-    }
-    if let Some(Attempt { start_id: earlier_start_id, target_id: Some(earlier_target_id) }) =
-        record.read_attempt()
-    {
-        let history = session.leaf.queries.history();
-        if earlier_start_id == start_id {
-            target_id = earlier_target_id;
-        } else if let Some(id) = start_id {
-            let manifest = history.read_manifest(id)?;
-            let header = manifest.header();
-            if header.parents == earlier_start_id.as_slice()
-                && header.message == format_revert_message(arguments, earlier_target_id, session)?
-            {
-                context
-                    .print_notice("notice: an interrupted run of this command has made the revert already");
-                let changed_file_count = history.diff(earlier_start_id, start_id)?.len();
-                return CommitOutcome { verb: VERB, id, changed_file_count, start_time }
-                    .finish(false, session, context);
-            }
-        }
-    }
-    let message = format_revert_message(arguments, target_id, session)?;
-    let intent = CommitIntent::record(&message, session, context)?;
-    let outcome = record.run_attempt(Attempt { start_id, target_id: Some(target_id) }, || {
-        run_with_history(session, context, |tree, tree_context| {
-            tree.revert(tree_context, target_id, Some(intent.description))
-        })
-    });
-    let outcome = outcome.map_err(|error| match error.code {
-        ErrorCode::NothingToCommit => ApiError::new(
-            error.code,
-            format!("the checked-out commit has none of the changes of {target_id:.12}"),
-        )
-        .with_hint("run `weir log` to see whether they are reverted already"),
-        _ => error,
-    })?;
-    finish_merge(outcome, VERB, start_time, false, session, context)
-}
-
-fn format_revert_message(arguments: &RevertArguments, target_id: Id, session: &Session) -> ApiResult<String> {
-    let target = session.leaf.queries.history().read_manifest(target_id)?;
-    let subject = target.header().message.lines().next().unwrap_or_default();
-    let default_message = format!("Revert \"{subject:.200}\"\n\nThis reverts {target_id}.");
-    Ok(arguments.message.join_paragraphs()?.unwrap_or(default_message))
-}
-
 fn apply_merge(
     request: MergeRequest<'_>,
     record: &RetryRecord,
@@ -177,7 +100,7 @@ fn apply_merge(
 }
 
 /// Returns the outcome of an earlier attempt that left its result in the files, conflicted or uncommitted.
-fn find_pending_outcome(
+pub fn find_pending_outcome(
     record: &RetryRecord,
     session: &Session,
     context: &Context,
@@ -215,46 +138,8 @@ fn select_merge_commit<'a>(intent: Option<&CommitIntent<'a>>) -> MergeCommit<'a>
     intent.map_or(MergeCommit::Deterministic, |intent| MergeCommit::Described(intent.description))
 }
 
-fn list_open_heads(branch: &str, session: &Session) -> ApiResult<Vec<Id>> {
-    let query = HeadQuery { branch: Some(branch), open_only: true, after: None };
-    Ok(session.leaf.node.store().list_heads(query, usize::MAX)?.into_iter().map(|head| head.id).collect())
-}
-
-/// Returns the open heads of `branch`, or the newest ones if one merge cannot have them all as parents.
-fn select_heads(branch: &str, session: &Session, context: &Context) -> ApiResult<Vec<Id>> {
-    // The checked-out manifest is a parent too.
-    const MAX_HEAD_COUNT: usize = MAX_PARENT_COUNT - 1;
-    let mut heads = wait_for_stable_heads(branch, session, context)?;
-    if heads.len() > MAX_HEAD_COUNT {
-        context.print_notice(&format!(
-            "notice: merging the newest {MAX_HEAD_COUNT} of {} heads; `weir merge --all-heads` merges the rest",
-            heads.len()
-        ));
-        heads.truncate(MAX_HEAD_COUNT);
-    }
-    Ok(heads)
-}
-
-/// Returns the open heads of `branch`. In a storm of merges of merges it first lets them settle, for at most half
-/// the timeout, so that all agents merge the same heads.
-fn wait_for_stable_heads(branch: &str, session: &Session, context: &Context) -> ApiResult<Vec<Id>> {
-    let deadline = Instant::now() + context.get_timeout() / 2;
-    let mut heads = list_open_heads(branch, session)?;
-    loop {
-        let delay = session.leaf.queries.history().compute_merge_delay(&heads)?;
-        if delay.is_zero() || Instant::now() + delay > deadline {
-            return Ok(heads);
-        }
-        std::thread::sleep(delay);
-        session.leaf.check_caller(context)?;
-        if std::mem::replace(&mut heads, list_open_heads(branch, session)?) == heads {
-            return Ok(heads);
-        }
-    }
-}
-
 /// Runs `operation`, and on a scoped leaf fetches the older history that it turns out to need.
-fn run_with_history(
+pub fn run_with_history(
     session: &Session,
     context: &Context,
     operation: impl Fn(&WorkingTree, weir_worktree::Context<'_>) -> weir_worktree::Result<MergeOutcome>,
@@ -284,7 +169,8 @@ fn run_with_history(
     }
 }
 
-fn finish_merge(
+/// Prints `outcome` as a commit or a pending merge, or returns its conflicts as an error.
+pub fn finish_merge(
     outcome: MergeOutcome,
     verb: &'static str,
     start_time: Instant,

@@ -2,15 +2,19 @@
 
 mod checkout;
 pub mod clone;
+mod close;
 mod commit;
 mod diff;
+pub mod git;
+mod heads;
 mod intent;
 mod listing;
 mod merge;
 mod new_directory;
 mod outcome;
-pub mod query;
+mod query;
 mod retry;
+mod revert;
 mod revision;
 mod show;
 mod staging;
@@ -130,9 +134,9 @@ fn dispatch_command(command: &LeafCommand, session: &Session, context: &Context)
         }
         LeafCommand::Merge(arguments) => merge::run_merge(arguments, &locate_record(), session, context),
         LeafCommand::Land(arguments) => merge::run_land(arguments, &locate_record(), session, context),
-        LeafCommand::Revert(arguments) => merge::run_revert(arguments, &locate_record(), session, context),
+        LeafCommand::Revert(arguments) => revert::run_revert(arguments, &locate_record(), session, context),
         LeafCommand::Restore(arguments) => checkout::run_restore(arguments, session, context),
-        LeafCommand::Close(arguments) => commit::run_close(arguments, &locate_record(), session, context),
+        LeafCommand::Close(arguments) => close::run_close(arguments, &locate_record(), session, context),
         LeafCommand::Log(arguments) => query::run_log(arguments, session, context),
         LeafCommand::Show(arguments) => show::run_show(arguments, session, context),
         LeafCommand::Leaves(arguments) => query::run_leaves(arguments, session, context),
@@ -143,6 +147,6 @@ fn dispatch_command(command: &LeafCommand, session: &Session, context: &Context)
         LeafCommand::Blob(BlobCommand::Put { files }) => sync::run_blob_put(files, session, context),
         LeafCommand::Worktree(command) => worktree::run_worktree(command, session, context),
         LeafCommand::Scope(ScopeCommand::Widen(options)) => sync::run_scope_widen(options, session, context),
-        LeafCommand::Git(command) => crate::git::run_command(command.clone(), session, context),
+        LeafCommand::Git(command) => git::run_command(command.clone(), session, context),
     }
 }

@@ -1,22 +1,21 @@
 //! `log`, `leaves`, `files`, `cat` and `deferred`: queries that the local store or one hub answers.
 
 use std::fmt::Write as _;
-use std::io::{self, Write};
+use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
 
-use base64::prelude::{BASE64_STANDARD, Engine};
-use serde_json::{Map, Value, json};
+use serde_json::{Map, json};
 use weir_api::{
     ApiResult, DeferredQuery, DeferredRecord, ErrorCode, FileRecord, HeadRecord, LeavesQuery, LogPage,
     LogQuery, ManifestRecord, Revision,
 };
-use weir_format::limits::MAX_JSON_CONTENT_BYTES;
 use weir_format::{escape_path, unescape_path};
 
 use super::listing::Listing;
 use super::revision::resolve_revision;
 use crate::arguments::{CatArguments, DeferredArguments, FilesArguments, LeavesArguments, LogArguments};
 use crate::context::Context;
+use crate::json_content::JsonContent;
 use crate::leaf::Session;
 use crate::output::{format_count, format_variant, to_json_object};
 use crate::terminal::escape_text;
@@ -115,51 +114,6 @@ pub fn run_cat(arguments: &CatArguments, session: &Session, context: &Context) -
     document.insert("path".to_owned(), json!(escape_path(path)));
     content.insert_into(result, "content", &mut document)?;
     context.print_result(&document, String::new)
-}
-
-/// Collects a command's byte stream for a JSON string.
-#[derive(Default)]
-pub struct JsonContent {
-    bytes: Vec<u8>,
-    is_too_large: bool,
-}
-
-impl JsonContent {
-    /// Sets `field` and `encoding` (`utf-8` or `base64`), if `write_result` says that the stream is whole.
-    pub fn insert_into(
-        self,
-        write_result: ApiResult<()>,
-        field: &str,
-        document: &mut Map<String, Value>,
-    ) -> ApiResult<()> {
-        if self.is_too_large {
-            let message =
-                format!("the output exceeds {MAX_JSON_CONTENT_BYTES} bytes, the limit for `--json`");
-            return Err(weir_api::ApiError::new(ErrorCode::LimitExceeded, message)
-                .with_hint("run the command without `--json` to stream the bytes"));
-        }
-        write_result?;
-        let (encoding, text) = match String::from_utf8(self.bytes) {
-            Ok(text) => ("utf-8", text),
-            Err(error) => ("base64", BASE64_STANDARD.encode(error.as_bytes())),
-        };
-        document.extend([("encoding".to_owned(), encoding.into()), (field.to_owned(), text.into())]);
-        Ok(())
-    }
-}
-
-impl Write for JsonContent {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        if self.bytes.len() + bytes.len() > MAX_JSON_CONTENT_BYTES {
-            self.is_too_large = true;
-            return Err(io::ErrorKind::FileTooLarge.into());
-        }
-        self.bytes.write(bytes)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
 }
 
 /// Runs `deferred`.

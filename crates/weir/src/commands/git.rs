@@ -10,8 +10,8 @@ use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_git::{Bridge, GitError, ImportOptions, Warning};
 use weir_history::HistoryError;
 
-use crate::commands::query::JsonContent;
 use crate::context::Context;
+use crate::json_content::JsonContent;
 use crate::leaf::Session;
 use crate::output::{format_count, format_variant, to_json_object};
 use crate::progress::Progress;
