@@ -1,6 +1,6 @@
 //! Reading a running cluster's hubs and tokens, and publishing signed changes to them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use tokio::task::JoinSet;
@@ -9,7 +9,7 @@ use weir_format::{Lane, Record};
 use weir_http::HubClient;
 use weir_node::provision::ADMIN_TOKEN_NAME;
 use weir_node::{ClientConfig, NodeError, WireClient};
-use weir_sync::{AdminChange, AdminKey, HubAddress, Membership, NodeState};
+use weir_sync::{AdminChange, AdminKey, HubAddress, Membership, NodeState, REVOKED_GENERATION};
 
 use super::directory::ClusterDirectory;
 use super::process::POLL_INTERVAL;
@@ -19,16 +19,19 @@ use crate::context::Context;
 const PUSH_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The cluster's hubs and tokens, as far as the hubs that answer know.
+#[derive(Default)]
 pub struct ClusterView {
     pub membership: Membership,
     /// The state of each hub that answered.
     pub states: BTreeMap<String, NodeState>,
+    /// The hubs that may hold changes which `membership` lacks: those that did not answer, or are recovering.
+    absent_names: BTreeSet<String>,
 }
 
 impl ClusterView {
     /// Merges what every hub knows, including hubs that another copy of the directory has added.
     pub fn fetch(cluster: &ClusterDirectory) -> ApiResult<Self> {
-        let mut view = Self { membership: Membership::default(), states: BTreeMap::new() };
+        let mut view = Self::default();
         let mut hubs = cluster.get_hubs().to_vec();
         let (mut asked_names, mut errors) = (Vec::new(), Vec::new());
         while !hubs.is_empty() {
@@ -45,6 +48,11 @@ impl ClusterView {
             hubs = view.membership.list_hubs();
             hubs.retain(|hub| !asked_names.contains(&hub.name));
         }
+        asked_names.retain(|name| {
+            view.states.get(name).is_none_or(|&state| state == NodeState::Recovering)
+                && view.membership.get_generation(name) != REVOKED_GENERATION
+        });
+        view.absent_names.extend(asked_names);
         match errors.first() {
             Some(error) if view.states.is_empty() => {
                 Err(ApiError::new(ErrorCode::Unavailable, format!("no hub answers: {error}"))
@@ -54,14 +62,25 @@ impl ClusterView {
         }
     }
 
-    /// Like [`ClusterView::fetch`], but fails while every hub is recovering and may lack tokens.
-    pub fn fetch_current(cluster: &ClusterDirectory) -> ApiResult<Self> {
-        let view = Self::fetch(cluster)?;
-        if view.states.values().all(|&state| state == NodeState::Recovering) {
-            return Err(ApiError::new(ErrorCode::Recovering, "every hub that answers is still recovering")
-                .with_hint("run `weir cluster status` to see what they wait for"));
+    /// Fails, retryably, unless `membership` has every acknowledged change. Two hubs hold each, so one may be absent.
+    pub fn check_complete(&self) -> ApiResult<()> {
+        if self.absent_names.len() < 2 {
+            return Ok(());
         }
-        Ok(view)
+        let is_recovering = self.states.values().all(|&state| state == NodeState::Recovering);
+        let code = if is_recovering { ErrorCode::Recovering } else { ErrorCode::Unavailable };
+        let names = Vec::from_iter(self.absent_names.iter().map(String::as_str)).join(", ");
+        let message =
+            format!("the hubs {names} are down or recovering, and may hold changes that the others lack");
+        Err(ApiError::new(code, message).with_hint(
+            "run `weir cluster status`; start those hubs or remove them, then run the same command again",
+        ))
+    }
+
+    /// Returns the cluster's hubs and tokens with every acknowledged change, or fails retryably.
+    pub fn fetch_complete(cluster: &ClusterDirectory) -> ApiResult<Membership> {
+        let view = Self::fetch(cluster)?;
+        view.check_complete().map(|()| view.membership)
     }
 }
 

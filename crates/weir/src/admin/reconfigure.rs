@@ -172,6 +172,7 @@ impl Reconfiguration {
             return Ok(hub);
         }
         if hub.is_none() && !is_draining {
+            view.check_complete()?;
             cluster.admin.client.find_hub(name)?;
         }
         if remaining_hubs.len() < MIN_HUB_COUNT {
@@ -197,7 +198,7 @@ impl Reconfiguration {
         if down_names.contains(&name) && down_names.len() > 1 && !self.force {
             let message =
                 format!("{} are down, and may hold the only copies of a push", down_names.join(" and "));
-            return Err(ApiError::new(ErrorCode::InvalidState, message)
+            return Err(ApiError::new(ErrorCode::Unavailable, message)
                 .with_hint(format!("start the others first; if {name} is lost for good, add `--force`")));
         }
         Ok(hub)

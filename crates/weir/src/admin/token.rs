@@ -120,7 +120,7 @@ fn create_token(arguments: CreateArguments, context: &Context) -> ApiResult<()> 
         return Err(ApiError::new(ErrorCode::AlreadyExists, format!("{} exists", path.display())));
     }
     output_path.as_deref().map(check_secret_path).transpose()?;
-    let membership = ClusterView::fetch_current(&cluster)?.membership;
+    let membership = ClusterView::fetch_complete(&cluster)?;
     let mut reports = membership.list_tokens().map(|(token, is_revoked)| TokenReport::new(token, is_revoked));
     if reports.any(|report| report.name == arguments.name && report.state == TokenState::Active) {
         let message = format!("an active token is already named {:?}", arguments.name);
@@ -154,7 +154,7 @@ fn create_token(arguments: CreateArguments, context: &Context) -> ApiResult<()> 
 }
 
 fn list_tokens(path: &Path, context: &Context) -> ApiResult<()> {
-    let membership = ClusterView::fetch_current(&ClusterDirectory::open(path)?)?.membership;
+    let membership = ClusterView::fetch_complete(&ClusterDirectory::open(path)?)?;
     let mut reports: Vec<_> =
         membership.list_tokens().map(|(token, is_revoked)| TokenReport::new(token, is_revoked)).collect();
     reports.sort_by(|left, right| left.name.cmp(&right.name));
@@ -174,14 +174,19 @@ fn revoke_token(name: &str, path: &Path, context: &Context) -> ApiResult<()> {
         return Err(ApiError::new(ErrorCode::InvalidInput, message));
     }
     let cluster = ClusterDirectory::open_locked(path, context)?;
-    let membership = ClusterView::fetch_current(&cluster)?.membership;
-    let tokens = membership.list_tokens().filter(|(token, _)| token.name == name);
+    let view = ClusterView::fetch(&cluster)?;
+    let tokens = view.membership.list_tokens().filter(|(token, _)| token.name == name);
     let changes: Vec<_> = tokens.map(|(token, _)| AdminChange::RevokeToken { hash: token.hash }).collect();
     if changes.is_empty() {
+        view.check_complete()?;
         return Err(ApiError::new(ErrorCode::NotFound, format!("no token is named {name:?}"))
             .with_hint("run `weir token list`"));
     }
-    let pending_hubs = publish_changes(&cluster, &cluster.list_members(&membership), &changes, context)?;
+    let pending_hubs = publish_changes(&cluster, &cluster.list_members(&view.membership), &changes, context)?;
+    // A leaked token must not wait for absent hubs, so this check comes after the revocation.
+    view.check_complete().map_err(|error| {
+        error.with_context(format!("revoked the known tokens named {name:?}, but there may be a newer one"))
+    })?;
     report_pending_hubs(&pending_hubs, context);
     let document = json!({ "name": name, "state": TokenState::Revoked, "pending_hubs": pending_hubs });
     context.print_result(&document, || format!("Revoked {}", escape_text(name)))

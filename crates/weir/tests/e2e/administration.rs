@@ -260,7 +260,7 @@ fn dead_hub_is_not_removed_while_another_is_down() {
     let cluster = Cluster::start(4);
     cluster.kill_hub("hub-1");
     cluster.kill_hub("hub-2");
-    cluster.run_cluster_command(&["remove-hub", "hub-1"]).expect_error(1, "invalid_state");
+    cluster.run_cluster_command(&["remove-hub", "hub-1"]).expect_error(4, "unavailable");
     let status = cluster.run_cluster_command(&["remove-hub", "hub-1", "--force"]).expect_json();
     assert_eq!(collect_field(&status["hubs"], "name"), ["hub-2", "hub-3", "hub-4"]);
 }

@@ -21,6 +21,7 @@ mod scope;
 mod secrets;
 mod shared_leaf;
 mod snapshots;
+mod stale_membership;
 mod support;
 mod usage;
 mod workflow;
