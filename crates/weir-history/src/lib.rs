@@ -43,4 +43,3 @@ pub use patch::{get_git_mode, quote_path, write_patch};
 pub use repository::{GraphNode, RecordSink, Repository};
 pub use store::StoreSink;
 pub use tree::{Change, Layer, Tree};
-pub use weir_format::path::iterate_ancestors;

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bstr::ByteSlice;
+use weir_format::path::iterate_ancestors;
 use weir_format::{Entry, FileState, escape_path, validate_path};
-use weir_history::{HistoryError, Tree, iterate_ancestors};
+use weir_history::{HistoryError, Tree};
 
 use super::{Item, Operation};
 use crate::commit::Submodules;

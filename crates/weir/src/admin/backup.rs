@@ -187,7 +187,7 @@ fn copy_and_verify(
         };
         copy().with_operation(|| format!("copy {} to {}", source.display(), target.display()))?;
     }
-    File::open(destination)?.sync_all()?;
+    weir_os::files::sync_directory(destination)?;
     let report = weir_store::verify_log(&FileDisk::open(destination)?)?;
     let summary: serde_json::Value =
         serde_json::from_slice(&fs::read(backup_directory.join(SUMMARY_FILE))?).unwrap_or_default();

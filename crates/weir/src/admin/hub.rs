@@ -42,9 +42,8 @@ impl HubArguments {
 pub(super) fn run_hub_command(arguments: HubArguments, context: &Context) -> ApiResult<()> {
     let config = arguments.load_config(context)?;
     crate::memory::configure_hub_allocator();
-    let thread_count = std::thread::available_parallelism().map_or(2, usize::from);
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(thread_count.clamp(2, MAX_WORKER_THREAD_COUNT))
+        .worker_threads(weir_os::threads::get_core_count().clamp(2, MAX_WORKER_THREAD_COUNT))
         .thread_name("weir-hub")
         .enable_all()
         .build()?;

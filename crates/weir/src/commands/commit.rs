@@ -5,9 +5,9 @@ use std::time::Instant;
 use serde_json::json;
 use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_format::Id;
+use weir_format::path::is_within;
 use weir_worktree::CommitRequest;
 
-use super::diff::is_within;
 use super::intent::CommitIntent;
 use super::new_directory::is_incomplete;
 use super::outcome::CommitOutcome;

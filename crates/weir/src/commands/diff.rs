@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde_json::{Map, Value, json};
 use weir_api::ApiResult;
 use weir_format::limits::MAX_PATCH_FILE_BYTES;
+use weir_format::path::is_within;
 use weir_format::{FileState, Id, Reference, escape_path};
 use weir_history::{Change, quote_path, write_patch};
 use weir_worktree::PathChange;
@@ -119,11 +120,6 @@ pub fn print_diff(
         patch.insert_into(result, "diff", &mut document)?;
     }
     context.print_result(&document, String::new)
-}
-
-/// Returns whether `path` is `parent` or is below it.
-pub fn is_within(path: &[u8], parent: &[u8]) -> bool {
-    path.strip_prefix(parent).is_some_and(|rest| matches!(rest, [] | [b'/', ..]))
 }
 
 fn write_diff(diff: &Diff, session: &Session, context: &Context, output: &mut dyn Write) -> ApiResult<()> {

@@ -4,7 +4,7 @@
 //! that runs one records its starting point, and the calling process deletes the record once it has the outcome. So a
 //! command that finds its own record is a retry, whichever process was killed and when.
 
-use std::fs::{self, File};
+use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
@@ -90,6 +90,6 @@ impl RetryRecord {
 
     fn sync_directory(&self) -> ApiResult<()> {
         let directory = self.link_path.parent().expect("the record is in the metadata directory");
-        File::open(directory).and_then(|directory| directory.sync_all()).with_path(directory)
+        weir_os::files::sync_directory(directory).with_path(directory)
     }
 }
