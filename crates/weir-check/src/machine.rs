@@ -197,11 +197,7 @@ impl LeafMachine {
     /// damage waits for the repair and ends with exit status 4, so it is repeated once.
     fn read_root_files(&self, session: &Session, cli: &Cli) {
         for (path, (_, content)) in Tree::build_root().0 {
-            let read_file = || {
-                let start = session.recorder.get_time();
-                let response = cli.run_command(60, &["cat", &self.root, &path]);
-                response.inspect_err(|failure| failure.record_as(&session.recorder, start, &cli.node, "cat"))
-            };
+            let read_file = || cli.run_recorded_command(&session.recorder, 60, &["cat", &self.root, &path]);
             let document = read_file().or_else(|_| read_file()).unwrap_or_default();
             let actual = document["content"].as_str().map(|text| blake3::hash(text.as_bytes()));
             let expected = Some(blake3::hash(&content));

@@ -3,8 +3,10 @@
 use std::fs::File;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::thread;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 
 /// A hub or a leaf's daemon. Dropping it sends SIGKILL.
@@ -18,9 +20,23 @@ impl Process {
         Ok(Self(child.with_context(|| format!("cannot start {command:?}"))?))
     }
 
-    /// Sends a signal. The pid cannot have been reused, because only `drop` reaps the child.
+    /// Sends a signal. The pid cannot have been reused, because only the end of `self` reaps the child.
     pub fn send_signal(&self, signal: Signal) -> Result<()> {
         Ok(kill_process(Pid::from_child(&self.0), signal)?)
+    }
+
+    /// Sends SIGTERM, and requires exit status 0 within `timeout`.
+    pub fn terminate(mut self, timeout: Duration) -> Result<()> {
+        self.send_signal(Signal::TERM)?;
+        let deadline = Instant::now() + timeout;
+        loop {
+            if let Some(status) = self.0.try_wait()? {
+                ensure!(status.success(), "the process ended with {status} after SIGTERM");
+                return Ok(());
+            }
+            ensure!(Instant::now() < deadline, "the process still runs {timeout:?} after SIGTERM");
+            thread::sleep(Duration::from_millis(10));
+        }
     }
 }
 

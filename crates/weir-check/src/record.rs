@@ -106,6 +106,7 @@ pub struct Missing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 pub enum Fault {
     Kill,
+    Terminate,
     Pause,
     PowerLoss,
     Partition,

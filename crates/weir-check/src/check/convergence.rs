@@ -75,14 +75,8 @@ fn compute_final_state(history: &History) -> FinalState {
         visible
             .extend(node.first_shown.keys().filter(|&&id| !history.is_lost_with_disk(name, id, Time::MAX)));
     }
-    let mut supplied = HashSet::new();
-    for record in &history.records {
-        if let Event::Supplied { id, .. } = record.event {
-            supplied.insert(id);
-        }
-    }
     let is_complete = |id: &&Id| {
-        history.withheld.get(id).into_iter().flatten().all(|missing| supplied.contains(&missing.id))
+        history.withheld.get(id).into_iter().flatten().all(|missing| history.supplied.contains(&missing.id))
     };
     visible.extend(history.first_acknowledged.keys().filter(is_complete));
     // A manifest that only a lost disk held is expected only if another node shows it.
@@ -162,12 +156,7 @@ fn check_final_deferred(
         let expected = history.get_unsent(*id, Time::MAX);
         // The load may have stopped while a reference was being sent, with an unknown outcome.
         let is_possible = history.withheld.get(id).is_some_and(|withheld| missing.is_subset(withheld));
-        let is_supplied = |missing: &Missing| {
-            history
-                .records
-                .iter()
-                .any(|record| matches!(record.event, Event::Supplied { id, .. } if id == missing.id))
-        };
+        let is_supplied = |missing: &Missing| history.supplied.contains(&missing.id);
         let is_exact =
             is_possible && expected.is_subset(missing) && !missing.difference(&expected).any(is_supplied);
         if !is_exact || missing.is_empty() || state.visible.contains(id) {

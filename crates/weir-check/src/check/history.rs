@@ -1,6 +1,6 @@
 //! The records in time order, with the indexes that several checks need.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use crate::record::{Event, Fault, Id, Manifest, Missing, Record, Role, Time};
 
@@ -30,6 +30,8 @@ pub struct History {
     pub withheld: HashMap<Id, BTreeSet<Missing>>,
     /// When a client began to send each withheld artifact.
     pub supply_starts: HashMap<Id, Time>,
+    /// The withheld artifacts that the hubs acknowledged.
+    pub supplied: HashSet<Id>,
     clock_error: Time,
 }
 
@@ -85,7 +87,8 @@ impl History {
         let records = split_leaf_histories(records);
         let mut nodes: BTreeMap<String, NodeHistory> = BTreeMap::new();
         let (mut manifests, mut first_acknowledged) = (HashMap::new(), HashMap::new());
-        let (mut withheld, mut supply_starts) = (HashMap::new(), HashMap::new());
+        let (mut withheld, mut supply_starts, mut supplied) =
+            (HashMap::new(), HashMap::new(), HashSet::new());
         for record in &records {
             let mut add_shown = |node: &String, ids: &[Id]| {
                 let first_shown = &mut nodes.entry(node.clone()).or_default().first_shown;
@@ -114,6 +117,7 @@ impl History {
                 }
                 Event::Withheld { id, missing } => drop(withheld.insert(*id, missing.clone())),
                 Event::Supplying { id, .. } => drop(supply_starts.insert(*id, record.start)),
+                Event::Supplied { id, .. } => drop(supplied.insert(*id)),
                 Event::Fault { kind: Fault::EmptyDisk | Fault::OldDisk, node: Some(node) } => {
                     let node = nodes.entry(node.clone()).or_default();
                     node.disk_losses.push(record.end);
@@ -129,7 +133,7 @@ impl History {
                 _ => {}
             }
         }
-        Self { records, nodes, manifests, first_acknowledged, withheld, supply_starts, clock_error }
+        Self { records, nodes, manifests, first_acknowledged, withheld, supply_starts, supplied, clock_error }
     }
 
     /// Returns the time of the last write or fault.

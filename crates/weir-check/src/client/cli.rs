@@ -68,13 +68,24 @@ impl Cli {
         Err(failure)
     }
 
+    /// Runs a command as [`Self::run_command`] does, and records its failure.
+    pub fn run_recorded_command(
+        &self,
+        recorder: &Recorder,
+        timeout_seconds: u64,
+        arguments: &[&str],
+    ) -> Response {
+        let start = recorder.get_time();
+        let response = self.run_command(timeout_seconds, arguments);
+        response.inspect_err(|failure| failure.record_as(recorder, start, &self.node, arguments[0]))
+    }
+
     /// Runs `weir verify` with `options`, records the outcome, and returns whether it passed.
     pub fn verify_store(&self, recorder: &Recorder, options: &[&str]) -> bool {
         let start = recorder.get_time();
-        let response = self.run_command(60, &[&["verify"], options].concat());
-        match &response {
-            Ok(_) => recorder.record_since(start, Event::Verified { node: self.node.clone() }),
-            Err(failure) => failure.record_as(recorder, start, &self.node, "verify"),
+        let response = self.run_recorded_command(recorder, 60, &[&["verify"], options].concat());
+        if response.is_ok() {
+            recorder.record_since(start, Event::Verified { node: self.node.clone() });
         }
         response.is_ok()
     }

@@ -93,11 +93,7 @@ impl<'a> Agent<'a> {
     }
 
     pub(super) fn run_command(&self, arguments: &[&str]) -> Response {
-        let start = self.session.recorder.get_time();
-        let response = self.cli.run_command(COMMAND_TIMEOUT_SECONDS, arguments);
-        response.inspect_err(|failure| {
-            failure.record_as(&self.session.recorder, start, &self.cli.node, arguments[0])
-        })
+        self.cli.run_recorded_command(&self.session.recorder, COMMAND_TIMEOUT_SECONDS, arguments)
     }
 
     /// Records the working tree as the content of manifest `id`.

@@ -1,7 +1,6 @@
 //! The faults of a run on one machine.
 
 use std::fs;
-use std::ops::Range;
 use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::thread;
@@ -16,6 +15,8 @@ use rustix::process::Signal;
 
 use super::hubs::{LocalCluster, run_cluster_command};
 use super::leaves::LocalLeaves;
+use super::outage::{DiskLoss, Outage, PeerReturn};
+use crate::check::CONVERGENCE_LIMIT;
 use crate::client::load_hubs;
 use crate::damage::{Damage, damage_store};
 use crate::disk::{record_disk, verify_disk};
@@ -31,10 +32,19 @@ const LEAF_DAMAGES: [Damage; 2] = [Damage::RootBlobs, Damage::IndexBit];
 /// The injector of each kind of fault.
 const INJECTORS: &[fn(&mut Injector) -> Result<()>] = &[
     |injector| injector.kill_hub().map(drop),
-    |injector| injector.kill_hubs(0..injector.cluster.hubs.len()),
+    |injector| injector.kill_hubs(&Vec::from_iter(0..injector.cluster.hubs.len())),
+    |injector| injector.restart_two_hubs(),
+    |injector| injector.terminate_hub(),
     |injector| injector.pause_hub(),
     |injector| injector.empty_hub_disk(),
     |injector| injector.roll_back_hub(),
+    |injector| injector.roll_back_isolated_hub(Outage::Pause, PeerReturn::Together),
+    |injector| injector.roll_back_isolated_hub(Outage::Pause, PeerReturn::Interrupted),
+    |injector| injector.roll_back_isolated_hub(Outage::Kill, PeerReturn::Interrupted),
+    |injector| injector.roll_back_isolated_hub(Outage::Kill, PeerReturn::WithHub),
+    |injector| injector.lose_disk_of_pair(DiskLoss::Empty),
+    |injector| injector.lose_disk_of_pair(DiskLoss::OldData),
+    |injector| injector.lose_disk_of_pair(DiskLoss::OldMachine),
     |injector| injector.restore_hub(),
     |injector| injector.damage_hub(),
     |injector| injector.replace_hub(false),
@@ -71,16 +81,16 @@ fn copy_directory(source: &Path, target: &Path) -> Result<()> {
 }
 
 /// Keeps a copy of `directory` for [`roll_back_directory`].
-fn save_directory(directory: &Path) -> Result<()> {
+pub(super) fn save_directory(directory: &Path) -> Result<()> {
     copy_directory(directory, &directory.with_extension("old"))
 }
 
-fn roll_back_directory(directory: &Path) -> Result<()> {
+pub(super) fn roll_back_directory(directory: &Path) -> Result<()> {
     fs::remove_dir_all(directory)?;
     Ok(fs::rename(directory.with_extension("old"), directory)?)
 }
 
-fn sleep_randomly(random: &mut ChaCha8Rng) {
+pub(super) fn sleep_randomly(random: &mut ChaCha8Rng) {
     thread::sleep(Duration::from_millis(random.random_range(100..1200)));
 }
 
@@ -107,7 +117,7 @@ impl Injector<'_> {
         Ok(())
     }
 
-    fn record_fault(&self, kind: Fault, node: &str) {
+    pub(super) fn record_fault(&self, kind: Fault, node: &str) {
         self.session.recorder.record_event(Event::Fault { kind, node: Some(node.to_owned()) });
     }
 
@@ -119,21 +129,33 @@ impl Injector<'_> {
         self.random.random_range(0..self.leaves.machine.leaves.len())
     }
 
-    fn kill_hubs(&mut self, indexes: Range<usize>) -> Result<()> {
-        for index in indexes.clone() {
+    /// Kills hubs, and then inspects their disks.
+    pub(super) fn kill_hubs(&mut self, indexes: &[usize]) -> Result<()> {
+        for &index in indexes {
             self.record_fault(Fault::Kill, &self.cluster.hubs[index].name);
             self.cluster.hubs[index].process = None;
         }
-        indexes.into_iter().try_for_each(|index| {
+        indexes.iter().try_for_each(|&index| {
             let data_directory = self.cluster.get_path(index, "data");
             record_disk(&self.session.recorder, &self.cluster.hubs[index].name, &data_directory)
         })
     }
 
     /// Kills a random hub, and returns its index.
-    fn kill_hub(&mut self) -> Result<usize> {
+    pub(super) fn kill_hub(&mut self) -> Result<usize> {
         let index = self.choose_hub();
-        self.kill_hubs(index..index + 1).map(|()| index)
+        self.kill_hubs(&[index]).map(|()| index)
+    }
+
+    /// Stops a hub with SIGTERM, as an upgrade does, and inspects its disk.
+    fn terminate_hub(&mut self) -> Result<()> {
+        let index = self.choose_hub();
+        self.cluster.wait_until_serving()?;
+        let name = &self.cluster.hubs[index].name.clone();
+        self.record_fault(Fault::Terminate, name);
+        let process = self.cluster.hubs[index].process.take().context("a serving hub has no process")?;
+        process.terminate(Duration::from_millis(CONVERGENCE_LIMIT)).with_context(|| name.clone())?;
+        record_disk(&self.session.recorder, name, &self.cluster.get_path(index, "data"))
     }
 
     fn pause_hub(&mut self) -> Result<()> {
@@ -142,8 +164,20 @@ impl Injector<'_> {
         pause_process(self.cluster.hubs[index].process.as_ref(), &mut self.random)
     }
 
-    /// Kills a hub while all serve, lets `replace_data` change its data directory, and waits until it serves.
-    fn replace_hub_disk(
+    /// Kills a hub, and lets `replace_data` change its data directory.
+    pub(super) fn replace_hub_disk(
+        &mut self,
+        index: usize,
+        kind: Fault,
+        replace_data: impl FnOnce(&Path) -> Result<()>,
+    ) -> Result<()> {
+        self.cluster.hubs[index].process = None;
+        self.record_fault(kind, &self.cluster.hubs[index].name);
+        replace_data(&self.cluster.get_path(index, "data"))
+    }
+
+    /// Replaces the disk of a hub while all serve, and waits until it serves again.
+    fn restart_with_disk(
         &mut self,
         index: usize,
         kind: Fault,
@@ -151,9 +185,7 @@ impl Injector<'_> {
     ) -> Result<()> {
         self.cluster.wait_until_serving()?;
         sleep_randomly(&mut self.random);
-        self.cluster.hubs[index].process = None;
-        self.record_fault(kind, &self.cluster.hubs[index].name);
-        replace_data(&self.cluster.get_path(index, "data"))?;
+        self.replace_hub_disk(index, kind, replace_data)?;
         sleep_randomly(&mut self.random);
         self.cluster.start_hubs()?;
         self.cluster.wait_until_serving()
@@ -161,21 +193,21 @@ impl Injector<'_> {
 
     fn empty_hub_disk(&mut self) -> Result<()> {
         let index = self.choose_hub();
-        self.replace_hub_disk(index, Fault::EmptyDisk, |directory| Ok(fs::remove_dir_all(directory)?))
+        self.restart_with_disk(index, Fault::EmptyDisk, |directory| Ok(fs::remove_dir_all(directory)?))
     }
 
     fn roll_back_hub(&mut self) -> Result<()> {
         let index = self.kill_hub()?;
         save_directory(&self.cluster.get_path(index, "data"))?;
         self.cluster.start_hubs()?;
-        self.replace_hub_disk(index, Fault::OldDisk, roll_back_directory)
+        self.restart_with_disk(index, Fault::OldDisk, roll_back_directory)
     }
 
     fn restore_hub(&mut self) -> Result<()> {
         let (index, cli) = (self.choose_hub(), self.cluster.cli.clone());
         let config = format!("{}.toml", self.cluster.hubs[index].name);
         cli.run_with_retries(&["backup", "create", "client.toml", "backup"])?;
-        self.replace_hub_disk(index, Fault::OldDisk, |directory| {
+        self.restart_with_disk(index, Fault::OldDisk, |directory| {
             fs::remove_dir_all(directory)?;
             cli.run_with_retries(&["backup", "restore", "backup", "--config", &config]).map(drop)
         })
@@ -203,9 +235,8 @@ impl Injector<'_> {
         run_cluster_command(&cli, &["add-hub", &new_hub])?;
         self.cluster.start_hubs()?;
         self.cluster.wait_until_serving()?;
-        let clients = load_hubs(&self.cluster.get_client_config())?;
-        let name = &self.cluster.hubs[index].name.clone();
-        let client = clients.iter().find(|hub| hub.name == *name).context("client.toml lacks a member")?;
+        let client = self.cluster.create_client(index)?;
+        let name = &client.name;
         self.record_fault(Fault::RemoveHub, name);
         thread::scope(|scope| {
             let removal = scope.spawn(|| run_cluster_command(&cli, &["remove-hub", name]));

@@ -3,6 +3,7 @@
 mod faults;
 mod hubs;
 mod leaves;
+mod outage;
 
 use std::fs;
 use std::path::Path;
