@@ -203,3 +203,49 @@ fn a_hub_with_an_empty_disk_waits_for_a_draining_hub_that_is_down() {
     assert!(cluster.is_visible("hub-a", id));
     cluster.wait_for_state("hub-c", NodeState::Removed);
 }
+
+#[test]
+fn a_hub_that_was_down_during_its_removal_hears_of_it_and_drains() {
+    let mut cluster = Cluster::start(3);
+    cluster.network.kill("hub-c");
+    apply_change(&mut cluster, "hub-a", &make_drain("hub-c"));
+    cluster.run_for(seconds(1.0));
+    // It has the last name, so it connects to nobody.
+    cluster.start_hub("hub-c");
+    cluster.wait_for_state("hub-c", NodeState::Removed);
+}
+
+#[test]
+fn a_draining_hub_connects_to_members_that_no_longer_have_its_address() {
+    let (mut cluster, id) = kill_hub_during_drain(["hub-c", "hub-a", "hub-b"]);
+    cluster.start_hub("hub-b");
+    cluster.wait_for_state("hub-b", NodeState::Serving);
+    let removed_hub = cluster.hubs.pop().unwrap();
+    for hub in ["hub-a", "hub-b"] {
+        cluster.network.kill(hub);
+        cluster.start_hub(hub);
+    }
+    cluster.hubs.push(removed_hub);
+    cluster.start_hub("hub-c");
+    cluster.wait_for_state("hub-c", NodeState::Removed);
+    assert!(cluster.is_visible("hub-b", id));
+}
+
+#[test]
+fn a_recovering_hub_waits_for_a_revoked_peer_that_is_still_connected() {
+    let mut cluster = Cluster::start(3);
+    cluster.network.kill("hub-b");
+    let blob = make_blob(1, 100_000);
+    let manifest = make_manifest("main", &[], None, &[blob.reference()]);
+    cluster.push_to_hub("hub-c", &[blob, manifest.clone()]).unwrap();
+    cluster.replace_machine("hub-a");
+    for hub in ["hub-a", "hub-b"] {
+        cluster.network.bandwidths.insert(("hub-c".into(), hub.into()), 20e3);
+        cluster.start_hub(hub);
+    }
+    cluster.wait_until(|cluster| cluster.get_status("hub-a").waiting_for == ["hub-c"]);
+    cluster.run_for(seconds(0.5));
+    cluster.begin_hub_push("hub-a", &[get_admin_key().sign_change(&make_removal("hub-c")).unwrap()]);
+    cluster.wait_until(|cluster| cluster.get_status("hub-a").state != NodeState::Recovering);
+    assert!(cluster.is_visible("hub-a", manifest.id));
+}

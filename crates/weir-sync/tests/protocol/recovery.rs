@@ -56,6 +56,17 @@ fn an_empty_disk_waits_for_every_peer() {
 }
 
 #[test]
+fn a_hub_that_loses_power_as_it_finishes_a_recovery_needs_no_dead_peer() {
+    let mut cluster = Cluster::start(3);
+    cluster.replace_machine("hub-a");
+    cluster.start_hub("hub-a");
+    cluster.wait_until(|cluster| cluster.get_status("hub-a").state != NodeState::Recovering);
+    ["hub-a", "hub-c"].iter().for_each(|hub| cluster.network.kill(hub));
+    cluster.start_hub("hub-a");
+    cluster.wait_for_state("hub-a", NodeState::Serving);
+}
+
+#[test]
 fn an_old_disk_is_detected_by_the_recorded_position() {
     let mut cluster = Cluster::start(3);
     cluster.run_for(seconds(0.1));

@@ -109,6 +109,37 @@ fn hub_that_is_rolled_back_with_its_position_file_answers_only_after_a_peer() {
     cluster.assert_converged(&HUBS, &[check_in]);
 }
 
+/// The paused hub is the snapshot, and a copy of it runs on meanwhile.
+#[test]
+fn hub_that_resumes_from_a_memory_snapshot_restarts_in_the_same_process() {
+    let cluster = Cluster::start(2);
+    let mut check_ins = vec![cluster.push_check_in("hub-1", "before the snapshot")];
+    cluster.signal_hub("hub-1", Signal::STOP);
+    fs::create_dir(cluster.get_directory().join("copy")).unwrap();
+    copy_directory(&cluster.get_hub("hub-1").data_directory, &cluster.get_directory().join("copy/data"));
+    let config = fs::read_to_string(cluster.get_hub_config("hub-1")).unwrap();
+    let mut config: toml::Table = config.parse().unwrap();
+    let changes =
+        [("listen", "127.0.0.1:0"), ("data_directory", "copy/data"), ("position_file", "copy/position")];
+    config.extend(changes.map(|(key, value)| (key.to_owned(), value.into())));
+    fs::write(cluster.get_hub_config("copy"), config.to_string()).unwrap();
+    let copy = cluster.spawn_hub("copy");
+    check_ins.push(cluster.push_check_in("hub-2", "after the snapshot"));
+    cluster.wait_for_status("hub-2", "has heard that the copy has it", |status| {
+        status.node.peers[0].lag_batch_count == 0
+    });
+    drop(copy);
+    cluster.signal_hub("hub-1", Signal::CONT);
+    let log_path = cluster.get_directory().join("hub-1.log");
+    wait_until("hub-1 has started again after the rollback", || {
+        let log = fs::read_to_string(&log_path).unwrap();
+        log.split_once("rolled back while it ran")
+            .is_some_and(|(_, rest)| rest.contains("the hub is serving"))
+    });
+    check_ins.push(cluster.push_check_in("hub-1", "after the restart"));
+    cluster.assert_converged(&HUBS[..2], &check_ins);
+}
+
 #[test]
 fn replacing_its_dead_peers_releases_the_last_hub() {
     for hub_count in [2, 3] {
