@@ -69,7 +69,7 @@ confirmed it because it held the *old* batch of that number, and the push was **
 | The hub restarts itself when a peer | Result |
 |---|---|
 | Has more of its stream than it has written | Our first fix, and the test still failed: one push after the resume makes the numbers equal |
-| **Has more of its stream than it has sent to any peer, or holds a batch that it announced and now lacks** | Passes. A resumed hub has no connection to send on |
+| **Has more of its stream than it has sent to any peer, or holds a batch that it announced and now lacks** | Passes. A resumed hub's connections are reset at their first packet |
 | Disagrees about a batch's hash | Would be exact, and needs a new wire version |
 
 It records the peer's vector as its position and takes the path of a failed store, so the next start sees a loss and has new origins. Changing the origins in
@@ -83,3 +83,14 @@ a reset. And no rule can stop it from answering from the snapshot before it hear
 One of 10,000 new data-loss seeds (29009200) then failed with a lost frame that no fault had caused. A saved old disk had a flipped bit in its log, the
 simulator forgot that when it restored the disk, and later flipped the same frame's summary, against its own limit. The store reported the loss correctly,
 and the seed passes when the checker is told of it. An old disk now keeps the record of its flips.
+
+## Review of the changed tests
+
+A model that did not write the change compared the tests with those before it.
+
+| Change | Verdict |
+|---|---|
+| The simulator's P3 after an old or empty disk | Stricter, whether or not the loss is evident |
+| An old disk keeps the record of its flips | As strict: the check is unchanged, and the fault that destroys both copies of a frame still exists |
+| A test that read a hub alone after a replaced frame gives it one empty peer | As strict |
+| The test of released data does the same | Weaker: with two hubs, one peer is every peer, so a false loss would have passed. It now first checks that the lone hub reports none |

@@ -12,6 +12,8 @@ const REGRESSION_SEEDS: [u64; 12] = [
 ];
 /// The same, with [`Focus::Scoped`].
 const SCOPED_REGRESSION_SEEDS: [u64; 1] = [25_000_472];
+/// The same, with [`Focus::DataLoss`].
+const DATA_LOSS_REGRESSION_SEEDS: [u64; 1] = [29_009_200];
 
 /// Returns a description of each of `scenarios` that has a violation.
 fn list_failures(scenarios: impl ParallelIterator<Item = Scenario>) -> Vec<String> {
@@ -31,9 +33,11 @@ fn random_faults_break_no_promise() {
 
 #[test]
 fn focused_faults_break_no_promise() {
-    for (focus, regression_seeds) in
-        [(Focus::Scoped, &SCOPED_REGRESSION_SEEDS[..]), (Focus::DataLoss, &[]), (Focus::Rollback, &[])]
-    {
+    for (focus, regression_seeds) in [
+        (Focus::Scoped, &SCOPED_REGRESSION_SEEDS[..]),
+        (Focus::DataLoss, &DATA_LOSS_REGRESSION_SEEDS),
+        (Focus::Rollback, &[]),
+    ] {
         let seeds = (0..FOCUSED_SEED_COUNT).into_par_iter().chain(regression_seeds.par_iter().copied());
         let failures = list_failures(seeds.map(|seed| Scenario::from_focused_seed(seed, focus)));
         assert!(failures.is_empty(), "replay these with the focus {focus:?}: {failures:#?}");

@@ -143,12 +143,15 @@ fn check_release(version: &str) {
     }
     let chunked_content = "a line of a file that is split into chunks\n".repeat(125_000);
     for (name, peer) in HUB_NAMES.into_iter().zip(HUB_NAMES.into_iter().rev()) {
+        let _hub = cluster.spawn_hub(name);
+        let detail = cluster.wait_for_status(name, "has started", |_| true).node.detail.unwrap();
+        assert!(detail.contains("must catch up with one of"), "it has found a loss: {detail}");
         // A hub answers only after a peer has, and this one has nothing to supply.
         let mut config = read_table(&cluster.get_hub_config(peer));
         config.insert("data_directory".into(), format!("empty-{peer}.data").into());
         config.insert("position_file".into(), format!("empty-{peer}.position").into());
         fs::write(cluster.get_hub_config(&format!("empty-{peer}")), config.to_string()).unwrap();
-        let _hubs = [name, &format!("empty-{peer}")].map(|name| cluster.spawn_hub(name));
+        let _peer = cluster.spawn_hub(&format!("empty-{peer}"));
         cluster.wait_for_state(name, weir_sync::NodeState::Serving);
         assert_same_repository(&cluster, merging, &["--hub", name], "merging");
         for path in ["chunked", "source/text"] {

@@ -124,7 +124,8 @@ fn hub_that_resumes_from_a_memory_snapshot_restarts_in_the_same_process() {
     config.extend(changes.map(|(key, value)| (key.to_owned(), value.into())));
     fs::write(cluster.get_hub_config("copy"), config.to_string()).unwrap();
     let copy = cluster.spawn_hub("copy");
-    check_ins.push(cluster.push_check_in("hub-2", "after the snapshot"));
+    // The first may still reach the paused hub's socket, and the second cannot.
+    check_ins.extend(["first", "second"].map(|seed| cluster.push_check_in("hub-2", seed)));
     cluster.wait_for_status("hub-2", "has heard that the copy has it", |status| {
         status.node.peers[0].lag_batch_count == 0
     });

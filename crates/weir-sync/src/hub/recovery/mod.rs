@@ -48,7 +48,7 @@ pub(super) struct Recovery {
     target_requests: Vec<(ConnectionId, u64)>,
     /// The last time at which a member was not responsive.
     absence_time: Time,
-    /// The last [`crate::Action::RecordPosition`], and its time.
+    /// The last [`crate::Action::RecordPosition`], and when it was last found to be current.
     recorded: Option<(Bytes, Time)>,
     /// Whether the driver has asked for its last flush, after which no later tick would record the position.
     pub is_stopping: bool,

@@ -62,8 +62,8 @@ impl Hub {
         });
         if self.recovery.is_complete && is_due {
             let position = self.get_position().encode();
-            if self.recovery.recorded.as_ref().is_none_or(|(recorded, _)| *recorded != position) {
-                self.recovery.recorded = Some((position.clone(), self.replica.now));
+            let previous = self.recovery.recorded.replace((position.clone(), self.replica.now));
+            if previous.is_none_or(|(recorded, _)| recorded != position) {
                 self.replica.push_action(Action::RecordPosition(position));
             }
         }
