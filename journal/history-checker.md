@@ -145,4 +145,36 @@ position file, and was then cut off. In the second run it reached its peers just
 0.23 s before the first peer's vector, and got the snapshot's timeline. We neither excused the case in the checker nor repeated the run.
 
 A restarted hub could stay in `recovering` until at least one peer has answered, which would have prevented this. A hub that restarts alone would then
-serve no reads, although it can acknowledge no push either way. That is not built.
+serve no reads, although it can acknowledge no push either way. Version 0.3.0 does that.
+
+## Faults that overlap
+
+That violation needed two faults at once, and the run on one machine never had two: it lost a disk only while all hubs served, and never
+restored a position file. So the rule that a hub with a lost disk waits for *every* peer was not tested there either. Each round now
+arranges these cases. The table gives the manifests that a hub's timeline lost, in one round with 4 hubs for each of two seeds.
+
+| Fault | 0.2.0 | "Keep a restarted hub recovering until it has caught up with a peer" | With "Remember each peer's position across restarts" |
+|---|---|---|---|
+| Rolled back with its position file; peers paused, and resumed together | 26, 31 | 0, 0 | 0, 0 |
+| The same; peers resumed one at a time, the first paused again four times | 19, 31 | 0, 0 | 0, 0 |
+| The same; peers killed and started one at a time, the first killed again four times | 22, 22 | 0, 0 | 0, 0 |
+| The same; all hubs start together | 0, 0 | 0, 0 | 0, 0 |
+| Two hubs acknowledge alone. One is emptied or gets an old disk, and starts with the others while its partner is down | 0, 0 | 0, 0 | 0, 0 |
+| The same, rolled back with its position file | 41, 56 | **72, 51** | 0, 0 |
+
+The last row was added to test the first fix, and showed that waiting for one peer is not enough. The hubs that could have told of the rollback had
+restarted, and kept a peer's position only in memory. The same runs showed what else a rolled-back hub did: it served revoked tokens, refused valid ones,
+denied deferred manifests that it had acknowledged, and gave a backup that lacked acknowledged pushes.
+
+These faults also found an error that has nothing to do with rollbacks. While both holders of a new token were down, `token revoke` asked the other hubs, and answered
+that no such token exists, with exit status 1. The token was valid again when they returned. It now exits with status 4. That occurred in both runs
+on the first fix, and in neither on the second, which still had the error: a token must be created and revoked within one fault of 5 s.
+
+| Question | Options | Choice |
+|---|---|---|
+| How is a hub cut off on one machine? | A proxy for each link; network namespaces; pausing or killing the peers | The last. It needs no privileges or addresses, and gives both timeouts and refused connections. Real partitions remain for the run on several machines |
+| Are the hubs that must lack a push paused or killed? | Paused, they keep their memory, and the first fix might pass | Killed. A paused hub's socket buffers take the pushes, and it has them when it resumes |
+| A peer records positions once a second, and the promise needs one record after the snapshot | Sleep longer; or wait until its position file changes | Wait, so that a loaded machine cannot move the fault into the [documented limit](../docs/promises.md#limits). This was added before any run met that limit |
+| What if the fix made hubs wait for each other for ever? | Rely on the final convergence, when all hubs are up | A fault of its own: all hubs are killed, and any two that start must acknowledge a push |
+
+The cost is time: a round went from about 45 s to about 2 minutes, and `cargo test` runs one.
