@@ -61,3 +61,34 @@ generate 50,000 diverging pushes a minute, so only a run on many shows whether t
 
 **Not built:** a parked batch, whose base comes from another connection, is still verified again one at a time. And a connection does not read
 while it verifies, which limits the catch-up of whole blobs.
+
+## One parallel map for three callers
+
+Verification, merges and the working tree had each grown a pool of scoped threads, with its own reading of the core count. The mechanism was the same:
+claim the next item, go on if a thread cannot start, pass a panic on. It is now `weir_os::threads`. What differs is how many threads an input justifies,
+and that stays with each caller:
+
+| Caller | An item | Threads | Why not another's rule |
+|---|---|---|---|
+| Verification | The versions of one file, longest first | One for every 2 MiB decoded | The work is known beforehand, and the store may not read a clock |
+| Merge | One line merge | One for every 2 files | Items are few and long, so a sample of one would be much of the work |
+| Working tree | A run of adjacent paths | From the time of the first 200 µs | An item is a cached `lstat` or a large file, and nothing says which |
+
+rayon's pool keeps its threads in an idle leaf, and a pool built for each call starts all its threads without using the caller's. It was not measured.
+The map is in a crate of its own because the working tree does not depend on the store, and `weir-format` does no I/O.
+
+Old and new alternately, without LTO, on a busy machine (load average 20 to 50). The new build also lacks the index's interpolation search.
+
+| | Before | After |
+|---|---|---|
+| First commit of 15,000 files on tmpfs, ms | 372, 384, 916 | 359, 320, 696 |
+| Commit of 5 files, p50 ms | 13.1, 9.7, 21.0 | 9.8, 8.5, 14.1 |
+| Checkout of 615 files, p50 ms | 25, 39, 42 | 27, 22, 60 |
+| `merge`, p50 ms | 8.2, 9.3, 12.0 | 8.3, 7.0, 12.6 |
+| `history divergence`, mean CPU ms of a merge; the digests are equal | 21.3, 20.5, 20.7 | 20.1, 20.1, 19.4 |
+| `feed_replay` on 4 threads, µs a push, elapsed: mean (range) of 20 | 49.4 (40 to 68) | 49.4 (41 to 64) |
+| The same in CPU time | 162 (142 to 177) | 162 (142 to 181) |
+
+The last two rows are the quietest of five series. In the other four, which ranged up to 113 µs, the new code's median elapsed time was 4 to 12% higher, and its
+CPU time within 3%. We suspected the vector into which the tasks' results are copied, which grew by doubling, and now allocate it once. One of those four series
+came after that change, so it is not shown to be the cause, and a few percent on a saturated machine cannot be excluded.

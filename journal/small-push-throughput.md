@@ -172,6 +172,17 @@ Interpolation and the shared parent were meant for T10, where the profile of a p
 Plain arrivals gained 15%. **Promotion gained nothing**, and no figure shows that interpolation helps. Its profile moved to cache misses in the gate's watchers (11%) and ordered maps (7%), and to
 the tree of 200,000 heads with its key comparisons (13%). Prefetching the watchers for a whole frame is the next thing to try.
 
+Interpolation was measured once more, alternately on a busy machine, and then removed by the commit "Remove the interpolation search from index runs".
+
+| | Interpolation | Binary search |
+|---|---|---|
+| A lookup of a present id among 10 million, µs of thread CPU time | 2.8, 2.3, 2.3, 2.8 | 2.8, 2.6, 2.6, 2.6 |
+| The same for 1,000 ids in rotation | 0.87, 2.1, 0.75, 0.72 | 0.79, 0.84, 0.88, 1.0 |
+| Blobs that promote manifests, µs of hub CPU time: median (range) of 11 | 17.8 (15.0 to 24.3) | 19.3 (13.7 to 23.4) |
+
+The first three pairs of the last row all favoured interpolation, by up to 20%, and nearly kept it. Six of the next eight favoured the binary search. A lookup
+differs by under 0.3 µs at the median, so any gain is a few percent of a promotion, which no run here can resolve.
+
 ### What lost
 
 Saturation in thousands a second, 2 s of load, in rotation. Each row adds to "glibc" or to the row that it names. The switches are in the commit

@@ -39,11 +39,12 @@ pub(super) fn verify_all(store: &Store, bodies: &[&[Record]]) -> Vec<Outcome> {
     let decoded_bytes: usize = records().map(|record| record.content_length as usize).sum();
     let thread_count =
         (decoded_bytes / options.verification_thread_bytes).min(options.verification_thread_count);
-    if thread_count > 1 {
-        return run.verify_on_threads(thread_count);
-    }
     let mut outcomes = Vec::with_capacity(bodies.iter().map(|records| records.len()).sum());
-    run.verify_task(run.list_addresses(), &mut outcomes);
+    if thread_count > 1 {
+        run.verify_on_threads(thread_count, &mut outcomes);
+    } else {
+        run.verify_task(run.list_addresses(), &mut outcomes);
+    }
     outcomes
 }
 
@@ -108,14 +109,13 @@ impl Run<'_> {
         tasks
     }
 
-    fn verify_on_threads(&self, thread_count: usize) -> Vec<Outcome> {
+    fn verify_on_threads(&self, thread_count: usize, outcomes: &mut Vec<Outcome>) {
         let Ok(task_outcomes) = map_on_threads(&self.divide_into_tasks(), thread_count, |task| {
             let mut outcomes = Vec::with_capacity(task.addresses.len());
             self.verify_task(task.addresses.iter().copied(), &mut outcomes);
             Ok::<_, Infallible>(outcomes)
         });
-        let mut outcomes: Vec<_> = task_outcomes.into_iter().flatten().collect();
+        outcomes.extend(task_outcomes.into_iter().flatten());
         outcomes.sort_unstable_by_key(|outcome| outcome.address);
-        outcomes
     }
 }
