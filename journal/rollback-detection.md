@@ -60,6 +60,13 @@ It changed none of the simulator's eight seeds, so only the checker's fault and 
 The file holds only the part of a peer's vector that this hub has too. A hub can announce a batch that nobody receives, lose its disk, and recover completely
 without it. A peer that missed the end of that recovery would accuse it of a second loss, and it would then wait for every member.
 
+## A peer with a lost frame
+
+One of 100,000 further data-loss seeds (30092584) broke the stricter P3. The only peer had lost a log frame and repaired its artifacts by id, so it showed a
+manifest that its vector no longer covered. The rolled-back hub reached that vector at once, and answered without the manifest. Two hubs had lost data, so we
+could have called it beyond the promises. But a hub with a *known* loss already waits for such a peer's salvage, and the same wait now applies until a hub has
+caught up with one peer. It cannot apply for longer: a salvage waits for every member, and would hold up sound hubs while one is dead.
+
 ## Snapshots of memory
 
 While listing the ways to roll a machine back, we found one that the design had missed. I6 gives each *start* new origins, but a virtual machine that resumes

@@ -13,7 +13,7 @@ const REGRESSION_SEEDS: [u64; 12] = [
 /// The same, with [`Focus::Scoped`].
 const SCOPED_REGRESSION_SEEDS: [u64; 1] = [25_000_472];
 /// The same, with [`Focus::DataLoss`].
-const DATA_LOSS_REGRESSION_SEEDS: [u64; 1] = [29_009_200];
+const DATA_LOSS_REGRESSION_SEEDS: [u64; 2] = [29_009_200, 30_092_584];
 
 /// Returns a description of each of `scenarios` that has a violation.
 fn list_failures(scenarios: impl ParallelIterator<Item = Scenario>) -> Vec<String> {

@@ -55,6 +55,15 @@ fn lose_frame(cluster: &mut Cluster, hub: &str, history: &History) -> MemoryDisk
     damage_hub(cluster, hub, &[".log", ".summary"], &[&history.blobs[1].id.0, &history.manifest_id.0])
 }
 
+/// Moves the artifacts out of the lost frame, as repairs by id do.
+fn repair_lost_artifacts(disk: MemoryDisk, history: &History) {
+    let manifest = make_manifest("main", &[], None, &[history.blobs[1].reference()]);
+    let (mut writer, _) = StoreWriter::open(Arc::new(disk), StoreOptions::for_leaf()).unwrap();
+    let records = writer.store().verify_records(&[history.blobs[1].clone(), manifest]).unwrap();
+    writer.append(weir_format::Origin::LOCAL, 0, records, Default::default()).unwrap();
+    writer.flush().unwrap();
+}
+
 fn restart_with_empty_disk(cluster: &mut Cluster, hub: &str) {
     cluster.replace_machine(hub);
     cluster.start_hub(hub);
@@ -105,18 +114,33 @@ fn a_replaced_frame_is_no_loss_when_the_index_is_rebuilt() {
 fn a_batch_that_no_hub_has_is_salvaged_from_its_repaired_artifacts() {
     let mut cluster = Cluster::start(2);
     let history = push_history(&mut cluster);
-    let manifest = make_manifest("main", &[], None, &[history.blobs[1].reference()]);
     let disk = lose_frame(&mut cluster, "hub-a", &history);
-    // Repairs by id move the artifacts out of the lost frame.
-    let (mut writer, _) = StoreWriter::open(Arc::new(disk), StoreOptions::for_leaf()).unwrap();
-    let records = writer.store().verify_records(&[history.blobs[1].clone(), manifest]).unwrap();
-    writer.append(weir_format::Origin::LOCAL, 0, records, Default::default()).unwrap();
-    writer.flush().unwrap();
+    repair_lost_artifacts(disk, &history);
     restart_with_empty_disk(&mut cluster, "hub-b");
     cluster.start_hub("hub-a");
     cluster.wait_for_state("hub-b", NodeState::Serving);
     check_history(&cluster, "hub-b", &history);
     assert_eq!(cluster.get_store("hub-a").get_vector(), cluster.get_store("hub-b").get_vector());
+}
+
+#[test]
+fn an_old_machine_waits_for_the_salvage_of_its_only_peer() {
+    for is_index_lost in [false, true] {
+        let mut cluster = Cluster::start(2);
+        let old_disk = cluster.network.get_node("hub-b").disk.snapshot(1);
+        let history = push_history(&mut cluster);
+        let disk = lose_frame(&mut cluster, "hub-a", &history);
+        repair_lost_artifacts(disk.clone(), &history);
+        if is_index_lost {
+            disk.remove("checkpoint").unwrap();
+        }
+        cluster.replace_machine("hub-b");
+        cluster.network.get_node("hub-b").disk = old_disk;
+        cluster.network.get_node("hub-a").recorded_position = None;
+        ["hub-a", "hub-b"].iter().for_each(|hub| cluster.start_hub(hub));
+        cluster.wait_until(|cluster| cluster.get_status("hub-b").state != NodeState::Recovering);
+        check_history(&cluster, "hub-b", &history);
+    }
 }
 
 #[test]

@@ -73,6 +73,11 @@ impl Recovery {
             is_stopping: false,
         }
     }
+
+    /// Whether the hub depends on a peer's salvaged artifacts too: after a loss, and until it has caught up with one peer.
+    fn needs_renewed_targets(&self) -> bool {
+        self.loss.is_some() || self.first_catch_up_time.is_none()
+    }
 }
 
 impl Hub {
@@ -110,7 +115,7 @@ impl Hub {
     pub(super) fn renew_recovery_target(&mut self, name: Arc<str>, request_id: u64, vector: VersionVector) {
         if self.recovery.renewals.get(&name) == Some(&request_id) {
             self.recovery.renewals.remove(&name);
-            if self.recovery.loss.is_some() {
+            if self.recovery.needs_renewed_targets() {
                 self.recovery.targets.insert(name, vector);
             }
         }
@@ -156,18 +161,23 @@ impl Hub {
             && !self.has_asked_every_member(self.recovery.start_time)
     }
 
-    fn is_waiting_for(&self, name: &str, peer: &Peer, needs_renewed_target: bool) -> bool {
+    /// Whether this hub holds the target of the peer `name`. With `awaits_renewal`, one that is being renewed does not count.
+    fn has_reached_target(&self, name: &str, awaits_renewal: bool) -> bool {
+        let recovery = &self.recovery;
+        let is_outdated =
+            awaits_renewal && recovery.needs_renewed_targets() && recovery.renewals.contains_key(name);
+        !is_outdated
+            && recovery.targets.get(name).is_some_and(|target| self.replica.storage.durable.includes(target))
+    }
+
+    fn is_waiting_for(&self, name: &str, peer: &Peer, awaits_renewal: bool) -> bool {
         let is_early = (self.recovery.first_catch_up_time)
             .is_none_or(|time| self.replica.get_age(time) < self.replica.tuning.recovery_timeout);
-        let is_outdated =
-            needs_renewed_target && self.recovery.loss.is_some() && self.recovery.renewals.contains_key(name);
-        let target = self.recovery.targets.get(name).filter(|_| !is_outdated);
-        let is_caught_up = target.is_some_and(|target| self.replica.storage.durable.includes(target));
         // A peer that is connected but briefly silent is still alive: only the connection timeout gives it up.
         let is_alive = peer.get_connection(&self.replica, Lane::Small).is_some();
         // A removed peer that still has both connections is draining, and may hold what no member has yet.
         let is_draining = is_alive && peer.get_connection(&self.replica, Lane::Bulk).is_some();
-        !is_caught_up
+        !self.has_reached_target(name, awaits_renewal)
             && (is_draining || (peer.may_connect() && (self.recovery.loss.is_some() || is_early || is_alive)))
     }
 
@@ -178,7 +188,7 @@ impl Hub {
 
     /// Ends the recovery if nothing more is awaited. Returns whether the hub has recovered.
     pub(super) fn finish_recovery(&mut self) -> bool {
-        if self.recovery.loss.is_some()
+        if self.recovery.needs_renewed_targets()
             && std::mem::take(&mut self.replica.batch_repair.has_received_empty_batch)
         {
             // Its artifacts are in a stream of the hub that salvaged it, possibly past that hub's target.
@@ -190,7 +200,7 @@ impl Hub {
                 .for_each(|name| self.request_recovery_target(name));
         }
         if self.recovery.first_catch_up_time.is_none()
-            && self.recovery.targets.values().any(|target| self.replica.storage.durable.includes(target))
+            && self.recovery.targets.keys().any(|name| self.has_reached_target(name, true))
         {
             self.recovery.first_catch_up_time = Some(self.replica.now);
         }
