@@ -72,7 +72,9 @@ def main() -> int:
                 apply_substitutions(directory / "crates", substitutions)
             return 0
         focuses = {name: bugs[name][0].get("focus", "all") for name in arguments.bug or bugs}
-        run_seeds = functools.partial(run_simulator, directory, arguments.first_seed, arguments.count)
+        run_seeds = functools.partial(
+            run_simulator, directory, arguments.first_seed, arguments.count
+        )
         has_passed = True
         for focus in sorted(set(focuses.values())):
             failure_count, summary = run_seeds(focus)
