@@ -178,3 +178,6 @@ on the first fix, and in neither on the second, which still had the error: a tok
 | What if the fix made hubs wait for each other for ever? | Rely on the final convergence, when all hubs are up | A fault of its own: all hubs are killed, and any two that start must acknowledge a push |
 
 The cost is time: a round went from about 45 s to about 2 minutes, and `cargo test` runs one.
+
+After those fixes, 26 rounds with new seeds and 3 to 12 hubs found no violation in 109,711 acknowledged pushes. Six of them ran on "Count a peer with a lost frame
+only after its salvage, and set the version to 0.3.0". None met the case of that commit, which the simulator found: a round never damages one hub while it rolls back another.
