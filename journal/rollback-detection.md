@@ -76,10 +76,15 @@ confirmed it because it held the *old* batch of that number, and the push was **
 | The hub restarts itself when a peer | Result |
 |---|---|
 | Has more of its stream than it has written | Our first fix, and the test still failed: one push after the resume makes the numbers equal |
-| **Has more of its stream than it has sent to any peer, or holds a batch that it announced and now lacks** | Passes. A resumed hub's connections are reset at their first packet |
+| **Has more of its stream than it has sent to any peer, or remembers a batch that it lacks, beyond what that peer remembered at their first connection** | Passes. A resumed hub's connections are reset at their first packet |
 | Disagrees about a batch's hash | Would be exact, and needs a new wire version |
 
-It records the peer's vector as its position and takes the path of a failed store, so the next start sees a loss and has new origins. Changing the origins in
+The second half of that rule first asked only whether the peer *holds* such a batch, and we had argued that this cannot accuse a hub wrongly, because a recovery
+copies all that every peer holds. One of 450,000 seeds (36062874) showed the gap. A peer with a full disk had only staged a batch when the hub recovered from a
+lost disk, stored it later, and had been paused when the hub announced the end of its recovery. The hub restarted without need; with a member dead, it would
+have waited for an operator. What a peer remembers at the first connection is from earlier processes and has been dealt with, so only growth beyond it counts.
+
+The hub records the peer's vector as its position and takes the path of a failed store, so the next start sees a loss and has new origins. Changing the origins in
 place would have had to undo pending pushes, subscriptions and cursors, in code that never runs otherwise.
 
 What remains: nobody else wrote since the snapshot, and the resumed hub has already sent as many batches again into connections that drop packets without

@@ -6,9 +6,9 @@ use weir_sim::{Focus, Scenario, list_crash_scenarios, run_scenario};
 const SEED_COUNT: u64 = 250;
 const FOCUSED_SEED_COUNT: u64 = 100;
 /// Seeds that found a bug in a large sweep.
-const REGRESSION_SEEDS: [u64; 12] = [
+const REGRESSION_SEEDS: [u64; 13] = [
     5_047_525, 6_007_779, 6_033_996, 7_007_621, 7_011_494, 7_023_597, 7_027_029, 7_037_170, 7_037_694,
-    7_038_503, 7_039_542, 7_095_429,
+    7_038_503, 7_039_542, 7_095_429, 36_062_874,
 ];
 /// The same, with [`Focus::Scoped`].
 const SCOPED_REGRESSION_SEEDS: [u64; 1] = [25_000_472];

@@ -182,7 +182,7 @@ impl Hub {
         let Some(peer) = self.peers.get_mut(name) else { return };
         (peer.origins, peer.durable) = (Some(state.origins), state.durable.clone());
         let (is_first, id) = (peer.synchronize_count <= 1, peer.connections[Lane::Small as usize]);
-        if self.detect_process_rollback(name, &state, is_first) {
+        if self.detect_process_rollback(name, &state) {
             return;
         }
         self.replica.log_info(format!("connected to {name}"));

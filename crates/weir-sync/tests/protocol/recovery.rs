@@ -127,6 +127,31 @@ fn a_peer_that_missed_the_end_of_a_recovery_reports_no_second_loss() {
     assert_eq!(cluster.get_status("hub-a").state, NodeState::Serving);
 }
 
+#[test]
+fn a_lost_batch_that_a_peer_stores_after_the_recovery_is_no_second_loss() {
+    let mut cluster = Cluster::start(3);
+    // hub-b hears that hub-a holds a batch, and can only stage it.
+    cluster.network.kill("hub-c");
+    let disk = cluster.network.get_node("hub-b").disk.clone();
+    disk.set_capacity(Some(disk.get_used_bytes()));
+    cluster.begin_hub_push("hub-a", &[make_blob(1, 200_000)]);
+    cluster.run_for(seconds(0.5));
+    cluster.replace_machine("hub-a");
+    cluster.start_hub("hub-a");
+    cluster.wait_until(|cluster| cluster.get_status("hub-a").waiting_for == ["hub-c"]);
+    cluster.network.get_node("hub-b").is_paused = true;
+    cluster.start_hub("hub-c");
+    cluster.wait_for_state("hub-a", NodeState::Serving);
+    cluster.network.kill("hub-c");
+    cluster.partition("hub-a", &["hub-b"]);
+    cluster.network.get_node("hub-b").is_paused = false;
+    disk.set_capacity(None);
+    cluster.run_for(seconds(12.0));
+    cluster.network.blocked.clear();
+    cluster.run_for(seconds(10.0));
+    assert_eq!(cluster.get_status("hub-a").state, NodeState::Serving);
+}
+
 /// Rolls hub-a back, with its position file, to before a manifest that hub-b and, with `reaches_hub_c`, hub-c hold.
 /// Then restarts all hubs with hub-a cut off, and without the position files that would tell it of the loss. Returns the manifest.
 fn roll_back_isolated_machine(cluster: &mut Cluster, reaches_hub_c: bool) -> Id {

@@ -50,24 +50,22 @@ impl Hub {
     /// Restarts the hub if `peer` shows that this very process was rolled back, as by a snapshot of its machine's
     /// memory, and returns whether it did. Going on would reuse sequence numbers (I6), and peers would confirm a new
     /// batch because they hold the old one.
-    pub(in crate::hub) fn detect_process_rollback(
-        &mut self,
-        name: &str,
-        peer: &PeerState,
-        is_first: bool,
-    ) -> bool {
-        let (sent, durable) = (self.replica.mesh.sent(), &self.replica.storage.durable);
+    pub(in crate::hub) fn detect_process_rollback(&mut self, name: &str, peer: &PeerState) -> bool {
+        let sent = self.replica.mesh.sent();
+        let lacking = peer.remembered.get_changes_since(&self.replica.storage.durable);
         let is_rolled_back = self.origins.iter().any(|&origin| peer.durable.get(origin) > sent.get(origin))
-            || (self.recovery.is_complete
-                && !is_first
-                && !durable.includes(&peer.remembered.intersect(&peer.durable)));
+            || self.recovery.first_remembered.get(name).is_some_and(|earlier| !earlier.includes(&lacking));
         if is_rolled_back {
             self.record_loss("it was rolled back while it ran");
             // The next start finds its log behind this position, even if the note of the loss is not durable.
-            let position = RecordedPosition { vector: peer.durable.clone(), ..self.get_position() };
+            let position = RecordedPosition {
+                vector: peer.durable.iter().chain(lacking.iter()).collect(),
+                ..self.get_position()
+            };
             self.replica.push_action(Action::RecordPosition(position.encode()));
-            let reason =
-                format!("the hub was rolled back while it ran: {name} has batches that it once held");
+            let reason = format!(
+                "the hub was rolled back while it ran: {name} knows of batches that it no longer has"
+            );
             self.replica.stop_if_failed(&StoreError::Failed { reason });
         }
         is_rolled_back

@@ -39,6 +39,9 @@ pub(super) struct Recovery {
     first_catch_up_time: Option<Time>,
     /// Whether the log says why the recovery takes long.
     has_logged_delay: bool,
+    /// What each peer remembered of this hub when it first connected to this process. A peer that misses the end of a
+    /// recovery says the same again, which is no new loss.
+    first_remembered: BTreeMap<Arc<str>, VersionVector>,
     /// What each peer held when it connected to this process.
     targets: BTreeMap<Arc<str>, VersionVector>,
     /// The peers that may add salvaged artifacts to their streams, each with the id of the request for its new target.
@@ -64,6 +67,7 @@ impl Recovery {
             start_vector: replica.storage.durable.clone(),
             first_catch_up_time: None,
             has_logged_delay: false,
+            first_remembered: BTreeMap::new(),
             targets: BTreeMap::new(),
             renewals: BTreeMap::new(),
             salvage: SalvageStage::Complete,
@@ -84,8 +88,10 @@ impl Hub {
     /// Takes a peer's vector. `is_first` means that it cannot have heard from this process before.
     pub(super) fn set_recovery_target(&mut self, name: &Arc<str>, peer: &PeerState, is_first: bool) {
         let durable = &self.replica.storage.durable;
+        let held = if is_first { &self.recovery.start_vector } else { durable };
         let is_behind =
-            !if is_first { &self.recovery.start_vector } else { durable }.includes(&peer.remembered);
+            !self.recovery.first_remembered.contains_key(name) && !held.includes(&peer.remembered);
+        self.recovery.first_remembered.entry(name.clone()).or_insert_with(|| peer.remembered.clone());
         if !self.recovery.targets.get(name).is_some_and(|target| durable.includes(target)) {
             self.recovery.targets.insert(name.clone(), peer.durable.clone());
         }
