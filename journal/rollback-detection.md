@@ -96,6 +96,13 @@ One of 10,000 new data-loss seeds (29009200) then failed with a lost frame that 
 simulator forgot that when it restored the disk, and later flipped the same frame's summary, against its own limit. The store reported the loss correctly,
 and the seed passes when the checker is told of it. An old disk now keeps the record of its flips.
 
+## The fix hid a planted bug
+
+The planted bug "go on without an absent peer after a loss" used to fail 7 of 1,000 seeds, and now failed none, or 2 of 10,000. Presumably most of those seven had been
+hubs with no peer at all, which the new rule holds back by itself. What is left needs a peer that is reachable and stale, and random faults rarely arrange that. Seven
+direct tests still caught it. `--focus pair-loss` now builds the case on purpose: the bug fails 171 of 1,000 seeds, and the real code none of 50,000. A second defence
+makes the test of the first one weaker, and only the planted bugs showed it.
+
 ## Review of the changed tests
 
 A model that did not write the change compared the tests with those before it.
@@ -106,3 +113,4 @@ A model that did not write the change compared the tests with those before it.
 | An old disk keeps the record of its flips | As strict: the check is unchanged, and the fault that destroys both copies of a frame still exists |
 | A test that read a hub alone after a replaced frame gives it one empty peer | As strict |
 | The test of released data does the same | Weaker: with two hubs, one peer is every peer, so a false loss would have passed. It now first checks that the lone hub reports none |
+| The test of a memory snapshot with real processes makes two pushes, after it failed with one | As strict: one push could reach the paused hub's socket, so that nothing was lost |

@@ -41,6 +41,8 @@ pub enum Focus {
     DataLoss,
     /// Machines that are rolled back with their position files, among partitions and restarts
     Rollback,
+    /// A hub loses its disk while the only other holder of recent pushes is unreachable
+    PairLoss,
 }
 
 /// Everything that determines a run.
@@ -144,6 +146,16 @@ impl Scenario {
                 scenario.duration = scenario.duration.max(Duration::from_millis(1500));
                 (scenario.may_lose_data, scenario.tuning.digest_interval) =
                     (true, Tuning::default().digest_interval);
+            }
+            Focus::PairLoss => {
+                scenario.hub_count = scenario.hub_count.max(3);
+                scenario.fault_kinds.retain(|_| random.random_ratio(1, 8));
+                scenario.fault_kinds.extend([FaultKind::PairLoss; 2]);
+                (scenario.duration, scenario.fault_count) =
+                    (Duration::from_secs(12), choose(random, &[2, 4, 8]));
+                (scenario.may_lose_data, scenario.tuning.digest_interval) =
+                    (true, Tuning::default().digest_interval);
+                return scenario;
             }
             Focus::Rollback => {
                 use FaultKind::{Crash, Isolation, OldDisk, OldMachine, Partition, Pause};

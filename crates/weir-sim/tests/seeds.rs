@@ -37,6 +37,7 @@ fn focused_faults_break_no_promise() {
         (Focus::Scoped, &SCOPED_REGRESSION_SEEDS[..]),
         (Focus::DataLoss, &DATA_LOSS_REGRESSION_SEEDS),
         (Focus::Rollback, &[]),
+        (Focus::PairLoss, &[]),
     ] {
         let seeds = (0..FOCUSED_SEED_COUNT).into_par_iter().chain(regression_seeds.par_iter().copied());
         let failures = list_failures(seeds.map(|seed| Scenario::from_focused_seed(seed, focus)));

@@ -5,7 +5,7 @@ mod data_loss;
 use std::time::Duration;
 
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use weir_store::disk::{Disk, MemoryDisk};
 use weir_sync::{Input, NodeState};
 
@@ -39,6 +39,9 @@ pub enum FaultKind {
     /// An old disk together with the position file of its time. Only [`crate::Focus::Rollback`] has it.
     OldMachine,
     EmptyDisk,
+    /// Cuts two hubs off from the others. Then one loses its disk while the other is isolated. Only
+    /// [`crate::Focus::PairLoss`] has it.
+    PairLoss,
     ClockJump,
 }
 
@@ -82,6 +85,7 @@ impl FaultKind {
             Self::OldDisk => "faults: old disks",
             Self::OldMachine => "faults: old disks with their position files",
             Self::EmptyDisk => "faults: empty disks",
+            Self::PairLoss => "faults: pairs of hubs cut off from the others",
             Self::ClockJump => "faults: clock jumps",
         }
     }
@@ -96,6 +100,8 @@ pub enum FaultEvent {
     },
     ChangeMembership,
     SaveOldDisk(NodeIndex),
+    /// The second half of [`FaultKind::PairLoss`].
+    LoseDiskOfPair([NodeIndex; 2]),
     Resume(NodeIndex),
     FreeSpace(NodeIndex),
     Retransmit,
@@ -138,6 +144,15 @@ impl Simulation<'_> {
             FaultEvent::Retransmit => self.network.retry_stalled(&mut self.scheduler),
             _ if self.is_healed => {}
             FaultEvent::ChangeMembership => self.begin_membership_change(),
+            FaultEvent::LoseDiskOfPair([node_index, partner_index]) => {
+                self.detect_repairs();
+                let is_present = !self.nodes[node_index].is_retired;
+                if is_present && self.replace_disk(FaultKind::EmptyDisk, node_index, Duration::ZERO) {
+                    self.statistics.count("faults: empty disks whose only other copy is isolated");
+                    self.inject_fault(FaultKind::Isolation, partner_index, Duration::from_secs(4));
+                }
+                self.network.retry_stalled(&mut self.scheduler);
+            }
             FaultEvent::SaveOldDisk(node_index) => {
                 let node = &mut self.nodes[node_index];
                 if node.get_store().is_some() && !node.is_degraded {
@@ -241,6 +256,16 @@ impl Simulation<'_> {
             FaultKind::LostFrame => return self.destroy_frame(node_index, duration / 4),
             FaultKind::OldDisk | FaultKind::OldMachine | FaultKind::EmptyDisk => {
                 return self.replace_disk(kind, node_index, duration / 2);
+            }
+            FaultKind::PairLoss => {
+                let mut hubs = self.select_nodes(Node::is_hub);
+                let (pair, others) = hubs.partial_shuffle(&mut self.scheduler.random, 2);
+                let &mut [first, second] = pair else { return false };
+                for (inside, &outside) in others.iter().flat_map(|other| [(first, other), (second, other)]) {
+                    self.network.block_link(inside, outside, end_time);
+                    self.network.block_link(outside, inside, end_time);
+                }
+                end_event = Some(FaultEvent::LoseDiskOfPair([first, second]));
             }
             FaultKind::ClockJump => {
                 node.clock_offset = Duration::from_secs(random.random_range(0..10_000_000))
