@@ -145,7 +145,8 @@ position file, and was then cut off. In the second run it reached its peers just
 0.23 s before the first peer's vector, and got the snapshot's timeline. We neither excused the case in the checker nor repeated the run.
 
 A restarted hub could stay in `recovering` until at least one peer has answered, which would have prevented this. A hub that restarts alone would then
-serve no reads, although it can acknowledge no push either way. Version 0.3.0 does that.
+serve no reads, although it can acknowledge no push either way. Version 0.3.0 does that;
+[rollback-detection.md](rollback-detection.md) compares the rules that were tried.
 
 ## Faults that overlap
 
@@ -181,3 +182,33 @@ The cost is time: a round went from about 45 s to about 2 minutes, and `cargo te
 
 After those fixes, 26 rounds with new seeds and 3 to 12 hubs found no violation in 109,711 acknowledged pushes. Six of them ran on "Count a peer with a lost frame
 only after its salvage, and set the version to 0.3.0". None met the case of that commit, which the simulator found: a round never damages one hub while it rolls back another.
+
+## The run for 0.3.0
+
+The run on 21 machines was repeated once, with the seeds of the run that broke P3. Before it, two more local rounds, with 4 and 12 hubs, passed on the same commit.
+
+| Commit | Load | Acknowledged pushes | Faults | T5 | Violations |
+|---|---|---|---|---|---|
+| "Take only a newly remembered batch for a rollback of the process" | 754 s | 73,506 | 120 | 2.2 s | 0 |
+
+**The same seeds did not repeat the failure's conditions.** They drew the same faults on the same machines, including the rollback of hub-12 and the partition
+right after it. But the hub connected to ten peers within 40 ms of listening, just before the cut, and so knew of its loss, as 0.2.0 would have. A seed fixes the
+order of faults and not that race, so the repeat alone would have said nothing about the fix.
+
+The run therefore had four faults that arrange the case: stop a hub, restore its data and position file, cut it off from its peers but not from clients, and only then start it.
+We chose the hub that had failed, the one that dials every peer, the one that every peer dials, and one other.
+
+| Hub | Answer to every recorded request while it was cut off | From the heal until it served |
+|---|---|---|
+| hub-12 | `recovering` | 5.6 s |
+| hub-1 | `recovering` | 4.5 s |
+| hub-9 | `recovering` | 4.2 s |
+| hub-6 | `recovering` | 5.7 s |
+
+These four faults were not run on real machines against 0.2.0. The local rounds above show that it fails the equivalent ones.
+
+Of 124 planned faults, four were skipped, against two in the earlier run. Each was a lost disk about 2 s after another, whose hub had not caught up within the 3 s that the
+injector waits. The two additional skips were old disks, one of them with its position file.
+
+A hub can now restart itself when it concludes that its process was rolled back, and a needless restart breaks no promise that the checker tests. So we searched the logs too.
+No hub reported such a rollback, started without a fault, or panicked. The only error was a position file that could not be written while that hub's disk was full.
