@@ -229,3 +229,17 @@ half of one. Latency runs from the scheduled start, so that counted against the 
 | The agent's timer, building its commit, two more messages, and verification | 0.55 |
 
 The roofline assumed a disk and cores that are kept busy by a loop. Waking an idle virtual core costs about 30 µs, and a write to a socket took 41 µs on average. Only spinning would remove that, which a hub that shares a machine should not do.
+
+## 0.3.0 against 0.2.0
+
+0.3.0 removed the interpolation search, moved verification to a shared parallel map, and made a hub note each batch that it sends to a peer. On an idle machine its p99 at
+16,000 a second was 4 to 10 ms higher in each of three pairs ([the figures](../docs/performance.md#targets)). The new build always ran second, so a drift of the host would look the same.
+Six more pairs on a busy machine, with equal seeds and `--rates 16000,45000 --duration 3`:
+
+| | 0.2.0 | 0.3.0 |
+|---|---|---|
+| p50 at 16,000 a second, ms | 319, 10.4, 10.3, 10.7, 9.6, 12.4 | 11.5, 10.6, 8.3, 11.9, 9.8, 10.7 |
+| p99, ms | 1,537, 164, 43, 44, 39, 50 | 57, 38, 31, 58, 38, 43 |
+| Saturation, thousands a second | 14.0, 17.3, 17.2, 17.0, 16.8, 17.0 | 17.7, 17.0, 17.2, 15.8, 17.0, 15.5 |
+
+These show no difference, but they could not show one of a few percent. If there is a cost, we have not found which change has it.
