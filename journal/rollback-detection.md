@@ -114,3 +114,4 @@ A model that did not write the change compared the tests with those before it.
 | A test that read a hub alone after a replaced frame gives it one empty peer | As strict |
 | The test of released data does the same | Weaker: with two hubs, one peer is every peer, so a false loss would have passed. It now first checks that the lone hub reports none |
 | The test of a memory snapshot with real processes makes two pushes, after it failed with one | As strict: one push could reach the paused hub's socket, so that nothing was lost |
+| The planted bug `skip-absent-peer-after-loss` runs with the new `--focus pair-loss` | As strict: no existing seed, check or limit changed, and seeds 0 to 49 of each of the four earlier focuses give identical traces before and after. The substitution is the same, and 171 of 1,000 seeds catch it, against 7 for 0.2.0. The default seeds alone still rarely do, so `cargo test` runs 100 of this focus |
