@@ -144,18 +144,12 @@ impl Scenario {
                 scenario.fault_kinds.retain(|_| random.random());
                 scenario.fault_kinds.extend([BitFlip, BitFlip, LostFrame, LostFrame, OldDisk, EmptyDisk]);
                 scenario.duration = scenario.duration.max(Duration::from_millis(1500));
-                (scenario.may_lose_data, scenario.tuning.digest_interval) =
-                    (true, Tuning::default().digest_interval);
             }
             Focus::PairLoss => {
                 scenario.hub_count = scenario.hub_count.max(3);
                 scenario.fault_kinds.retain(|_| random.random_ratio(1, 8));
                 scenario.fault_kinds.extend([FaultKind::PairLoss; 2]);
-                (scenario.duration, scenario.fault_count) =
-                    (Duration::from_secs(12), choose(random, &[2, 4, 8]));
-                (scenario.may_lose_data, scenario.tuning.digest_interval) =
-                    (true, Tuning::default().digest_interval);
-                return scenario;
+                scenario.duration = Duration::from_secs(12);
             }
             Focus::Rollback => {
                 use FaultKind::{Crash, Isolation, OldDisk, OldMachine, Partition, Pause};
@@ -165,11 +159,14 @@ impl Scenario {
                     .fault_kinds
                     .extend([OldMachine, OldMachine, OldDisk, Isolation, Isolation, Partition, Crash, Pause]);
                 scenario.duration = scenario.duration.max(Duration::from_secs(4));
-                (scenario.may_lose_data, scenario.tuning.digest_interval) =
-                    (true, Tuning::default().digest_interval);
             }
         }
-        scenario.fault_count = choose(random, &[10, 20, 40]);
+        if focus != Focus::Scoped {
+            (scenario.may_lose_data, scenario.tuning.digest_interval) =
+                (true, Tuning::default().digest_interval);
+        }
+        scenario.fault_count =
+            choose(random, if focus == Focus::PairLoss { &[2, 4, 8] } else { &[10, 20, 40] });
         scenario
     }
 

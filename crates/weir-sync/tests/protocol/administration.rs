@@ -133,8 +133,7 @@ fn an_operator_removes_the_peer_that_recovering_hubs_wait_for() {
     let mut cluster = Cluster::start(3);
     cluster.network.kill("hub-c");
     for hub in ["hub-a", "hub-b"] {
-        cluster.replace_machine(hub);
-        cluster.start_hub(hub);
+        cluster.restart_with_empty_disk(hub);
     }
     cluster.run_for(seconds(5.0));
     cluster.connect_client("operator", "hub-a", WRITE_TOKEN);
@@ -179,8 +178,7 @@ fn a_removed_hub_that_restarts_finishes_draining_and_is_refused_once_revoked() {
 #[test]
 fn a_hub_with_an_empty_disk_waits_for_a_draining_hub_that_is_down() {
     let (mut cluster, id) = kill_hub_during_drain(["hub-c", "hub-a", "hub-b"]);
-    cluster.replace_machine("hub-a");
-    cluster.start_hub("hub-a");
+    cluster.restart_with_empty_disk("hub-a");
     cluster.start_hub("hub-b");
     cluster.connect_client("operator", "hub-a", WRITE_TOKEN);
     let records = weir_format::encode_records(&[get_admin_key().sign_change(&make_drain("hub-c")).unwrap()]);
@@ -246,6 +244,6 @@ fn a_recovering_hub_waits_for_a_revoked_peer_that_is_still_connected() {
     cluster.wait_until(|cluster| cluster.get_status("hub-a").waiting_for == ["hub-c"]);
     cluster.run_for(seconds(0.5));
     cluster.begin_hub_push("hub-a", &[get_admin_key().sign_change(&make_removal("hub-c")).unwrap()]);
-    cluster.wait_until(|cluster| cluster.get_status("hub-a").state != NodeState::Recovering);
+    cluster.wait_until_recovered("hub-a");
     assert!(cluster.is_visible("hub-a", manifest.id));
 }

@@ -83,8 +83,7 @@ fn a_long_list_of_missing_blobs_is_fetched_without_backoff() {
     cluster.push("holder");
     cluster.run_for(seconds(0.5));
     for hub in ["hub-a", "hub-b"] {
-        cluster.replace_machine(hub);
-        cluster.start_hub(hub);
+        cluster.restart_with_empty_disk(hub);
     }
     cluster.run_for(seconds(2.0));
     cluster.push_to_hub("hub-a", std::slice::from_ref(&manifest)).unwrap();

@@ -64,11 +64,6 @@ fn repair_lost_artifacts(disk: MemoryDisk, history: &History) {
     writer.flush().unwrap();
 }
 
-fn restart_with_empty_disk(cluster: &mut Cluster, hub: &str) {
-    cluster.replace_machine(hub);
-    cluster.start_hub(hub);
-}
-
 #[track_caller]
 fn check_history(cluster: &Cluster, hub: &str, history: &History) {
     assert!(cluster.is_visible(hub, history.manifest_id));
@@ -88,7 +83,7 @@ fn a_lost_batch_is_replaced_with_the_copy_of_a_peer() {
     // Nothing but the scrub reads the batch.
     cluster.run_for(seconds(3.0));
     assert_eq!(cluster.get_store("hub-a").read_batch(origin, 2), batch);
-    restart_with_empty_disk(&mut cluster, "hub-b");
+    cluster.restart_with_empty_disk("hub-b");
     cluster.wait_for_state("hub-b", NodeState::Serving);
     check_history(&cluster, "hub-b", &history);
 }
@@ -104,7 +99,7 @@ fn a_replaced_frame_is_no_loss_when_the_index_is_rebuilt() {
     assert_eq!(verify_log(&disk).unwrap().violations, [""; 0]);
     disk.remove("checkpoint").unwrap();
     // Its only peer is empty, and so can supply nothing. With a loss, it would wait for hub-c.
-    restart_with_empty_disk(&mut cluster, "hub-b");
+    cluster.restart_with_empty_disk("hub-b");
     cluster.start_hub("hub-a");
     cluster.wait_for_state("hub-a", NodeState::Isolated);
     check_history(&cluster, "hub-a", &history);
@@ -116,7 +111,7 @@ fn a_batch_that_no_hub_has_is_salvaged_from_its_repaired_artifacts() {
     let history = push_history(&mut cluster);
     let disk = lose_frame(&mut cluster, "hub-a", &history);
     repair_lost_artifacts(disk, &history);
-    restart_with_empty_disk(&mut cluster, "hub-b");
+    cluster.restart_with_empty_disk("hub-b");
     cluster.start_hub("hub-a");
     cluster.wait_for_state("hub-b", NodeState::Serving);
     check_history(&cluster, "hub-b", &history);
@@ -138,7 +133,7 @@ fn an_old_machine_waits_for_the_salvage_of_its_only_peer() {
         cluster.network.get_node("hub-b").disk = old_disk;
         cluster.network.get_node("hub-a").recorded_position = None;
         ["hub-a", "hub-b"].iter().for_each(|hub| cluster.start_hub(hub));
-        cluster.wait_until(|cluster| cluster.get_status("hub-b").state != NodeState::Recovering);
+        cluster.wait_until_recovered("hub-b");
         check_history(&cluster, "hub-b", &history);
     }
 }
@@ -150,7 +145,7 @@ fn an_artifact_that_no_hub_can_read_blocks_nothing_else_and_is_replicated_after_
     let [first, second, third] = &history.blobs;
     let mut patterns = [first, second].map(|blob| blob.payload[..32].to_vec());
     let disk = damage_hub(&mut cluster, "hub-a", &[".log"], &[&patterns[0], &patterns[1]]);
-    restart_with_empty_disk(&mut cluster, "hub-b");
+    cluster.restart_with_empty_disk("hub-b");
     cluster.start_hub("hub-a");
     cluster.wait_for_state("hub-b", NodeState::Serving);
     let store = cluster.get_store("hub-b");
@@ -173,7 +168,7 @@ fn an_artifact_is_not_given_up_while_a_member_is_absent() {
     let history = push_history(&mut cluster);
     lose_frame(&mut cluster, "hub-a", &history);
     cluster.network.kill("hub-c");
-    restart_with_empty_disk(&mut cluster, "hub-b");
+    cluster.restart_with_empty_disk("hub-b");
     cluster.start_hub("hub-a");
     cluster.run_for(seconds(90.0));
     assert_eq!(cluster.get_store("hub-a").list_lost_batches(9).len(), 1);
@@ -188,7 +183,7 @@ fn the_batches_past_a_gap_that_no_hub_can_fill_reach_a_recovering_peer() {
     let history = push_history(&mut cluster);
     let disk = damage_hub(&mut cluster, "hub-a", &[".log", ".summary"], &[&history.blobs[0].id.0]);
     disk.remove("checkpoint").unwrap();
-    restart_with_empty_disk(&mut cluster, "hub-b");
+    cluster.restart_with_empty_disk("hub-b");
     cluster.start_hub("hub-a");
     cluster.wait_for_state("hub-b", NodeState::Serving);
     assert!(cluster.is_visible("hub-b", history.manifest_id));
@@ -226,7 +221,7 @@ fn a_hub_restarts_before_it_salvages_a_batch_of_its_current_stream() {
         cluster.push_to_hub("hub-a", std::slice::from_ref(blob)).unwrap();
     }
     flip_patterns(&cluster.network.get_node("hub-a").disk, &[".log"], &[&blobs[0].payload[..32]]);
-    restart_with_empty_disk(&mut cluster, "hub-b");
+    cluster.restart_with_empty_disk("hub-b");
     cluster.wait_until(|cluster| cluster.network.get_node("hub-a").machine.is_none());
     cluster.start_hub("hub-a");
     cluster.wait_for_state("hub-b", NodeState::Serving);

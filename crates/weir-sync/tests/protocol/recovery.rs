@@ -58,9 +58,8 @@ fn an_empty_disk_waits_for_every_peer() {
 #[test]
 fn a_hub_that_loses_power_as_it_finishes_a_recovery_needs_no_dead_peer() {
     let mut cluster = Cluster::start(3);
-    cluster.replace_machine("hub-a");
-    cluster.start_hub("hub-a");
-    cluster.wait_until(|cluster| cluster.get_status("hub-a").state != NodeState::Recovering);
+    cluster.restart_with_empty_disk("hub-a");
+    cluster.wait_until_recovered("hub-a");
     ["hub-a", "hub-c"].iter().for_each(|hub| cluster.network.kill(hub));
     cluster.start_hub("hub-a");
     cluster.wait_for_state("hub-a", NodeState::Serving);
@@ -118,7 +117,7 @@ fn a_peer_that_missed_the_end_of_a_recovery_reports_no_second_loss() {
     cluster.start_hub("hub-a");
     cluster.wait_until(|cluster| cluster.get_status("hub-a").waiting_for == ["hub-c"]);
     cluster.partition("hub-a", &["hub-b"]);
-    heal_link(&mut cluster, ["hub-a", "hub-c"]);
+    cluster.heal_link(["hub-a", "hub-c"]);
     cluster.wait_for_state("hub-a", NodeState::Serving);
     cluster.network.kill("hub-c");
     cluster.run_for(seconds(10.0));
@@ -136,8 +135,7 @@ fn a_lost_batch_that_a_peer_stores_after_the_recovery_is_no_second_loss() {
     disk.set_capacity(Some(disk.get_used_bytes()));
     cluster.begin_hub_push("hub-a", &[make_blob(1, 200_000)]);
     cluster.run_for(seconds(0.5));
-    cluster.replace_machine("hub-a");
-    cluster.start_hub("hub-a");
+    cluster.restart_with_empty_disk("hub-a");
     cluster.wait_until(|cluster| cluster.get_status("hub-a").waiting_for == ["hub-c"]);
     cluster.network.get_node("hub-b").is_paused = true;
     cluster.start_hub("hub-c");
@@ -177,16 +175,9 @@ fn roll_back_isolated_machine(cluster: &mut Cluster, reaches_hub_c: bool) -> Id 
     id
 }
 
-fn heal_link(cluster: &mut Cluster, names: [&str; 2]) {
-    cluster
-        .network
-        .blocked
-        .retain(|(sender, receiver)| ![sender, receiver].iter().all(|name| names.contains(&name.as_str())));
-}
-
 /// Checks that `id` is visible on hub-a as soon as that answers queries.
 fn check_first_answer(cluster: &mut Cluster, id: Id) {
-    cluster.wait_until(|cluster| cluster.get_status("hub-a").state != NodeState::Recovering);
+    cluster.wait_until_recovered("hub-a");
     assert!(cluster.is_visible("hub-a", id));
 }
 
@@ -194,7 +185,7 @@ fn check_first_answer(cluster: &mut Cluster, id: Id) {
 fn an_old_machine_that_starts_isolated_answers_only_after_a_peer() {
     let mut cluster = Cluster::start(3);
     let id = roll_back_isolated_machine(&mut cluster, true);
-    heal_link(&mut cluster, ["hub-a", "hub-c"]);
+    cluster.heal_link(["hub-a", "hub-c"]);
     check_first_answer(&mut cluster, id);
 }
 
@@ -202,12 +193,12 @@ fn an_old_machine_that_starts_isolated_answers_only_after_a_peer() {
 fn a_peer_that_is_lost_during_the_catch_up_does_not_end_the_recovery() {
     let mut cluster = Cluster::start(3);
     let id = roll_back_isolated_machine(&mut cluster, true);
-    heal_link(&mut cluster, ["hub-a", "hub-c"]);
+    cluster.heal_link(["hub-a", "hub-c"]);
     cluster.wait_until(|cluster| cluster.get_status("hub-a").backlog_batch_count > 0);
     cluster.network.kill("hub-c");
     cluster.run_for(seconds(30.0));
     assert_eq!(cluster.get_status("hub-a").state, NodeState::Recovering);
-    heal_link(&mut cluster, ["hub-a", "hub-b"]);
+    cluster.heal_link(["hub-a", "hub-b"]);
     check_first_answer(&mut cluster, id);
 }
 
@@ -215,10 +206,10 @@ fn a_peer_that_is_lost_during_the_catch_up_does_not_end_the_recovery() {
 fn a_stale_peer_that_connects_first_does_not_end_the_recovery_at_once() {
     let mut cluster = Cluster::start(3);
     let id = roll_back_isolated_machine(&mut cluster, false);
-    heal_link(&mut cluster, ["hub-a", "hub-c"]);
+    cluster.heal_link(["hub-a", "hub-c"]);
     cluster.wait_until(|cluster| cluster.get_status("hub-a").waiting_for == ["hub-b"]);
     cluster.run_for(seconds(0.3));
-    heal_link(&mut cluster, ["hub-a", "hub-b"]);
+    cluster.heal_link(["hub-a", "hub-b"]);
     check_first_answer(&mut cluster, id);
 }
 
@@ -322,8 +313,7 @@ fn reconciliation_restores_from_a_leaf_what_every_hub_lost() {
     cluster.push("writer");
     cluster.run_for(seconds(0.5));
     for hub in ["hub-a", "hub-b"] {
-        cluster.replace_machine(hub);
-        cluster.start_hub(hub);
+        cluster.restart_with_empty_disk(hub);
     }
     cluster.wait_until(|cluster| cluster.get_status("writer").digest_alarm);
     cluster.wait_until_visible("hub-b", second);

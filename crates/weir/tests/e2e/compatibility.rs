@@ -147,11 +147,12 @@ fn check_release(version: &str) {
         let detail = cluster.wait_for_status(name, "has started", |_| true).node.detail.unwrap();
         assert!(detail.contains("must catch up with one of"), "it has found a loss: {detail}");
         // A hub answers only after a peer has, and this one has nothing to supply.
-        let mut config = read_table(&cluster.get_hub_config(peer));
-        config.insert("data_directory".into(), format!("empty-{peer}.data").into());
-        config.insert("position_file".into(), format!("empty-{peer}.position").into());
-        fs::write(cluster.get_hub_config(&format!("empty-{peer}")), config.to_string()).unwrap();
-        let _peer = cluster.spawn_hub(&format!("empty-{peer}"));
+        let [data_directory, position_file] =
+            ["data", "position"].map(|suffix| format!("empty-{peer}.{suffix}"));
+        let _peer = cluster.spawn_hub_variant(
+            peer,
+            &[("data_directory", &data_directory), ("position_file", &position_file)],
+        );
         cluster.wait_for_state(name, weir_sync::NodeState::Serving);
         assert_same_repository(&cluster, merging, &["--hub", name], "merging");
         for path in ["chunked", "source/text"] {

@@ -117,13 +117,9 @@ fn hub_that_resumes_from_a_memory_snapshot_restarts_in_the_same_process() {
     cluster.signal_hub("hub-1", Signal::STOP);
     fs::create_dir(cluster.get_directory().join("copy")).unwrap();
     copy_directory(&cluster.get_hub("hub-1").data_directory, &cluster.get_directory().join("copy/data"));
-    let config = fs::read_to_string(cluster.get_hub_config("hub-1")).unwrap();
-    let mut config: toml::Table = config.parse().unwrap();
     let changes =
         [("listen", "127.0.0.1:0"), ("data_directory", "copy/data"), ("position_file", "copy/position")];
-    config.extend(changes.map(|(key, value)| (key.to_owned(), value.into())));
-    fs::write(cluster.get_hub_config("copy"), config.to_string()).unwrap();
-    let copy = cluster.spawn_hub("copy");
+    let copy = cluster.spawn_hub_variant("hub-1", &changes);
     // The first may still reach the paused hub's socket, and the second cannot.
     check_ins.extend(["first", "second"].map(|seed| cluster.push_check_in("hub-2", seed)));
     cluster.wait_for_status("hub-2", "has heard that the copy has it", |status| {

@@ -150,12 +150,24 @@ impl Cluster {
         self.network.add_node(name);
     }
 
+    pub fn restart_with_empty_disk(&mut self, hub: &str) {
+        self.replace_machine(hub);
+        self.start_hub(hub);
+    }
+
     /// Blocks both directions between `name` and each of `others`.
     pub fn partition(&mut self, name: &str, others: &[&str]) {
         for other in others {
             self.network
                 .blocked
                 .extend([(name.to_owned(), other.to_string()), (other.to_string(), name.to_owned())]);
+        }
+    }
+
+    /// Unblocks both directions between two nodes.
+    pub fn heal_link(&mut self, [first, second]: [&str; 2]) {
+        for (sender, receiver) in [(first, second), (second, first)] {
+            self.network.blocked.remove(&(sender.to_owned(), receiver.to_owned()));
         }
     }
 
@@ -183,6 +195,12 @@ impl Cluster {
     #[track_caller]
     pub fn wait_for_state(&mut self, name: &str, state: NodeState) {
         self.wait_until(|cluster| cluster.get_status(name).state == state);
+    }
+
+    /// Runs until the first step at which `hub` answers queries.
+    #[track_caller]
+    pub fn wait_until_recovered(&mut self, hub: &str) {
+        self.wait_until(|cluster| cluster.get_status(hub).state != NodeState::Recovering);
     }
 
     #[track_caller]

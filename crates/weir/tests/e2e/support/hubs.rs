@@ -198,6 +198,16 @@ impl Cluster {
     pub fn spawn_hub(&self, name: &str) -> ChildProcess {
         ChildProcess::spawn(build_command(["hub", "--config"]).arg(self.get_hub_config(name)))
     }
+
+    /// Starts a second process of the hub `name`, whose configuration has the string values `changes`.
+    pub fn spawn_hub_variant(&self, name: &str, changes: &[(&str, &str)]) -> ChildProcess {
+        let mut config: toml::Table =
+            std::fs::read_to_string(self.get_hub_config(name)).unwrap().parse().unwrap();
+        config.extend(changes.iter().map(|&(key, value)| (key.to_owned(), value.into())));
+        let variant_name = format!("{name}-variant");
+        std::fs::write(self.get_hub_config(&variant_name), config.to_string()).unwrap();
+        self.spawn_hub(&variant_name)
+    }
 }
 
 /// A process that is killed when dropped.
