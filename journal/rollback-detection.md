@@ -37,8 +37,8 @@ Each rule ran `weir-sim run --first-seed 29000000 --count 10000 --focus rollback
   stop a restart of a minority that can acknowledge pushes, and two holders of twelve need not overlap a majority anyway.
 - Waiting for every peer is the only rule with no stale answer. With one hub dead for good, no hub then ever restarts, which breaks P5.
 
-The remaining eight cannot be decided: hubs A and B acknowledged a push, A is rolled back, B is unreachable, and C never heard of it. For A and C that is
-identical to a restart of the cluster with one hub dead, which has to work.
+We did not trace the remaining eight. One case cannot be decided by any of these rules: hubs A and B acknowledged a push, A is rolled back, B is unreachable, and C never
+received it. For A and C that is identical to a restart of the cluster with one hub dead, which has to work.
 
 **The cost:** a hub that restarts alone serves no reads. It could acknowledge nothing before either. The last hub of a cluster is released by replacing its
 peers, because the new, empty hub counts as one. We considered not counting a peer that has a loss of its own. The wire format does not say so, it takes two
@@ -47,18 +47,18 @@ lost disks at once, and the last hub would have no way out.
 ## Peers that have restarted too
 
 The checker then found a case that the rule did not cover. C and D had seen A's later position, but kept it only in memory. When all three restarted, A caught
-up with them and answered without what only B held: 41 to 72 manifests in four runs of four.
+up with them and answered without what only B held: see the last row of [its table](history-checker.md#faults-that-overlap).
 
 | Where a hub keeps what its peers announced | |
 |---|---|
-| In memory (0.2.0) | Forgotten in exactly the outage after which machines are restored |
+| In memory (0.2.0) | Lost in exactly the outage after which machines are restored |
 | A note in the log with each peer's origins | Detects only a rollback across a restart of that peer, and the peer would have to record its own origins |
 | **In the position file** | It is already rewritten once a second, off the write path. Older releases ignore the added bytes |
 
 It changed none of the simulator's eight seeds, so only the checker's fault and a direct test show its gain.
 
 The file holds only the part of a peer's vector that this hub has too. A hub can announce a batch that nobody receives, lose its disk, and recover completely
-without it. A peer that missed the end of that recovery would accuse it of a second loss, and it would then wait for every member.
+without it. A peer that missed the end of that recovery would report a second loss, and it would then wait for every member.
 
 ## A peer with a lost frame
 
@@ -79,7 +79,7 @@ confirmed it because it held the *old* batch of that number, and the push was **
 | **Has more of its stream than it has sent to any peer, or remembers a batch that it lacks, beyond what that peer remembered at their first connection** | Passes. A resumed hub's connections are reset at their first packet |
 | Disagrees about a batch's hash | Would be exact, and needs a new wire version |
 
-The second half of that rule first asked only whether the peer *holds* such a batch, and we had argued that this cannot accuse a hub wrongly, because a recovery
+The second half of that rule first asked only whether the peer *holds* such a batch, and we had argued that this has no false positive, because a recovery
 copies all that every peer holds. One of 450,000 seeds (36062874) showed the gap. A peer with a full disk had only staged a batch when the hub recovered from a
 lost disk, stored it later, and had been paused when the hub announced the end of its recovery. The hub restarted without need; with a member dead, it would
 have waited for an operator. What a peer remembers at the first connection is from earlier processes and has been dealt with, so only growth beyond it counts.
@@ -93,8 +93,13 @@ a reset. And no rule can stop it from answering from the snapshot before it hear
 ## A bug in the simulator
 
 One of 10,000 new data-loss seeds (29009200) then failed with a lost frame that no fault had caused. A saved old disk had a flipped bit in its log, the
-simulator forgot that when it restored the disk, and later flipped the same frame's summary, against its own limit. The store reported the loss correctly,
-and the seed passes when the checker is told of it. An old disk now keeps the record of its flips.
+simulator dropped its record of that when it restored the disk, and later flipped the same frame's summary. The store reported the loss correctly, but the check
+took the report for a violation, because no fault had declared a lost frame.
+
+Our first change kept the record, so that the second flip was never injected. It matched the documented limit and passed a review, but it removed a fault from the
+workload after a failure, and the seed no longer tested anything. The flip is injected again. Our next attempt recorded a lost frame whenever the store itself reported one after such a flip,
+and a second review rejected that: a store that lost a frame with one intact copy would have waived its own check. The simulator now records the frame of each flip,
+and declares a lost frame only while both copies of one frame still differ from their original bytes. A third review added that condition, since the store repairs summaries.
 
 ## The fix hid a planted bug
 
@@ -110,7 +115,7 @@ A model that did not write the change compared the tests with those before it.
 | Change | Verdict |
 |---|---|
 | The simulator's P3 after an old or empty disk | Stricter, whether or not the loss is evident |
-| An old disk keeps the record of its flips | As strict: the check is unchanged, and the fault that destroys both copies of a frame still exists |
+| An old disk keeps the record of its flips | Accepted, and later withdrawn, because it removed a fault ([above](#a-bug-in-the-simulator)) |
 | A test that read a hub alone after a replaced frame gives it one empty peer | As strict |
 | The test of released data does the same | Weaker: with two hubs, one peer is every peer, so a false loss would have passed. It now first checks that the lone hub reports none |
 | The test of a memory snapshot with real processes makes two pushes, after it failed with one | As strict: one push could reach the paused hub's socket, so that nothing was lost |

@@ -40,6 +40,9 @@ pub struct Process {
     pub has_answered: bool,
 }
 
+/// For each file name and offset, the index of the frame there and the byte before its first flip.
+pub type FrameFlips = BTreeMap<(String, usize), (usize, u8)>;
+
 /// The disk faults that are active on a node, or whose effects may still be visible.
 #[derive(Default)]
 pub struct DiskFaults {
@@ -55,6 +58,8 @@ pub struct DiskFaults {
     pub has_lost_frame: bool,
     /// The extensions of the files in which a bit was flipped.
     pub flipped_extensions: BTreeSet<String>,
+    /// Every flip in a frame, including those before this disk was saved and restored.
+    pub frame_flips: FrameFlips,
 }
 
 /// How far the log of a store has come.
@@ -79,7 +84,7 @@ pub struct OldDisk {
     pub disk: MemoryDisk,
     pub position: DurablePosition,
     pub has_lost_frame: bool,
-    pub flipped_extensions: BTreeSet<String>,
+    pub frame_flips: FrameFlips,
     pub recorded_position: Option<(Bytes, DurablePosition)>,
 }
 

@@ -14,6 +14,25 @@ use super::{FaultKind, list_file_sizes};
 use crate::node::{DiskFaults, Node, NodeIndex, has_durable_copy};
 use crate::simulation::Simulation;
 
+const FRAME_MAGIC: &[u8] = b"\xf5WF1";
+
+/// Returns the index of the frame that contains `offset`. An earlier flip may have changed one bit of a frame's magic.
+fn find_frame_index(content: &[u8], offset: usize) -> Option<usize> {
+    let is_magic = |window: &&[u8]| {
+        window.iter().zip(FRAME_MAGIC).map(|(actual, expected)| (actual ^ expected).count_ones()).sum::<u32>()
+            <= 1
+    };
+    content.windows(FRAME_MAGIC.len()).take(offset + 1).filter(is_magic).count().checked_sub(1)
+}
+
+fn has_unrepaired_flip(node: &Node, name: &str, frame_index: usize) -> bool {
+    let content = node.disk.read_file(name).unwrap_or_default();
+    node.disk_faults.frame_flips.iter().any(|((flip_name, offset), &(index, original_byte))| {
+        (flip_name.as_str(), index) == (name, frame_index)
+            && content.get(*offset).is_some_and(|&byte| byte != original_byte)
+    })
+}
+
 impl Simulation<'_> {
     /// Whether the cluster can take a loss of data on `node_index`. P1 keeps two copies, so only
     /// one hub may lack data at a time, and a removal must not be counting on it.
@@ -55,7 +74,6 @@ impl Simulation<'_> {
     }
 
     pub(super) fn destroy_frame(&mut self, node_index: NodeIndex, downtime: Duration) -> bool {
-        const FRAME_MAGIC: &[u8] = b"\xf5WF1";
         if !self.nodes[node_index].is_hub() || !self.can_repair(node_index) {
             return false;
         }
@@ -126,7 +144,17 @@ impl Simulation<'_> {
         }
         flipped.insert(extension.to_owned());
         let offset = random.random_range(0..*size);
+        let content = node.disk.read_file(name).expect("the file was listed");
         node.disk.flip_bit(name, offset, random.random_range(0..8)).expect("the offset is within the file");
+        if let Some(frame_index) = find_frame_index(&content, offset as usize) {
+            let flip = node.disk_faults.frame_flips.entry((name.clone(), offset as usize));
+            flip.or_insert((frame_index, content[offset as usize]));
+            // A restored disk may already have a flip in the frame's other copy.
+            let segment = name.split('.').next().unwrap_or_default();
+            let is_damaged =
+                |extension| has_unrepaired_flip(node, &format!("{segment}.{extension}"), frame_index);
+            node.disk_faults.has_lost_frame |= is_damaged("log") && is_damaged("summary");
+        }
         (node.disk_faults.is_unreliable, node.is_degraded) = (true, true);
         self.trace(format_args!("flipped a bit of {name} at offset {offset} of {size}"));
         if self.scheduler.random.random() {
@@ -179,7 +207,7 @@ impl Simulation<'_> {
             DiskFaults { is_unreliable: node.disk_faults.is_unreliable, ..DiskFaults::default() };
         if let Some(old) = node.old_disk.take().filter(|_| kind != FaultKind::EmptyDisk) {
             node.disk_faults.has_lost_frame = old.has_lost_frame;
-            node.disk_faults.flipped_extensions = old.flipped_extensions;
+            node.disk_faults.frame_flips = old.frame_flips;
             if kind == FaultKind::OldMachine {
                 node.recorded_position = old.recorded_position;
             }

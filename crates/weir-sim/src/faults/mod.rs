@@ -160,7 +160,7 @@ impl Simulation<'_> {
                         position: DurablePosition::of_store(&node.recover_synced_store()?),
                         disk: node.disk.snapshot(self.scheduler.random.random()),
                         has_lost_frame: node.disk_faults.has_lost_frame,
-                        flipped_extensions: node.disk_faults.flipped_extensions.clone(),
+                        frame_flips: node.disk_faults.frame_flips.clone(),
                         recorded_position: node.recorded_position.clone(),
                     });
                 }
