@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
+use rustix::process::{Flock, FlockType, fcntl_getlk};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -95,7 +96,10 @@ impl Cluster {
         let pid = self.hubs.lock().iter_mut().find(|hub| hub.name == name).and_then(|hub| hub.pid.take());
         let pid = pid.expect("the hub is running");
         send_signal(pid, Signal::KILL);
-        wait_until("the hub has exited", || !is_process_running(pid));
+        // A listing of `/proc` can miss a thread while others exit, and `cluster up` goes by this lock.
+        let pid_file = std::fs::File::open(self.get_directory().join(format!("{name}.pid"))).unwrap();
+        let is_locked = || fcntl_getlk(&pid_file, &Flock::from(FlockType::WriteLock)).unwrap().is_some();
+        wait_until("the hub has exited", || !is_process_running(pid) && !is_locked());
     }
 
     /// Runs `weir clone` with the extra `options` into the directory `name`, which is also the author.
