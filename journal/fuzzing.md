@@ -8,7 +8,7 @@ every hub receives the same bytes. Two accepted encodings of one manifest would 
 ## Design
 
 Coverage-guided fuzzing finds more than random mutation, but needs a C++ compiler and minutes, and is not repeatable. So the properties are
-written once, in crates/weir-fuzz, and have two drivers: libFuzzer (`fuzz/run.sh`), and a seeded mutation test that runs in CI in under a
+written once, in testing/weir-fuzz, and have two drivers: libFuzzer (`fuzz/run.sh`), and a seeded mutation test that runs in CI in under a
 second. That test also fails if under 1% or over 99% of its mutants are accepted, so it cannot decay into testing only the first check.
 
 "Does not panic" alone is a weak property. The targets also check these:

@@ -64,7 +64,8 @@ def main() -> int:
 
     with tempfile.TemporaryDirectory() as directory_name:
         directory = Path(directory_name)
-        shutil.copytree(WORKSPACE / "crates", directory / "crates")
+        for name in ["crates", "testing"]:
+            shutil.copytree(WORKSPACE / name, directory / name)
         for name in ["Cargo.toml", "Cargo.lock"]:
             shutil.copy(WORKSPACE / name, directory)
         if arguments.check:
