@@ -9,8 +9,8 @@ mod worktree_errors;
 
 pub use error::{ApiError, ApiResult, ErrorCode, ErrorDocument};
 pub use local::{LocalQueries, TimelinePosition};
-pub use queries::{DeferredQuery, LeavesQuery, LogQuery, PageRequest, Queries};
+pub use queries::{DeferredQuery, HeadsQuery, LogQuery, PageRequest, Queries};
 pub use records::{
-    DeferredPage, DeferredRecord, FileRecord, FilesPage, HeadRecord, HubStatus, LeavesPage, LogPage,
+    DeferredPage, DeferredRecord, FileRecord, FilesPage, HeadRecord, HubStatus, HeadsPage, LogPage,
     ManifestRecord, MissingRecord, Page, Revision, VisibleSummary,
 };

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use weir_format::Id;
 use weir_format::limits::{DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE};
 
-use crate::{ApiError, ApiResult, DeferredPage, ErrorCode, FilesPage, LeavesPage, LogPage, Revision};
+use crate::{ApiError, ApiResult, DeferredPage, ErrorCode, FilesPage, HeadsPage, LogPage, Revision};
 
 /// Which page of a list to return.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,9 +38,9 @@ pub struct LogQuery {
     pub path: Option<String>,
 }
 
-/// Which heads [`Queries::list_leaves`] returns.
+/// Which heads [`Queries::list_heads`] returns.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LeavesQuery {
+pub struct HeadsQuery {
     pub branch: Option<String>,
     /// Whether to leave out closed heads.
     #[serde(default)]
@@ -64,7 +64,7 @@ pub trait Queries {
     fn list_manifests(&self, query: &LogQuery, page: &PageRequest) -> ApiResult<LogPage>;
 
     /// Lists heads.
-    fn list_leaves(&self, query: &LeavesQuery, page: &PageRequest) -> ApiResult<LeavesPage>;
+    fn list_heads(&self, query: &HeadsQuery, page: &PageRequest) -> ApiResult<HeadsPage>;
 
     /// Lists the files in the tree of `manifest_id`.
     fn list_files(&self, manifest_id: Id, page: &PageRequest) -> ApiResult<FilesPage>;

@@ -155,7 +155,7 @@ define_page! {
 }
 define_page! {
     /// Heads, by branch.
-    LeavesPage { leaves: HeadRecord }
+    HeadsPage { leaves: HeadRecord }
 }
 define_page! {
     /// Files, in byte order of their paths.

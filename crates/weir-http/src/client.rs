@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 use tokio::runtime::Runtime;
 use weir_api::{
     ApiError, ApiResult, DeferredPage, DeferredQuery, ErrorCode, ErrorDocument, FilesPage, HubStatus,
-    LeavesPage, LeavesQuery, LogPage, LogQuery, PageRequest, Queries, Revision,
+    HeadsPage, HeadsQuery, LogPage, LogQuery, PageRequest, Queries, Revision,
 };
 use weir_format::{Id, escape_path};
 use weir_node::ClientConfig;
@@ -138,7 +138,7 @@ impl Queries for HubClient {
         self.get_page("/v1/timeline", query, page)
     }
 
-    fn list_leaves(&self, query: &LeavesQuery, page: &PageRequest) -> ApiResult<LeavesPage> {
+    fn list_heads(&self, query: &HeadsQuery, page: &PageRequest) -> ApiResult<HeadsPage> {
         self.get_page("/v1/leaves", query, page)
     }
 

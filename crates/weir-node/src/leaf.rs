@@ -46,9 +46,9 @@ pub enum Connectivity {
 
 /// A cloneable handle to an open leaf. Its methods block. Dropping the last handle stops the leaf.
 #[derive(Clone)]
-pub struct LeafHandle(Arc<Fields>);
+pub struct LeafHandle(Arc<LeafHandleInner>);
 
-struct Fields {
+struct LeafHandleInner {
     driver: DriverHandle,
     config: ClientConfig,
     thread: Mutex<Option<JoinHandle<()>>>,
@@ -107,7 +107,7 @@ impl LeafHandle {
         };
         let thread = std::thread::Builder::new().name("weir-leaf".into()).spawn(run);
         let thread = thread.with_operation(|| "start the leaf's thread".into())?;
-        Ok(Self(Arc::new(Fields { driver, config, thread: Mutex::new(Some(thread)) })))
+        Ok(Self(Arc::new(LeafHandleInner { driver, config, thread: Mutex::new(Some(thread)) })))
     }
 
     /// The store's read handle.
@@ -190,7 +190,7 @@ impl LeafHandle {
     }
 }
 
-impl Fields {
+impl LeafHandleInner {
     fn wait_until_stopped(&self) -> StopReason {
         // The lock is held during the join, so a second caller also returns only after the stop.
         let mut thread = self.thread.lock();
@@ -204,7 +204,7 @@ impl Fields {
     }
 }
 
-impl Drop for Fields {
+impl Drop for LeafHandleInner {
     fn drop(&mut self) {
         self.shutdown();
     }

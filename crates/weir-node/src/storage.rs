@@ -54,7 +54,7 @@ pub(crate) fn open_store(
     let start_time = Instant::now();
     let disk = FileDisk::open(directory).with_operation(|| format!("open {}", directory.display()))?;
     let (mut writer, report) = StoreWriter::open(Arc::new(disk), randomize_thresholds(options))?;
-    match writer.store().get_note(REPOSITORY_NOTE) {
+    match writer.store().get_metadata(REPOSITORY_NOTE) {
         Some(actual) if actual != repository.as_bytes() => {
             let (directory, actual) = (directory.display(), String::from_utf8_lossy(&actual));
             let message =
@@ -63,7 +63,7 @@ pub(crate) fn open_store(
         }
         Some(_) => {}
         None => {
-            writer.set_note(REPOSITORY_NOTE, repository.to_owned().into())?;
+            writer.set_metadata(REPOSITORY_NOTE, repository.to_owned().into())?;
             writer.flush()?;
         }
     }

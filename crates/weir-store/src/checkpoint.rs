@@ -17,7 +17,7 @@ const PREAMBLE: &[u8] = b"weir index 1\n";
 
 /// The small derived state that is not in the index's tables.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Ledger {
+pub(crate) struct CheckpointState {
     /// The end of the last published frame.
     pub cursor: LogCursor,
     /// The last durable sequence number of each replicated origin, and of the outbox.
@@ -53,7 +53,7 @@ impl VisibleTotals {
     }
 }
 
-impl Default for Ledger {
+impl Default for CheckpointState {
     fn default() -> Self {
         Self {
             cursor: LogCursor::START,
@@ -71,7 +71,7 @@ impl Default for Ledger {
     }
 }
 
-impl Ledger {
+impl CheckpointState {
     fn get_counters(&mut self) -> [&mut u64; 9] {
         [
             &mut self.visible.count,
@@ -100,28 +100,28 @@ impl Ledger {
     }
 
     fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
-        let mut ledger = Self {
+        let mut checkpoint_state = Self {
             cursor: LogCursor::read_from(reader)?,
             scrub_cursor: LogCursor::read_from(reader)?,
             streams: VersionVector::read_from(reader)?,
             ..Self::default()
         };
-        for counter in ledger.get_counters() {
+        for counter in checkpoint_state.get_counters() {
             *counter = reader.read_varint("counter")?;
         }
-        ledger.visible.digest = reader.read_array("digest")?;
+        checkpoint_state.visible.digest = reader.read_array("digest")?;
         for _ in 0..reader.read_count("note count", usize::MAX)? {
             let key = reader.read_text("note key", usize::MAX)?.to_owned();
-            ledger.notes.insert(key, Bytes::copy_from_slice(reader.read_bytes("note value", usize::MAX)?));
+            checkpoint_state.notes.insert(key, Bytes::copy_from_slice(reader.read_bytes("note value", usize::MAX)?));
         }
-        Ok(ledger)
+        Ok(checkpoint_state)
     }
 }
 
 /// The content of the checkpoint file.
 #[derive(Debug, Default)]
 pub(crate) struct Checkpoint {
-    pub ledger: Ledger,
+    pub checkpoint_state: CheckpointState,
     /// Oldest first.
     pub run_numbers: Vec<u64>,
     pub damaged: Vec<Reference>,
@@ -153,7 +153,7 @@ impl Checkpoint {
 
     fn encode(self) -> Vec<u8> {
         let mut output = PREAMBLE.to_vec();
-        self.ledger.write_to(&mut output);
+        self.checkpoint_state.write_to(&mut output);
         write_varint(&mut output, self.run_numbers.len() as u64);
         self.run_numbers.iter().for_each(|&number| write_varint(&mut output, number));
         write_varint(&mut output, self.damaged.len() as u64);
@@ -164,13 +164,13 @@ impl Checkpoint {
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
-        let ledger = Ledger::read_from(reader)?;
+        let checkpoint_state = CheckpointState::read_from(reader)?;
         let run_count = reader.read_count("run count", usize::MAX)?;
         let run_numbers =
             (0..run_count).map(|_| reader.read_varint("run number")).collect::<Result<_, _>>()?;
         let damaged_count = reader.read_count("damaged count", usize::MAX)?;
         let damaged =
             (0..damaged_count).map(|_| reader.read_reference("damaged")).collect::<Result<_, _>>()?;
-        Ok(Self { ledger, run_numbers, damaged, gate_snapshot: reader.get_remaining().to_vec() })
+        Ok(Self { checkpoint_state, run_numbers, damaged, gate_snapshot: reader.get_remaining().to_vec() })
     }
 }

@@ -41,7 +41,7 @@ fn concatenate_key(parts: &[&[u8]]) -> Key {
     key
 }
 
-/// The key in the `Artifacts`, `Closed` and `Admins` tables.
+/// The key in the `Artifacts`, `Complete` and `Admins` tables.
 pub(crate) fn make_reference_key(reference: Reference) -> Key {
     let mut bytes = [reference.kind as u8; 40];
     bytes[..32].copy_from_slice(&reference.id.0);

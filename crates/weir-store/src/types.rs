@@ -123,6 +123,6 @@ pub struct RecoveryReport {
     pub torn_tail_bytes: u64,
     /// Entries that were durable, and of which both the log and the summary are damaged. The version vector ends
     /// before them, so peers send them again. Until then this node may show less than it did. It leaves out
-    /// those before a [`crate::StoreWriter::settle_loss`].
+    /// those before a [`crate::StoreWriter::mark_loss_resolved`].
     pub lost_entry_count: u64,
 }

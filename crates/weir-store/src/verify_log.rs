@@ -40,7 +40,7 @@ pub fn verify_log(disk: &dyn Disk) -> Result<VerifyReport, StoreError> {
                 Entry::Scope(ScopeRecord::ExemptParent { manifest, parent }) => {
                     verifier.closure.exempt(manifest, parent)
                 }
-                Entry::Scope(_) | Entry::Note { .. } => {}
+                Entry::Scope(_) | Entry::Metadata { .. } => {}
             }
         }
     }
@@ -166,13 +166,13 @@ impl Closure {
         let (manifest, parent) = (Reference::manifest(manifest), Reference::manifest(parent));
         let is_exemptible =
             self.missing_references.get(&manifest).and_then(|missing| missing.get(&parent)) == Some(&true);
-        if is_exemptible && self.satisfy(manifest, parent) {
+        if is_exemptible && self.resolve_reference(manifest, parent) {
             self.close(manifest);
         }
     }
 
     /// Returns whether `needed` was the last missing reference of `waiter`.
-    fn satisfy(&mut self, waiter: Reference, needed: Reference) -> bool {
+    fn resolve_reference(&mut self, waiter: Reference, needed: Reference) -> bool {
         let is_complete = self.missing_references.get_mut(&waiter).is_some_and(|missing| {
             missing.remove(&needed);
             missing.is_empty()
@@ -188,7 +188,7 @@ impl Closure {
                 self.totals.add_manifest(reference.id);
             }
             let waiters = self.waiters.remove(&reference).unwrap_or_default();
-            pending.extend(waiters.into_iter().filter(|&waiter| self.satisfy(waiter, reference)));
+            pending.extend(waiters.into_iter().filter(|&waiter| self.resolve_reference(waiter, reference)));
         }
     }
 }

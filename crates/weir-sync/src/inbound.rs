@@ -184,7 +184,7 @@ fn is_complete(store: &Store, records: &VerifiedRecords) -> bool {
     let is_closed = |reference: Reference| {
         records.records().iter().any(|record| record.reference() == reference)
             // Neither takes the gate's lock, which the writer holds while it publishes.
-            || if reference.kind == Kind::Blob { store.is_durable(reference) } else { store.is_closed(reference) }
+            || if reference.kind == Kind::Blob { store.is_durable(reference) } else { store.is_complete(reference) }
     };
     let mut references = records.artifacts().iter().flat_map(Artifact::references);
     records.records().len() <= MAX_CHECKED_COUNT

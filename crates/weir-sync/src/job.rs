@@ -7,9 +7,9 @@ use bytes::Bytes;
 use weir_format::{Batch, Lane, Origin};
 use weir_store::{FlushResult, JobResult, StoreError, VerifiedRecords};
 
-use crate::hub::{SalvageStep, Ticket};
+use crate::hub::{LostBatchRecoveryStep, AdmittedPush};
 use crate::inbound::{PreparedPush, WirePush};
-use crate::replica::{AbsentReferences, FetchRequest, HealingTarget};
+use crate::replica::{AbsentReferences, FetchRequest, FetchTarget};
 use crate::{ConnectionId, Listing, Message};
 
 /// Work that blocks on the disk.
@@ -26,7 +26,7 @@ pub struct JobOutput(pub(crate) Output);
 pub(crate) enum Output {
     Flushed(FlushResult),
     Maintained(JobResult),
-    /// A parked batch was verified again, after its delta base arrived.
+    /// A waiting batch was verified again, after its delta base arrived.
     BatchVerified {
         origin: Origin,
         sequence: u64,
@@ -43,7 +43,7 @@ pub(crate) enum Output {
         connection: ConnectionId,
         batches: Vec<Batch>,
     },
-    Salvaged(Result<SalvageStep, StoreError>),
+    LostBatchesRead(Result<LostBatchRecoveryStep, StoreError>),
     /// The reply to a fetch or a listing.
     ReplyRead {
         connection: ConnectionId,
@@ -62,12 +62,12 @@ pub(crate) enum Output {
         result: Result<VerifiedRecords, StoreError>,
     },
     AbsentFound {
-        target: HealingTarget,
+        target: FetchTarget,
         entries: Vec<AbsentReferences>,
     },
-    /// A hub's parked push was verified again.
+    /// A hub's waiting push was verified again.
     PushVerified {
-        ticket: Ticket,
+        admitted: AdmittedPush,
         push: WirePush,
         result: Result<PreparedPush, StoreError>,
     },

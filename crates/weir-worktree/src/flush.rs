@@ -110,7 +110,7 @@ impl OpenTree {
 
 /// Who waits for a flush.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Urgency {
+pub enum FlushPriority {
     Background,
     /// Speed matters more than other processes' I/O.
     Awaited,
@@ -121,7 +121,7 @@ pub enum Urgency {
 impl FlushJob {
     /// Syncs one path at a time, so that the log's fsync never queues behind more than one file, and other
     /// processes' unsynced data stays unsynced (journal/working-tree-durability.md).
-    pub fn run(&self, get_urgency: impl Fn() -> Urgency) -> Result<()> {
+    pub fn run(&self, get_flush_priority: impl Fn() -> FlushPriority) -> Result<()> {
         self.index_write.iter().for_each(IndexWrite::run);
         #[cfg(test)]
         if crate::tests::faults::is_simulating() {
@@ -138,11 +138,11 @@ impl FlushJob {
         let mut cursor = DirectoryCursor::new(self.root.as_fd());
         // A directory comes after its files: a later command may have replaced one of them before it was synced.
         for (remaining_count, path) in paths.into_iter().enumerate().rev() {
-            let urgency = get_urgency();
-            if urgency == Urgency::Canceled {
+            let priority = get_flush_priority();
+            if priority == FlushPriority::Canceled {
                 return Err(Error::Interrupted);
             }
-            let is_slow = remaining_count > MAX_AWAITED_FSYNC_COUNT && urgency == Urgency::Awaited;
+            let is_slow = remaining_count > MAX_AWAITED_FSYNC_COUNT && priority == FlushPriority::Awaited;
             if is_slow || !sync_path(&mut cursor, path)? {
                 return self.sync_file_system();
             }

@@ -66,7 +66,7 @@ pub fn run_maintenance(shared: &Shared) {
         let mut flush_thread: Option<ScopedJoinHandle<'_, _>> = None;
         let mut was_after_command = false;
         // When the time that refreshes have used will have been earned.
-        let mut repayment_time = Instant::now();
+        let mut budget_refill_time = Instant::now();
 
         let mut schedule = shared.schedule.lock();
         while !schedule.is_stopping {
@@ -100,12 +100,12 @@ pub fn run_maintenance(shared: &Shared) {
                     refresh_watcher(shared, is_due, !is_after_command)
                 });
                 let burst_window = REFRESH_BURST * REFRESH_SHARE_DIVISOR;
-                repayment_time =
-                    repayment_time.clamp(now, now + burst_window) + now.elapsed() * REFRESH_SHARE_DIVISOR;
+                budget_refill_time =
+                    budget_refill_time.clamp(now, now + burst_window) + now.elapsed() * REFRESH_SHARE_DIVISOR;
                 let is_flushing = flush_thread.as_ref().is_some_and(|thread| !thread.is_finished());
                 let interval = if is_flushing { FLUSH_POLL_INTERVAL } else { POLL_INTERVAL };
                 schedule.poll_time = is_watching
-                    .then(|| now + interval.max((repayment_time - now).saturating_sub(burst_window)));
+                    .then(|| now + interval.max((budget_refill_time - now).saturating_sub(burst_window)));
             } else if let Some(deadline) =
                 [schedule.refresh_time, schedule.flush_time, schedule.poll_time].into_iter().flatten().min()
             {

@@ -13,7 +13,7 @@ use weir_history::Change;
 
 use crate::disk::open_file;
 use crate::error::IoContext;
-use crate::flush::Urgency;
+use crate::flush::FlushPriority;
 use crate::maintenance::{Schedule, run_maintenance};
 use crate::open_tree::{OpenTree, STATE_DIRECTORY};
 use crate::{
@@ -54,9 +54,9 @@ impl Shared {
     pub fn flush(&self) -> Result<()> {
         let Some(job) = self.tree.lock().begin_flush() else { return Ok(()) };
         let result = job.run(|| match *self.schedule.lock() {
-            Schedule { is_discarded: true, .. } => Urgency::Canceled,
-            Schedule { is_stopping: true, .. } => Urgency::Awaited,
-            _ => Urgency::Background,
+            Schedule { is_discarded: true, .. } => FlushPriority::Canceled,
+            Schedule { is_stopping: true, .. } => FlushPriority::Awaited,
+            _ => FlushPriority::Background,
         });
         self.tree.lock().finish_flush(job, result)
     }

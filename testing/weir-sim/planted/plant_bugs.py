@@ -30,7 +30,7 @@ def apply_substitutions(crates_directory: Path, substitutions: list[dict[str, st
         path.write_text(source.replace(substitution["old"], substitution["new"]))
 
 
-def run_simulator(directory: Path, first_seed: int, seed_count: int, focus: str) -> tuple[int, str]:
+def run_simulator(directory: Path, first_seed: int, seed_count: int, profile: str) -> tuple[int, str]:
     """Returns the number of failing seeds, and a summary with the first of them."""
     build = subprocess.run(
         BUILD_COMMAND + BUILD_OPTIONS, cwd=directory, capture_output=True, text=True, check=False
@@ -42,7 +42,7 @@ def run_simulator(directory: Path, first_seed: int, seed_count: int, focus: str)
         "run",
         f"--first-seed={first_seed}",
         f"--count={seed_count}",
-        f"--focus={focus}",
+        f"--profile={profile}",
     ]
     run = subprocess.run(command, cwd=directory, capture_output=True, text=True, check=False)
     summary = re.search(r"^\d+ runs, (\d+) violations.*", run.stdout, re.MULTILINE)
@@ -72,20 +72,20 @@ def main() -> int:
             for substitutions in bugs.values():
                 apply_substitutions(directory / "crates", substitutions)
             return 0
-        focuses = {name: bugs[name][0].get("focus", "all") for name in arguments.bug or bugs}
+        profiles = {name: bugs[name][0].get("profile", "all") for name in arguments.bug or bugs}
         run_seeds = functools.partial(
             run_simulator, directory, arguments.first_seed, arguments.count
         )
         has_passed = True
-        for focus in sorted(set(focuses.values())):
-            failure_count, summary = run_seeds(focus)
-            print(f"no bug, focus {focus}: {summary}", flush=True)
+        for profile in sorted(set(profiles.values())):
+            failure_count, summary = run_seeds(profile)
+            print(f"no bug, profile {profile}: {summary}", flush=True)
             has_passed &= failure_count == 0
-        for name, focus in focuses.items():
+        for name, profile in profiles.items():
             paths = {directory / "crates" / substitution["file"] for substitution in bugs[name]}
             originals = {path: path.read_text() for path in paths}
             apply_substitutions(directory / "crates", bugs[name])
-            failure_count, summary = run_seeds(focus)
+            failure_count, summary = run_seeds(profile)
             print(f"{name}: {'caught' if failure_count else 'NOT CAUGHT'}: {summary}", flush=True)
             has_passed &= failure_count > 0
             for path, source in originals.items():

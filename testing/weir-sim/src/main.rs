@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use clap::{Parser, ValueEnum};
 use rayon::prelude::*;
-use weir_sim::{Focus, Report, Scenario, Statistics, list_crash_scenarios, run_scenario};
+use weir_sim::{ScenarioProfile, Report, Scenario, Statistics, list_crash_scenarios, run_scenario};
 
 /// Runs weir's store and replication code over a simulated network and disk, and checks P1 to P5.
 #[derive(Parser)]
@@ -19,7 +19,7 @@ enum Command {
         count: u64,
         /// Draws only scenarios of one kind
         #[arg(long, value_enum, default_value_t)]
-        focus: Focus,
+        profile: ScenarioProfile,
     },
     /// Crashes each node at each write and fsync of short storms, with and without power loss
     Crashes {
@@ -34,9 +34,9 @@ enum Command {
         /// Replays this run of `crashes` instead
         #[arg(long)]
         crash_index: Option<usize>,
-        /// The focus of the sweep that the seed is from
+        /// The profile of the sweep that the seed is from
         #[arg(long, value_enum, default_value_t, conflicts_with = "crash_index")]
-        focus: Focus,
+        profile: ScenarioProfile,
     },
 }
 
@@ -95,9 +95,9 @@ fn summarize_runs(scenarios: impl ParallelIterator<Item = (String, Scenario)>) -
     reports.fold(Summary::default, Summary::add_report).reduce(Summary::default, Summary::merge)
 }
 
-fn format_replay_arguments(seed: u64, focus: Focus) -> String {
-    match focus.to_possible_value().filter(|_| focus != Focus::All) {
-        Some(value) => format!("{seed} --focus {}", value.get_name()),
+fn format_replay_arguments(seed: u64, profile: ScenarioProfile) -> String {
+    match profile.to_possible_value().filter(|_| profile != ScenarioProfile::All) {
+        Some(value) => format!("{seed} --profile {}", value.get_name()),
         None => seed.to_string(),
     }
 }
@@ -105,11 +105,11 @@ fn format_replay_arguments(seed: u64, focus: Focus) -> String {
 fn main() -> ExitCode {
     let start = Instant::now();
     let mut summary = match Command::parse() {
-        Command::Run { first_seed, count, focus } => {
+        Command::Run { first_seed, count, profile } => {
             let seeds = (first_seed..first_seed.saturating_add(count)).into_par_iter();
             summarize_runs(
                 seeds.map(|seed| {
-                    (format_replay_arguments(seed, focus), Scenario::from_focused_seed(seed, focus))
+                    (format_replay_arguments(seed, profile), Scenario::from_profile_seed(seed, profile))
                 }),
             )
         }
@@ -118,17 +118,17 @@ fn main() -> ExitCode {
             let scenarios = seeds.flat_map(|seed| list_crash_scenarios(seed).into_par_iter().enumerate());
             summarize_runs(scenarios.map(|(index, run)| (format!("{} --crash-index {index}", run.seed), run)))
         }
-        Command::Replay { seed, crash_index, focus } => {
+        Command::Replay { seed, crash_index, profile } => {
             let scenario = match crash_index {
                 Some(index) => list_crash_scenarios(seed).into_iter().nth(index),
-                None => Some(Scenario::from_focused_seed(seed, focus)),
+                None => Some(Scenario::from_profile_seed(seed, profile)),
             };
             let Some(scenario) = scenario else {
                 eprintln!("error: --crash-index exceeds the number of crash points of seed {seed}");
                 return ExitCode::from(2);
             };
             println!("{scenario:?}");
-            let arguments = crash_index.map_or(format_replay_arguments(seed, focus), |index| {
+            let arguments = crash_index.map_or(format_replay_arguments(seed, profile), |index| {
                 format!("{seed} --crash-index {index}")
             });
             Summary::default().add_report((arguments, run_scenario(&scenario, true)))

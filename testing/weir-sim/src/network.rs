@@ -210,7 +210,7 @@ impl Network {
         self.slow_nodes.insert(node, (extra_latency, end_time));
     }
 
-    pub fn heal(&mut self, scheduler: &mut Scheduler) {
+    pub fn end_faults(&mut self, scheduler: &mut Scheduler) {
         self.blocked_links.clear();
         self.slow_nodes.clear();
         self.retry_stalled(scheduler);

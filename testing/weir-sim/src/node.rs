@@ -54,7 +54,7 @@ pub struct DiskFaults {
     pub is_crash_power_loss: bool,
     /// Whether this disk has ever returned an injected error or had a bit flipped.
     pub is_unreliable: bool,
-    /// Whether both copies of a log frame were destroyed, which `verify` reports for good.
+    /// Whether both copies of a log frame were destroyed, which `verify` reports permanently.
     pub has_lost_frame: bool,
     /// The extensions of the files in which a bit was flipped.
     pub flipped_extensions: BTreeSet<String>,
@@ -100,11 +100,11 @@ pub struct Node {
     pub process: Option<Process>,
     pub process_number: u64,
     pub has_power: bool,
-    /// Whether the machine is gone for good.
+    /// Whether the machine is permanently lost.
     pub is_retired: bool,
     pub clock_offset: Duration,
     /// Every manifest that has been visible here and must stay so (P3).
-    pub shown: BTreeSet<Id>,
+    pub visible_ids: BTreeSet<Id>,
     /// Whether any process on this disk has left the recovering state.
     pub has_ever_answered: bool,
     /// The scopes that a leaf has confirmed it added to its first.
@@ -132,7 +132,7 @@ impl Node {
             has_power: true,
             is_retired: false,
             clock_offset: Duration::ZERO,
-            shown: BTreeSet::new(),
+            visible_ids: BTreeSet::new(),
             has_ever_answered: false,
             widenings: Vec::new(),
             unacknowledged: Vec::new(),

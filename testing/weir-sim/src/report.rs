@@ -14,7 +14,7 @@ pub enum Check {
     P2,
     /// A visible manifest stays visible.
     P3,
-    /// A deferred manifest is listed with exactly what it lacks.
+    /// A deferred manifest is listed with exactly its missing references.
     P4,
     /// All nodes agree within 60 seconds of healing.
     P5,

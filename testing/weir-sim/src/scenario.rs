@@ -32,7 +32,7 @@ pub struct CrashPoint {
 
 /// The part of the space of scenarios that a sweep draws from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
-pub enum Focus {
+pub enum ScenarioProfile {
     #[default]
     All,
     /// Several scoped leaves, and many faults
@@ -125,18 +125,18 @@ impl Scenario {
         }
     }
 
-    /// Draws the scenario of `seed`, and moves it into `focus`.
-    pub fn from_focused_seed(seed: u64, focus: Focus) -> Self {
+    /// Draws the scenario of `seed`, and moves it into `profile`.
+    pub fn from_profile_seed(seed: u64, profile: ScenarioProfile) -> Self {
         let mut scenario = Self::from_seed(seed);
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
-        match focus {
-            Focus::All => return scenario,
-            Focus::Scoped => {
+        match profile {
+            ScenarioProfile::All => return scenario,
+            ScenarioProfile::Scoped => {
                 scenario.leaves.truncate(1);
                 scenario.leaves.extend((0..3).map(|_| draw_scoped_leaf(random)));
                 scenario.commit_count += 8;
             }
-            Focus::DataLoss => {
+            ScenarioProfile::DataLoss => {
                 use FaultKind::{BitFlip, EmptyDisk, LostFrame, OldDisk};
                 scenario.hub_count = choose(random, &[2, 2, 3]);
                 scenario.leaves.truncate(2);
@@ -145,13 +145,13 @@ impl Scenario {
                 scenario.fault_kinds.extend([BitFlip, BitFlip, LostFrame, LostFrame, OldDisk, EmptyDisk]);
                 scenario.duration = scenario.duration.max(Duration::from_millis(1500));
             }
-            Focus::PairLoss => {
+            ScenarioProfile::PairLoss => {
                 scenario.hub_count = scenario.hub_count.max(3);
                 scenario.fault_kinds.retain(|_| random.random_ratio(1, 8));
                 scenario.fault_kinds.extend([FaultKind::PairLoss; 2]);
                 scenario.duration = Duration::from_secs(12);
             }
-            Focus::Rollback => {
+            ScenarioProfile::Rollback => {
                 use FaultKind::{Crash, Isolation, OldDisk, OldMachine, Partition, Pause};
                 scenario.leaves.truncate(1);
                 scenario.fault_kinds.retain(|_| random.random_ratio(1, 4));
@@ -161,12 +161,12 @@ impl Scenario {
                 scenario.duration = scenario.duration.max(Duration::from_secs(4));
             }
         }
-        if focus != Focus::Scoped {
+        if profile != ScenarioProfile::Scoped {
             (scenario.may_lose_data, scenario.tuning.digest_interval) =
                 (true, Tuning::default().digest_interval);
         }
         scenario.fault_count =
-            choose(random, if focus == Focus::PairLoss { &[2, 4, 8] } else { &[10, 20, 40] });
+            choose(random, if profile == ScenarioProfile::PairLoss { &[2, 4, 8] } else { &[10, 20, 40] });
         scenario
     }
 

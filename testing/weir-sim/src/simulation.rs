@@ -33,7 +33,7 @@ pub struct Simulation<'a> {
     pub acknowledged: Acknowledged,
     pub membership_change: Option<MembershipChange>,
     /// Whether the faults and the load have ended.
-    pub is_healed: bool,
+    pub are_faults_ended: bool,
     pub statistics: Statistics,
     pub trace_hasher: DefaultHasher,
     pub is_tracing: bool,
@@ -76,7 +76,7 @@ impl<'a> Simulation<'a> {
             workload: Workload::default(),
             acknowledged: Acknowledged::default(),
             membership_change: None,
-            is_healed: false,
+            are_faults_ended: false,
             statistics: Statistics::default(),
             trace_hasher: DefaultHasher::new(),
             is_tracing,
@@ -95,7 +95,7 @@ impl<'a> Simulation<'a> {
         }
         self.run_until(self.scenario.duration)?;
 
-        self.heal()?;
+        self.end_faults()?;
         let deadline = self.scheduler.now + CONVERGENCE_TIMEOUT;
         loop {
             let interval = (self.scheduler.now - self.scenario.duration) / 4 + Duration::from_millis(50);

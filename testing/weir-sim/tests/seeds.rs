@@ -1,7 +1,7 @@
 //! The fixed seeds that every change must pass.
 
 use rayon::prelude::*;
-use weir_sim::{Focus, Scenario, list_crash_scenarios, run_scenario};
+use weir_sim::{ScenarioProfile, Scenario, list_crash_scenarios, run_scenario};
 
 const SEED_COUNT: u64 = 250;
 const FOCUSED_SEED_COUNT: u64 = 100;
@@ -10,9 +10,9 @@ const REGRESSION_SEEDS: [u64; 13] = [
     5_047_525, 6_007_779, 6_033_996, 7_007_621, 7_011_494, 7_023_597, 7_027_029, 7_037_170, 7_037_694,
     7_038_503, 7_039_542, 7_095_429, 36_062_874,
 ];
-/// The same, with [`Focus::Scoped`].
+/// The same, with [`ScenarioProfile::Scoped`].
 const SCOPED_REGRESSION_SEEDS: [u64; 1] = [25_000_472];
-/// The same, with [`Focus::DataLoss`].
+/// The same, with [`ScenarioProfile::DataLoss`].
 const DATA_LOSS_REGRESSION_SEEDS: [u64; 2] = [29_009_200, 30_092_584];
 
 /// Returns a description of each of `scenarios` that has a violation.
@@ -32,16 +32,16 @@ fn random_faults_break_no_promise() {
 }
 
 #[test]
-fn focused_faults_break_no_promise() {
-    for (focus, regression_seeds) in [
-        (Focus::Scoped, &SCOPED_REGRESSION_SEEDS[..]),
-        (Focus::DataLoss, &DATA_LOSS_REGRESSION_SEEDS),
-        (Focus::Rollback, &[]),
-        (Focus::PairLoss, &[]),
+fn profiled_faults_break_no_promise() {
+    for (profile, regression_seeds) in [
+        (ScenarioProfile::Scoped, &SCOPED_REGRESSION_SEEDS[..]),
+        (ScenarioProfile::DataLoss, &DATA_LOSS_REGRESSION_SEEDS),
+        (ScenarioProfile::Rollback, &[]),
+        (ScenarioProfile::PairLoss, &[]),
     ] {
         let seeds = (0..FOCUSED_SEED_COUNT).into_par_iter().chain(regression_seeds.par_iter().copied());
-        let failures = list_failures(seeds.map(|seed| Scenario::from_focused_seed(seed, focus)));
-        assert!(failures.is_empty(), "replay these with the focus {focus:?}: {failures:#?}");
+        let failures = list_failures(seeds.map(|seed| Scenario::from_profile_seed(seed, profile)));
+        assert!(failures.is_empty(), "replay these with the profile {profile:?}: {failures:#?}");
     }
 }
 

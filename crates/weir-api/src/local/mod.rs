@@ -19,7 +19,7 @@ use self::cursor::{decode_cursor, decode_id_cursor, encode_cursor};
 pub use self::log::TimelinePosition;
 use crate::{
     ApiError, ApiResult, DeferredPage, DeferredQuery, ErrorCode, FileRecord, FilesPage, HeadRecord,
-    LeavesPage, LeavesQuery, LogPage, LogQuery, PageRequest, Queries, Revision, VisibleSummary,
+    HeadsPage, HeadsQuery, LogPage, LogQuery, PageRequest, Queries, Revision, VisibleSummary,
 };
 
 /// The estimated JSON size of a record, apart from its fields of variable length.
@@ -79,7 +79,7 @@ impl Queries for LocalQueries {
         self.read_log_page(query, page)
     }
 
-    fn list_leaves(&self, query: &LeavesQuery, page: &PageRequest) -> ApiResult<LeavesPage> {
+    fn list_heads(&self, query: &HeadsQuery, page: &PageRequest) -> ApiResult<HeadsPage> {
         let limit = page.get_limit()?;
         let after = page.cursor.as_deref().map(decode_id_cursor).transpose()?;
         if let Some(id) = after {
@@ -94,7 +94,7 @@ impl Queries for LocalQueries {
             branch: head.branch,
             closed: head.closed,
         });
-        Ok(LeavesPage { leaves: leaves.collect(), next_cursor })
+        Ok(HeadsPage { leaves: leaves.collect(), next_cursor })
     }
 
     fn list_files(&self, manifest_id: Id, page: &PageRequest) -> ApiResult<FilesPage> {

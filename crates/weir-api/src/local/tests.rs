@@ -115,9 +115,9 @@ fn every_page_size_gives_the_same_list() {
                 assert_eq!(node.list_log_ids(&query, page_size), expected, "seed {seed}, {query:?}");
             }
         }
-        let list_leaves =
-            |size| read_in_pages(size, |page| node.queries.list_leaves(&Default::default(), page));
-        assert_eq!(list_leaves(3), list_leaves(1000));
+        let list_heads =
+            |size| read_in_pages(size, |page| node.queries.list_heads(&Default::default(), page));
+        assert_eq!(list_heads(3), list_heads(1000));
         let list_files = |size| read_in_pages(size, |page| node.queries.list_files(tip, page));
         assert_eq!(list_files(1), list_files(1000));
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use weir_format::{Id, Manifest, ManifestHeader, escape_path};
 use weir_history::{HistoryError, Tree};
 
-use super::draft::{Draft, Snapshot};
+use super::tree_builder::{TreeBuilder, Snapshot};
 use super::existing::ExistingCommits;
 use super::{Commit, ParsedStream, Revision};
 use crate::commit::{ID_EXTENSION, find_submodules, list_git_parents};
@@ -79,11 +79,11 @@ impl Builder<'_> {
             }
         }
         let base = parent_snapshots.first().cloned().unwrap_or_default();
-        let mut draft = Draft::new(base.clone());
+        let mut tree_builder = TreeBuilder::new(base.clone());
         for (line_number, operation) in commit.operations {
-            draft.apply_operation(operation).map_err(|reason| GitError::at_line(line_number, reason))?;
+            tree_builder.apply_operation(operation).map_err(|reason| GitError::at_line(line_number, reason))?;
         }
-        let Snapshot { tree, submodules } = draft.finish()?;
+        let Snapshot { tree, submodules } = tree_builder.finish()?;
         for path in submodules.keys().filter(|path| !base.submodules.contains_key(*path)) {
             let message = "its commit id is kept for export, but checkouts do not have it";
             self.warnings.insert(Warning::new(WarningKind::Submodule, escape_path(path), message));

@@ -3,7 +3,7 @@
 
 mod blobs;
 mod branches;
-mod draft;
+mod tree_builder;
 mod existing;
 mod manifests;
 mod parser;

@@ -17,7 +17,7 @@ fn get_refusal(leaf: &Leaf, stream: impl AsRef<[u8]>) -> (u64, String) {
 }
 
 #[test]
-fn s4_a_cut_import_shows_nothing_the_next_finishes_and_the_last_changes_nothing() {
+fn a_cut_import_shows_nothing_the_next_finishes_and_the_last_changes_nothing() {
     let stream: String = (1..=100).map(|number| format_commit("main", number, "")).collect();
     let leaf = Leaf::new();
     let (line_number, reason) = get_refusal(&leaf, &stream[..stream.find("000000000000060").unwrap() + 5]);
@@ -46,7 +46,7 @@ fn a_stream_that_promises_done_is_refused_wherever_it_is_cut() {
 }
 
 #[test]
-fn s16_unusual_metadata_is_kept_or_listed() {
+fn unusual_metadata_is_kept_or_listed() {
     let stream = b"commit refs/heads/main\nmark :1\nauthor <nameless@example.com> 1 +051800\ncommitter C <c> 2 +051800\n\
         encoding ISO-8859-1\ndata 5\ncaf\xe9\n\n\
         tag undated\nfrom :1\ntagger T <t>\ndata 0\n\
@@ -77,7 +77,7 @@ fn s16_unusual_metadata_is_kept_or_listed() {
 }
 
 #[test]
-fn s16_what_cannot_be_kept_is_refused_with_its_line() {
+fn what_cannot_be_kept_is_refused_with_its_line() {
     let commit = "commit refs/heads/main\ncommitter A <a> 2 +0000\ndata 0\n";
     let cases = [
         ("commit refs/heads/main\ncommitter A <a>\ndata 0\n".to_owned(), 2, "SECONDS ZONE"),

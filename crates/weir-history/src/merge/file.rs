@@ -10,18 +10,18 @@ use crate::Result;
 ///
 /// A conflicted value in a virtual base equals no committed value, so two different resolutions conflict again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Value {
+pub(super) struct MergedEntry {
     pub file: Option<FileState>,
     pub conflict: Option<ConflictKind>,
 }
 
-impl From<Option<FileState>> for Value {
+impl From<Option<FileState>> for MergedEntry {
     fn from(file: Option<FileState>) -> Self {
         Self { file, conflict: None }
     }
 }
 
-impl Value {
+impl MergedEntry {
     /// A base that was not computed. Any difference between the sides conflicts.
     pub const UNKNOWN: Self = Self { file: None, conflict: Some(ConflictKind::Content) };
 
@@ -33,28 +33,28 @@ impl Value {
 
 /// Merges two values. `merge_content` is called if both sides changed a file's content.
 pub(super) fn merge_values(
-    base: Value,
-    [left, right]: [Value; 2],
+    base: MergedEntry,
+    [left, right]: [MergedEntry; 2],
     merge_content: impl FnOnce(ContentInputs) -> Result<Option<ContentOutput>>,
-) -> Result<Value> {
+) -> Result<MergedEntry> {
     let merged = match (left.file, right.file) {
         _ if left.file == right.file => left,
         _ if left == base => return Ok(right),
         _ if right == base => return Ok(left),
         (Some(left), Some(right)) => merge_files(base, [left, right], merge_content)?,
-        (left, right) => Value { file: left.or(right), conflict: Some(ConflictKind::EditDelete) },
+        (left, right) => MergedEntry { file: left.or(right), conflict: Some(ConflictKind::EditDelete) },
     };
     Ok(merged.inherit_conflict(left).inherit_conflict(right))
 }
 
 fn merge_files(
-    base: Value,
+    base: MergedEntry,
     [left, right]: [FileState; 2],
     merge_content: impl FnOnce(ContentInputs) -> Result<Option<ContentOutput>>,
-) -> Result<Value> {
+) -> Result<MergedEntry> {
     let is_symlink = left.mode == Mode::Symlink;
     if is_symlink != (right.mode == Mode::Symlink) {
-        return Ok(Value { file: Some(left), conflict: Some(ConflictKind::Mode) });
+        return Ok(MergedEntry { file: Some(left), conflict: Some(ConflictKind::Mode) });
     }
     // A base of another type, or one that stands for two unmerged values, says nothing about either side.
     let base_file = base.file.filter(|file| (file.mode == Mode::Symlink) == is_symlink);
@@ -64,7 +64,7 @@ fn merge_files(
     let base_content = base_file.filter(|_| is_base_merged).map(|file| file.content);
     let inputs = ContentInputs {
         base: base_content,
-        is_base_unknown: base == Value::UNKNOWN,
+        is_base_unknown: base == MergedEntry::UNKNOWN,
         sides: [left.content, right.content],
     };
     let (content, conflict) = match merge_scalars(inputs.base, inputs.sides) {
@@ -79,7 +79,7 @@ fn merge_files(
         },
     };
     let file = FileState { mode: mode.unwrap_or(left.mode), content };
-    Ok(Value { file: Some(file), conflict: conflict.or(mode.is_none().then_some(ConflictKind::Mode)) })
+    Ok(MergedEntry { file: Some(file), conflict: conflict.or(mode.is_none().then_some(ConflictKind::Mode)) })
 }
 
 /// Returns the merged value, unless both sides changed it differently.

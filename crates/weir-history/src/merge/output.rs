@@ -13,22 +13,22 @@ use crate::{Change, RecordSink, Result, Tree};
 impl Merger<'_> {
     /// Evaluates `root` at every path where it can differ from the real tree `ours`.
     pub(super) fn evaluate_changes(&mut self, ours: NodeIndex, root: NodeIndex) -> Result<TreeMerge> {
-        let mut draft = Draft { ours: self.get_tree(ours).clone(), changes: BTreeMap::new() };
+        let mut builder = MergeOutputBuilder { ours: self.get_tree(ours).clone(), changes: BTreeMap::new() };
         let paths = self.list_changeable_paths(ours, root);
         self.prepare_contents(root, paths.iter())?;
         let mut conflicts = BTreeMap::new();
         for path in paths.iter() {
             let (old, value) = (self.resolve_path(ours, path)?.file, self.resolve_path(root, path)?);
             if old != value.file {
-                draft.changes.insert(path.to_vec(), (old, value.file));
+                builder.changes.insert(path.to_vec(), (old, value.file));
             }
             conflicts.extend(value.conflict.map(|kind| (path.to_vec(), kind)));
         }
-        for path in draft.find_blocking_files() {
-            draft.move_file_aside(&path);
+        for path in builder.find_blocking_files() {
+            builder.rename_conflicting_file(&path);
             conflicts.insert(path, ConflictKind::FileDirectory);
         }
-        let changes = draft.changes.into_iter().map(|(path, (old, new))| Change { path, old, new });
+        let changes = builder.changes.into_iter().map(|(path, (old, new))| Change { path, old, new });
         Ok(TreeMerge {
             changes: changes.filter(|change| change.old != change.new).collect(),
             conflicts: conflicts.into_iter().map(|(path, kind)| Conflict { path, kind }).collect(),
@@ -42,13 +42,13 @@ impl Merger<'_> {
 }
 
 /// A merged tree that may still have a file where it also has a directory.
-struct Draft {
+struct MergeOutputBuilder {
     ours: Tree,
     /// The old and the new file of each changed path.
     changes: BTreeMap<Vec<u8>, (Option<FileState>, Option<FileState>)>,
 }
 
-impl Draft {
+impl MergeOutputBuilder {
     fn find_file(&self, path: &[u8]) -> Option<FileState> {
         self.changes.get(path).map_or_else(|| self.ours.find_file(path), |&(_, new)| new)
     }
@@ -74,7 +74,7 @@ impl Draft {
     }
 
     /// Moves the file at `path` to the first free one of `PATH~conflict`, `PATH~conflict2` and so on.
-    fn move_file_aside(&mut self, path: &[u8]) {
+    fn rename_conflicting_file(&mut self, path: &[u8]) {
         let name_start = split_path(path).0.len();
         let make_path = |number: u64| {
             let suffix = if number == 1 { "~conflict".to_owned() } else { format!("~conflict{number}") };

@@ -15,7 +15,7 @@ use foldhash::HashMap;
 use weir_format::Id;
 
 use super::content::ContentMerger;
-use super::file::{Value, merge_values};
+use super::file::{MergedEntry, merge_values};
 use super::rename::RenameEffect;
 use crate::graph::Ancestry;
 use crate::{Change, History, Result, Tree};
@@ -56,7 +56,7 @@ struct Node {
     differing_paths: Rc<PathSet>,
     base: Option<NodeIndex>,
     renames: Option<HashMap<Rc<[u8]>, RenameEffect>>,
-    values: HashMap<Rc<[u8]>, Value>,
+    values: HashMap<Rc<[u8]>, MergedEntry>,
     presences: HashMap<Rc<[u8]>, bool>,
 }
 
@@ -132,7 +132,7 @@ impl<'a> Merger<'a> {
                 let path = Rc::<[u8]>::from(path);
                 // The diff has already looked these files up.
                 for (index, file) in first_heads.into_iter().zip([old, new]) {
-                    nodes[index].values.insert(path.clone(), Value::from(file));
+                    nodes[index].values.insert(path.clone(), MergedEntry::from(file));
                 }
                 path
             };
@@ -148,7 +148,7 @@ impl<'a> Merger<'a> {
     }
 
     /// Returns what the node holds at `path`.
-    pub fn resolve_path(&mut self, index: NodeIndex, path: &Rc<[u8]>) -> Result<Value> {
+    pub fn resolve_path(&mut self, index: NodeIndex, path: &Rc<[u8]>) -> Result<MergedEntry> {
         if let Some(&value) = self.nodes[index].values.get(path) {
             return Ok(value);
         }
@@ -157,7 +157,7 @@ impl<'a> Merger<'a> {
             None if self.nodes[index].sides.is_some() => {
                 return self.resolve_path(self.nodes[index].first_head, path);
             }
-            None => Value::from(self.nodes[index].tree.find_file(path)),
+            None => MergedEntry::from(self.nodes[index].tree.find_file(path)),
         };
         self.nodes[index].values.insert(path.clone(), value);
         Ok(value)
@@ -225,7 +225,7 @@ impl<'a> Merger<'a> {
         base.into_iter().try_for_each(|base| self.prepare_contents(base, differing_paths.iter()))?;
         let mut jobs = Vec::new();
         for (path, values) in differing_paths.iter().zip(side_values) {
-            let base_value = base.map_or(Ok(Value::UNKNOWN), |base| self.resolve_path(base, path))?;
+            let base_value = base.map_or(Ok(MergedEntry::UNKNOWN), |base| self.resolve_path(base, path))?;
             merge_values(base_value, values, |inputs| {
                 jobs.push(inputs);
                 Ok(None)
@@ -236,7 +236,7 @@ impl<'a> Merger<'a> {
         paths.iter().try_for_each(|path| self.resolve_path(index, path).map(drop))
     }
 
-    fn merge_values(&mut self, base: Value, sides: [Value; 2]) -> Result<Value> {
+    fn merge_values(&mut self, base: MergedEntry, sides: [MergedEntry; 2]) -> Result<MergedEntry> {
         merge_values(base, sides, |inputs| self.contents.merge_content(inputs))
     }
 
@@ -244,13 +244,13 @@ impl<'a> Merger<'a> {
         self.nodes[index].sides.filter(|_| self.nodes[index].differing_paths.contains(path))
     }
 
-    fn merge_path(&mut self, index: NodeIndex, sides: [NodeIndex; 2], path: &Rc<[u8]>) -> Result<Value> {
+    fn merge_path(&mut self, index: NodeIndex, sides: [NodeIndex; 2], path: &Rc<[u8]>) -> Result<MergedEntry> {
         let (left, right) = (self.resolve_path(sides[0], path)?, self.resolve_path(sides[1], path)?);
         if left.file == right.file {
             return Ok(left.inherit_conflict(right));
         }
         if self.nodes[index].budget == 0 {
-            return self.merge_values(Value::UNKNOWN, [left, right]);
+            return self.merge_values(MergedEntry::UNKNOWN, [left, right]);
         }
         let base_index = self.load_base(index, sides)?;
         let base = self.resolve_path(base_index, path)?;
@@ -263,7 +263,7 @@ impl<'a> Merger<'a> {
         }
         match self.nodes[index].renames.as_ref().and_then(|renames| renames.get(path)).cloned() {
             None => self.merge_values(base, [left, right]),
-            Some(RenameEffect::Source) => Ok(Value::from(None)),
+            Some(RenameEffect::Source) => Ok(MergedEntry::from(None)),
             Some(RenameEffect::Target { source }) => {
                 let mut values = [left, right];
                 for (value, side) in values.iter_mut().zip(sides).filter(|(value, _)| value.file.is_none()) {
@@ -274,7 +274,7 @@ impl<'a> Merger<'a> {
             }
             Some(RenameEffect::Conflict(kind)) => {
                 let value = self.merge_values(base, [left, right])?;
-                Ok(Value { conflict: value.conflict.or(Some(kind)), ..value })
+                Ok(MergedEntry { conflict: value.conflict.or(Some(kind)), ..value })
             }
         }
     }

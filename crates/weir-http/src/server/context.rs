@@ -23,9 +23,9 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The state of every request. Cloning is cheap.
 #[derive(Clone)]
-pub struct Context(Arc<Fields>);
+pub struct Context(Arc<ContextInner>);
 
-struct Fields {
+struct ContextInner {
     hub: HubHandle,
     queries: LocalQueries,
     blocking_threads: Arc<Semaphore>,
@@ -35,7 +35,7 @@ struct Fields {
 impl Context {
     pub fn new(hub: HubHandle) -> Self {
         let history = History::new(Arc::new(hub.store().clone()));
-        Self(Arc::new(Fields {
+        Self(Arc::new(ContextInner {
             queries: LocalQueries::new(hub.store().clone(), history, hub.shared().clone()),
             hub,
             blocking_threads: Arc::new(Semaphore::new(BLOCKING_THREAD_COUNT)),

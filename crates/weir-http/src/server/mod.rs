@@ -66,7 +66,7 @@ fn create_router(context: Context) -> Router {
         .route("/v1/push", post(writes::post_push))
         .route("/v1/revision", get(reads::resolve_revision))
         .route("/v1/timeline", get(reads::list_timeline))
-        .route("/v1/leaves", get(reads::list_leaves))
+        .route("/v1/leaves", get(reads::list_heads))
         .route("/v1/deferred", get(reads::list_deferred))
         .route("/v1/events", get(events::stream_events))
         .route_layer(map_request(request::require_plain_body))

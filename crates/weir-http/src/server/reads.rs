@@ -5,7 +5,7 @@ use axum::http::Uri;
 use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
 use weir_api::{
-    ApiError, ApiResult, DeferredQuery, LeavesQuery, LogQuery, ManifestRecord, PageRequest, Queries,
+    ApiError, ApiResult, DeferredQuery, HeadsQuery, LogQuery, ManifestRecord, PageRequest, Queries,
 };
 use weir_format::{Id, Reference, unescape_path, validate_path};
 use weir_history::HistoryError;
@@ -168,12 +168,12 @@ pub async fn list_timeline(
 }
 
 /// `GET /v1/leaves`
-pub async fn list_leaves(
+pub async fn list_heads(
     State(context): State<Context>,
     Parameters(LeavesParameters { branch, open, limit, cursor }): Parameters<LeavesParameters>,
 ) -> HttpResult {
-    let (query, page) = (LeavesQuery { branch, open }, PageRequest { limit, cursor });
-    context.answer_query(move |queries| queries.list_leaves(&query, &page)).await
+    let (query, page) = (HeadsQuery { branch, open }, PageRequest { limit, cursor });
+    context.answer_query(move |queries| queries.list_heads(&query, &page)).await
 }
 
 /// `GET /v1/deferred`

@@ -17,9 +17,9 @@ use crate::metrics::StageMetrics;
 
 /// A cloneable handle to a driver.
 #[derive(Clone)]
-pub(crate) struct DriverHandle(Arc<Fields>);
+pub(crate) struct DriverHandle(Arc<DriverHandleInner>);
 
-struct Fields {
+struct DriverHandleInner {
     store: Store,
     shared: SharedState,
     events: mpsc::UnboundedSender<Event>,
@@ -34,7 +34,7 @@ struct Fields {
 
 impl DriverHandle {
     pub(super) fn new(store: Store, shared: SharedState, events: mpsc::UnboundedSender<Event>) -> Self {
-        Self(Arc::new(Fields {
+        Self(Arc::new(DriverHandleInner {
             visible_count: watch::Sender::new(store.get_visible_count()),
             store,
             shared,

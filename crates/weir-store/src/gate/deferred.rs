@@ -64,7 +64,7 @@ impl Deferred {
         &mut self,
         references: &References,
         lookup: &impl Lookup,
-        is_closed: impl Fn(Reference) -> bool,
+        is_complete: impl Fn(Reference) -> bool,
         lookup_limit: usize,
     ) -> usize {
         let (count, stride) = (references.get_count(), references.get_scan_stride());
@@ -73,7 +73,7 @@ impl Deferred {
         while position < count && position - start < lookup_limit && self.watched.len() < WATCH_WINDOW_SIZE {
             if let Some(reference) =
                 references.get_needed(position * stride % count, self.reference.id, lookup)
-                && !is_closed(reference)
+                && !is_complete(reference)
                 && !self.watched.contains(&reference)
             {
                 self.watched.push(reference);

@@ -38,7 +38,7 @@ pub trait Lookup {
     fn is_durable(&self, reference: Reference) -> bool;
 
     /// Whether a manifest or chunk list has been published as closed. Only reports call this.
-    fn is_closed(&self, reference: Reference) -> bool;
+    fn is_complete(&self, reference: Reference) -> bool;
 
     /// Loads the references of a durable manifest or chunk list, in the same order on every call.
     /// Returns `None` if they cannot be read.
@@ -236,7 +236,7 @@ impl Gate {
                 return;
             };
             self.unreadable_sequences.remove(&sequence);
-            let is_closed = |reference: Reference| {
+            let is_complete = |reference: Reference| {
                 (reference.kind == Kind::Blob || !self.sequences.contains_key(&reference))
                     && lookup.is_durable(reference)
             };
@@ -244,7 +244,7 @@ impl Gate {
             // A scan is suspended only if it can keep its references, or each step would load them.
             let can_suspend = self.retained_reference_count < MAX_RETAINED_REFERENCE_COUNT;
             let lookup_limit = if can_suspend { step.work_budget.max(WATCH_WINDOW_SIZE) } else { usize::MAX };
-            let lookup_count = deferred.advance_scan(&references, lookup, is_closed, lookup_limit);
+            let lookup_count = deferred.advance_scan(&references, lookup, is_complete, lookup_limit);
             step.work_budget = step.work_budget.saturating_sub(lookup_count);
             for &watched in &deferred.watched[old_watched_count..] {
                 self.watchers.insert(watched, sequence);

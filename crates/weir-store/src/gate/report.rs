@@ -127,7 +127,7 @@ impl<'a, L: Lookup> MissingResolver<'a, L> {
                 for reference in references.iterate_needed(owner.id, self.lookup) {
                     if self.absent_indexes.contains_key(&reference) || !self.lookup.is_durable(reference) {
                         absent.push(reference);
-                    } else if reference.kind != Kind::Blob && !self.lookup.is_closed(reference) {
+                    } else if reference.kind != Kind::Blob && !self.lookup.is_complete(reference) {
                         deferred.push(reference);
                     }
                 }

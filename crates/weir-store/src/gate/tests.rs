@@ -26,7 +26,7 @@ impl Lookup for TestStore {
         self.durable.contains_key(&reference)
     }
 
-    fn is_closed(&self, reference: Reference) -> bool {
+    fn is_complete(&self, reference: Reference) -> bool {
         self.closed.contains(&reference)
     }
 

@@ -39,7 +39,7 @@ pub(crate) enum Table {
     /// Reference to location, for every durable artifact.
     Artifacts,
     /// Reference to ordinal, for closed manifests and chunk lists.
-    Closed,
+    Complete,
     /// Ordinal to manifest metadata.
     Timeline,
     /// Branch, time and id of every head. It is the only table with deletions.
@@ -55,7 +55,7 @@ pub(crate) enum Table {
 impl Table {
     const ALL: [Self; 7] = [
         Self::Artifacts,
-        Self::Closed,
+        Self::Complete,
         Self::Timeline,
         Self::Heads,
         Self::Batches,
@@ -65,7 +65,7 @@ impl Table {
 
     /// Whether keys start with 16 bytes of a hash. Such a table has Bloom filters.
     fn has_hash_keys(self) -> bool {
-        matches!(self, Self::Artifacts | Self::Closed)
+        matches!(self, Self::Artifacts | Self::Complete)
     }
 
     /// Whether an empty value is a deletion. Insertions and deletions of a key must alternate, and its value must

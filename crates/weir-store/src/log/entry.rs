@@ -21,7 +21,7 @@ const RECORD_COPY_TAG: u8 = 2;
 #[derive(Clone, Debug)]
 pub(crate) enum Entry<Body> {
     Batch { origin: Origin, sequence: u64, arrival: Arrival, body: Body },
-    Note { key: String, value: Bytes },
+    Metadata { key: String, value: Bytes },
     Scope(ScopeRecord),
 }
 
@@ -55,7 +55,7 @@ impl<Body> Entry<Body> {
             }
             Self::Scope(ScopeRecord::SuppressHead(id)) => write_ids(SUPPRESS_HEAD_TAG, &[id]),
             Self::Scope(ScopeRecord::RestoreHead(id)) => write_ids(RESTORE_HEAD_TAG, &[id]),
-            Self::Note { key, value } => {
+            Self::Metadata { key, value } => {
                 output.push(NOTE_TAG);
                 write_bytes(output, key.as_bytes());
                 write_bytes(output, value);
@@ -85,7 +85,7 @@ impl<Body> Entry<Body> {
                 },
                 body: read_body(reader)?,
             },
-            NOTE_TAG => Self::Note {
+            NOTE_TAG => Self::Metadata {
                 key: reader.read_text("note key", usize::MAX)?.to_owned(),
                 value: Bytes::copy_from_slice(reader.read_bytes("note value", usize::MAX)?),
             },
@@ -105,7 +105,7 @@ impl Entry<BatchSummary> {
     pub fn get_records(&self) -> &[RecordSummary] {
         match self {
             Self::Batch { body, .. } => &body.records,
-            Self::Note { .. } | Self::Scope(_) => &[],
+            Self::Metadata { .. } | Self::Scope(_) => &[],
         }
     }
 }
@@ -115,7 +115,7 @@ impl Entry<Bytes> {
     pub fn estimate_size(&self) -> usize {
         match self {
             Self::Batch { arrival, body, .. } => 32 + arrival.sender.len() + body.len(),
-            Self::Note { key, value } => 8 + key.len() + value.len(),
+            Self::Metadata { key, value } => 8 + key.len() + value.len(),
             Self::Scope(_) => 65,
         }
     }

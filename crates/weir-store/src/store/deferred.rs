@@ -39,7 +39,7 @@ impl Store {
     }
 
     fn is_scoped(&self) -> bool {
-        self.shared.state.read().ledger.scope_record_count > 0
+        self.shared.state.read().checkpoint_state.scope_record_count > 0
     }
 }
 
@@ -49,8 +49,8 @@ impl Lookup for Store {
         self.contains_key(Table::Artifacts, &make_reference_key(reference)).unwrap_or(false)
     }
 
-    fn is_closed(&self, reference: Reference) -> bool {
-        self.contains_key(Table::Closed, &make_reference_key(reference)).unwrap_or(false)
+    fn is_complete(&self, reference: Reference) -> bool {
+        self.contains_key(Table::Complete, &make_reference_key(reference)).unwrap_or(false)
     }
 
     fn load_references(&self, reference: Reference) -> Option<References> {

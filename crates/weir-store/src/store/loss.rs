@@ -8,17 +8,17 @@ use weir_format::codec::{Reader, write_varint};
 use weir_format::{Origin, Reference};
 
 use super::Store;
-use crate::checkpoint::Ledger;
+use crate::checkpoint::CheckpointState;
 use crate::index::{END_KEY, Table};
 use crate::log::{Entry, Extent, Frame, LogCursor, LogScanner, Part};
 use crate::schema::{ArtifactLocation, BatchLocation, parse_batch_key, parse_reference_key};
 use crate::{LogPosition, StoreError};
 
 /// The note that lists the ranges of lost entries that a start no longer reports.
-pub(crate) const SETTLED_LOSS_NOTE_KEY: &str = "settled loss";
+pub(crate) const SETTLED_LOSS_METADATA_KEY: &str = "settled loss";
 /// The ranges that replays have skipped. This note is in checkpoints and not in the log, so that a checkpoint past a
 /// lost frame cannot hide it before it is settled.
-pub(crate) const SKIPPED_ENTRIES_NOTE_KEY: &str = "skipped entries";
+pub(crate) const SKIPPED_ENTRIES_METADATA_KEY: &str = "skipped entries";
 
 /// The loss that this process has found. A read or the scrub finds it again after a restart.
 #[derive(Default)]
@@ -28,7 +28,7 @@ pub(crate) struct Loss {
     /// Every lost range of entries, as the positions before its first entry and of its last.
     pub ranges: Vec<Range<LogPosition>>,
     /// Whether `ranges` has changed since the last note of it.
-    pub has_unsettled_range: bool,
+    pub has_unresolved_range: bool,
 }
 
 impl Loss {
@@ -41,7 +41,7 @@ impl Loss {
         });
         let new_count = merged.end - merged.start - known_count;
         self.ranges.extend((!merged.is_empty()).then_some(merged));
-        self.has_unsettled_range |= new_count > 0;
+        self.has_unresolved_range |= new_count > 0;
         new_count
     }
 }
@@ -75,19 +75,19 @@ impl Store {
     /// A batch in a lost frame has no list of its records. Each of its artifacts is still indexed in a lost frame, or
     /// has been repaired by an unnumbered batch, or is in another numbered batch. This reads every summary and the
     /// whole index.
-    pub fn list_stranded_artifacts(
+    pub fn list_unreplicated_artifacts(
         &self,
         lost_batches: &BTreeSet<(Origin, u64)>,
     ) -> Result<Vec<Reference>, StoreError> {
-        let (mut stranded, mut uncarried) = (BTreeSet::new(), BTreeSet::new());
-        let Ledger { cursor: end, streams, .. } = self.shared.state.read().ledger.clone();
+        let (mut unreplicated, mut uncarried) = (BTreeSet::new(), BTreeSet::new());
+        let CheckpointState { cursor: end, streams, .. } = self.shared.state.read().checkpoint_state.clone();
         let mut visit_frame = |frame: &Frame| -> Result<(), StoreError> {
             let is_published = frame.header.start.position < end.position;
             for entry in frame.parse_entries()? {
                 let Entry::Batch { origin, sequence, .. } = entry else { continue };
                 let references = entry.get_records().iter().map(|record| record.reference);
                 if lost_batches.contains(&(origin, sequence)) {
-                    stranded.extend(references);
+                    unreplicated.extend(references);
                 } else if origin == Origin::LOCAL || (is_published && sequence > streams.get(origin)) {
                     uncarried.extend(references);
                 } else if !uncarried.is_empty() {
@@ -112,11 +112,11 @@ impl Store {
         while let Some(scanned) = scanner.read_next()? {
             visit_frame(&scanned.frame)?;
         }
-        stranded.extend(indexed);
+        unreplicated.extend(indexed);
         if !gaps.is_empty() {
-            stranded.extend(uncarried);
+            unreplicated.extend(uncarried);
         }
-        Ok(stranded.into_iter().collect())
+        Ok(unreplicated.into_iter().collect())
     }
 
     /// Returns the artifacts whose records in use are in `gaps`. It scans the whole index.
@@ -151,29 +151,29 @@ impl Store {
     /// Records that a replay found no entry in `range`, which may be empty.
     pub(crate) fn record_skipped_entries(&self, range: Range<LogPosition>) {
         if !range.is_empty() {
-            let mut ranges = self.read_ranges(SKIPPED_ENTRIES_NOTE_KEY);
+            let mut ranges = self.read_ranges(SKIPPED_ENTRIES_METADATA_KEY);
             ranges.push(range);
             self.shared
                 .state
                 .write()
-                .ledger
+                .checkpoint_state
                 .notes
-                .insert(SKIPPED_ENTRIES_NOTE_KEY.into(), encode_ranges(&ranges));
+                .insert(SKIPPED_ENTRIES_METADATA_KEY.into(), encode_ranges(&ranges));
         }
     }
 
     /// Loads the lost ranges after a replay, and returns how many of their entries no note has settled.
     pub(crate) fn load_loss(&self) -> u64 {
         let [settled, skipped] =
-            [SETTLED_LOSS_NOTE_KEY, SKIPPED_ENTRIES_NOTE_KEY].map(|key| self.read_ranges(key));
+            [SETTLED_LOSS_METADATA_KEY, SKIPPED_ENTRIES_METADATA_KEY].map(|key| self.read_ranges(key));
         let mut loss = self.shared.loss.lock();
         settled.into_iter().for_each(|range| _ = loss.add_range(range));
-        loss.has_unsettled_range = false;
+        loss.has_unresolved_range = false;
         skipped.into_iter().map(|range| loss.add_range(range)).sum()
     }
 
-    fn read_ranges(&self, note_key: &str) -> Vec<Range<LogPosition>> {
-        let note = self.get_note(note_key).unwrap_or_default();
+    fn read_ranges(&self, metadata_key: &str) -> Vec<Range<LogPosition>> {
+        let note = self.get_metadata(metadata_key).unwrap_or_default();
         let mut reader = Reader::new(&note);
         let mut read_position = || reader.read_varint("log position").ok();
         std::iter::from_fn(|| Some(read_position()?..read_position()?)).collect()

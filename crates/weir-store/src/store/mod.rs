@@ -19,9 +19,9 @@ use weir_format::{Origin, Record, Reference, VersionVector};
 
 use self::batches::BatchCache;
 use self::loss::Loss;
-pub(crate) use self::loss::{SETTLED_LOSS_NOTE_KEY, SKIPPED_ENTRIES_NOTE_KEY, encode_ranges};
+pub(crate) use self::loss::{SETTLED_LOSS_METADATA_KEY, SKIPPED_ENTRIES_METADATA_KEY, encode_ranges};
 use crate::base_cache::BaseCache;
-use crate::checkpoint::{CHECKPOINT_NAME, Ledger};
+use crate::checkpoint::{CHECKPOINT_NAME, CheckpointState};
 use crate::gate::Gate;
 use crate::index::{Layers, Memtable, Table};
 use crate::log::Segments;
@@ -58,7 +58,7 @@ pub(crate) struct Shared {
 pub(crate) struct State {
     pub memtable: Memtable,
     pub layers: Arc<Layers>,
-    pub ledger: Ledger,
+    pub checkpoint_state: CheckpointState,
 }
 
 impl Store {
@@ -81,35 +81,35 @@ impl Store {
 
     /// Returns the durable prefix of each replicated origin.
     pub fn get_vector(&self) -> VersionVector {
-        self.shared.state.read().ledger.streams.iter().filter(|(origin, _)| origin.is_replicated()).collect()
+        self.shared.state.read().checkpoint_state.streams.iter().filter(|(origin, _)| origin.is_replicated()).collect()
     }
 
     /// Returns the last durable sequence number of `origin`, which may be [`Origin::OUTBOX`].
     pub fn get_durable_sequence(&self, origin: Origin) -> u64 {
-        self.shared.state.read().ledger.streams.get(origin)
+        self.shared.state.read().checkpoint_state.streams.get(origin)
     }
 
     /// Returns the durable value of a note.
-    pub fn get_note(&self, key: &str) -> Option<Bytes> {
-        self.shared.state.read().ledger.notes.get(key).cloned()
+    pub fn get_metadata(&self, key: &str) -> Option<Bytes> {
+        self.shared.state.read().checkpoint_state.notes.get(key).cloned()
     }
 
     /// Returns the counters.
     pub fn get_status(&self) -> StoreStatus {
         let damaged_count = self.shared.damaged.read().len() as u64;
-        let State { layers, ledger, .. } = &*self.shared.state.read();
+        let State { layers, checkpoint_state, .. } = &*self.shared.state.read();
         StoreStatus {
-            blob_count: ledger.blob_count,
-            visible_count: ledger.visible.count,
-            visible_digest: ledger.visible.digest,
-            head_count: ledger.visible.head_count,
-            deferred_count: ledger.manifest_count - ledger.visible.count,
+            blob_count: checkpoint_state.blob_count,
+            visible_count: checkpoint_state.visible.count,
+            visible_digest: checkpoint_state.visible.digest,
+            head_count: checkpoint_state.visible.head_count,
+            deferred_count: checkpoint_state.manifest_count - checkpoint_state.visible.count,
             damaged_count,
-            durable_position: ledger.cursor.position,
-            log_bytes: ledger.log_bytes,
+            durable_position: checkpoint_state.cursor.position,
+            log_bytes: checkpoint_state.log_bytes,
             index_bytes: layers.runs.iter().map(|run| run.get_size()).sum(),
             index_run_count: layers.runs.len() as u64,
-            scrub_pass_count: ledger.scrub_pass_count,
+            scrub_pass_count: checkpoint_state.scrub_pass_count,
             is_disk_full: self.shared.is_disk_full.load(Ordering::Relaxed),
             failure: self.shared.failure.get().cloned(),
         }

@@ -15,7 +15,7 @@ use crate::{Head, HeadQuery, ManifestInfo, StoreError};
 impl Store {
     /// Returns whether a manifest is visible.
     pub fn is_visible(&self, id: Id) -> Result<bool, StoreError> {
-        self.contains_key(Table::Closed, &make_reference_key(Reference::manifest(id)))
+        self.contains_key(Table::Complete, &make_reference_key(Reference::manifest(id)))
     }
 
     /// Returns the metadata of a manifest, if it is visible.
@@ -25,7 +25,7 @@ impl Store {
 
     /// Returns the number of visible manifests, which is the last ordinal.
     pub fn get_visible_count(&self) -> u64 {
-        self.shared.state.read().ledger.visible.count
+        self.shared.state.read().checkpoint_state.visible.count
     }
 
     /// Returns up to `limit` manifests with ordinals above `ordinal`, oldest first.
@@ -66,7 +66,7 @@ impl Store {
         };
         let start = make_reference_key(Reference::manifest(first));
         let end = make_reference_key(Reference { id: last, kind: Kind::Admin });
-        self.scan_table(Table::Closed, &start..&end, limit, |key, _| {
+        self.scan_table(Table::Complete, &start..&end, limit, |key, _| {
             let reference = parse_reference_key(key);
             (reference.kind == Kind::Manifest).then_some(reference.id)
         })
@@ -75,7 +75,7 @@ impl Store {
     /// Returns a visible manifest's metadata, and whether that includes its parents.
     fn find_timeline_entry(&self, id: Id) -> Result<Option<(ManifestInfo, bool)>, StoreError> {
         let key = make_reference_key(Reference::manifest(id));
-        let Some([ordinal]) = self.get_value(Table::Closed, &key, decode_numbers)? else { return Ok(None) };
+        let Some([ordinal]) = self.get_value(Table::Complete, &key, decode_numbers)? else { return Ok(None) };
         let key = make_timeline_key(ordinal);
         self.get_value(Table::Timeline, &key, |value| decode_manifest_info(&key, value))
     }

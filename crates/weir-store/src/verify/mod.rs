@@ -46,7 +46,7 @@ pub struct VerifiedRecords {
     pub(crate) artifacts: Vec<Artifact>,
     /// Another record for each delta that would make its chain too long here, or whose stored copy is damaged.
     pub(crate) local_copies: Vec<Record>,
-    pub(crate) borrowed_bases: Vec<Id>,
+    pub(crate) cross_batch_bases: Vec<Id>,
 }
 
 impl VerifiedRecords {
@@ -66,8 +66,8 @@ impl VerifiedRecords {
     }
 
     /// The delta bases that came from earlier bodies of [`Store::verify_bodies`]. They must be appended first.
-    pub fn borrowed_bases(&self) -> &[Id] {
-        &self.borrowed_bases
+    pub fn cross_batch_bases(&self) -> &[Id] {
+        &self.cross_batch_bases
     }
 
     /// Returns the size of [`VerifiedRecords::artifacts`]. Receivers refuse a batch past [`MAX_DECODED_BATCH_BYTES`].
@@ -99,7 +99,7 @@ impl VerifiedRecords {
             result.records.extend(part.records);
             result.artifacts.extend(part.artifacts);
             result.local_copies.extend(part.local_copies);
-            result.borrowed_bases.extend(part.borrowed_bases);
+            result.cross_batch_bases.extend(part.cross_batch_bases);
         }
         Self { body: body.into(), ..result }
     }
@@ -133,11 +133,11 @@ impl Store {
                 outcomes.next_if(|next| next.address.0 == body_index)
             {
                 match result {
-                    Ok(VerifiedRecord { artifact, local_copy, has_borrowed_base }) => {
+                    Ok(VerifiedRecord { artifact, local_copy, has_cross_batch_base }) => {
                         verified.artifacts.extend(artifact);
                         verified.local_copies.extend(local_copy);
                         let base = verified.records[address.1].base();
-                        verified.borrowed_bases.extend(base.filter(|_| has_borrowed_base));
+                        verified.cross_batch_bases.extend(base.filter(|_| has_cross_batch_base));
                     }
                     Err(error) => first_error = first_error.or(Some(error)),
                 }

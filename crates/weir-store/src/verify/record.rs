@@ -22,7 +22,7 @@ pub(super) struct VerifiedRecord {
     pub artifact: Option<Artifact>,
     pub local_copy: Option<Record>,
     /// Whether the base came from an earlier body, which may never be appended.
-    pub has_borrowed_base: bool,
+    pub has_cross_batch_base: bool,
 }
 
 /// Verifies, in order, records that may be bases of each other.
@@ -61,7 +61,7 @@ impl<'a> RecordVerifier<'a> {
         {
             return Ok(VerifiedRecord::default());
         }
-        let has_borrowed_base =
+        let has_cross_batch_base =
             self.earlier_records.get(&base_id).is_some_and(|&(_, index)| index < body_index);
         // The hash of the result covers the whole chain, so the base needs no hash of its own.
         let reconstruction = match self.reconstruct(record.clone()) {
@@ -80,7 +80,7 @@ impl<'a> RecordVerifier<'a> {
         } else if is_new {
             self.add_earlier_record(record, body_index);
         }
-        Ok(VerifiedRecord { artifact: None, local_copy, has_borrowed_base })
+        Ok(VerifiedRecord { artifact: None, local_copy, has_cross_batch_base })
     }
 
     /// Whether the store holds these very bytes, which it has therefore verified. Any other record of a stored blob is

@@ -107,7 +107,7 @@ impl CheckpointTask {
 
     /// Returns the last segment whose summary was synced.
     fn commit(mut self, store: &Store) -> Result<u32, StoreError> {
-        let last_segment = self.checkpoint.ledger.cursor.segment;
+        let last_segment = self.checkpoint.checkpoint_state.cursor.segment;
         for segment in self.first_unsynced_segment..=last_segment {
             match store.shared.segments.open(segment, Part::Summary) {
                 Ok(file) => sync_summary(store, &*file)?,

@@ -51,8 +51,8 @@ impl Maintenance {
         let state = store.shared.state.read();
         Self {
             next_run_number: state.layers.runs.iter().map(|run| run.number()).max().unwrap_or(0) + 1,
-            first_unsynced_segment: state.ledger.cursor.segment,
-            checkpoint_summary_bytes: state.ledger.summary_bytes,
+            first_unsynced_segment: state.checkpoint_state.cursor.segment,
+            checkpoint_summary_bytes: state.checkpoint_state.summary_bytes,
             is_checkpoint_requested: false,
             running_checkpoint: None,
             running_merges: Vec::new(),
@@ -62,7 +62,7 @@ impl Maintenance {
             removable_segments: Vec::new(),
             is_prewriting: false,
             is_scrub_requested: false,
-            scrub_position: Some(ScrubPosition::Log(state.ledger.scrub_cursor)),
+            scrub_position: Some(ScrubPosition::Log(state.checkpoint_state.scrub_cursor)),
             retry_delay_flush_count: 0,
         }
     }
@@ -130,11 +130,11 @@ impl Maintenance {
     /// Returns how many times over a checkpoint is due.
     pub fn count_due_checkpoints(&self, store: &Store) -> usize {
         let state = store.shared.state.read();
-        let summary_bytes = state.ledger.summary_bytes - self.checkpoint_summary_bytes;
+        let summary_bytes = state.checkpoint_state.summary_bytes - self.checkpoint_summary_bytes;
         let entry_count =
             state.memtable.get_write_count().max((summary_bytes / SUMMARY_BYTES_PER_ENTRY) as usize);
         // Each checkpoint writes the whole deferred set, so a fixed interval would make an arrival's cost grow with it.
-        let deferred_count = (state.ledger.manifest_count - state.ledger.visible.count) as usize;
+        let deferred_count = (state.checkpoint_state.manifest_count - state.checkpoint_state.visible.count) as usize;
         entry_count / store.shared.options.checkpoint_entry_count.max(deferred_count / 2).max(1)
     }
 
@@ -170,11 +170,11 @@ impl Maintenance {
             let frozen = std::mem::replace(&mut state.memtable, successor);
             Arc::make_mut(&mut state.layers).frozen.push(Arc::new(frozen));
         }
-        self.checkpoint_summary_bytes = state.ledger.summary_bytes;
+        self.checkpoint_summary_bytes = state.checkpoint_state.summary_bytes;
         let run_numbers = state.layers.runs.iter().map(|run| run.number()).collect();
         Some(Task::Checkpoint(Box::new(CheckpointTask {
             checkpoint: Checkpoint {
-                ledger: state.ledger.clone(),
+                checkpoint_state: state.checkpoint_state.clone(),
                 run_numbers,
                 damaged,
                 gate_snapshot: Vec::new(),
@@ -250,12 +250,12 @@ impl Maintenance {
         store: &Store,
         result: Result<ScrubPosition, StoreError>,
     ) -> Result<(), StoreError> {
-        let ledger = &mut store.shared.state.write().ledger;
-        let position = result.clone().unwrap_or(ScrubPosition::Log(ledger.scrub_cursor));
+        let checkpoint_state = &mut store.shared.state.write().checkpoint_state;
+        let position = result.clone().unwrap_or(ScrubPosition::Log(checkpoint_state.scrub_cursor));
         if let ScrubPosition::Log(cursor) = position {
-            ledger.scrub_cursor = cursor;
+            checkpoint_state.scrub_cursor = cursor;
         }
-        ledger.scrub_pass_count += u64::from(result.is_ok() && position == ScrubPosition::START);
+        checkpoint_state.scrub_pass_count += u64::from(result.is_ok() && position == ScrubPosition::START);
         self.scrub_position = Some(position);
         result.map(drop)
     }

@@ -124,10 +124,10 @@ impl StoreWriter {
     }
 
     /// Stages a small value that replaces any earlier one for `key`.
-    pub fn set_note(&mut self, key: &str, value: Bytes) -> Result<LogPosition, StoreError> {
+    pub fn set_metadata(&mut self, key: &str, value: Bytes) -> Result<LogPosition, StoreError> {
         self.check_writable(key.len() + value.len())?;
         self.notes.insert(key.to_owned(), value.clone());
-        Ok(self.stage_entry(Entry::Note { key: key.to_owned(), value }, 0, Vec::new()))
+        Ok(self.stage_entry(Entry::Metadata { key: key.to_owned(), value }, 0, Vec::new()))
     }
 
     /// Stages a scope record.
@@ -193,7 +193,7 @@ impl StoreWriter {
     pub fn publish_frame(&mut self, frame: DurableFrame) -> Result<Published, StoreError> {
         self.store.check_failure()?;
         let DurableFrame { frame, entries, artifacts } = frame;
-        let published_position = self.store.shared.state.read().ledger.cursor.position;
+        let published_position = self.store.shared.state.read().checkpoint_state.cursor.position;
         assert_eq!(frame.header.start.position, published_position, "frames are published in log order");
         let published = publish::publish_frame(&self.store, &frame, &entries, artifacts)?;
         self.unstage_records(entries.iter().flat_map(Entry::get_records).map(|record| record.reference));
@@ -224,7 +224,7 @@ impl StoreWriter {
     /// Runs one bounded step of a large promotion.
     pub fn promote(&mut self) -> Result<Published, StoreError> {
         let visible = visibility::promote(&self.store, self.store.shared.options.promotion_step_size, &[])?;
-        let durable_position = self.store.shared.state.read().ledger.cursor.position;
+        let durable_position = self.store.shared.state.read().checkpoint_state.cursor.position;
         Ok(Published { durable_position, visible, ..Published::default() })
     }
 

@@ -47,11 +47,11 @@ pub(super) fn publish_frame(
         .min(MAX_INLINE_STEP_COUNT * step_size);
     published.visible = visibility::promote(store, work_budget, &manifests)?;
     // The vector advances last, so that a reader who sees a batch also sees what it made visible.
-    let ledger = &mut store.shared.state.write().ledger;
-    ledger.streams.merge(&streams);
-    ledger.cursor = frame.header.get_end();
-    ledger.log_bytes += u64::from(frame.header.get_extent(Part::Log).length);
-    ledger.summary_bytes += frame.summary.len() as u64;
+    let checkpoint_state = &mut store.shared.state.write().checkpoint_state;
+    checkpoint_state.streams.merge(&streams);
+    checkpoint_state.cursor = frame.header.get_end();
+    checkpoint_state.log_bytes += u64::from(frame.header.get_extent(Part::Log).length);
+    checkpoint_state.summary_bytes += frame.summary.len() as u64;
     Ok(published)
 }
 
@@ -78,8 +78,8 @@ impl Publisher<'_> {
                 let location = BatchLocation { position, extent: body.extent, checksum: body.checksum };
                 self.extend_stream(*origin, *sequence, location);
             }
-            Entry::Note { key, value } => {
-                self.store.shared.state.write().ledger.notes.insert(key.clone(), value.clone());
+            Entry::Metadata { key, value } => {
+                self.store.shared.state.write().checkpoint_state.notes.insert(key.clone(), value.clone());
             }
             Entry::Scope(record) => visibility::apply_scope_record(self.store, *record)?,
         }
@@ -93,7 +93,7 @@ impl Publisher<'_> {
             return;
         }
         let mut state = self.store.shared.state.write();
-        let expected = state.ledger.streams.get(origin).max(self.streams.get(origin)) + 1;
+        let expected = state.checkpoint_state.streams.get(origin).max(self.streams.get(origin)) + 1;
         state.memtable.insert(Table::Batches, make_batch_key(origin, sequence), location.encode());
         if sequence < expected {
             self.store.shared.loss.lock().batches.remove(&(origin, sequence));
@@ -159,8 +159,8 @@ fn index_record(state: &mut State, record: &RecordSummary, is_in_layers: bool) -
     let is_new = !is_in_layers && state.memtable.get(Table::Artifacts, &key).is_none();
     if is_new {
         match record.reference.kind {
-            Kind::Blob => state.ledger.blob_count += 1,
-            Kind::Manifest => state.ledger.manifest_count += 1,
+            Kind::Blob => state.checkpoint_state.blob_count += 1,
+            Kind::Manifest => state.checkpoint_state.manifest_count += 1,
             Kind::Admin => state.memtable.insert(Table::Admins, key.clone(), Value::new()),
             Kind::ChunkList => {}
         }

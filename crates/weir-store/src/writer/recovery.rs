@@ -33,7 +33,7 @@ impl StoreWriter {
         let segments = Arc::new(Segments::new(disk));
         let checkpoint = Checkpoint::read(&*segments.disk);
         let checkpoint_position =
-            checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.ledger.cursor.position);
+            checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.checkpoint_state.cursor.position);
         if let Some(store) =
             checkpoint.and_then(|checkpoint| load_checkpoint(&segments, checkpoint, &options))
         {
@@ -54,7 +54,7 @@ impl StoreWriter {
 
     fn replay_log(store: Store) -> Result<(Self, RecoveryReport), StoreError> {
         let segments = &store.shared.segments;
-        let start = store.shared.state.read().ledger.cursor;
+        let start = store.shared.state.read().checkpoint_state.cursor;
         let mut maintenance = Maintenance::new(&store);
         let mut scanner = LogScanner::new(segments, start);
         promote_all(&store)?;
@@ -80,9 +80,9 @@ impl StoreWriter {
             .map_err(make_recovery_error)?;
         join_streams(&store)?;
         let last_sequences = {
-            let ledger = &mut store.shared.state.write().ledger;
-            ledger.cursor = cursor;
-            ledger.streams.clone()
+            let checkpoint_state = &mut store.shared.state.write().checkpoint_state;
+            checkpoint_state.cursor = cursor;
+            checkpoint_state.streams.clone()
         };
         let replayed_entry_count = cursor.position - start.position - lost_entry_count;
         store.record_skipped_entries(position..cursor.position);
@@ -95,7 +95,7 @@ impl StoreWriter {
             staged_bytes: 0,
             last_sequences,
             last_position: cursor.position,
-            notes: store.shared.state.read().ledger.notes.clone(),
+            notes: store.shared.state.read().checkpoint_state.notes.clone(),
             frame_entry_count: 0,
             is_flushing: false,
         };
@@ -112,7 +112,7 @@ fn load_checkpoint(
     checkpoint: Checkpoint,
     options: &StoreOptions,
 ) -> Option<Store> {
-    let cursor = checkpoint.ledger.cursor;
+    let cursor = checkpoint.checkpoint_state.cursor;
     let reaches_cursor = |part| {
         segments.get_size(cursor.segment, part).is_ok_and(|size| size >= cursor.get_offset(part).into())
     };
@@ -125,7 +125,7 @@ fn load_checkpoint(
         .map(|&number| Run::open(&*segments.disk, number, Access::Random).ok().map(Arc::new));
     let layers = Arc::new(Layers { runs: runs.collect::<Option<_>>()?, frozen: Vec::new() });
     let gate = Gate::restore(&checkpoint.gate_snapshot).ok()?;
-    let state = State { layers, ledger: checkpoint.ledger, ..State::default() };
+    let state = State { layers, checkpoint_state: checkpoint.checkpoint_state, ..State::default() };
     let store = Store::new(segments.clone(), options.clone(), state, gate);
     store.shared.damaged.write().extend(checkpoint.damaged);
     Some(store)
@@ -175,7 +175,7 @@ fn join_streams(store: &Store) -> Result<(), StoreError> {
         while store.get_batch_position(origin, sequence + 1)?.is_some() {
             sequence += 1;
         }
-        store.shared.state.write().ledger.streams.advance(origin, sequence);
+        store.shared.state.write().checkpoint_state.streams.advance(origin, sequence);
     }
     Ok(())
 }

@@ -3,7 +3,7 @@
 use weir_format::Origin;
 
 use super::StoreWriter;
-use crate::store::{SETTLED_LOSS_NOTE_KEY, SKIPPED_ENTRIES_NOTE_KEY, encode_ranges};
+use crate::store::{SETTLED_LOSS_METADATA_KEY, SKIPPED_ENTRIES_METADATA_KEY, encode_ranges};
 use crate::{Arrival, LogPosition, StoreError, VerifiedRecords};
 
 impl StoreWriter {
@@ -24,27 +24,27 @@ impl StoreWriter {
         Ok(position)
     }
 
-    /// Whether frames have been lost since the last [`StoreWriter::settle_loss`], and all their batches are replaced.
-    pub fn can_settle_loss(&self) -> bool {
+    /// Whether frames have been lost since the last [`StoreWriter::mark_loss_resolved`], and all their batches are replaced.
+    pub fn can_resolve_loss(&self) -> bool {
         let loss = self.store.shared.loss.lock();
-        loss.has_unsettled_range && loss.batches.values().all(|&is_staged| is_staged)
+        loss.has_unresolved_range && loss.batches.values().all(|&is_staged| is_staged)
     }
 
     /// Stages a note after which no start reports the frames that are known to be lost. A caller that must act on
     /// [`crate::RecoveryReport::lost_entry_count`] stages its own record of that first.
-    pub fn settle_loss(&mut self) -> Result<LogPosition, StoreError> {
-        if !self.can_settle_loss() {
+    pub fn mark_loss_resolved(&mut self) -> Result<LogPosition, StoreError> {
+        if !self.can_resolve_loss() {
             return Ok(self.last_position);
         }
         // A lost frame may have held a note, which only the checkpoint has now.
-        self.notes.remove(SKIPPED_ENTRIES_NOTE_KEY);
+        self.notes.remove(SKIPPED_ENTRIES_METADATA_KEY);
         for (key, value) in self.notes.clone() {
-            self.set_note(&key, value)?;
+            self.set_metadata(&key, value)?;
         }
         let store = self.store.clone();
         let mut loss = store.shared.loss.lock();
-        let position = self.set_note(SETTLED_LOSS_NOTE_KEY, encode_ranges(&loss.ranges))?;
-        loss.has_unsettled_range = false;
+        let position = self.set_metadata(SETTLED_LOSS_METADATA_KEY, encode_ranges(&loss.ranges))?;
+        loss.has_unresolved_range = false;
         Ok(position)
     }
 }

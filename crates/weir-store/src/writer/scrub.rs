@@ -30,7 +30,7 @@ pub(super) fn scrub_step(store: &Store, position: ScrubPosition) -> Result<Scrub
 }
 
 fn scrub_log(store: &Store, start: LogCursor) -> Result<ScrubPosition, StoreError> {
-    let end = store.shared.state.read().ledger.cursor;
+    let end = store.shared.state.read().checkpoint_state.cursor;
     let step_bytes = store.shared.options.scrub_step_bytes;
     let mut scanner = LogScanner::new(&store.shared.segments, start);
     let mut checked_bytes = 0;

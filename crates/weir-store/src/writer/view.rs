@@ -31,7 +31,7 @@ impl<'a> IndexView<'a> {
     }
 
     pub fn get_scope_value(&self, key: ScopeKey<'_>) -> Result<Option<&[u8]>, StoreError> {
-        if self.state.ledger.scope_record_count == 0 {
+        if self.state.checkpoint_state.scope_record_count == 0 {
             Ok(None)
         } else {
             self.get(Table::Scope, &key.encode())
@@ -44,8 +44,8 @@ impl Lookup for IndexView<'_> {
         matches!(self.get(Table::Artifacts, &make_reference_key(reference)), Ok(Some(_)))
     }
 
-    fn is_closed(&self, reference: Reference) -> bool {
-        self.store.is_closed(reference)
+    fn is_complete(&self, reference: Reference) -> bool {
+        self.store.is_complete(reference)
     }
 
     fn load_references(&self, reference: Reference) -> Option<References> {

@@ -27,7 +27,7 @@ pub(super) fn promote(
     for reference @ Reference { id, kind } in closed {
         if kind == Kind::ChunkList {
             store.shared.state.write().memtable.insert(
-                Table::Closed,
+                Table::Complete,
                 make_reference_key(reference),
                 Value::new(),
             );
@@ -65,7 +65,7 @@ fn publish_manifest(
     previous_parent: &mut Option<ManifestInfo>,
 ) -> Result<bool, StoreError> {
     let view = IndexView::new(store);
-    let mut totals = view.state.ledger.visible;
+    let mut totals = view.state.checkpoint_state.visible;
     totals.add_manifest(id);
     let mut info = ManifestInfo {
         id,
@@ -118,21 +118,21 @@ fn publish_manifest(
     }
     writes.push((Table::Timeline, make_timeline_key(info.ordinal), encode_manifest_info(&info)));
     writes.push((
-        Table::Closed,
+        Table::Complete,
         make_reference_key(Reference::manifest(id)),
         encode_numbers(&[info.ordinal]),
     ));
     drop(view);
     let mut state = store.shared.state.write();
     writes.into_iter().for_each(|(table, key, value)| state.memtable.insert(table, key, value));
-    state.ledger.visible = totals;
+    state.checkpoint_state.visible = totals;
     *previous_parent = branch_parent;
     Ok(true)
 }
 
 /// Applies a durable scope record. Applying it again changes nothing.
 pub(super) fn apply_scope_record(store: &Store, record: ScopeRecord) -> Result<(), StoreError> {
-    store.shared.state.write().ledger.scope_record_count += 1;
+    store.shared.state.write().checkpoint_state.scope_record_count += 1;
     let insert = |key: ScopeKey<'_>, value: &[u8]| {
         store.shared.state.write().memtable.insert(Table::Scope, key.encode(), value.into());
     };
@@ -142,7 +142,7 @@ pub(super) fn apply_scope_record(store: &Store, record: ScopeRecord) -> Result<(
             store.shared.gate.lock().rescan(Reference::manifest(manifest));
         }
         ScopeRecord::SuppressHead(id) => {
-            // A manifest that is visible or restored is within the scope for good.
+            // A manifest that is visible or restored is within the scope permanently.
             let key = ScopeKey::HeadSuppression(id);
             if !store.is_visible(id)? && !store.contains_key(Table::Scope, &key.encode())? {
                 insert(key, ScopeKey::SUPPRESSED);
@@ -156,7 +156,7 @@ pub(super) fn apply_scope_record(store: &Store, record: ScopeRecord) -> Result<(
             if let Some(info) = info.filter(|_| !has_child) {
                 let mut state = store.shared.state.write();
                 state.memtable.insert(Table::Heads, make_head_key(&info), encode_head_value(info.closed));
-                state.ledger.visible.head_count += 1;
+                state.checkpoint_state.visible.head_count += 1;
             }
             insert(ScopeKey::HeadSuppression(id), &[]);
         }
@@ -165,7 +165,7 @@ pub(super) fn apply_scope_record(store: &Store, record: ScopeRecord) -> Result<(
 }
 
 fn find_ordinal(view: &IndexView<'_>, id: Id) -> Result<Option<u64>, StoreError> {
-    let value = view.get(Table::Closed, &make_reference_key(Reference::manifest(id)))?;
+    let value = view.get(Table::Complete, &make_reference_key(Reference::manifest(id)))?;
     Ok(value.map(|value| decode_numbers::<1>(value)[0]))
 }
 

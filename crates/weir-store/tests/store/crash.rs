@@ -33,7 +33,7 @@ fn check_recovery(workload: &Workload, disk: &MemoryDisk, durable_sequence: u64)
 }
 
 #[test]
-fn s5_a_crash_at_every_write_loses_nothing_that_was_durable() {
+fn a_crash_at_every_write_loses_nothing_that_was_durable() {
     let workload = Workload::generate(1, COMMIT_COUNT);
     for mutation_count in 0.. {
         for is_power_lost in [false, true] {

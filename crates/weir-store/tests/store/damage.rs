@@ -57,7 +57,7 @@ fn check_damaged_store(workload: &Workload, disk: &MemoryDisk) {
 }
 
 #[test]
-fn s6_a_flipped_bit_anywhere_is_repaired_with_or_without_the_index() {
+fn a_flipped_bit_anywhere_is_repaired_with_or_without_the_index() {
     let workload = Workload::generate(5, 20);
     let original = create_synced_disk(&workload);
     for name in original.list().unwrap() {
@@ -75,7 +75,7 @@ fn s6_a_flipped_bit_anywhere_is_repaired_with_or_without_the_index() {
 }
 
 #[test]
-fn s6_a_zeroed_truncated_or_missing_file_is_repaired() {
+fn a_zeroed_truncated_or_missing_file_is_repaired() {
     let workload = Workload::generate(6, 30);
     let original = create_synced_disk(&workload);
     for name in original.list().unwrap().iter().filter(|name| !name.starts_with("weir-store-format")) {
@@ -156,9 +156,9 @@ fn the_scrub_finds_the_artifacts_and_batches_of_frames_that_both_files_lose_befo
             assert_eq!(writer.store().read_artifact(reference).unwrap().as_ref(), Some(artifact));
         }
         let lost_batches = writer.store().list_lost_batches(usize::MAX);
-        assert!(!lost_batches.is_empty() && !writer.can_settle_loss());
-        let stranded =
-            writer.store().list_stranded_artifacts(&lost_batches.iter().copied().collect()).unwrap();
+        assert!(!lost_batches.is_empty() && !writer.can_resolve_loss());
+        let unreplicated =
+            writer.store().list_unreplicated_artifacts(&lost_batches.iter().copied().collect()).unwrap();
         let peer = open(&original.snapshot(0));
         let (lost, kept): (Vec<_>, Vec<_>) = (1..=peer.get_last_sequence(ORIGIN))
             .map(|sequence| peer.store().read_batch(ORIGIN, sequence).unwrap().unwrap())
@@ -167,7 +167,7 @@ fn the_scrub_finds_the_artifacts_and_batches_of_frames_that_both_files_lose_befo
         for batch in lost {
             for reference in batch.parse_records().unwrap().iter().map(Record::reference) {
                 let is_carried = kept_records.iter().any(|record| record.reference() == reference);
-                assert!(is_carried || stranded.contains(&reference), "{reference} is in no batch");
+                assert!(is_carried || unreplicated.contains(&reference), "{reference} is in no batch");
             }
             let records = writer.store().verify_body(batch.body.clone()).unwrap();
             writer.replace_batch(ORIGIN, batch.sequence, records, Default::default()).unwrap();
@@ -175,7 +175,7 @@ fn the_scrub_finds_the_artifacts_and_batches_of_frames_that_both_files_lose_befo
             assert_eq!(writer.store().read_batch(ORIGIN, batch.sequence), Ok(Some(batch)));
         }
         assert_eq!(writer.store().list_lost_batches(1), []);
-        writer.settle_loss().unwrap();
+        writer.mark_loss_resolved().unwrap();
         writer.flush().unwrap();
         remove_index(&disk);
         let (writer, report) = try_open(&disk).unwrap();
@@ -185,10 +185,10 @@ fn the_scrub_finds_the_artifacts_and_batches_of_frames_that_both_files_lose_befo
 }
 
 #[test]
-fn settling_a_loss_writes_again_the_notes_that_only_the_checkpoint_holds() {
+fn resolving_a_loss_writes_again_the_metadata_that_only_the_checkpoint_holds() {
     let disk = MemoryDisk::new(0);
     let mut writer = open(&disk);
-    writer.set_note("key", "value".into()).unwrap();
+    writer.set_metadata("key", "value".into()).unwrap();
     writer.flush().unwrap();
     let first_frames = [".log", ".summary"].map(|suffix| {
         let name = list_files(&disk, suffix).remove(0);
@@ -200,12 +200,12 @@ fn settling_a_loss_writes_again_the_notes_that_only_the_checkpoint_holds() {
         disk.open(&name).unwrap().write_all_at(&vec![0; length], 0).unwrap();
     }
     scrub_store(&mut writer).unwrap();
-    assert!(writer.can_settle_loss());
-    writer.settle_loss().unwrap();
+    assert!(writer.can_resolve_loss());
+    writer.mark_loss_resolved().unwrap();
     writer.flush().unwrap();
     remove_index(&disk);
     let (writer, report) = try_open(&disk).unwrap();
-    assert_eq!((report.lost_entry_count, writer.store().get_note("key")), (0, Some("value".into())));
+    assert_eq!((report.lost_entry_count, writer.store().get_metadata("key")), (0, Some("value".into())));
 }
 
 #[test]

@@ -207,7 +207,7 @@ fn an_invalid_record_fails_its_batch_on_any_thread_and_nothing_that_needs_that_b
                 Ok(records) => {
                     assert_ne!(index, invalid_index);
                     let has_bases =
-                        records.borrowed_bases().iter().all(|&id| store.read_blob(id).unwrap().is_some());
+                        records.cross_batch_bases().iter().all(|&id| store.read_blob(id).unwrap().is_some());
                     let result = writer.append(Origin::LOCAL, 0, records, Arrival::default());
                     assert!(result.is_ok() || !has_bases, "seed {seed}: {result:?}");
                 }

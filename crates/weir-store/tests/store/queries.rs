@@ -48,10 +48,10 @@ fn notes_admin_artifacts_and_the_outbox_are_durable_only_after_a_flush() {
     let disk = MemoryDisk::new(0);
     let mut writer = open(&disk);
     let admin = Record::from_content(Kind::Admin, "membership").unwrap();
-    writer.set_note("cursor", "1".into()).unwrap();
-    writer.set_note("cursor", "2".into()).unwrap();
+    writer.set_metadata("cursor", "1".into()).unwrap();
+    writer.set_metadata("cursor", "2".into()).unwrap();
     append(&mut writer, Origin::OUTBOX, std::slice::from_ref(&admin)).unwrap();
-    assert_eq!((writer.store().get_note("cursor"), writer.store().list_admin_ids()), (None, Ok(Vec::new())));
+    assert_eq!((writer.store().get_metadata("cursor"), writer.store().list_admin_ids()), (None, Ok(Vec::new())));
     assert_eq!(writer.store().get_batch_position(Origin::OUTBOX, 1), Ok(Some(3)));
     writer.flush().unwrap();
     for _ in 0..2 {
@@ -59,7 +59,7 @@ fn notes_admin_artifacts_and_the_outbox_are_durable_only_after_a_flush() {
         let mut writer = open(&disk);
         let store = writer.store();
         assert_eq!(
-            (store.get_note("cursor"), store.list_admin_ids()),
+            (store.get_metadata("cursor"), store.list_admin_ids()),
             (Some("2".into()), Ok(vec![admin.id]))
         );
         assert_eq!((store.get_durable_sequence(Origin::OUTBOX), store.get_vector().is_empty()), (1, true));
@@ -70,7 +70,7 @@ fn notes_admin_artifacts_and_the_outbox_are_durable_only_after_a_flush() {
 }
 
 #[test]
-fn s3_a_large_promotion_takes_bounded_steps_and_resumes_after_a_restart() {
+fn a_large_promotion_takes_bounded_steps_and_resumes_after_a_restart() {
     let disk = MemoryDisk::new(0);
     let mut writer = open(&disk);
     let blob = make_blob("held back");

@@ -69,7 +69,7 @@ impl Hub {
         self.replica.send_welcome(id, role, format!("{}/{}", token.name, hello.name).into(), hello.lane);
         if hello.lane == Lane::Small && self.is_answering_clients() {
             self.send_hub_changes(id);
-            self.replica.restart_healing(id);
+            self.replica.restart_missing_fetches(id);
         }
         Ok(())
     }

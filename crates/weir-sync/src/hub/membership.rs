@@ -98,9 +98,9 @@ impl Hub {
             self.apply_admin_records(&unreadable_ids);
         }
         // A hub that may not connect again keeps the connections that it has, until it has drained.
-        let is_gone =
+        let is_removed =
             |peer: &mut Peer| !peer.may_connect() && matches!(peer.state, None | Some(NodeState::Removed));
-        for (_, peer) in self.peers.extract_if(.., |_, peer| is_gone(peer)) {
+        for (_, peer) in self.peers.extract_if(.., |_, peer| is_removed(peer)) {
             for id in peer.list_connections() {
                 self.replica.close(id, SyncError::new(ErrorCode::Unauthenticated, "the hub was removed"));
             }
@@ -108,7 +108,7 @@ impl Hub {
     }
 
     /// Returns the state of this hub if it has been removed.
-    pub(super) fn get_removal_state(&mut self) -> Option<NodeState> {
+    pub(super) fn update_removal_state(&mut self) -> Option<NodeState> {
         let administration = &mut self.administration;
         if administration.membership.is_member(&self.replica.name) {
             (administration.drain_vector, administration.is_drained) = (None, false);

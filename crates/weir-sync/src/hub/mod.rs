@@ -8,7 +8,7 @@ mod membership;
 mod peers;
 mod pushes;
 mod recovery;
-mod salvage;
+mod lost_batch_recovery;
 mod sources;
 
 use std::collections::BTreeMap;
@@ -20,8 +20,8 @@ use weir_format::{Lane, Origin};
 use weir_store::{Published, RecoveryReport, Store, StoreError, StoreWriter};
 
 use self::peers::Peer;
-pub(crate) use self::pushes::Ticket;
-pub(crate) use self::salvage::SalvageStep;
+pub(crate) use self::pushes::AdmittedPush;
+pub(crate) use self::lost_batch_recovery::LostBatchRecoveryStep;
 use crate::job::Output;
 use crate::replica::{Event, Replica, Role};
 use crate::{
@@ -43,7 +43,7 @@ pub struct Hub {
     listings: listings::Listings,
     quotas: clients::Quotas,
     recovery: recovery::Recovery,
-    salvage: salvage::Salvage,
+    lost_batch_recovery: lost_batch_recovery::LostBatchRecovery,
 }
 
 impl Hub {
@@ -63,7 +63,7 @@ impl Hub {
         replica.set_state(NodeState::Recovering);
         let mut hub = Self {
             recovery: recovery::Recovery::new(&replica),
-            salvage: salvage::Salvage::load(&replica),
+            lost_batch_recovery: lost_batch_recovery::LostBatchRecovery::load(&replica),
             replica,
             origins,
             peers: BTreeMap::new(),
@@ -91,13 +91,13 @@ impl Hub {
                     self.handle_peer_closed(id, &reason);
                 }
                 Event::Published(published) => self.handle_published(&published),
-                Event::JobFinished(Output::PushVerified { ticket, push, result }) => {
-                    self.finish_push_verification(ticket, push, result);
+                Event::JobFinished(Output::PushVerified { admitted, push, result }) => {
+                    self.finish_push_verification(admitted, push, result);
                 }
                 Event::JobFinished(Output::ScopedReplyRead { connection, message, last_ordinal }) => {
                     self.finish_scoped_fetch(connection, message, last_ordinal)
                 }
-                Event::JobFinished(Output::Salvaged(result)) => self.finish_salvage_job(result),
+                Event::JobFinished(Output::LostBatchesRead(result)) => self.finish_lost_batch_recovery_job(result),
                 Event::JobFinished(Output::QuotasCounted(tokens)) => self.quotas.finish_count(tokens),
                 Event::JobFinished(Output::Listed { connection, request_id, result }) => {
                     self.finish_listing(connection, request_id, result)
@@ -176,7 +176,7 @@ impl Hub {
     fn update_state(&mut self) {
         let state = if !self.finish_recovery() {
             NodeState::Recovering
-        } else if let Some(state) = self.get_removal_state() {
+        } else if let Some(state) = self.update_removal_state() {
             state
         } else if self.peers.values().any(|peer| peer.can_confirm() && peer.is_responsive(&self.replica)) {
             NodeState::Serving
@@ -239,7 +239,7 @@ impl StateMachine for Hub {
             self.tick_clients();
             self.measure_lag();
             self.tick_recovery();
-            self.tick_salvage();
+            self.tick_lost_batch_recovery();
             self.conditions.remove_expired(self.replica.now);
         }
         if is_tick || self.recovery.is_stopping {

@@ -190,7 +190,7 @@ impl Hub {
         self.set_recovery_target(name, &state, is_first);
         state.durable.iter().for_each(|(origin, _)| self.update_feed_limit(origin));
         self.sources.request_update();
-        id.into_iter().for_each(|id| self.replica.restart_healing(id));
+        id.into_iter().for_each(|id| self.replica.restart_missing_fetches(id));
     }
 
     pub(super) fn handle_peer_progress(&mut self, id: ConnectionId, name: &Arc<str>, progress: &Progress) {

@@ -29,7 +29,7 @@ struct Source {
     /// The last time at which the stream was complete or the source was delivering.
     progress_time: Time,
     /// A sequence number that a peer had, and when that was noticed.
-    goal: (u64, Time),
+    target_sequence: (u64, Time),
     /// Recent changes of source. Each doubles the timeouts, so that overload does not cause ever more duplicates.
     switch_count: u32,
 }
@@ -118,8 +118,8 @@ impl Hub {
         } else if holders.contains(&source.connection) || Some(source.connection) == preferred {
             source.progress_time = source.progress_time.max(connection.last_data_time);
         }
-        if staged >= source.goal.0 || is_queued {
-            source.goal = (highest, now);
+        if staged >= source.target_sequence.0 || is_queued {
+            source.target_sequence = (highest, now);
         }
         let scale = |timeout| compute_backoff(timeout, source.switch_count, timeout * 16);
         let stall_timeout =
@@ -128,7 +128,7 @@ impl Hub {
         let is_slow = origin.lane() == Lane::Small
             && !is_recovering
             && !holders.is_empty()
-            && now - source.goal.1 >= scale(base_timeout * 2);
+            && now - source.target_sequence.1 >= scale(base_timeout * 2);
         let is_settled = now - source.start_time >= scale(base_timeout * 4);
         let (current, switch_count) = (source.connection, source.switch_count);
         if is_stalled || is_slow {
@@ -168,7 +168,7 @@ impl Hub {
             start_time: now,
             start_sequence: after,
             progress_time: now,
-            goal: (highest, now),
+            target_sequence: (highest, now),
             switch_count,
         };
         self.sources.by_origin.insert(origin, source);

@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// The note that holds the last [`Message::HubChanges`], as a frame.
-const NOTE_KEY: &str = "hubs";
+const METADATA_KEY: &str = "hubs";
 /// The most connection attempts in progress at once.
 const MAX_CANDIDATE_COUNT: usize = 6;
 
@@ -40,7 +40,7 @@ pub(super) struct HubLinks {
     last_error: Option<String>,
     /// Recent moves away from a hub that was slow to answer. Each doubles the time that an answer may take, so
     /// overload or a slow link does not make the leaf move forever.
-    pub slow_count: u32,
+    pub timeout_backoff_exponent: u32,
     next_return_time: Time,
     return_count: u32,
 }
@@ -58,7 +58,7 @@ struct Link {
 /// Returns the `configured` hubs with the changes that the leaf of `store` has learned since.
 pub fn load_membership(store: &Store, configured: &[HubAddress]) -> Membership {
     let mut membership = Membership::new(configured, &[]);
-    if let Some(Ok(Message::HubChanges(changes))) = store.get_note(NOTE_KEY).map(Message::decode_frame) {
+    if let Some(Ok(Message::HubChanges(changes))) = store.get_metadata(METADATA_KEY).map(Message::decode_frame) {
         changes.into_iter().for_each(|change| membership.apply_change(change));
     }
     membership
@@ -78,7 +78,7 @@ impl HubLinks {
             failure_count: 0,
             refusing_hubs: BTreeSet::new(),
             last_error: None,
-            slow_count: 0,
+            timeout_backoff_exponent: 0,
             next_return_time: replica.now,
             return_count: 0,
         };
@@ -157,8 +157,8 @@ impl Leaf {
             if (is_serving && (is_suspect || is_return))
                 || (!is_reachable && candidate.state != Some(NodeState::Recovering))
             {
-                self.hubs.slow_count += u32::from(is_slow);
-                self.adopt_hub(candidate);
+                self.hubs.timeout_backoff_exponent += u32::from(is_slow);
+                self.switch_to_hub(candidate);
                 return self.replica.wake_at(self.replica.now);
             }
             if self.hubs.current.is_none() {
@@ -215,7 +215,7 @@ impl Leaf {
         let (replica, id) = (&self.replica, self.hubs.get_connections()[0]);
         let Some(connection) = id.and_then(|id| replica.connections.get(&id)) else { return false };
         let timeout =
-            compute_backoff(replica.tuning.heartbeat_interval * 2, self.hubs.slow_count, Duration::MAX);
+            compute_backoff(replica.tuning.heartbeat_interval * 2, self.hubs.timeout_backoff_exponent, Duration::MAX);
         replica.get_age(connection.last_receive_time) >= timeout
             && (self.outbox.is_overdue(replica.now, timeout)
                 || (self.feed_connections[0] == id && self.is_feed_awaited()))
@@ -225,7 +225,7 @@ impl Leaf {
     fn is_hub_slow(&self) -> bool {
         let tuning = &self.replica.tuning;
         let timeout =
-            compute_backoff(tuning.failover_timeout, self.hubs.slow_count, tuning.client_timeout * 4);
+            compute_backoff(tuning.failover_timeout, self.hubs.timeout_backoff_exponent, tuning.client_timeout * 4);
         self.outbox.is_overdue(self.replica.now, timeout)
             || self.get_oldest_pull_time().is_some_and(|time| self.replica.get_age(time) >= timeout)
     }
@@ -233,9 +233,9 @@ impl Leaf {
     /// Shortens the time that an answer may take again, after one that took only `latency`.
     pub(super) fn record_answer_latency(&mut self, latency: Duration) {
         let timeout =
-            compute_backoff(self.replica.tuning.failover_timeout, self.hubs.slow_count, Duration::MAX);
+            compute_backoff(self.replica.tuning.failover_timeout, self.hubs.timeout_backoff_exponent, Duration::MAX);
         if latency < timeout / 4 {
-            self.hubs.slow_count = self.hubs.slow_count.saturating_sub(1);
+            self.hubs.timeout_backoff_exponent = self.hubs.timeout_backoff_exponent.saturating_sub(1);
         }
     }
 
@@ -251,7 +251,7 @@ impl Leaf {
         self.hubs.candidates.push(link);
     }
 
-    fn adopt_hub(&mut self, mut link: Link) {
+    fn switch_to_hub(&mut self, mut link: Link) {
         if let Some(previous) = self.hubs.current.take() {
             self.replica.log_info(format!("moving from {} to {}", previous.hub.name, link.hub.name));
             self.replica.counters.failover_count += 1;
@@ -264,11 +264,11 @@ impl Leaf {
         }
         link.connections[Lane::Bulk as usize] =
             Some(self.replica.connect(Endpoint::Hub(link.hub.clone()), Lane::Bulk));
-        link.connections[0].into_iter().for_each(|id| self.replica.restart_healing(id));
+        link.connections[0].into_iter().for_each(|id| self.replica.restart_missing_fetches(id));
         // A hub that took long to connect to is far away, and its answers will take long too.
         let handshake_ratio =
             self.replica.get_age(link.start_time).div_duration_f64(self.replica.tuning.failover_timeout);
-        self.hubs.slow_count = self.hubs.slow_count.max((1.0 + handshake_ratio).log2() as u32);
+        self.hubs.timeout_backoff_exponent = self.hubs.timeout_backoff_exponent.max((1.0 + handshake_ratio).log2() as u32);
         self.hubs.next_return_time =
             self.hubs.next_return_time.max(self.replica.now + self.replica.tuning.connection_timeout / 2);
         self.hubs.refusing_hubs.clear();
@@ -327,7 +327,7 @@ impl Leaf {
         changes.into_iter().for_each(|change| self.hubs.membership.apply_change(change));
         if self.hubs.membership != previous {
             self.replica
-                .set_note(NOTE_KEY, Message::HubChanges(self.hubs.membership.list_hub_changes()).encode());
+                .set_metadata(METADATA_KEY, Message::HubChanges(self.hubs.membership.list_hub_changes()).encode());
             self.hubs.shuffle_hubs(&mut self.replica);
             self.replica.push_action(Action::HubsChanged(self.hubs.membership.list_hubs()));
         }

@@ -302,7 +302,7 @@ impl StateMachine for Leaf {
         self.advance_pulls();
         if let Some(scope) = &mut self.scope {
             scope.advance(&mut self.replica, [self.hubs.get_readable_connection(), self.feed_connections[1]]);
-            self.replica.healer.is_suspended = scope.is_fetching();
+            self.replica.missing_artifacts.is_suspended = scope.is_fetching();
         }
         self.replica.suspend_digests(self.scope.is_some() || self.outbox.count_unacknowledged() > 0);
         self.replica.begin_output(

@@ -18,7 +18,7 @@ use crate::replica::{Replica, compute_backoff};
 use crate::{ConnectionId, ErrorCode, Message, Response, SyncError, Time};
 
 /// The note that holds the last acknowledgement of the acknowledged prefix, as a frame.
-const NOTE_KEY: &str = "outbox";
+const METADATA_KEY: &str = "outbox";
 /// The most pushes in flight in one lane.
 const MAX_IN_FLIGHT_COUNT: usize = 1024;
 /// How many of the oldest unsent writes are read ahead, concurrently, so that the link does not wait for the disk.
@@ -79,13 +79,13 @@ impl Outbox {
         let last_sequence = replica.storage.get_last_sequence(Origin::OUTBOX);
         let mut acknowledged_sequence = 0;
         if let Some(Ok(Message::Acknowledged { request_id, hubs })) =
-            replica.store.get_note(NOTE_KEY).map(Message::decode_frame)
+            replica.store.get_metadata(METADATA_KEY).map(Message::decode_frame)
         {
             (acknowledged_sequence, outbox.last_hubs) = (request_id.min(last_sequence), hubs.to_vec());
             // If the log lost writes, their sequence numbers are used again and must not count as acknowledged.
             if request_id > last_sequence {
                 replica
-                    .set_note(NOTE_KEY, Message::Acknowledged { request_id: last_sequence, hubs }.encode());
+                    .set_metadata(METADATA_KEY, Message::Acknowledged { request_id: last_sequence, hubs }.encode());
             }
         }
         let sequences = acknowledged_sequence + 1..=last_sequence;
@@ -181,8 +181,8 @@ impl Leaf {
             tuning.bulk_threshold_bytes,
         );
         let lane = if is_bulk { Lane::Bulk } else { Lane::Small };
-        let has_room = outbox.lanes[lane as usize].retained_bytes < tuning.window_bytes[lane as usize];
-        let body = (has_room && self.hubs.is_serving()).then(|| records.body().clone());
+        let has_capacity = outbox.lanes[lane as usize].retained_bytes < tuning.window_bytes[lane as usize];
+        let body = (has_capacity && self.hubs.is_serving()).then(|| records.body().clone());
         self.replica
             .append(Origin::OUTBOX, records, self.replica.name.clone())
             .inspect_err(|_| outbox.bulk_writes.remove_write(sequence))?;
@@ -334,7 +334,7 @@ impl Leaf {
         if is_first {
             let last_sequence = self.replica.storage.get_last_sequence(Origin::OUTBOX);
             let request_id = last_sequence.min(outbox.get_first_unacknowledged() - 1);
-            self.replica.set_note(NOTE_KEY, Message::Acknowledged { request_id, hubs }.encode());
+            self.replica.set_metadata(METADATA_KEY, Message::Acknowledged { request_id, hubs }.encode());
             self.answer_acknowledgement_waiters();
         }
     }

@@ -33,9 +33,9 @@ impl Replica {
         if self.storage.get_fault().is_some() {
             return;
         }
-        if self.storage.can_settle_loss() {
+        if self.storage.can_resolve_loss() {
             // After a failure the next tick tries again.
-            let _ = self.write_entry(StoreWriter::settle_loss);
+            let _ = self.write_entry(StoreWriter::mark_loss_resolved);
         }
         if self.now < self.batch_repair.next_time {
             return;

@@ -183,7 +183,7 @@ impl Replica {
         progress.is_lagging =
             if connection.role == Role::Peer { self.lag_reports.0 } else { self.lag_reports.1 };
         if connection.role == Role::Peer && connection.lane == Lane::Small {
-            progress.durable_changes = self.storage.raised.get_changes_since(&connection.announced);
+            progress.durable_changes = self.storage.durable_since_start.get_changes_since(&connection.announced);
             connection.announced.merge(&progress.durable_changes);
         }
         connection.reported_consumed_bytes = connection.consumed_bytes;

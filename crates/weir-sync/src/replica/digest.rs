@@ -129,7 +129,7 @@ impl Replica {
         } else if ids.is_empty() || !self.fetch(id, absent, FetchPurpose::Reconciliation { next_cursor }) {
             self.digests.reconciliation = None;
             self.digests.next_reconciliation_time = self.now + self.tuning.digest_interval / 2;
-            self.restart_healing(id);
+            self.restart_missing_fetches(id);
         }
     }
 }

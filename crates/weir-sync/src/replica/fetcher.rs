@@ -25,7 +25,7 @@ pub(crate) enum FetchPurpose {
     /// Damaged artifacts or delta bases.
     Repair,
     /// What these deferred artifacts lack. A sweep of the deferred set continues after `sweep_cursor`.
-    Healing { deferred: Arc<[Reference]>, sweep_cursor: Option<u64> },
+    MissingArtifacts { deferred: Arc<[Reference]>, sweep_cursor: Option<u64> },
     /// Manifests from the page of another node's visible set that ends at `next_cursor`.
     Reconciliation { next_cursor: u64 },
     /// Part of a scoped leaf's closure, under the leaf's own number.
@@ -212,8 +212,8 @@ impl Replica {
         match request.purpose {
             FetchPurpose::Repair if has_progress => self.restart_repair(),
             FetchPurpose::Repair | FetchPurpose::Scope { .. } => {}
-            FetchPurpose::Healing { deferred, sweep_cursor } => {
-                self.continue_healing(id, &deferred, sweep_cursor, has_progress);
+            FetchPurpose::MissingArtifacts { deferred, sweep_cursor } => {
+                self.continue_missing_fetches(id, &deferred, sweep_cursor, has_progress);
             }
             FetchPurpose::Reconciliation { next_cursor } => self.request_visible_list(id, next_cursor),
         }

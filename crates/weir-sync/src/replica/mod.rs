@@ -8,7 +8,7 @@ mod bulk_sender;
 mod connection;
 mod digest;
 mod fetcher;
-mod healer;
+mod missing_artifacts;
 mod publisher;
 mod receiver;
 mod storage;
@@ -25,7 +25,7 @@ use weir_store::{Published, Store, StoreError, StoreWriter};
 pub(crate) use self::bulk_sender::BulkSender;
 pub(crate) use self::connection::{Connection, Role};
 pub(crate) use self::fetcher::{FetchPurpose, FetchReply, FetchRequest};
-pub(crate) use self::healer::{AbsentReferences, HealingTarget};
+pub(crate) use self::missing_artifacts::{AbsentReferences, FetchTarget};
 pub(crate) use self::receiver::{find_absent_bases, has_base};
 use crate::inbound::{Content, PreparedPush, WirePush};
 use crate::job::Output;
@@ -79,7 +79,7 @@ pub(crate) struct Replica {
     /// Sends batches that are durable on two hubs to clients.
     pub feed: publisher::Publisher,
     pub bulk_sender: BulkSender,
-    pub healer: healer::Healer,
+    pub missing_artifacts: missing_artifacts::MissingArtifactFetcher,
     pub batch_repair: batch_repair::BatchRepair,
     receiver: receiver::Receiver,
     cache: publisher::BatchCache,
@@ -124,7 +124,7 @@ impl Replica {
             feed: publisher::Publisher::default(),
             storage: storage::Storage::new(writer, now + tuning.scrub_interval),
             bulk_sender: BulkSender::for_hub(now, &tuning),
-            healer: healer::Healer::default(),
+            missing_artifacts: missing_artifacts::MissingArtifactFetcher::default(),
             batch_repair: batch_repair::BatchRepair::default(),
             receiver: receiver::Receiver::default(),
             cache: publisher::BatchCache::default(),
@@ -295,7 +295,7 @@ impl Replica {
             self.tick_receiver();
             self.tick_publishers();
             self.tick_bulk_sender();
-            self.tick_healer();
+            self.tick_missing_artifacts();
             self.tick_batch_repair();
             self.tick_digests();
         }

@@ -134,7 +134,7 @@ impl Replica {
             match std::mem::replace(&mut queued.state, BatchState::Unverified) {
                 BatchState::Verified(records) if can_append => {
                     // The batch that lent a base may have failed, or may be waiting in another queue.
-                    if !records.borrowed_bases().iter().all(|&base| has_base(&self.store, base)) {
+                    if !records.cross_batch_bases().iter().all(|&base| has_base(&self.store, base)) {
                         return self.verify_again(origin, sequence);
                     }
                     let (id, sender, byte_count) =

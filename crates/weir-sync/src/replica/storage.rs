@@ -19,9 +19,9 @@ pub(crate) struct Storage {
     /// The prefix of each replicated origin that has been appended.
     pub staged: VersionVector,
     pub durable: VersionVector,
-    /// The entries of `durable` that this process has raised. Every restart of a hub adds origins for good, so
+    /// The entries of `durable` that this process has raised. Every restart of a hub adds origins permanently, so
     /// comparing only these keeps the cost of an announcement from growing with the age of the cluster.
-    pub raised: VersionVector,
+    pub durable_since_start: VersionVector,
     staged_position: LogPosition,
     durable_position: LogPosition,
     /// The bulk bytes that wait for the next flush.
@@ -47,7 +47,7 @@ impl Storage {
         Self {
             staged: writer.get_staged_vector(),
             durable: writer.store().get_vector(),
-            raised: VersionVector::default(),
+            durable_since_start: VersionVector::default(),
             writer,
             staged_position: 0,
             durable_position: 0,
@@ -76,8 +76,8 @@ impl Storage {
         position <= self.durable_position
     }
 
-    pub fn can_settle_loss(&self) -> bool {
-        self.writer.can_settle_loss()
+    pub fn can_resolve_loss(&self) -> bool {
+        self.writer.can_resolve_loss()
     }
 
     pub fn request_checkpoint(&mut self) {
@@ -149,8 +149,8 @@ impl Replica {
     }
 
     /// Stages a note. A failure is ignored: every note only saves work or waiting after a restart.
-    pub fn set_note(&mut self, key: &str, value: impl Into<Bytes>) -> bool {
-        self.write_entry(|writer| writer.set_note(key, value.into())).is_ok()
+    pub fn set_metadata(&mut self, key: &str, value: impl Into<Bytes>) -> bool {
+        self.write_entry(|writer| writer.set_metadata(key, value.into())).is_ok()
     }
 
     /// Stages one log entry with `write`.
@@ -297,7 +297,7 @@ impl Replica {
         self.storage.durable_position = self.storage.durable_position.max(published.durable_position);
         for &(origin, sequence) in published.batches.iter().filter(|(origin, _)| origin.is_replicated()) {
             self.storage.durable.advance(origin, sequence);
-            self.storage.raised.advance(origin, sequence);
+            self.storage.durable_since_start.advance(origin, sequence);
         }
         let durable_position = self.storage.durable_position;
         while let Some((_, id, byte_count)) =

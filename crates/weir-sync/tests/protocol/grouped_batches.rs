@@ -25,22 +25,22 @@ fn send_together(cluster: &mut Cluster, batches: &[(Origin, u64, &Record)]) {
 
 #[test]
 fn a_batch_waits_for_the_queued_batch_that_lent_its_base_and_follows_it_at_once() {
-    let (mut cluster, [lender, borrower]) = start_cluster();
+    let (mut cluster, [base_batch, delta_batch]) = start_cluster();
     let (first, base) = (make_blob(1, 500), make_blob(2, 500));
     let delta = make_delta(&base, "edit");
-    send_together(&mut cluster, &[(lender, 2, &base), (borrower, 1, &delta)]);
+    send_together(&mut cluster, &[(base_batch, 2, &base), (delta_batch, 1, &delta)]);
     assert_eq!(cluster.get_store("leaf").get_presence(delta.reference()), Ok(Presence::Absent));
-    send_together(&mut cluster, &[(lender, 1, &first)]);
+    send_together(&mut cluster, &[(base_batch, 1, &first)]);
     assert!(cluster.get_store("leaf").read_blob(delta.id).unwrap().is_some());
 }
 
 #[test]
-fn a_batch_that_borrowed_its_base_from_an_invalid_batch_is_not_appended() {
-    let (mut cluster, [lender, borrower]) = start_cluster();
+fn a_batch_that_took_its_base_from_an_invalid_batch_is_not_appended() {
+    let (mut cluster, [base_batch, delta_batch]) = start_cluster();
     let base = make_blob(1, 500);
     let delta = make_delta(&base, "edit");
     let invalid = Record { payload: make_blob(2, 500).payload, ..base };
-    send_together(&mut cluster, &[(lender, 1, &invalid), (borrower, 1, &delta)]);
+    send_together(&mut cluster, &[(base_batch, 1, &invalid), (delta_batch, 1, &delta)]);
     cluster.run_for(seconds(1.0));
     for record in [&invalid, &delta] {
         assert_eq!(cluster.get_store("leaf").get_presence(record.reference()), Ok(Presence::Absent));

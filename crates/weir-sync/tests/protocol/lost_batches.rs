@@ -106,7 +106,7 @@ fn a_replaced_frame_is_no_loss_when_the_index_is_rebuilt() {
 }
 
 #[test]
-fn a_batch_that_no_hub_has_is_salvaged_from_its_repaired_artifacts() {
+fn a_batch_that_no_hub_has_is_recovered_from_its_repaired_artifacts() {
     let mut cluster = Cluster::start(2);
     let history = push_history(&mut cluster);
     let disk = lose_frame(&mut cluster, "hub-a", &history);
@@ -119,7 +119,7 @@ fn a_batch_that_no_hub_has_is_salvaged_from_its_repaired_artifacts() {
 }
 
 #[test]
-fn an_old_machine_waits_for_the_salvage_of_its_only_peer() {
+fn an_old_machine_waits_for_the_lost_batch_recovery_of_its_only_peer() {
     for is_index_lost in [false, true] {
         let mut cluster = Cluster::start(2);
         let old_disk = cluster.network.get_node("hub-b").disk.snapshot(1);
@@ -213,7 +213,7 @@ fn a_hub_does_not_answer_without_a_manifest_that_it_lost_after_promoting_it() {
 }
 
 #[test]
-fn a_hub_restarts_before_it_salvages_a_batch_of_its_current_stream() {
+fn a_hub_restarts_before_it_recovers_a_batch_of_its_current_stream() {
     let mut cluster = Cluster::start_with(2, Tuning { window_bytes: [4 << 10; 2], ..Tuning::default() });
     // The later blobs evict the first from the caches.
     let blobs = [1, 2, 3].map(|seed| make_blob(seed, 300 << 10));

@@ -139,7 +139,7 @@ impl OpenTree {
             if candidate.stat.is_none() {
                 return Ok(None);
             }
-            if let Some(observation @ (FileState { content, .. }, _)) = self.recall_observation(candidate)
+            if let Some(observation @ (FileState { content, .. }, _)) = self.get_cached_file_state(candidate)
                 && content.kind == Kind::Blob
                 && context.history.repository().contains_artifact(content)?
             {

@@ -85,7 +85,7 @@ impl OpenTree {
     pub fn record_recent_edits(&mut self, mut candidates: Vec<Candidate>) -> Result<()> {
         candidates.retain(|candidate| {
             let is_small = candidate.stat.is_none_or(|stat| stat.size <= MAX_BACKGROUND_FILE_BYTES);
-            is_small && self.recall_observation(candidate).is_none()
+            is_small && self.get_cached_file_state(candidate).is_none()
         });
         let (mut unsynced, _) = self.partition_unsynced(candidates);
         let mut file_count = 0;
@@ -167,7 +167,7 @@ impl OpenTree {
             return Ok(Vec::new());
         }
         let read_time = self.read_clock()?;
-        let observe = |cursor: &mut _, candidate: &Candidate| match self.recall_observation(candidate) {
+        let observe = |cursor: &mut _, candidate: &Candidate| match self.get_cached_file_state(candidate) {
             None if candidate.stat.is_some() => hash_path(cursor, &candidate.path, read_time),
             observation => Ok(observation),
         };
@@ -183,7 +183,7 @@ impl OpenTree {
     }
 
     /// Returns what `candidate` holds, if it has not changed since it was last read or written.
-    pub(super) fn recall_observation(&self, candidate: &Candidate) -> Observation {
+    pub(super) fn get_cached_file_state(&self, candidate: &Candidate) -> Observation {
         let &(file, fingerprint) = self.modified_files.get(&candidate.path)?;
         (fingerprint == candidate.stat?.get_fingerprint()).then_some((file, Some(fingerprint)))
     }

@@ -18,7 +18,7 @@ fn schedule_fault(index: usize, fault: Fault) {
 }
 
 #[test]
-fn s2_a_missing_blob_is_named_and_changes_nothing() {
+fn a_missing_blob_is_named_and_changes_nothing() {
     let mut fixture = Fixture::with_files(false, &[("a", "old"), ("deleted", "old")]);
     let before = (fixture.get_state(), fixture.read_disk());
     let files = make_files(&[("a", "new"), ("z/missing", "lost")]);
@@ -36,7 +36,7 @@ fn s2_a_missing_blob_is_named_and_changes_nothing() {
 }
 
 #[test]
-fn s15_a_symlink_is_replaced_and_never_followed() {
+fn a_symlink_is_replaced_and_never_followed() {
     for path in ["link", "link/file", "link/deep/file"] {
         let mut fixture = Fixture::new(false);
         let sibling = fixture.directory.path().join("sibling");
@@ -62,7 +62,7 @@ fn s15_a_symlink_is_replaced_and_never_followed() {
 }
 
 #[test]
-fn s15_unsafe_path_arguments_are_refused_by_name() {
+fn unsafe_path_arguments_are_refused_by_name() {
     let mut fixture = Fixture::with_files(false, &[("a", "")]);
     for path in ["../a", "/a", ".weir/worktree/index", "a/../a"] {
         let paths = vec![path.into()];

@@ -14,7 +14,7 @@ use weir_format::{Entry, FileState, Id, Mode};
 use weir_history::{History, MemoryRepository, RecordSink};
 
 use super::faults::{FAULTS, Faults};
-use crate::flush::Urgency;
+use crate::flush::FlushPriority;
 use crate::open_tree::OpenTree;
 use crate::{CheckoutRequest, CommitRequest, Context, Description, Result, TreeState};
 
@@ -102,7 +102,7 @@ impl Fixture {
     pub fn flush(&mut self) {
         self.get_state();
         let job = self.tree.begin_flush().unwrap();
-        let result = job.run(|| Urgency::Awaited);
+        let result = job.run(|| FlushPriority::Awaited);
         self.tree.finish_flush(job, result).unwrap();
     }
 

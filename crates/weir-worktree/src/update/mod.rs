@@ -8,7 +8,7 @@
 //! If step 3 fails, [`recovery`] undoes it. After a crash it finishes the update, and after a power loss it also
 //! checks the files of every transition that [`crate::flush`] has not made durable.
 
-mod evidence;
+mod edit_tracking;
 mod plan;
 mod recovery;
 mod report;
@@ -24,7 +24,7 @@ use weir_format::{FileState, Manifest, Record};
 use weir_history::Change;
 
 pub use self::plan::Overwrite;
-use self::plan::{Found, Plan, Step};
+use self::plan::{PathState, Plan, Step};
 pub use self::report::REPAIR_REPORT_PATH;
 pub use self::staged::{StagedCheckout, remove_abandoned_staging_directory};
 use self::write::{Outcome, Prefetched, execute_plan, prefetch_content};
@@ -174,7 +174,7 @@ impl OpenTree {
                     new: action.new,
                 });
             }
-            if let Found::File { file: Some(file), .. } = action.found
+            if let PathState::File { file: Some(file), .. } = action.found
                 && action.old != Some(file)
             {
                 transition.discarded.push((action.path.to_vec(), file));

@@ -36,7 +36,7 @@ pub struct Step<'a> {
 
 /// What is on disk at a path.
 #[derive(Clone, Copy)]
-pub enum Found {
+pub enum PathState {
     Absent,
     /// The first `path_length` bytes of the path name something that is not a directory.
     Blocked {
@@ -53,13 +53,13 @@ pub enum Found {
 
 pub struct Action<'a> {
     pub path: Cow<'a, [u8]>,
-    pub found: Found,
+    pub found: PathState,
     /// What undoing the action writes: the file that was found if the repository has it, or else the tracked one.
     pub old: Option<FileState>,
     pub new: Option<FileState>,
 }
 
-impl Found {
+impl PathState {
     /// Returns the regular file or symlink that was found.
     pub fn get_file(&self) -> Option<FileState> {
         if let Self::File { file, .. } = self { *file } else { None }
@@ -70,7 +70,7 @@ impl Action<'_> {
     /// Whether the disk differs from [`Self::new`].
     pub fn is_needed(&self) -> bool {
         match self.found {
-            Found::File { file, .. } => file.is_none() || file != self.new,
+            PathState::File { file, .. } => file.is_none() || file != self.new,
             _ => self.new.is_some(),
         }
     }
@@ -81,7 +81,7 @@ impl Action<'_> {
     /// (journal/checkout-writes.md). A running script or another hard link would see it, so those are replaced.
     /// So is content that the repository lacks, since recovery could not recognize its remains.
     pub fn may_overwrite(&self) -> bool {
-        let (Found::File { stat, file: Some(found), .. }, Some(new)) = (self.found, self.new) else {
+        let (PathState::File { stat, file: Some(found), .. }, Some(new)) = (self.found, self.new) else {
             return false;
         };
         let is_plain = new.mode == Mode::File && found.mode == Mode::File && !stat.is_hard_linked();
@@ -90,7 +90,7 @@ impl Action<'_> {
 
     /// Whether the journal says that the file is overwritten in place, so that it must not be replaced.
     pub fn must_overwrite(&self) -> bool {
-        self.may_overwrite() && matches!(self.found, Found::File { stat, .. } if stat.is_writable_as_owner())
+        self.may_overwrite() && matches!(self.found, PathState::File { stat, .. } if stat.is_writable_as_owner())
     }
 }
 
@@ -141,7 +141,7 @@ impl OpenTree {
 
         let mut forced_paths = BTreeSet::new();
         for (action, step) in plan.actions.iter().zip(steps) {
-            for path in self.list_obstacles(&plan, action)? {
+            for path in self.list_conflicting_paths(&plan, action)? {
                 let may_delete = step.overwrite == Overwrite::Anything && !is_reserved(split_path(&path).1);
                 if may_delete { &mut forced_paths } else { &mut refused_paths }.insert(path);
             }
@@ -173,8 +173,8 @@ impl OpenTree {
         let identify = |stat: &FileStat| entry.filter(|entry| entry.matches(stat)).map(|entry| entry.file);
         let found = inspect_path(cursor, step.path, read_time, identify)?;
         let (old, is_clean) = match found {
-            Found::File { file: None, .. } => (tracked, false),
-            Found::File { file: Some(file), .. } => {
+            PathState::File { file: None, .. } => (tracked, false),
+            PathState::File { file: Some(file), .. } => {
                 let is_clean = [tracked, step.new].contains(&Some(file));
                 let is_stored = is_clean || check_is_stored(context.history, file.content).is_ok();
                 (if is_stored { Some(file) } else { tracked }, is_clean)
@@ -187,10 +187,10 @@ impl OpenTree {
     }
 
     /// Returns the files above or below the path of `action` that prevent it and that `plan` does not delete.
-    pub(super) fn list_obstacles(&self, plan: &Plan<'_>, action: &Action<'_>) -> Result<Vec<Vec<u8>>> {
+    pub(super) fn list_conflicting_paths(&self, plan: &Plan<'_>, action: &Action<'_>) -> Result<Vec<Vec<u8>>> {
         let mut paths = match (action.new, action.found) {
-            (Some(_), Found::Blocked { path_length }) => vec![action.path[..path_length].to_vec()],
-            (Some(_), Found::Directory) => list_subtree(&mut self.create_cursor(), &action.path)?.file_paths,
+            (Some(_), PathState::Blocked { path_length }) => vec![action.path[..path_length].to_vec()],
+            (Some(_), PathState::Directory) => list_subtree(&mut self.create_cursor(), &action.path)?.file_paths,
             _ => Vec::new(),
         };
         paths.retain(|path| {
@@ -207,21 +207,21 @@ pub fn inspect_path(
     path: &[u8],
     read_time: Timestamp,
     identify: impl FnOnce(&FileStat) -> Option<FileState>,
-) -> Result<Found> {
+) -> Result<PathState> {
     let (prefix, name) = split_path(path);
     let stat = match cursor.look_up(prefix)? {
         Lookup::Found(directory) => stat_at(directory, name).in_operation("stat", path)?,
         Lookup::Absent => None,
-        Lookup::Blocked { path_length } => return Ok(Found::Blocked { path_length }),
+        Lookup::Blocked { path_length } => return Ok(PathState::Blocked { path_length }),
     };
-    let Some(stat) = stat else { return Ok(Found::Absent) };
+    let Some(stat) = stat else { return Ok(PathState::Absent) };
     if stat.is_directory() {
-        return Ok(Found::Directory);
+        return Ok(PathState::Directory);
     }
     if let Some(file) = identify(&stat) {
-        return Ok(Found::File { stat, file: Some(file), fingerprint: Some(stat.get_fingerprint()) });
+        return Ok(PathState::File { stat, file: Some(file), fingerprint: Some(stat.get_fingerprint()) });
     }
     let hashed = if stat.get_mode().is_some() { hash_path(cursor, path, read_time)? } else { None };
     let fingerprint = hashed.and_then(|(_, fingerprint)| fingerprint);
-    Ok(Found::File { stat, file: hashed.map(|(file, _)| file), fingerprint })
+    Ok(PathState::File { stat, file: hashed.map(|(file, _)| file), fingerprint })
 }

@@ -7,7 +7,7 @@ use std::os::fd::AsFd;
 
 use weir_format::FileState;
 
-use super::plan::{Action, Found, Plan, inspect_path};
+use super::plan::{Action, PathState, Plan, inspect_path};
 use super::torn::is_torn;
 use super::write::execute_plan;
 use crate::disk::{DirectoryCursor, Timestamp};
@@ -151,11 +151,11 @@ impl OpenTree {
         let edited = histories.iter().zip(&actions).filter(|(_, action)| action.is_none());
         let mut edited_paths: Vec<Vec<u8>> = edited.map(|((path, _), _)| path.clone()).collect();
         let mut plan = Plan { actions: actions.into_iter().flatten().collect() };
-        let obstacles = plan.actions.iter().map(|action| self.list_obstacles(&plan, action));
-        let obstacles = obstacles.collect::<Result<Vec<_>>>()?;
-        let mut is_unobstructed = obstacles.iter().map(Vec::is_empty);
+        let conflicting_paths = plan.actions.iter().map(|action| self.list_conflicting_paths(&plan, action));
+        let conflicting_paths = conflicting_paths.collect::<Result<Vec<_>>>()?;
+        let mut is_unobstructed = conflicting_paths.iter().map(Vec::is_empty);
         plan.actions.retain(|_| is_unobstructed.next() == Some(true));
-        edited_paths.extend(obstacles.into_iter().flatten());
+        edited_paths.extend(conflicting_paths.into_iter().flatten());
         Ok((plan, edited_paths))
     }
 
@@ -171,10 +171,10 @@ impl OpenTree {
         // An inode can reach the disk without its data, so no fingerprint is trusted.
         let found = inspect_path(cursor, path, read_time, |_| None)?;
         let is_repairable = match found {
-            Found::File { file: None, .. } => false,
+            PathState::File { file: None, .. } => false,
             _ if found.get_file() == history.target => true,
             _ if history.edit == Some(found.get_file()) => false,
-            Found::File { file: Some(file), stat, .. } => {
+            PathState::File { file: Some(file), stat, .. } => {
                 history.versions.contains(&file)
                     || self.index.get(path).is_some_and(|entry| entry.matches(&stat))
                     || is_torn(context.history, cursor, path, &history.versions)?

@@ -10,7 +10,7 @@ use std::path::Path;
 use weir_format::escape_path;
 use weir_os::files::{replace_file, sync_directory};
 
-use super::plan::{Action, Found, Plan, check_is_stored};
+use super::plan::{Action, PathState, Plan, check_is_stored};
 use crate::disk::{DirectoryCursor, open_file};
 use crate::error::IoContext;
 use crate::open_tree::OpenTree;
@@ -55,7 +55,7 @@ fn save_found_file(
     action: &Action<'_>,
     directory: &Path,
 ) -> Result<String> {
-    let Found::File { file: Some(file), stat, .. } = action.found else { return Ok("absent".to_owned()) };
+    let PathState::File { file: Some(file), stat, .. } = action.found else { return Ok("absent".to_owned()) };
     let id = file.content.id;
     if stat.size == 0 {
         return Ok("empty".to_owned());

@@ -13,7 +13,7 @@ use weir_format::Id;
 use weir_format::path::is_reserved;
 use weir_history::HistoryError;
 
-use super::plan::{Action, Found, Plan};
+use super::plan::{Action, PathState, Plan};
 use super::write::{execute_plan, reach_fault_point};
 use crate::error::IoContext;
 use crate::index::{Index, IndexEntry, IndexFile};
@@ -40,7 +40,7 @@ impl StagedCheckout {
         let changes = context.history.diff(None, Some(id))?;
         let actions = changes.iter().map(|change| Action {
             path: (&change.path).into(),
-            found: Found::Absent,
+            found: PathState::Absent,
             old: None,
             new: change.new,
         });

@@ -13,7 +13,7 @@ use rustix::time::{ClockId, clock_gettime};
 use weir_format::path::{iterate_ancestors, split_path, to_prefix};
 use weir_format::{FileState, Kind, Mode};
 
-use super::plan::{Action, Found, Plan};
+use super::plan::{Action, PathState, Plan};
 use crate::disk::{DirectoryCursor, FileStat, Fingerprint, list_subtree, stat_at};
 use crate::error::IoContext;
 use crate::parallel::map_parallel;
@@ -70,7 +70,7 @@ pub fn execute_plan(
     let deletions: Vec<&Action<'_>> = plan.actions.iter().filter(|action| action.new.is_none()).collect();
     map_parallel(&deletions, FILES_PER_THREAD, create_cursor, |cursor, action| {
         match (action.found, cursor.find(split_path(&action.path).0)?) {
-            (Found::File { stat, .. }, Some(directory)) => unlink_file(directory, &action.path, &stat),
+            (PathState::File { stat, .. }, Some(directory)) => unlink_file(directory, &action.path, &stat),
             _ => Ok(()),
         }
     })?;
@@ -82,7 +82,7 @@ pub fn execute_plan(
         report_progress();
         match (action.new, action.found) {
             (None, _) => Ok(Outcome::default()),
-            (Some(_), Found::File { fingerprint, .. }) if !action.is_needed() => {
+            (Some(_), PathState::File { fingerprint, .. }) if !action.is_needed() => {
                 Ok(Outcome::new(fingerprint))
             }
             (Some(file), _) => {
@@ -105,7 +105,7 @@ fn remove_directories(cursor: &mut DirectoryCursor<'_>, plan: &Plan<'_>) -> Resu
     for action in &plan.actions {
         match (action.new, action.found) {
             (None, _) => paths.extend(iterate_ancestors(&action.path)),
-            (Some(_), Found::Directory) => {
+            (Some(_), PathState::Directory) => {
                 replaced_paths.extend(list_subtree(cursor, &action.path)?.directory_paths)
             }
             _ => {}
@@ -137,7 +137,7 @@ fn write_file(
         blob => blob,
     };
     let directory = cursor.create(split_path(path).0)?;
-    if let Found::File { stat, fingerprint, .. } = action.found {
+    if let PathState::File { stat, fingerprint, .. } = action.found {
         if let Some(blob) = blob.as_ref().filter(|_| action.may_overwrite()) {
             match open_for_writing(directory, path, OFlags::NONBLOCK, 0) {
                 Ok(output) => {

@@ -55,7 +55,7 @@ pub enum ClusterCommand {
         #[command(flatten)]
         directory: DirectoryOption,
     },
-    /// Remove a hub for good; a live one first hands all that it has to two others
+    /// Remove a hub permanently; a live one first hands all that it has to two others
     RemoveHub {
         #[command(flatten)]
         removal: RemovalArguments,

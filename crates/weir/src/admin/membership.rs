@@ -140,7 +140,7 @@ pub fn apply_changes(membership: &Membership, changes: &[AdminChange]) -> Member
     membership
 }
 
-/// Returns at the first acknowledgement, or when every hub has refused for good.
+/// Returns at the first acknowledgement, or when every hub has refused permanently.
 async fn push_to_all(
     config: &ClientConfig,
     hubs: &[HubAddress],

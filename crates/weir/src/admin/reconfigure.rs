@@ -199,7 +199,7 @@ impl Reconfiguration {
             let message =
                 format!("{} are down, and may hold the only copies of a push", down_names.join(" and "));
             return Err(ApiError::new(ErrorCode::Unavailable, message)
-                .with_hint(format!("start the others first; if {name} is lost for good, add `--force`")));
+                .with_hint(format!("start the others first; if {name} is lost permanently, add `--force`")));
         }
         Ok(hub)
     }

@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 
 use serde_json::{Map, json};
 use weir_api::{
-    ApiResult, DeferredQuery, DeferredRecord, ErrorCode, FileRecord, HeadRecord, LeavesQuery, LogPage,
+    ApiResult, DeferredQuery, DeferredRecord, ErrorCode, FileRecord, HeadRecord, HeadsQuery, LogPage,
     LogQuery, ManifestRecord, Revision,
 };
 use weir_format::{escape_path, unescape_path};
@@ -63,12 +63,12 @@ fn format_manifest(manifest: &ManifestRecord) -> String {
 /// Runs `leaves`.
 pub fn run_leaves(arguments: &LeavesArguments, session: &Session, context: &Context) -> ApiResult<()> {
     let queries = session.open_queries(&arguments.hub, context)?;
-    let query = LeavesQuery { branch: arguments.branch.clone(), open: arguments.open };
+    let query = HeadsQuery { branch: arguments.branch.clone(), open: arguments.open };
     let format_record = &|head: &HeadRecord| {
         format!("{}  {}{}\n", head.id, escape_text(&head.branch), if head.closed { "  (closed)" } else { "" })
     };
     let listing = Listing { field: "leaves", extra_fields: Map::new(), format_record };
-    listing.print(&arguments.page, context, |page| queries.list_leaves(&query, page))
+    listing.print(&arguments.page, context, |page| queries.list_heads(&query, page))
 }
 
 /// Runs `files`.

@@ -73,7 +73,7 @@ impl RetryRecord {
         attempt.target_id.map_or(Ok(()), |_| self.sync_directory())
     }
 
-    /// Deletes the record if the change has failed for good with `error`. After an I/O error it may be on disk.
+    /// Deletes the record if the change has failed permanently with `error`. After an I/O error it may be on disk.
     pub fn remove_after(&self, error: &ApiError) {
         if !error.retryable && !matches!(error.code, ErrorCode::Io | ErrorCode::DiskFull) {
             self.remove();

@@ -11,7 +11,7 @@ fn split(command_line: &str) -> Vec<&str> {
 }
 
 #[test]
-fn s17_every_command_prints_one_document_on_success_and_on_failure() {
+fn every_command_prints_one_document_on_success_and_on_failure() {
     let cluster = Cluster::start(2);
     let agent = cluster.clone_agent("agent", &[]);
     agent.write_file("file", "first\n");
@@ -131,7 +131,7 @@ fn run_with_blocking_tools(agent: &Agent, command_line: &str, uses_terminal: boo
 }
 
 #[test]
-fn s18_nothing_prompts_and_every_failure_says_what_to_run() {
+fn nothing_prompts_and_every_failure_says_what_to_run() {
     let cluster = Cluster::start(2);
     for uses_terminal in [false, true] {
         let agent = cluster.clone_agent(&format!("agent-{uses_terminal}"), &[]);

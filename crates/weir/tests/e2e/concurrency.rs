@@ -45,17 +45,17 @@ fn check_shared_leaf(clone_options: &[&str], worktree_count: usize, commit_count
 }
 
 #[test]
-fn s7_sixteen_worktrees_share_one_daemon() {
+fn sixteen_worktrees_share_one_daemon() {
     check_shared_leaf(&[], 16, 20);
 }
 
 #[test]
-fn s7_worktrees_share_one_leaf_without_a_daemon() {
+fn worktrees_share_one_leaf_without_a_daemon() {
     check_shared_leaf(&["--no-daemon"], 6, 3);
 }
 
 #[test]
-fn s7_one_of_several_concurrent_creations_of_a_directory_succeeds() {
+fn one_of_several_concurrent_creations_of_a_directory_succeeds() {
     let cluster = Cluster::start(2);
     let leaf = cluster.clone_agent("leaf", &[]);
     leaf.write_file("file", "content");
@@ -74,7 +74,7 @@ fn s7_one_of_several_concurrent_creations_of_a_directory_succeeds() {
 }
 
 #[test]
-fn s8_fifty_pushes_to_one_branch_fork_and_merge() {
+fn fifty_pushes_to_one_branch_fork_and_merge() {
     const AGENT_COUNT: usize = 50;
     let cluster = Cluster::start(3);
     let merger = cluster.clone_agent("merger", &[]);

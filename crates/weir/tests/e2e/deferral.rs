@@ -40,7 +40,7 @@ fn describe_missing_blob(id: Id, path: &str) -> Value {
 }
 
 #[test]
-fn s3_chain_sent_newest_first_stays_listed_until_its_last_blob_arrives() {
+fn chain_sent_newest_first_stays_listed_until_its_last_blob_arrives() {
     const HELD_INDEX: usize = 15;
     let cluster = Cluster::start(3);
     let agent = cluster.clone_agent("agent", &["--hub", "hub-2"]);
@@ -74,7 +74,7 @@ fn s3_chain_sent_newest_first_stays_listed_until_its_last_blob_arrives() {
 }
 
 #[test]
-fn s2_checkout_of_a_deferred_manifest_names_the_blob_and_changes_nothing() {
+fn checkout_of_a_deferred_manifest_names_the_blob_and_changes_nothing() {
     let cluster = Cluster::start(2);
     let agent = cluster.clone_agent("agent", &[]);
     let (manifests, blobs) = build_chain("main", 2);
@@ -99,7 +99,7 @@ fn s2_checkout_of_a_deferred_manifest_names_the_blob_and_changes_nothing() {
 }
 
 #[test]
-fn s13_manifest_of_a_dead_sender_is_reported_and_retried_until_its_blob_is_supplied() {
+fn manifest_of_a_dead_sender_is_reported_and_retried_until_its_blob_is_supplied() {
     let cluster = Cluster::start(3);
     let [alice, bob] = ["alice", "bob"].map(|name| cluster.clone_agent(name, &[]));
     let (manifests, blobs) = build_chain("stuck", 1);

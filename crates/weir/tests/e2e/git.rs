@@ -24,7 +24,7 @@ fn build_stream() -> String {
 }
 
 #[test]
-fn s4_a_cut_import_shows_nothing_and_a_repeated_one_reaches_another_agent_once() {
+fn a_cut_import_shows_nothing_and_a_repeated_one_reaches_another_agent_once() {
     let cluster = Cluster::start(3);
     let [importer, reader] = ["importer", "reader"].map(|name| cluster.clone_agent(name, &[]));
     let stream = build_stream();

@@ -21,7 +21,7 @@ fn clone_pinned_agent(cluster: &Cluster, name: &str, hub_name: &str) -> Agent {
 }
 
 #[test]
-fn s1_checkouts_are_whole_while_a_large_file_crosses_a_slow_link() {
+fn checkouts_are_whole_while_a_large_file_crosses_a_slow_link() {
     let cluster = Cluster::start(3);
     let network = Network::interpose(&cluster);
     let writer = clone_pinned_agent(&cluster, "writer", "hub-1");
@@ -59,7 +59,7 @@ fn s1_checkouts_are_whole_while_a_large_file_crosses_a_slow_link() {
 }
 
 #[test]
-fn s2_checkout_names_the_missing_blob_and_succeeds_once_the_hubs_are_back() {
+fn checkout_names_the_missing_blob_and_succeeds_once_the_hubs_are_back() {
     let cluster = Cluster::start(2);
     let agent = cluster.clone_agent("agent", &["--no-daemon"]);
     agent.write_file("kept", "unchanged");
@@ -89,7 +89,7 @@ fn s2_checkout_names_the_missing_blob_and_succeeds_once_the_hubs_are_back() {
 }
 
 #[test]
-fn s9_push_whose_reply_is_lost_is_retried_at_another_hub_without_a_duplicate() {
+fn push_whose_reply_is_lost_is_retried_at_another_hub_without_a_duplicate() {
     let cluster = Cluster::start(2);
     let mut config = cluster.load_client_config();
     let proxies = [0, 1].map(|index| Proxy::start(&config.hubs[index].address));
@@ -115,7 +115,7 @@ fn s9_push_whose_reply_is_lost_is_retried_at_another_hub_without_a_duplicate() {
 }
 
 #[test]
-fn s10_every_hub_serves_an_acknowledged_check_in_whole_or_asks_for_a_retry() {
+fn every_hub_serves_an_acknowledged_check_in_whole_or_asks_for_a_retry() {
     let cluster = Cluster::start(12);
     let names = cluster.list_hub_names();
     let hubs: Vec<_> = names.iter().map(|name| cluster.connect_http(name).unwrap()).collect();
@@ -132,7 +132,7 @@ fn s10_every_hub_serves_an_acknowledged_check_in_whole_or_asks_for_a_retry() {
 }
 
 #[test]
-fn s11_isolated_hub_says_so_and_acknowledges_nothing() {
+fn isolated_hub_says_so_and_acknowledges_nothing() {
     let cluster = Cluster::start(3);
     let network = Network::interpose(&cluster);
     let agent = clone_pinned_agent(&cluster, "agent", "hub-3");
@@ -182,7 +182,7 @@ fn partial_and_one_way_partitions_heal_through_the_third_hub() {
 }
 
 #[test]
-fn s12_transfer_finishes_after_both_of_its_hubs_were_killed() {
+fn transfer_finishes_after_both_of_its_hubs_were_killed() {
     const BLOB_COUNT: usize = 10_000;
     let cluster = Cluster::start(3);
     let network = Network::interpose(&cluster);

@@ -234,7 +234,7 @@ fn hub_whose_writes_fail_confirms_nothing_and_recovers_in_the_same_process() {
 }
 
 #[test]
-fn s6_damaged_blobs_are_never_served_and_are_repaired_from_a_peer() {
+fn damaged_blobs_are_never_served_and_are_repaired_from_a_peer() {
     let cluster = Cluster::start(3);
     let check_ins = [cluster.push_check_in("hub-1", "damaged"), cluster.push_check_in("hub-1", "later")];
     cluster.assert_converged(&HUBS, &check_ins);

@@ -26,7 +26,7 @@ fn build_fork(author: &Agent, commit_count: usize) -> [String; 2] {
 }
 
 #[test]
-fn s14_shallow_leaf_fetches_the_merge_base_or_says_that_history_is_missing() {
+fn shallow_leaf_fetches_the_merge_base_or_says_that_history_is_missing() {
     let cluster = Cluster::start(2);
     let author = cluster.clone_agent("author", &[]);
     let [left_id, right_id] = build_fork(&author, 500);

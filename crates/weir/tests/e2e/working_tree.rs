@@ -56,7 +56,7 @@ fn checkout_whose_daemon_is_killed_is_finished_by_the_next_command() {
 }
 
 #[test]
-fn s15_checkout_replaces_a_symlink_and_leaves_its_target_alone() {
+fn checkout_replaces_a_symlink_and_leaves_its_target_alone() {
     let cluster = Cluster::start(2);
     let (alice, bob) = (cluster.clone_agent("alice", &[]), cluster.clone_agent("bob", &[]));
     let sibling = cluster.get_root().join("sibling");

@@ -26,11 +26,11 @@ pub fn check_content(history: &History, report: &mut Report) {
     report.add_count("manifests_with_compared_tree", compared.len());
     for (name, node) in &history.nodes {
         for id in history.withheld.keys() {
-            let Some(&shown) = node.first_shown.get(id) else { continue };
+            let Some(&visible_ids) = node.first_shown.get(id) else { continue };
             let is_early =
-                |id| history.supply_starts.get(id).is_none_or(|&start| history.is_before(shown, start));
+                |id| history.supply_starts.get(id).is_none_or(|&start| history.is_before(visible_ids, start));
             if let Some(missing) = history.withheld[id].iter().find(|missing| is_early(&missing.id)) {
-                let description = format!("{name} showed {id} at {shown}, before {} was sent", missing.id);
+                let description = format!("{name} showed {id} at {visible_ids}, before {} was sent", missing.id);
                 report.add_violation("P2.visible_while_incomplete", description);
             }
         }

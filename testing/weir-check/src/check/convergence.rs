@@ -24,7 +24,7 @@ struct FinalState {
 }
 
 pub fn check_convergence(history: &History, report: &mut Report) {
-    let (state, quiet_time) = (compute_final_state(history), history.get_quiet_time());
+    let (state, last_fault_time) = (compute_final_state(history), history.get_last_fault_time());
     let mut snapshots: HashMap<&String, Vec<Snapshot>> = HashMap::new();
     let mut streamed = None;
     for record in &history.records {
@@ -47,7 +47,7 @@ pub fn check_convergence(history: &History, report: &mut Report) {
             _ => {}
         }
     }
-    let mut convergence_time = Some(quiet_time);
+    let mut convergence_time = Some(last_fault_time);
     if streamed.is_some_and(|received| received != Id::compute_digest(state.visible.iter().copied())) {
         report.add_violation(
             "events.incomplete",
@@ -57,7 +57,7 @@ pub fn check_convergence(history: &History, report: &mut Report) {
     }
     for (name, node) in history.nodes.iter().filter(|(_, node)| !node.is_removed) {
         let snapshots = snapshots.get(name).map(Vec::as_slice).unwrap_or_default();
-        match find_convergence(history, &state, node, snapshots, quiet_time + CONVERGENCE_LIMIT) {
+        match find_convergence(history, &state, node, snapshots, last_fault_time + CONVERGENCE_LIMIT) {
             Ok(time) => convergence_time = convergence_time.map(|latest| latest.max(time)),
             Err((check, description)) => {
                 report.add_violation(check, format!("{name} {description}"));
@@ -65,7 +65,7 @@ pub fn check_convergence(history: &History, report: &mut Report) {
             }
         }
     }
-    report.convergence_milliseconds = convergence_time.map(|time| time - quiet_time);
+    report.convergence_milliseconds = convergence_time.map(|time| time - last_fault_time);
 }
 
 fn compute_final_state(history: &History) -> FinalState {
@@ -172,8 +172,8 @@ fn check_final_deferred(
 
 /// Returns the time from a heal until every full replica showed all that any node had shown by then.
 fn measure_heal(history: &History, state: &FinalState, heal_time: Time) -> Option<Time> {
-    let shown = history.nodes.values().flat_map(|node| &node.first_shown);
-    let backlog = shown.filter(|(id, time)| **time <= heal_time && state.visible.contains(id));
+    let visible_ids = history.nodes.values().flat_map(|node| &node.first_shown);
+    let backlog = visible_ids.filter(|(id, time)| **time <= heal_time && state.visible.contains(id));
     let backlog: HashSet<Id> = backlog.map(|(id, _)| *id).collect();
     let mut latest = heal_time;
     for node in history.nodes.values() {

@@ -47,11 +47,11 @@ pub fn check_durability(history: &History, report: &mut Report) {
         }
     }
     for (hub, disk) in disks.iter().flat_map(|(hub, disks)| disks.iter().map(move |disk| (*hub, disk))) {
-        for (id, &shown) in history.nodes.get(hub).into_iter().flat_map(|node| &node.first_shown) {
-            let is_required = history.is_before(shown, disk.time) && !disk.whole.contains(id);
+        for (id, &visible_ids) in history.nodes.get(hub).into_iter().flat_map(|node| &node.first_shown) {
+            let is_required = history.is_before(visible_ids, disk.time) && !disk.whole.contains(id);
             if is_required && !history.is_lost_with_disk(hub, *id, disk.time) {
                 let description =
-                    format!("{hub} showed {id} at {shown}, but its disk lacked it at {}", disk.time);
+                    format!("{hub} showed {id} at {visible_ids}, but its disk lacked it at {}", disk.time);
                 report.add_violation("P3.not_on_disk", description);
             }
         }
@@ -77,8 +77,8 @@ fn collect_disks(history: &History) -> HashMap<&String, Vec<Disk>> {
             })
         });
         if !is_catching_up {
-            let excused = overwritten.get(node).into_iter().flat_map(|ids| ids.iter().chain(incomplete));
-            let whole = whole.iter().chain(excused).copied().collect();
+            let exempt_ids = overwritten.get(node).into_iter().flat_map(|ids| ids.iter().chain(incomplete));
+            let whole = whole.iter().chain(exempt_ids).copied().collect();
             let incomplete = incomplete.iter().copied().collect();
             disks.entry(node).or_default().push(Disk { time: record.start, whole, incomplete });
         }

@@ -41,7 +41,7 @@ fn split_leaf_histories(records: Vec<Record>) -> Vec<Record> {
     #[derive(Default)]
     struct Leaf {
         loss_count: usize,
-        shown: Vec<Id>,
+        visible_ids: Vec<Id>,
         saved: Vec<Id>,
     }
     let mut leaves: HashMap<String, Leaf> = HashMap::new();
@@ -64,13 +64,13 @@ fn split_leaf_histories(records: Vec<Record>) -> Vec<Record> {
         }
         let mut inherited = Vec::new();
         match &record.event {
-            Event::Listing { added, .. } => leaf.shown.extend(added),
-            Event::Committed { id, .. } | Event::Tree { id, .. } => leaf.shown.push(*id),
-            Event::Fault { kind: Fault::SaveDisk, .. } => leaf.saved = leaf.shown.clone(),
+            Event::Listing { added, .. } => leaf.visible_ids.extend(added),
+            Event::Committed { id, .. } | Event::Tree { id, .. } => leaf.visible_ids.push(*id),
+            Event::Fault { kind: Fault::SaveDisk, .. } => leaf.saved = leaf.visible_ids.clone(),
             Event::Fault { kind: kind @ (Fault::EmptyDisk | Fault::OldDisk), .. } => {
                 leaf.loss_count += 1;
-                leaf.shown = if *kind == Fault::OldDisk { leaf.saved.clone() } else { Vec::new() };
-                let (node, added) = (format!("{name}#{}", leaf.loss_count), leaf.shown.clone());
+                leaf.visible_ids = if *kind == Fault::OldDisk { leaf.saved.clone() } else { Vec::new() };
+                let (node, added) = (format!("{name}#{}", leaf.loss_count), leaf.visible_ids.clone());
                 inherited.push(Event::Listing { node, is_complete: false, added, absent: Vec::new() });
             }
             _ => {}
@@ -137,7 +137,7 @@ impl History {
     }
 
     /// Returns the time of the last write or fault.
-    pub fn get_quiet_time(&self) -> Time {
+    pub fn get_last_fault_time(&self) -> Time {
         let is_disturbance = |record: &&Record| {
             matches!(record.event, Event::Fault { .. } | Event::Damaged { .. } | Event::LoadStopped)
         };
@@ -159,7 +159,7 @@ impl History {
         let first_copy = copy_times.chain(self.first_acknowledged.get(&id)).min();
         node_history.disk_losses.iter().any(|&loss| {
             loss <= time
-                && node_history.first_shown.get(&id).is_some_and(|&shown| !self.is_before(loss, shown))
+                && node_history.first_shown.get(&id).is_some_and(|&visible_ids| !self.is_before(loss, visible_ids))
                 && first_copy.is_none_or(|&copy| copy > loss)
         })
     }

@@ -28,16 +28,16 @@ pub fn check_pulls(history: &History, report: &mut Report) {
             timeline.sort_unstable();
             timeline
         });
-        let end_index = timeline.partition_point(|&(shown, _)| history.is_before(shown, record.start));
+        let end_index = timeline.partition_point(|&(visible_ids, _)| history.is_before(visible_ids, record.start));
         let start_index = checked_counts.insert((node, hub, glob), end_index).unwrap_or(0).min(end_index);
         let absent = timeline[start_index..end_index].iter().find(|(_, id)| {
             leaf_history.first_shown.get(id).is_none_or(|&time| time > record.end)
                 && history.manifests.get(id).is_some_and(|manifest| matches_glob(glob, &manifest.branch))
                 && !history.is_lost_with_disk(hub, *id, record.end)
         });
-        if let Some((shown, id)) = absent {
+        if let Some((visible_ids, id)) = absent {
             let description = format!(
-                "{node} pulled {glob} at {}, without {id}, which {hub} showed at {shown}",
+                "{node} pulled {glob} at {}, without {id}, which {hub} showed at {visible_ids}",
                 record.start
             );
             report.add_violation("interface.incomplete_pull", description);

@@ -22,7 +22,7 @@ pub fn check_tokens(history: &History, report: &mut Report) {
     let mut removed_hubs = HashSet::new();
     // For each hub and revoked token, whether the last request was served.
     let mut is_still_served = BTreeMap::new();
-    let quiet_time = history.get_quiet_time();
+    let last_fault_time = history.get_last_fault_time();
     for record in &history.records {
         match &record.event {
             Event::TokenCreated { name, is_read_only, pending_hubs } => {
@@ -52,7 +52,7 @@ pub fn check_tokens(history: &History, report: &mut Report) {
                 } else if let Some((end, pending_hubs)) = &mut token.revocation
                     && *end <= record.start
                 {
-                    if record.start >= quiet_time {
+                    if record.start >= last_fault_time {
                         is_still_served.insert((node, name), !is_rejected);
                     }
                     if !is_rejected && !pending_hubs.contains(node) {

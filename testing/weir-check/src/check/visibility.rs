@@ -35,31 +35,31 @@ pub fn check_visibility(history: &History, report: &mut Report) {
                 report.add_count("complete_listings", 1);
                 let mut disappeared = absent.clone();
                 absent.iter().for_each(|id| _ = listed.remove(id));
-                unconfirmed.retain(|id, shown| {
+                unconfirmed.retain(|id, visible_ids| {
                     if listed.contains(id) {
                         check_references(history, node, *id, listed, report);
                         return false;
                     }
-                    let is_due = history.is_before(*shown, record.start);
+                    let is_due = history.is_before(*visible_ids, record.start);
                     disappeared.extend((is_due && !absent.contains(id)).then_some(*id));
                     !is_due
                 });
                 for id in
                     disappeared.into_iter().filter(|&id| !history.is_lost_with_disk(node, id, record.end))
                 {
-                    let shown = node_history.first_shown.get(&id).copied().unwrap_or_default();
-                    let description = format!("{node} showed {id} at {shown}, but not at {}", record.start);
+                    let visible_ids = node_history.first_shown.get(&id).copied().unwrap_or_default();
+                    let description = format!("{node} showed {id} at {visible_ids}, but not at {}", record.start);
                     report.add_violation("P3.disappeared", description);
                 }
             }
             Event::NotShown { node, id } => {
-                let shown = history.nodes.get(node).and_then(|node| node.first_shown.get(id));
-                if let Some(&shown) = shown
-                    && history.is_before(shown, record.start)
+                let visible_ids = history.nodes.get(node).and_then(|node| node.first_shown.get(id));
+                if let Some(&visible_ids) = visible_ids
+                    && history.is_before(visible_ids, record.start)
                     && !history.is_lost_with_disk(node, *id, record.end)
                 {
                     let description =
-                        format!("{node} showed {id} at {shown}, but refused it at {}", record.start);
+                        format!("{node} showed {id} at {visible_ids}, but refused it at {}", record.start);
                     report.add_violation("P3.refused", description);
                 }
             }

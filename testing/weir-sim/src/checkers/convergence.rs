@@ -147,7 +147,7 @@ impl Simulation<'_> {
             let node = &self.nodes[node_index];
             let store = node.get_store().expect("every node has converged");
             let visible = list_visible(node, &store)?;
-            require!(node.shown.is_subset(&visible), P3, "{} hides {:?}", node.name, &node.shown - &visible);
+            require!(node.visible_ids.is_subset(&visible), P3, "{} hides {:?}", node.name, &node.visible_ids - &visible);
             // Verifying every log of every run would double the cost of a seed.
             if node_index as u64 == self.scenario.seed % self.nodes.len() as u64 {
                 self.check_visible_references(node_index, &store, &Vec::from_iter(visible.iter().copied()))?;

@@ -1,4 +1,4 @@
-//! P4: a deferred manifest is listed with exactly what it lacks.
+//! P4: a deferred manifest is listed with exactly its missing references.
 
 use std::collections::BTreeSet;
 

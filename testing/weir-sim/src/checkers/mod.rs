@@ -44,7 +44,7 @@ impl Simulation<'_> {
             let process = self.get_process(node_index);
             (process.checked_ordinal, process.has_answered) = (checked_ordinal + ids.len() as u64, true);
             self.nodes[node_index].has_ever_answered = true;
-            self.nodes[node_index].shown.extend(ids);
+            self.nodes[node_index].visible_ids.extend(ids);
         }
         if is_first_answer {
             self.check_missing_reports(node_index)?;

@@ -29,7 +29,7 @@ impl Simulation<'_> {
         );
         if !process.has_answered {
             let visible: BTreeSet<Id> = new_ids.iter().copied().collect();
-            let hidden: Vec<_> = node.shown.difference(&visible).collect();
+            let hidden: Vec<_> = node.visible_ids.difference(&visible).collect();
             require!(hidden.is_empty(), P3, "{name} answers after a restart without {hidden:?}");
         }
         Ok(())

@@ -114,7 +114,7 @@ impl Simulation<'_> {
         let node = &mut self.nodes[node_index];
         if is_last && !node.is_loss_evident() {
             // Nothing tells the loss of this frame from a torn write.
-            node.shown.clear();
+            node.visible_ids.clear();
         }
         true
     }
@@ -188,16 +188,16 @@ impl Simulation<'_> {
         // I9: a hub catches up with every peer if its loss is evident, and otherwise with at least one.
         let peers = self.select_nodes(Node::is_hub).into_iter().filter(|&index| index != node_index);
         let must_return = |id: &Id| {
-            let mut is_shown = peers.clone().map(|index| self.nodes[index].shown.contains(id));
+            let mut is_shown = peers.clone().map(|index| self.nodes[index].visible_ids.contains(id));
             match is_evident {
                 true => self.acknowledged.visible.contains(id) || is_shown.any(identity),
                 false => is_shown.all(identity),
             }
         };
         let node = &self.nodes[node_index];
-        let shown = node.shown.iter().copied().filter(|id| node.is_hub() && must_return(id)).collect();
+        let visible_ids = node.visible_ids.iter().copied().filter(|id| node.is_hub() && must_return(id)).collect();
         let node = &mut self.nodes[node_index];
-        node.shown = shown;
+        node.visible_ids = visible_ids;
         if kind == FaultKind::EmptyDisk && self.scheduler.random.random() {
             node.recorded_position = None;
         }

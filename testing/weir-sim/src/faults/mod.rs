@@ -36,11 +36,11 @@ pub enum FaultKind {
     /// Destroys both copies of one frame of a hub's log, and sometimes its index.
     LostFrame,
     OldDisk,
-    /// An old disk together with the position file of its time. Only [`crate::Focus::Rollback`] has it.
+    /// An old disk together with the position file of its time. Only [`crate::ScenarioProfile::Rollback`] has it.
     OldMachine,
     EmptyDisk,
     /// Cuts two hubs off from the others. Then one loses its disk while the other is isolated. Only
-    /// [`crate::Focus::PairLoss`] has it.
+    /// [`crate::ScenarioProfile::PairLoss`] has it.
     PairLoss,
     ClockJump,
 }
@@ -142,7 +142,7 @@ impl Simulation<'_> {
             FaultEvent::Resume(node_index) => self.resume_node(node_index),
             FaultEvent::FreeSpace(node_index) => self.free_space(node_index),
             FaultEvent::Retransmit => self.network.retry_stalled(&mut self.scheduler),
-            _ if self.is_healed => {}
+            _ if self.are_faults_ended => {}
             FaultEvent::ChangeMembership => self.begin_membership_change(),
             FaultEvent::LoseDiskOfPair([node_index, partner_index]) => {
                 self.detect_repairs();
@@ -291,10 +291,10 @@ impl Simulation<'_> {
     }
 
     /// Ends every fault and starts every node, except a hub that the scenario leaves dead.
-    pub fn heal(&mut self) -> CheckResult {
+    pub fn end_faults(&mut self) -> CheckResult {
         self.trace(format_args!("the faults and the load end"));
-        self.is_healed = true;
-        self.network.heal(&mut self.scheduler);
+        self.are_faults_ended = true;
+        self.network.end_faults(&mut self.scheduler);
         self.detect_repairs();
         for node_index in self.select_nodes(|_| true) {
             let faults = &mut self.nodes[node_index].disk_faults;
@@ -314,7 +314,7 @@ impl Simulation<'_> {
                 && (!node.disk_faults.has_lost_frame || has_replaced_frames)
         };
         if self.scenario.has_dead_hub && hubs.iter().all(is_sound) {
-            self.statistics.count("faults: hubs dead for good");
+            self.statistics.count("faults: hubs permanently dead");
             let node_index = choose(&mut self.scheduler.random, &hubs);
             self.retire_node(node_index);
         }

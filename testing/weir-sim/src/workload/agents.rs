@@ -39,7 +39,7 @@ impl Simulation<'_> {
         let random = &mut self.scheduler.random;
         let baseline = match random.random_range(0..8) {
             0 => None,
-            1 => self.nodes[node_index].shown.iter().copied().choose(random),
+            1 => self.nodes[node_index].visible_ids.iter().copied().choose(random),
             _ => parent,
         };
         let (parents, author) = (parent.into_iter().collect(), self.nodes[node_index].name.clone());
@@ -91,7 +91,7 @@ impl Simulation<'_> {
 
     /// Returns what a pull must bring from any hub, provided that none can lose it or join meanwhile.
     fn list_visible_on_every_hub(&self) -> Vec<Id> {
-        let is_shown = |id: &Id| self.nodes.iter().all(|node| !node.is_hub() || node.shown.contains(id));
+        let is_shown = |id: &Id| self.nodes.iter().all(|node| !node.is_hub() || node.visible_ids.contains(id));
         self.model.list_manifests().filter(|id| !self.scenario.may_lose_data && is_shown(id)).collect()
     }
 

@@ -96,7 +96,7 @@ impl Simulation<'_> {
             WorkloadEvent::ClientTimeout { node_index, request_id } => {
                 self.cancel_request(node_index, request_id)
             }
-            _ if self.is_healed => {}
+            _ if self.are_faults_ended => {}
             WorkloadEvent::Commit { is_storm } => self.run_agent_commit(is_storm),
             WorkloadEvent::Merge => self.run_agent_merge(),
             WorkloadEvent::Query => self.run_agent_query(),

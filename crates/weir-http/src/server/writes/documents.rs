@@ -172,7 +172,7 @@ impl EncodedPush {
         let records = self.content_records.iter().chain(&self.manifest_records);
         let included: HashSet<Reference> = records.map(Record::reference).collect();
         let mut references = self.manifests.iter().flat_map(Manifest::references);
-        references.all(|reference| included.contains(&reference) || store.is_closed(reference))
+        references.all(|reference| included.contains(&reference) || store.is_complete(reference))
     }
 
     fn add_blob(&mut self, blob: &BlobDocument) -> ApiResult<()> {

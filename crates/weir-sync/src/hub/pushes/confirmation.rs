@@ -63,7 +63,7 @@ impl Hub {
         };
         push.confirmed_by.push(hub.clone());
         // A caller in this process reads its own write next, so it needs this hub to be one of the two.
-        let first_hub = match push.ticket.connection {
+        let first_hub = match push.admitted.connection {
             Some(_) => push.confirmed_by.first(),
             None => push.confirmed_by.iter().find(|&name| *name == self.replica.name),
         };
@@ -73,12 +73,12 @@ impl Hub {
         else {
             return;
         };
-        let Some(PendingPush { ticket, .. }) = pending.remove(&number) else { return };
-        self.pushes.release(&ticket);
-        self.replica.counters.record_acknowledgement(self.replica.now - ticket.start_time);
-        match ticket.connection {
-            Some(id) => self.replica.send(id, &Message::Acknowledged { request_id: ticket.request_id, hubs }),
-            None => self.replica.reply(ticket.request_id, Ok(Response::Acknowledged { hubs: hubs.into() })),
+        let Some(PendingPush { admitted, .. }) = pending.remove(&number) else { return };
+        self.pushes.release(&admitted);
+        self.replica.counters.record_acknowledgement(self.replica.now - admitted.start_time);
+        match admitted.connection {
+            Some(id) => self.replica.send(id, &Message::Acknowledged { request_id: admitted.request_id, hubs }),
+            None => self.replica.reply(admitted.request_id, Ok(Response::Acknowledged { hubs: hubs.into() })),
         }
     }
 
@@ -135,7 +135,7 @@ impl Hub {
     pub(super) fn repeat_conditions(&mut self) {
         let previous_time = std::mem::replace(&mut self.pushes.last_repeat_time, self.replica.now);
         let pending = self.pushes.pending.iter().flatten();
-        let old_pushes = pending.filter(|(_, push)| push.ticket.start_time < previous_time);
+        let old_pushes = pending.filter(|(_, push)| push.admitted.start_time < previous_time);
         let old_conditions: Vec<_> =
             old_pushes.map(|(&number, push)| (number, push.condition.clone())).collect();
         let is_receiving = self.replica.has_recent_bulk_data(self.replica.tuning.connection_timeout);
@@ -149,11 +149,11 @@ impl Hub {
             match deferred.filter(|_| !is_receiving && self.replica.storage.is_gate_idle()) {
                 Some(id) => {
                     let message = format!(
-                        "the manifest {id} is stored, but deferred: run `weir deferred {id}` to list what it lacks"
+                        "the manifest {id} is stored, but deferred: run `weir deferred {id}` to list its missing references"
                     );
                     let push = self.pushes.pending.iter_mut().find_map(|pending| pending.remove(&number));
                     push.into_iter().for_each(|push| {
-                        self.reject_push(push.ticket, SyncError::new(ErrorCode::Incomplete, &message))
+                        self.reject_push(push.admitted, SyncError::new(ErrorCode::Incomplete, &message))
                     });
                 }
                 None => self.check_condition((None, number), condition),

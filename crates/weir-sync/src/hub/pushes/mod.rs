@@ -18,11 +18,11 @@ use crate::{Access, Condition, ConnectionId, ErrorCode, Message, NodeState, Sync
 #[derive(Default)]
 pub(super) struct Pushes {
     /// For each lane, the admitted pushes that are not in a batch yet.
-    queues: [VecDeque<(Ticket, PreparedPush)>; 2],
+    queues: [VecDeque<(AdmittedPush, PreparedPush)>; 2],
     /// For each lane, the appended pushes by number.
     pending: [BTreeMap<u64, PendingPush>; 2],
     /// The pushes that are waiting for a delta base.
-    parked: Vec<ParkedPush>,
+    awaiting_base: Vec<ParkedPush>,
     last_number: u64,
     /// For each lane, the bytes of all pushes that have not been answered.
     unanswered_bytes: [usize; 2],
@@ -36,7 +36,7 @@ pub(super) struct Pushes {
 
 /// An admitted push's caller and its share of the limits. Exactly one answer consumes it.
 #[derive(Debug)]
-pub(crate) struct Ticket {
+pub(crate) struct AdmittedPush {
     /// `None` for a request from this process.
     connection: Option<ConnectionId>,
     request_id: u64,
@@ -49,14 +49,14 @@ pub(crate) struct Ticket {
 }
 
 struct PendingPush {
-    ticket: Ticket,
+    admitted: AdmittedPush,
     condition: Condition,
     /// The hubs on which the condition holds.
     confirmed_by: Vec<Arc<str>>,
 }
 
 struct ParkedPush {
-    ticket: Ticket,
+    admitted: AdmittedPush,
     push: WirePush,
     base: weir_format::Id,
     is_requested: bool,
@@ -65,7 +65,7 @@ struct ParkedPush {
 impl Pushes {
     pub fn count_pending(&self) -> usize {
         self.queues.iter().map(VecDeque::len).chain(self.pending.iter().map(BTreeMap::len)).sum::<usize>()
-            + self.parked.len()
+            + self.awaiting_base.len()
     }
 
     /// Sends `peer` the conditions of all pending pushes again.
@@ -73,30 +73,30 @@ impl Pushes {
         self.confirm_cursors.remove(peer);
     }
 
-    /// Removes the pushes whose tickets match `predicate`.
-    fn extract_tickets(&mut self, predicate: impl Fn(&Ticket) -> bool) -> Vec<Ticket> {
-        let mut tickets: Vec<Ticket> = self
-            .parked
-            .extract_if(.., |parked| predicate(&parked.ticket))
-            .map(|parked| parked.ticket)
+    /// Removes the pushes whose admitted pushes match `predicate`.
+    fn extract_admitted_pushes(&mut self, predicate: impl Fn(&AdmittedPush) -> bool) -> Vec<AdmittedPush> {
+        let mut admitted_pushes: Vec<AdmittedPush> = self
+            .awaiting_base
+            .extract_if(.., |awaiting_base| predicate(&awaiting_base.admitted))
+            .map(|awaiting_base| awaiting_base.admitted)
             .collect();
         for queue in &mut self.queues {
             let (extracted, kept): (VecDeque<_>, _) =
-                queue.drain(..).partition(|(ticket, _)| predicate(ticket));
+                queue.drain(..).partition(|(admitted, _)| predicate(admitted));
             *queue = kept;
-            tickets.extend(extracted.into_iter().map(|(ticket, _)| ticket));
+            admitted_pushes.extend(extracted.into_iter().map(|(admitted, _)| admitted));
         }
         for pending in &mut self.pending {
-            tickets.extend(
-                pending.extract_if(.., |_, push| predicate(&push.ticket)).map(|(_, push)| push.ticket),
+            admitted_pushes.extend(
+                pending.extract_if(.., |_, push| predicate(&push.admitted)).map(|(_, push)| push.admitted),
             );
         }
-        tickets
+        admitted_pushes
     }
 
-    fn release(&mut self, ticket: &Ticket) {
-        self.unanswered_bytes[ticket.lane as usize] -= ticket.byte_count;
-        if let Some(count) = ticket.connection.and_then(|id| self.unanswered_counts.get_mut(&id)) {
+    fn release(&mut self, admitted: &AdmittedPush) {
+        self.unanswered_bytes[admitted.lane as usize] -= admitted.byte_count;
+        if let Some(count) = admitted.connection.and_then(|id| self.unanswered_counts.get_mut(&id)) {
             *count -= 1;
         }
     }
@@ -111,7 +111,7 @@ impl Hub {
     ) {
         let Some(connection) = self.replica.connections.get(&id) else { return };
         let Role::Client { access, .. } = connection.role else { return self.replica.refuse_message(id) };
-        let ticket = self.issue_ticket(
+        let admitted = self.register_push(
             Some(id),
             push.request_id,
             connection.name.clone(),
@@ -119,9 +119,9 @@ impl Hub {
             push.body.len(),
         );
         match access {
-            Access::Write => self.finish_push_verification(ticket, push, result),
+            Access::Write => self.finish_push_verification(admitted, push, result),
             Access::Read => self
-                .reject_push(ticket, SyncError::new(ErrorCode::PermissionDenied, "the token is read-only")),
+                .reject_push(admitted, SyncError::new(ErrorCode::PermissionDenied, "the token is read-only")),
         }
     }
 
@@ -132,25 +132,25 @@ impl Hub {
         require_visible: bool,
         sender: &str,
     ) {
-        let ticket = self.issue_ticket(None, request_id, sender.into(), Lane::Small, records.body().len());
+        let admitted = self.register_push(None, request_id, sender.into(), Lane::Small, records.body().len());
         match PreparedPush::new(&self.replica.store, records, require_visible) {
-            Ok(prepared) => self.queue_push(ticket, prepared),
-            Err(error) => self.reject_push(ticket, error.into()),
+            Ok(prepared) => self.queue_push(admitted, prepared),
+            Err(error) => self.reject_push(admitted, error.into()),
         }
     }
 
-    fn issue_ticket(
+    fn register_push(
         &mut self,
         connection: Option<ConnectionId>,
         request_id: u64,
         sender: Arc<str>,
         lane: Lane,
         byte_count: usize,
-    ) -> Ticket {
+    ) -> AdmittedPush {
         let lane = if byte_count > self.replica.tuning.bulk_threshold_bytes { Lane::Bulk } else { lane };
         self.pushes.unanswered_bytes[lane as usize] += byte_count;
         connection.into_iter().for_each(|id| *self.pushes.unanswered_counts.entry(id).or_default() += 1);
-        Ticket {
+        AdmittedPush {
             connection,
             request_id,
             sender,
@@ -163,28 +163,28 @@ impl Hub {
 
     pub(super) fn finish_push_verification(
         &mut self,
-        ticket: Ticket,
+        admitted: AdmittedPush,
         push: WirePush,
         result: Result<PreparedPush, StoreError>,
     ) {
         match result {
-            Ok(prepared) => self.queue_push(ticket, prepared),
-            Err(StoreError::MissingBase(base)) => match self.check_admission(&ticket) {
-                Ok(()) => self.pushes.parked.push(ParkedPush { ticket, push, base, is_requested: false }),
-                Err(error) => self.reject_push(ticket, error),
+            Ok(prepared) => self.queue_push(admitted, prepared),
+            Err(StoreError::MissingBase(base)) => match self.check_admission(&admitted) {
+                Ok(()) => self.pushes.awaiting_base.push(ParkedPush { admitted, push, base, is_requested: false }),
+                Err(error) => self.reject_push(admitted, error),
             },
-            Err(error) => self.reject_push(ticket, error.into()),
+            Err(error) => self.reject_push(admitted, error.into()),
         }
     }
 
-    fn queue_push(&mut self, mut ticket: Ticket, prepared: PreparedPush) {
-        ticket.is_administrative = prepared.is_administrative();
+    fn queue_push(&mut self, mut admitted: AdmittedPush, prepared: PreparedPush) {
+        admitted.is_administrative = prepared.is_administrative();
         match self
-            .check_admission(&ticket)
-            .and_then(|()| self.check_records(&ticket.sender, &prepared.new_records))
+            .check_admission(&admitted)
+            .and_then(|()| self.check_records(&admitted.sender, &prepared.new_records))
         {
-            Ok(()) => self.pushes.queues[ticket.lane as usize].push_back((ticket, prepared)),
-            Err(error) => self.reject_push(ticket, error),
+            Ok(()) => self.pushes.queues[admitted.lane as usize].push_back((admitted, prepared)),
+            Err(error) => self.reject_push(admitted, error),
         }
     }
 
@@ -200,11 +200,11 @@ impl Hub {
         }
     }
 
-    fn check_admission(&self, ticket: &Ticket) -> Result<(), SyncError> {
+    fn check_admission(&self, admitted: &AdmittedPush) -> Result<(), SyncError> {
         let limit_bytes = self.replica.tuning.max_pending_bytes;
-        let other_bytes = self.pushes.unanswered_bytes[ticket.lane as usize] - ticket.byte_count;
-        let push_count = ticket.connection.and_then(|id| self.pushes.unanswered_counts.get(&id));
-        let reason = if !self.is_accepting_pushes(ticket.is_administrative) {
+        let other_bytes = self.pushes.unanswered_bytes[admitted.lane as usize] - admitted.byte_count;
+        let push_count = admitted.connection.and_then(|id| self.pushes.unanswered_counts.get(&id));
+        let reason = if !self.is_accepting_pushes(admitted.is_administrative) {
             return Err(self.make_state_error());
         } else if other_bytes > limit_bytes || self.replica.storage.get_staged_bytes() > 2 * limit_bytes {
             format!("more than {limit_bytes} bytes of pushes are unacknowledged")
@@ -225,7 +225,7 @@ impl Hub {
 
     /// Appends the queued pushes, many to a batch.
     pub(super) fn append_pushes(&mut self) {
-        self.verify_parked_pushes();
+        self.verify_pushes_awaiting_base();
         for lane in [Lane::Small, Lane::Bulk] {
             while !self.pushes.queues[lane as usize].is_empty() && self.replica.can_append(lane) {
                 self.append_batch(lane);
@@ -238,20 +238,20 @@ impl Hub {
         // A batch has one sender, so a manifest that may stay deferred is not mixed with other senders' pushes.
         let mut sender: Option<Arc<str>> = None;
         let batch_bytes = self.replica.tuning.batch_bytes;
-        while let Some((ticket, push)) = self.pushes.queues[lane as usize].pop_front_if(|(ticket, push)| {
+        while let Some((admitted, push)) = self.pushes.queues[lane as usize].pop_front_if(|(admitted, push)| {
             let fits = total_bytes == 0
                 || (total_bytes + push.new_records.body().len() <= batch_bytes
                     && decoded_bytes + push.new_records.get_decoded_bytes() <= MAX_DECODED_BATCH_BYTES);
-            fits && (push.is_complete || sender.as_ref().is_none_or(|sender| *sender == ticket.sender))
+            fits && (push.is_complete || sender.as_ref().is_none_or(|sender| *sender == admitted.sender))
         }) {
             total_bytes += push.new_records.body().len();
             decoded_bytes += push.new_records.get_decoded_bytes();
             if !push.is_complete {
-                sender = Some(ticket.sender.clone());
+                sender = Some(admitted.sender.clone());
             }
             let has_records = !push.new_records.records().is_empty();
             parts.extend(has_records.then_some(push.new_records));
-            pushes.push((ticket, push.condition, has_records));
+            pushes.push((admitted, push.condition, has_records));
         }
         let origin = self.origins[lane as usize];
         let sender = sender.unwrap_or_else(|| pushes[0].0.sender.clone());
@@ -259,88 +259,88 @@ impl Hub {
             true => Ok(0),
             false => self.replica.append(origin, VerifiedRecords::concatenate(parts), sender),
         };
-        for (ticket, mut condition, has_records) in pushes {
+        for (admitted, mut condition, has_records) in pushes {
             match &sequence {
                 Ok(sequence) => {
                     condition.position = has_records.then_some((origin, *sequence));
                     self.pushes.last_number += 1;
                     let number = self.pushes.last_number;
-                    let push = PendingPush { ticket, condition: condition.clone(), confirmed_by: Vec::new() };
+                    let push = PendingPush { admitted, condition: condition.clone(), confirmed_by: Vec::new() };
                     self.pushes.pending[lane as usize].insert(number, push);
                     self.check_condition((None, number), condition);
                 }
-                Err(error) => self.reject_push(ticket, error.clone()),
+                Err(error) => self.reject_push(admitted, error.clone()),
             }
         }
     }
 
-    fn verify_parked_pushes(&mut self) {
+    fn verify_pushes_awaiting_base(&mut self) {
         let store = self.replica.store.clone();
-        for ParkedPush { ticket, push, .. } in
-            self.pushes.parked.extract_if(.., |parked| has_base(&store, parked.base))
+        for ParkedPush { admitted, push, .. } in
+            self.pushes.awaiting_base.extract_if(.., |awaiting_base| has_base(&store, awaiting_base.base))
         {
             self.replica.spawn_job(move |store| Output::PushVerified {
                 result: push.prepare(store),
-                ticket,
+                admitted,
                 push,
             });
         }
     }
 
-    fn reject_push(&mut self, ticket: Ticket, error: SyncError) {
-        self.pushes.release(&ticket);
+    fn reject_push(&mut self, admitted: AdmittedPush, error: SyncError) {
+        self.pushes.release(&admitted);
         self.replica.counters.rejected_push_count += 1;
-        match ticket.connection {
-            Some(id) => self.replica.send(id, &Message::Rejected { request_id: ticket.request_id, error }),
-            None => self.replica.reply(ticket.request_id, Err(error)),
+        match admitted.connection {
+            Some(id) => self.replica.send(id, &Message::Rejected { request_id: admitted.request_id, error }),
+            None => self.replica.reply(admitted.request_id, Err(error)),
         }
     }
 
     pub(super) fn remove_connection_pushes(&mut self, id: ConnectionId) {
         if self.pushes.unanswered_counts.remove(&id).is_some_and(|count| count > 0) {
-            self.drop_pushes(|ticket| ticket.connection == Some(id));
+            self.drop_pushes(|admitted| admitted.connection == Some(id));
         }
     }
 
     pub(super) fn cancel_local_push(&mut self, request_id: u64) {
-        self.drop_pushes(|ticket| ticket.connection.is_none() && ticket.request_id == request_id);
+        self.drop_pushes(|admitted| admitted.connection.is_none() && admitted.request_id == request_id);
     }
 
-    fn drop_pushes(&mut self, predicate: impl Fn(&Ticket) -> bool) {
-        self.pushes.extract_tickets(predicate).iter().for_each(|ticket| self.pushes.release(ticket));
+    fn drop_pushes(&mut self, predicate: impl Fn(&AdmittedPush) -> bool) {
+        self.pushes.extract_admitted_pushes(predicate).iter().for_each(|admitted| self.pushes.release(admitted));
     }
 
     pub(super) fn tick_pushes(&mut self) {
         if !self.is_accepting_pushes(false) {
             let (now, timeout) = (self.replica.now, self.replica.tuning.connection_timeout);
-            let may_wait = |ticket: &Ticket| ticket.is_administrative && now - ticket.start_time < timeout;
-            for ticket in self.pushes.extract_tickets(|ticket| !may_wait(ticket)) {
-                self.reject_push(ticket, self.make_state_error());
+            let may_wait = |admitted: &AdmittedPush| admitted.is_administrative && now - admitted.start_time < timeout;
+            for admitted in self.pushes.extract_admitted_pushes(|admitted| !may_wait(admitted)) {
+                self.reject_push(admitted, self.make_state_error());
             }
         }
-        self.tick_parked_pushes();
+        self.tick_pushes_awaiting_base();
         if self.replica.get_age(self.pushes.last_repeat_time) >= self.replica.tuning.connection_timeout / 2 {
             self.repeat_conditions();
         }
     }
 
     /// Asks senders for the delta bases that no stream has brought, and rejects the pushes that still lack one.
-    fn tick_parked_pushes(&mut self) {
+    fn tick_pushes_awaiting_base(&mut self) {
         let tuning = &self.replica.tuning;
         let (request_delay, timeout) = (tuning.heartbeat_interval, tuning.connection_timeout);
         let is_receiving = self.replica.has_recent_bulk_data(tuning.failover_timeout);
-        for mut parked in std::mem::take(&mut self.pushes.parked) {
-            let age = self.replica.get_age(parked.ticket.start_time);
+        for mut awaiting_base in std::mem::take(&mut self.pushes.awaiting_base) {
+            let age = self.replica.get_age(awaiting_base.admitted.start_time);
             if age >= timeout {
-                self.reject_push(parked.ticket, StoreError::MissingBase(parked.base).into());
+                self.reject_push(awaiting_base.admitted, StoreError::MissingBase(awaiting_base.base).into());
                 continue;
             }
             let delay = if is_receiving { timeout / 4 } else { request_delay };
-            if let Some(id) = parked.ticket.connection.filter(|_| !parked.is_requested && age >= delay) {
-                let bases = find_absent_bases(&self.replica.store, &parked.push.body);
-                parked.is_requested = self.replica.fetch(id, bases, FetchPurpose::Repair);
+            if let Some(id) = awaiting_base.admitted.connection.filter(|_| !awaiting_base.is_requested && age >= delay) {
+                let bases = find_absent_bases(&self.replica.store, &awaiting_base.push.body);
+                awaiting_base.is_requested = self.replica.fetch(id, bases, FetchPurpose::Repair);
             }
-            self.pushes.parked.push(parked);
+            self.pushes.awaiting_base.push(awaiting_base);
         }
     }
 }

@@ -2,12 +2,12 @@
 
 use weir_store::{RecoveryReport, StoreError};
 
-use super::SalvageStage;
+use super::LostBatchRecoveryStage;
 use super::position::RecordedPosition;
 use crate::{Action, Hub, PeerState};
 
 /// The note that says whether the store holds all that the hub ever confirmed.
-const NOTE_KEY: &str = "recovery";
+const METADATA_KEY: &str = "recovery";
 const COMPLETE: &[u8] = b"complete";
 const INCOMPLETE: &[u8] = b"incomplete";
 
@@ -25,7 +25,7 @@ impl Hub {
             }
             !self.recovery.start_vector.includes(&position.vector) || position.log_position > log_position
         });
-        let loss = match self.replica.store.get_note(NOTE_KEY).as_deref() {
+        let loss = match self.replica.store.get_metadata(METADATA_KEY).as_deref() {
             None => "its disk is new or empty",
             Some(INCOMPLETE) => "it restarted before it had recovered from an empty or old disk",
             _ if report.lost_entry_count > 0 => "part of its log is unreadable",
@@ -33,7 +33,7 @@ impl Hub {
             _ => return,
         };
         if self.replica.store.has_lost_frames() {
-            self.recovery.salvage = SalvageStage::CatchingUp;
+            self.recovery.lost_batch_recovery = LostBatchRecoveryStage::CatchingUp;
         }
         self.record_loss(loss);
     }
@@ -41,7 +41,7 @@ impl Hub {
     /// Notes the loss in the log first, because the catch-up that follows erases the other evidence.
     pub(super) fn record_loss(&mut self, loss: &'static str) {
         if self.recovery.loss.is_none() {
-            self.replica.set_note(NOTE_KEY, INCOMPLETE);
+            self.replica.set_metadata(METADATA_KEY, INCOMPLETE);
             (self.recovery.loss, self.recovery.is_complete) = (Some(loss), false);
             self.update_state();
         }
@@ -76,7 +76,7 @@ impl Hub {
     pub(super) fn record_completion(&mut self) -> bool {
         if self.recovery.completion_position.is_none() {
             self.recovery.completion_position =
-                self.replica.write_entry(|writer| writer.set_note(NOTE_KEY, COMPLETE.into())).ok();
+                self.replica.write_entry(|writer| writer.set_metadata(METADATA_KEY, COMPLETE.into())).ok();
         }
         self.recovery.completion_position.is_some_and(|position| self.replica.storage.is_durable(position))
     }

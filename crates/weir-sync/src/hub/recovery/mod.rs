@@ -21,7 +21,7 @@ use crate::{ConnectionId, Message, NodeState, PeerState, Time};
 
 /// How far a hub with lost frames is in sending the artifacts that its streams no longer carry.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum SalvageStage {
+enum LostBatchRecoveryStage {
     CatchingUp,
     Running,
     Complete,
@@ -44,10 +44,10 @@ pub(super) struct Recovery {
     first_remembered: BTreeMap<Arc<str>, VersionVector>,
     /// What each peer held when it connected to this process.
     targets: BTreeMap<Arc<str>, VersionVector>,
-    /// The peers that may add salvaged artifacts to their streams, each with the id of the request for its new target.
+    /// The peers that may add recovered artifacts to their streams, each with the id of the request for its new target.
     renewals: BTreeMap<Arc<str>, u64>,
-    salvage: SalvageStage,
-    /// The peers' requests for a target, which wait until `salvage` is complete.
+    lost_batch_recovery: LostBatchRecoveryStage,
+    /// The peers' requests for a target, which wait until `lost_batch_recovery` is complete.
     target_requests: Vec<(ConnectionId, u64)>,
     /// The last time at which a member was not responsive.
     absence_time: Time,
@@ -70,7 +70,7 @@ impl Recovery {
             first_remembered: BTreeMap::new(),
             targets: BTreeMap::new(),
             renewals: BTreeMap::new(),
-            salvage: SalvageStage::Complete,
+            lost_batch_recovery: LostBatchRecoveryStage::Complete,
             target_requests: Vec::new(),
             absence_time: replica.now,
             recorded: None,
@@ -78,7 +78,7 @@ impl Recovery {
         }
     }
 
-    /// Whether the hub depends on a peer's salvaged artifacts too: after a loss, and until it has caught up with one peer.
+    /// Whether the hub depends on a peer's recovered artifacts too: after a loss, and until it has caught up with one peer.
     fn needs_renewed_targets(&self) -> bool {
         self.loss.is_some() || self.first_catch_up_time.is_none()
     }
@@ -112,8 +112,8 @@ impl Hub {
     }
 
     pub(super) fn answer_target_request(&mut self, id: ConnectionId, request_id: u64) {
-        match self.recovery.salvage {
-            SalvageStage::Complete => self.send_position(id, request_id),
+        match self.recovery.lost_batch_recovery {
+            LostBatchRecoveryStage::Complete => self.send_position(id, request_id),
             _ => self.recovery.target_requests.push((id, request_id)),
         }
     }
@@ -144,15 +144,15 @@ impl Hub {
             self.replica.log_warning(self.describe_state().unwrap_or_default());
         }
         self.recovery.target_requests.retain(|&(id, _)| self.replica.is_established(id));
-        // Two hubs may be salvaging, so neither waits for the other's renewed target first.
+        // Two hubs may be recovering, so neither waits for the other's renewed target first.
         let is_behind = |(name, peer): (&Arc<str>, &Peer)| self.is_waiting_for(name, peer, false);
-        match self.recovery.salvage {
-            SalvageStage::CatchingUp if !self.peers.iter().any(is_behind) => {
-                self.recovery.salvage = SalvageStage::Running;
-                self.salvage.request_listing();
+        match self.recovery.lost_batch_recovery {
+            LostBatchRecoveryStage::CatchingUp if !self.peers.iter().any(is_behind) => {
+                self.recovery.lost_batch_recovery = LostBatchRecoveryStage::Running;
+                self.lost_batch_recovery.request_listing();
             }
-            SalvageStage::Running if self.salvage.is_idle() => {
-                self.recovery.salvage = SalvageStage::Complete;
+            LostBatchRecoveryStage::Running if self.lost_batch_recovery.is_idle() => {
+                self.recovery.lost_batch_recovery = LostBatchRecoveryStage::Complete;
                 for (id, request_id) in std::mem::take(&mut self.recovery.target_requests) {
                     self.send_position(id, request_id);
                 }
@@ -197,7 +197,7 @@ impl Hub {
         if self.recovery.needs_renewed_targets()
             && std::mem::take(&mut self.replica.batch_repair.has_received_empty_batch)
         {
-            // Its artifacts are in a stream of the hub that salvaged it, possibly past that hub's target.
+            // Its artifacts are in a stream of the hub that recovered it, possibly past that hub's target.
             self.peers
                 .keys()
                 .cloned()
@@ -214,7 +214,7 @@ impl Hub {
             return false;
         }
         if !self.recovery.is_complete
-            && self.recovery.salvage == SalvageStage::Complete
+            && self.recovery.lost_batch_recovery == LostBatchRecoveryStage::Complete
             && !self.is_waiting_for_repair()
             && self.replica.storage.is_gate_idle()
             && !self.replica.storage.has_stalled_promotion()
@@ -237,20 +237,20 @@ impl Hub {
         match (self.administration.unreadable_ids.first(), self.recovery.loss) {
             (Some(id), _) => format!("the admin record {id} is damaged, and is being fetched from a peer"),
             _ if peers.is_empty() && self.is_waiting_for_repair() => {
-                "a manifest is damaged, and is being fetched from a peer. If a hub is gone for good, run \
+                "a manifest is damaged, and is being fetched from a peer. If a hub is permanently lost, run \
                  `weir cluster remove-hub`"
                     .to_owned()
             }
-            _ if peers.is_empty() && self.recovery.salvage != SalvageStage::Complete => {
+            _ if peers.is_empty() && self.recovery.lost_batch_recovery != LostBatchRecoveryStage::Complete => {
                 "it is searching its log for artifacts whose batches are lost".to_owned()
             }
             (None, Some(loss)) => format!(
                 "{loss}, so it must catch up with every peer; it is waiting for {peers} ({backlog} batches behind). \
-                 If one of them is gone for good, run `weir cluster remove-hub`"
+                 If one of them is permanently lost, run `weir cluster remove-hub`"
             ),
             (None, None) if self.recovery.first_catch_up_time.is_none() => format!(
                 "only a peer can tell whether it was rolled back, so it must catch up with one of {peers} \
-                 ({backlog} batches behind). If all are gone for good, run `weir cluster replace-hub`"
+                 ({backlog} batches behind). If all are permanently lost, run `weir cluster replace-hub`"
             ),
             (None, None) => format!("it is waiting for {peers} ({backlog} batches behind)"),
         }

@@ -48,7 +48,7 @@ impl RecordedPosition {
 impl Hub {
     pub(super) fn get_position(&self) -> RecordedPosition {
         let vector = self.replica.storage.durable.clone();
-        // A batch that only the peer held may be gone for good after it has recovered from a loss.
+        // A batch that only the peer held may be permanently lost after it has recovered from a loss.
         let peers =
             self.peers.iter().map(|(name, peer)| (name.clone(), peer.get_announced().intersect(&vector)));
         let log_position = self.replica.store.get_status().durable_position;

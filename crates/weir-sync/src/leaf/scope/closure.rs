@@ -298,9 +298,9 @@ impl Closure {
     fn send_fetches(&mut self, replica: &mut Replica, lane: Lane, id: ConnectionId) {
         let unsent = &mut self.unsent[lane as usize];
         let mut fetch_count = self.sent.values().filter(|(sent_lane, _)| *sent_lane == lane).count();
-        let has_room =
+        let has_capacity =
             replica.storage.get_staged_bytes() < 2 * replica.tuning.window_bytes[Lane::Bulk as usize];
-        while has_room && fetch_count < MAX_FETCH_COUNT && !unsent.is_empty() {
+        while has_capacity && fetch_count < MAX_FETCH_COUNT && !unsent.is_empty() {
             let references: Vec<Reference> = unsent.iter().take(FETCH_SIZE).copied().collect();
             let number = replica.allocate_number();
             if !replica.fetch(id, references.clone(), FetchPurpose::Scope { number }) {

@@ -7,7 +7,7 @@ use weir_store::StoreError;
 use crate::replica::Replica;
 use crate::{BranchRule, Scope, SyncError};
 
-const NOTE_KEY: &str = "scope";
+const METADATA_KEY: &str = "scope";
 /// How many widenings by revision alone are remembered. Forgetting one removes nothing from the store: it only
 /// keeps a later, deeper widening from applying to it.
 const MAX_REVISION_RULE_COUNT: usize = 32;
@@ -35,7 +35,7 @@ fn normalize_scope(mut scope: Scope, other_pattern_count: usize) -> Result<Scope
 impl Rules {
     /// Returns `None` for a full replica. A store that has followed a feed stays one, whatever is configured.
     pub fn load(replica: &mut Replica, configured: Option<Scope>) -> Result<Option<Self>, StoreError> {
-        if let Some(note) = replica.store.get_note(NOTE_KEY) {
+        if let Some(note) = replica.store.get_metadata(METADATA_KEY) {
             let rules: Vec<Scope> =
                 serde_json::from_slice(&note).map_err(|error| FormatError::malformed("scope note", error))?;
             return Ok(Some(Self(rules)));
@@ -47,7 +47,7 @@ impl Rules {
     }
 
     fn save(&self, replica: &mut Replica) -> bool {
-        replica.set_note(NOTE_KEY, serde_json::to_vec(&self.0).expect("a scope serializes"))
+        replica.set_metadata(METADATA_KEY, serde_json::to_vec(&self.0).expect("a scope serializes"))
     }
 
     pub fn add(&mut self, replica: &mut Replica, scope: Scope) -> Result<(), SyncError> {

@@ -34,8 +34,8 @@ impl Lookup for MemoryStore {
         self.durable.contains(&reference)
     }
 
-    fn is_closed(&self, _: Reference) -> bool {
-        unreachable!("only reports call is_closed")
+    fn is_complete(&self, _: Reference) -> bool {
+        unreachable!("only reports call is_complete")
     }
 
     fn load_references(&self, reference: Reference) -> Option<References> {

@@ -20,14 +20,14 @@ pub struct Snapshot {
 
 /// A snapshot with changes. Every removal is explicit in `files`.
 #[derive(Default)]
-pub struct Draft {
+pub struct TreeBuilder {
     base: Snapshot,
-    /// The submodules before any change. Those of `base` change with the draft.
+    /// The submodules before any change. Those of `base` change with the tree builder.
     old_submodules: Rc<Submodules>,
     files: BTreeMap<Vec<u8>, Option<FileState>>,
 }
 
-impl Draft {
+impl TreeBuilder {
     pub fn new(base: Snapshot) -> Self {
         Self { old_submodules: base.submodules.clone(), base, files: BTreeMap::new() }
     }

@@ -27,7 +27,7 @@ const MAX_FAN_OUT: usize = 16;
 const LEAF_RATE_DIVISOR: usize = 200;
 
 #[derive(Default)]
-pub(crate) struct Healer {
+pub(crate) struct MissingArtifactFetcher {
     /// The last entry of the deferred set that has been queued.
     last_sequence: u64,
     /// For each backoff level, the deferred artifacts in order of the time of their next attempt.
@@ -59,7 +59,7 @@ struct Repair {
 
 /// Who is asked for the references that a job found absent.
 #[derive(Debug)]
-pub(crate) enum HealingTarget {
+pub(crate) enum FetchTarget {
     /// The senders, and the next nodes in the rotation.
     Rotation,
     /// One node. A sweep of the deferred set continues after `sweep_cursor`.
@@ -104,15 +104,15 @@ fn collect_references<'a>(entries: impl IntoIterator<Item = &'a AbsentReferences
 }
 
 impl Replica {
-    pub(super) fn tick_healer(&mut self) {
+    pub(super) fn tick_missing_artifacts(&mut self) {
         self.queue_new_deferred();
         let rate = self.tuning.fetch_rate as f64 / self.origins.map_or(LEAF_RATE_DIVISOR as f64, |_| 1.0);
-        let elapsed = self.get_age(self.healer.last_tick_time).as_secs_f64();
-        self.healer.budget = (self.healer.budget + rate * elapsed).min(rate.max(PAGE_SIZE as f64));
-        self.healer.last_tick_time = self.now;
+        let elapsed = self.get_age(self.missing_artifacts.last_tick_time).as_secs_f64();
+        self.missing_artifacts.budget = (self.missing_artifacts.budget + rate * elapsed).min(rate.max(PAGE_SIZE as f64));
+        self.missing_artifacts.last_tick_time = self.now;
         if self.storage.get_fault().is_none() {
             self.run_repair();
-            if !self.healer.is_suspended {
+            if !self.missing_artifacts.is_suspended {
                 self.begin_round();
             }
         }
@@ -127,19 +127,19 @@ impl Replica {
     fn queue_attempt(&mut self, level: usize, reference: Reference) {
         let level = level.min(LEVEL_COUNT - 1);
         let due_time = self.now + self.get_level_delay(level);
-        self.healer.queues[level].push_back((due_time, reference));
+        self.missing_artifacts.queues[level].push_back((due_time, reference));
     }
 
     fn queue_new_deferred(&mut self) {
-        for deferred in self.store.list_deferred(self.healer.last_sequence, 32 * PAGE_SIZE) {
+        for deferred in self.store.list_deferred(self.missing_artifacts.last_sequence, 32 * PAGE_SIZE) {
             let sequence = deferred.sequence;
-            self.healer.last_sequence = sequence;
-            let range = self.healer.sender_ranges.entry(deferred.arrival.sender.clone());
+            self.missing_artifacts.last_sequence = sequence;
+            let range = self.missing_artifacts.sender_ranges.entry(deferred.arrival.sender.clone());
             range.or_insert((sequence, sequence)).1 = sequence;
             self.queue_attempt(0, deferred.reference);
         }
-        if self.healer.queues.iter().all(VecDeque::is_empty) && self.healer.round.is_empty() {
-            self.healer.sender_ranges.clear();
+        if self.missing_artifacts.queues.iter().all(VecDeque::is_empty) && self.missing_artifacts.round.is_empty() {
+            self.missing_artifacts.sender_ranges.clear();
         }
     }
 
@@ -157,20 +157,20 @@ impl Replica {
 
     fn begin_round(&mut self) {
         // Unrelated bulk traffic may postpone healing, but not indefinitely.
-        let is_overdue = self.get_age(self.healer.last_round_time) >= self.tuning.max_fetch_interval / 2;
-        if !self.healer.round.is_empty()
-            || self.healer.budget <= 0.0
+        let is_overdue = self.get_age(self.missing_artifacts.last_round_time) >= self.tuning.max_fetch_interval / 2;
+        if !self.missing_artifacts.round.is_empty()
+            || self.missing_artifacts.budget <= 0.0
             || (self.is_receiving_backlog() && !is_overdue)
         {
             return;
         }
-        self.healer.last_round_time = self.now;
-        let entry_limit = PAGE_SIZE.min(self.healer.budget.ceil() as usize);
+        self.missing_artifacts.last_round_time = self.now;
+        let entry_limit = PAGE_SIZE.min(self.missing_artifacts.budget.ceil() as usize);
         let mut entries = Vec::new();
         // Levels take turns, so that neither new nor old entries starve. Entries that closed are dropped.
         for _ in 0..8 * PAGE_SIZE {
             let mut has_due_entry = false;
-            for (level, queue) in self.healer.queues.iter_mut().enumerate() {
+            for (level, queue) in self.missing_artifacts.queues.iter_mut().enumerate() {
                 if entries.len() < entry_limit
                     && let Some((_, reference)) = queue.pop_front_if(|(due_time, _)| *due_time <= self.now)
                 {
@@ -178,7 +178,7 @@ impl Replica {
                     match self.store.get_deferred(reference) {
                         Some(deferred) => {
                             entries.push(deferred);
-                            self.healer.round.push((level, reference));
+                            self.missing_artifacts.round.push((level, reference));
                         }
                         None => drop(self.shared.lock_attempts().remove(&reference)),
                     }
@@ -189,31 +189,31 @@ impl Replica {
             }
         }
         if !entries.is_empty() {
-            self.spawn_search(HealingTarget::Rotation, entries);
+            self.spawn_search(FetchTarget::Rotation, entries);
         }
     }
 
-    fn spawn_search(&mut self, target: HealingTarget, entries: Vec<Arc<Deferred>>) {
-        let rotation = self.healer.rotation;
+    fn spawn_search(&mut self, target: FetchTarget, entries: Vec<Arc<Deferred>>) {
+        let rotation = self.missing_artifacts.rotation;
         self.spawn_job(move |store| Output::AbsentFound {
             target,
             entries: find_absent(store, entries, rotation),
         });
     }
 
-    pub(super) fn request_absent(&mut self, target: HealingTarget, entries: Vec<AbsentReferences>) {
+    pub(super) fn request_absent(&mut self, target: FetchTarget, entries: Vec<AbsentReferences>) {
         // Scanning a long list costs time even if little of it is requested.
-        self.healer.budget -=
+        self.missing_artifacts.budget -=
             entries.iter().map(|entry| 1 + entry.absent_count / 16).sum::<usize>() as f64 / 2.0;
         match target {
-            HealingTarget::Rotation => self.finish_round(&entries),
-            HealingTarget::Connection { id, sweep_cursor } => {
+            FetchTarget::Rotation => self.finish_round(&entries),
+            FetchTarget::Connection { id, sweep_cursor } => {
                 // The job may have left out the end of the page.
                 let sweep_cursor = sweep_cursor.and(entries.last().map(|entry| entry.deferred.sequence));
                 let entries: Vec<_> = entries.iter().filter(|entry| !entry.references.is_empty()).collect();
                 if entries.is_empty() {
-                    self.continue_healing(id, &[], sweep_cursor, false);
-                } else if let Some(name) = self.send_healing_request(id, &entries, sweep_cursor) {
+                    self.continue_missing_fetches(id, &[], sweep_cursor, false);
+                } else if let Some(name) = self.request_missing_artifacts(id, &entries, sweep_cursor) {
                     self.record_attempts(&entries, vec![name]);
                 }
             }
@@ -224,10 +224,10 @@ impl Replica {
         let lacking: Vec<_> = entries.iter().filter(|entry| !entry.references.is_empty()).collect();
         if !lacking.is_empty() {
             let reference_count = collect_references(lacking.iter().copied()).len();
-            let fan_out = (self.healer.budget as usize / (4 * reference_count)).clamp(1, MAX_FAN_OUT);
+            let fan_out = (self.missing_artifacts.budget as usize / (4 * reference_count)).clamp(1, MAX_FAN_OUT);
             let targets = self.choose_targets(fan_out);
             let mut asked: Vec<_> =
-                targets.iter().filter_map(|&id| self.send_healing_request(id, &lacking, None)).collect();
+                targets.iter().filter_map(|&id| self.request_missing_artifacts(id, &lacking, None)).collect();
             let senders: BTreeSet<&str> =
                 lacking.iter().map(|entry| &*entry.deferred.arrival.sender).collect();
             for id in self.list_fetch_targets(|_| true) {
@@ -235,30 +235,30 @@ impl Replica {
                 if senders.contains(&*name) && !targets.contains(&id) {
                     let mut own = lacking.clone();
                     own.retain(|entry| entry.deferred.arrival.sender == name);
-                    asked.extend(self.send_healing_request(id, &own, None));
+                    asked.extend(self.request_missing_artifacts(id, &own, None));
                 }
             }
             self.record_attempts(&lacking, asked);
         }
-        for (index, (level, reference)) in std::mem::take(&mut self.healer.round).into_iter().enumerate() {
+        for (index, (level, reference)) in std::mem::take(&mut self.missing_artifacts.round).into_iter().enumerate() {
             match index < entries.len() {
                 true => self.queue_attempt(level + 1, reference),
-                false => self.healer.queues[level].push_front((self.now, reference)),
+                false => self.missing_artifacts.queues[level].push_front((self.now, reference)),
             }
         }
     }
 
     /// Returns the name of the node that was asked.
-    fn send_healing_request(
+    fn request_missing_artifacts(
         &mut self,
         id: ConnectionId,
         entries: &[&AbsentReferences],
         sweep_cursor: Option<u64>,
     ) -> Option<String> {
         let references = collect_references(entries.iter().copied());
-        self.healer.budget -= references.len() as f64;
+        self.missing_artifacts.budget -= references.len() as f64;
         let deferred = entries.iter().map(|entry| entry.deferred.reference).collect();
-        let is_sent = self.fetch(id, references, FetchPurpose::Healing { deferred, sweep_cursor });
+        let is_sent = self.fetch(id, references, FetchPurpose::MissingArtifacts { deferred, sweep_cursor });
         is_sent.then(|| self.connections[&id].name.to_string())
     }
 
@@ -283,8 +283,8 @@ impl Replica {
 
     /// Returns the next `fan_out` hubs and the next `fan_out` clients in the rotation.
     fn choose_targets(&mut self, fan_out: usize) -> Vec<ConnectionId> {
-        let offset = self.healer.rotation;
-        self.healer.rotation += fan_out;
+        let offset = self.missing_artifacts.rotation;
+        self.missing_artifacts.rotation += fan_out;
         let hubs = self.list_fetch_targets(|role| matches!(role, Role::Peer | Role::Upstream));
         let clients = self.list_fetch_targets(|role| {
             matches!(role, Role::Client { .. }) && self.state != NodeState::Recovering
@@ -296,15 +296,15 @@ impl Replica {
     }
 
     /// Asks a node that has just connected for what is missing, without waiting for any backoff.
-    pub fn restart_healing(&mut self, id: ConnectionId) {
+    pub fn restart_missing_fetches(&mut self, id: ConnectionId) {
         self.restart_repair();
         self.queue_new_deferred();
         let Some(connection) = self.connections.get(&id) else { return };
-        match self.healer.sender_ranges.get(&connection.name) {
+        match self.missing_artifacts.sender_ranges.get(&connection.name) {
             _ if self.state == NodeState::Recovering || self.is_scoped => {}
             // A hub sends its streams next, so only a client is asked for everything that it left incomplete.
             Some(&(first, _)) if connection.is_small_client() => self.sweep_page(id, first - 1),
-            _ if self.healer.budget > 0.0 => self.sweep_page(id, 0),
+            _ if self.missing_artifacts.budget > 0.0 => self.sweep_page(id, 0),
             _ => {}
         }
     }
@@ -312,12 +312,12 @@ impl Replica {
     fn sweep_page(&mut self, id: ConnectionId, cursor: u64) {
         let entries = self.store.list_deferred(cursor, PAGE_SIZE);
         if !entries.is_empty() {
-            self.spawn_search(HealingTarget::Connection { id, sweep_cursor: Some(cursor) }, entries);
+            self.spawn_search(FetchTarget::Connection { id, sweep_cursor: Some(cursor) }, entries);
         }
     }
 
     /// Follows a reply. A node that had something is asked for the rest, and a sender's sweep goes on to its end.
-    pub(super) fn continue_healing(
+    pub(super) fn continue_missing_fetches(
         &mut self,
         id: ConnectionId,
         deferred: &[Reference],
@@ -326,7 +326,7 @@ impl Replica {
     ) {
         let Some(connection) = self.connections.get(&id) else { return };
         let sender_range =
-            self.healer.sender_ranges.get(&connection.name).filter(|_| connection.is_small_client());
+            self.missing_artifacts.sender_ranges.get(&connection.name).filter(|_| connection.is_small_client());
         if let Some(cursor) = sweep_cursor
             && (has_progress || sender_range.is_some_and(|&(_, last)| cursor < last))
         {
@@ -335,28 +335,28 @@ impl Replica {
         if has_progress && !self.is_receiving_backlog() {
             let entries =
                 deferred.iter().filter_map(|&reference| self.store.get_deferred(reference)).collect();
-            self.spawn_search(HealingTarget::Connection { id, sweep_cursor: None }, entries);
+            self.spawn_search(FetchTarget::Connection { id, sweep_cursor: None }, entries);
         }
     }
 
     pub(super) fn restart_repair(&mut self) {
-        (self.healer.repair.next_time, self.healer.repair.attempt_count) = (self.now, 0);
+        (self.missing_artifacts.repair.next_time, self.missing_artifacts.repair.attempt_count) = (self.now, 0);
     }
 
     /// Requests damaged artifacts and overdue delta bases. Reads or streams wait for them, so no budget applies.
     fn run_repair(&mut self) {
-        let damaged = self.store.list_damaged(self.healer.repair.damage_cursor, PAGE_SIZE);
+        let damaged = self.store.list_damaged(self.missing_artifacts.repair.damage_cursor, PAGE_SIZE);
         let damage_cursor = damaged.last().copied().filter(|_| damaged.len() == PAGE_SIZE);
         for reference in &damaged {
-            if self.healer.repair.references.binary_search(reference).is_err()
-                && damage_cursor.or(self.healer.repair.damage_cursor).is_none()
+            if self.missing_artifacts.repair.references.binary_search(reference).is_err()
+                && damage_cursor.or(self.missing_artifacts.repair.damage_cursor).is_none()
             {
                 self.log_warning(format!("the stored copy of {reference} is damaged; requesting a good one"));
             }
         }
         let mut references = self.list_overdue_bases();
         references.extend(damaged);
-        let repair = &mut self.healer.repair;
+        let repair = &mut self.missing_artifacts.repair;
         let has_new_reference =
             references.iter().any(|reference| repair.references.binary_search(reference).is_err());
         let is_paging = repair.damage_cursor.is_some() || damage_cursor.is_some();
