@@ -33,7 +33,9 @@ impl From<io::Error> for ApiError {
 impl From<FormatError> for ApiError {
     fn from(error: FormatError) -> Self {
         let code = match error {
-            FormatError::Malformed { .. } | FormatError::InvalidBranch { .. } => ErrorCode::InvalidInput,
+            FormatError::Malformed { .. } | FormatError::InvalidBranch { .. } => {
+                ErrorCode::InvalidInput
+            }
             FormatError::LimitExceeded { .. } => ErrorCode::LimitExceeded,
             FormatError::UnsupportedVersion { .. } => ErrorCode::Incompatible,
             FormatError::HashMismatch { .. } => ErrorCode::HashMismatch,
@@ -90,10 +92,16 @@ impl From<HistoryError> for ApiError {
                 .with_hint(format!("run `weir wait {id}` to wait for it"))
                 .with_detail("id", id),
             HistoryError::Missing(reference) => ApiError::from_unknown(reference),
-            HistoryError::Damaged(_) => ApiError::new(ErrorCode::Damaged, message).with_hint(DAMAGE_HINT),
-            HistoryError::HistoryMissing { missing } => ApiError::new(ErrorCode::HistoryMissing, message)
-                .with_hint("run `weir scope widen --depth N` with a depth that covers the history")
-                .with_detail("missing_ancestors", missing),
+            HistoryError::Damaged(_) => {
+                ApiError::new(ErrorCode::Damaged, message).with_hint(DAMAGE_HINT)
+            }
+            HistoryError::HistoryMissing { missing } => {
+                ApiError::new(ErrorCode::HistoryMissing, message)
+                    .with_hint(
+                        "run `weir scope widen --depth N` with a depth that covers the history",
+                    )
+                    .with_detail("missing_ancestors", missing)
+            }
             HistoryError::AmbiguousRevert(_) => ApiError::new(ErrorCode::InvalidInput, message),
             HistoryError::Format(cause) => cause.into(),
             HistoryError::Io(cause) => cause.into(),
@@ -113,7 +121,10 @@ impl From<NodeError> for ApiError {
         match error {
             NodeError::InvalidConfig { .. } => ApiError::new(ErrorCode::InvalidConfig, message),
             NodeError::InvalidArgument(_) => ApiError::new(ErrorCode::InvalidInput, message),
-            NodeError::Io { source, .. } => ApiError { message, ..source.into() },
+            NodeError::Io { source, .. } => ApiError {
+                message,
+                ..source.into()
+            },
             NodeError::UnknownHub { .. } => ApiError::new(ErrorCode::NotFound, message),
             NodeError::Store(cause) => cause.into(),
             NodeError::Refused(cause) => cause.into(),
@@ -130,8 +141,11 @@ impl ApiError {
             Kind::Manifest => format!("it may be in transit: run `weir wait {}`", reference.id),
             _ => "it may be in transit: retry".to_owned(),
         };
-        ApiError::new(ErrorCode::UnknownId, format!("{reference} is not stored on this node"))
-            .with_hint(hint)
-            .with_detail("id", reference.id)
+        ApiError::new(
+            ErrorCode::UnknownId,
+            format!("{reference} is not stored on this node"),
+        )
+        .with_hint(hint)
+        .with_detail("id", reference.id)
     }
 }

@@ -11,6 +11,6 @@ pub use error::{ApiError, ApiResult, ErrorCode, ErrorDocument};
 pub use local::{LocalQueries, TimelinePosition};
 pub use queries::{DeferredQuery, HeadsQuery, LogQuery, PageRequest, Queries};
 pub use records::{
-    DeferredPage, DeferredRecord, FileRecord, FilesPage, HeadRecord, HubStatus, HeadsPage, LogPage,
+    DeferredPage, DeferredRecord, FileRecord, FilesPage, HeadRecord, HeadsPage, HubStatus, LogPage,
     ManifestRecord, MissingRecord, Page, Revision, VisibleSummary,
 };

@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 use weir_format::Id;
 use weir_format::limits::{DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE};
 
-use crate::{ApiError, ApiResult, DeferredPage, ErrorCode, FilesPage, HeadsPage, LogPage, Revision};
+use crate::{
+    ApiError, ApiResult, DeferredPage, ErrorCode, FilesPage, HeadsPage, LogPage, Revision,
+};
 
 /// Which page of a list to return.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,7 +25,10 @@ impl PageRequest {
     pub fn get_limit(&self) -> ApiResult<usize> {
         match self.limit {
             None => Ok(DEFAULT_PAGE_SIZE),
-            Some(0) => Err(ApiError::new(ErrorCode::InvalidInput, "limit is 0, and must be at least 1")),
+            Some(0) => Err(ApiError::new(
+                ErrorCode::InvalidInput,
+                "limit is 0, and must be at least 1",
+            )),
             Some(limit) => Ok(limit.min(MAX_PAGE_SIZE)),
         }
     }

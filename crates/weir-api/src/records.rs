@@ -22,10 +22,27 @@ pub struct ManifestRecord {
 impl ManifestRecord {
     /// Describes the valid manifest `id`.
     pub fn new(id: Id, header: ManifestHeader) -> Self {
-        let ManifestHeader { parents, baseline, closed, branch, author, message, .. } = header;
+        let ManifestHeader {
+            parents,
+            baseline,
+            closed,
+            branch,
+            author,
+            message,
+            ..
+        } = header;
         let time = Timestamp::from_microsecond(header.time_microseconds)
             .expect("a valid manifest's time is within the years 1 to 9998");
-        Self { id, parents, baseline, branch, closed, author, time, message }
+        Self {
+            id,
+            parents,
+            baseline,
+            branch,
+            closed,
+            author,
+            time,
+            message,
+        }
     }
 }
 
@@ -51,7 +68,12 @@ impl FileRecord {
     /// Describes `file` at `path`.
     pub fn new(path: &[u8], file: FileState) -> Self {
         let path = escape_path(path).into_owned();
-        Self { path, mode: file.mode, id: file.content.id, kind: file.content.kind }
+        Self {
+            path,
+            mode: file.mode,
+            id: file.content.id,
+            kind: file.content.kind,
+        }
     }
 }
 
@@ -115,8 +137,21 @@ pub struct HubStatus {
 impl HubStatus {
     /// Combines the status of a hub's state machine with that of its store.
     pub fn new(node: weir_sync::Status, store: &weir_store::StoreStatus) -> Self {
-        let &weir_store::StoreStatus { head_count, blob_count, damaged_count, log_bytes, .. } = store;
-        Self { node, summary: store.into(), head_count, blob_count, damaged_count, log_bytes }
+        let &weir_store::StoreStatus {
+            head_count,
+            blob_count,
+            damaged_count,
+            log_bytes,
+            ..
+        } = store;
+        Self {
+            node,
+            summary: store.into(),
+            head_count,
+            blob_count,
+            damaged_count,
+            log_bytes,
+        }
     }
 }
 

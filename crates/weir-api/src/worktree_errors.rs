@@ -9,9 +9,16 @@ impl From<Error> for ApiError {
     fn from(error: Error) -> Self {
         let message = error.to_string();
         let create_error = |code, hint: &str| ApiError::new(code, &message).with_hint(hint);
-        let inherit_cause = |cause: ApiError| ApiError { message: message.clone(), ..cause };
-        let escape_paths =
-            |paths: &[Vec<u8>]| paths.iter().map(|path| escape_path(path).into_owned()).collect::<Vec<_>>();
+        let inherit_cause = |cause: ApiError| ApiError {
+            message: message.clone(),
+            ..cause
+        };
+        let escape_paths = |paths: &[Vec<u8>]| {
+            paths
+                .iter()
+                .map(|path| escape_path(path).into_owned())
+                .collect::<Vec<_>>()
+        };
         match error {
             Error::NotAWorkingTree(_) => {
                 create_error(ErrorCode::NotARepository, "run the `weir clone` or `weir worktree add` that was interrupted again")

@@ -18,10 +18,16 @@ impl Artifact {
     pub fn parse(kind: Kind, content: Bytes) -> Result<Self, FormatError> {
         kind.check_size(content.len() as u64)?;
         Ok(match kind {
-            Kind::Blob => Self::Blob { id: Id::compute(kind, &content), content },
+            Kind::Blob => Self::Blob {
+                id: Id::compute(kind, &content),
+                content,
+            },
             Kind::ChunkList => Self::ChunkList(ChunkList::parse(content)?),
             Kind::Manifest => Self::Manifest(Manifest::parse(content)?),
-            Kind::Admin => Self::Admin { id: Id::compute(kind, &content), content },
+            Kind::Admin => Self::Admin {
+                id: Id::compute(kind, &content),
+                content,
+            },
         })
     }
 
@@ -31,7 +37,10 @@ impl Artifact {
             Self::Blob { id, .. } => Reference::blob(*id),
             Self::ChunkList(chunk_list) => Reference::chunk_list(chunk_list.id()),
             Self::Manifest(manifest) => Reference::manifest(manifest.id()),
-            Self::Admin { id, .. } => Reference { id: *id, kind: Kind::Admin },
+            Self::Admin { id, .. } => Reference {
+                id: *id,
+                kind: Kind::Admin,
+            },
         }
     }
 

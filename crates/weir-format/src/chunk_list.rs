@@ -37,11 +37,18 @@ impl ChunkList {
         reader.read_preamble(Kind::ChunkList, PREAMBLE)?;
         let chunk_count = reader.read_count("chunk count", MAX_CHUNK_COUNT)?;
         if chunk_count < 2 {
-            return Err(FormatError::malformed("chunk list", "it has fewer than 2 chunks"));
+            return Err(FormatError::malformed(
+                "chunk list",
+                "it has fewer than 2 chunks",
+            ));
         }
         reader.read_slice("chunk ids", chunk_count * 32)?;
         reader.finish("chunk list")?;
-        Ok(Self { id: Id::compute(Kind::ChunkList, &bytes), bytes, chunk_count })
+        Ok(Self {
+            id: Id::compute(Kind::ChunkList, &bytes),
+            bytes,
+            chunk_count,
+        })
     }
 
     /// The id of the chunk list, and so of the file.
@@ -56,7 +63,12 @@ impl ChunkList {
 
     /// The chunks' blob ids, in file order. An id may repeat.
     pub fn chunk_ids(&self) -> impl ExactSizeIterator<Item = Id> + Clone + '_ {
-        self.bytes[self.bytes.len() - self.chunk_count * 32..].as_chunks().0.iter().copied().map(Id)
+        self.bytes[self.bytes.len() - self.chunk_count * 32..]
+            .as_chunks()
+            .0
+            .iter()
+            .copied()
+            .map(Id)
     }
 }
 

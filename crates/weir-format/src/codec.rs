@@ -57,7 +57,11 @@ impl<'a> Reader<'a> {
 
     /// Reads exactly `length` bytes.
     #[inline]
-    pub fn read_slice(&mut self, field: &'static str, length: usize) -> Result<&'a [u8], FormatError> {
+    pub fn read_slice(
+        &mut self,
+        field: &'static str,
+        length: usize,
+    ) -> Result<&'a [u8], FormatError> {
         let remaining_count = self.remaining.len();
         self.remaining
             .split_off(..length)
@@ -66,8 +70,14 @@ impl<'a> Reader<'a> {
 
     /// Reads exactly `N` bytes.
     #[inline]
-    pub fn read_array<const N: usize>(&mut self, field: &'static str) -> Result<[u8; N], FormatError> {
-        Ok(self.read_slice(field, N)?.try_into().expect("read_slice returns N bytes"))
+    pub fn read_array<const N: usize>(
+        &mut self,
+        field: &'static str,
+    ) -> Result<[u8; N], FormatError> {
+        Ok(self
+            .read_slice(field, N)?
+            .try_into()
+            .expect("read_slice returns N bytes"))
     }
 
     /// Reads one byte.
@@ -85,7 +95,10 @@ impl<'a> Reader<'a> {
     /// Reads what [`write_reference`] wrote.
     pub fn read_reference(&mut self, field: &'static str) -> Result<Reference, FormatError> {
         let kind = Kind::try_from(self.read_byte(field)?)?;
-        Ok(Reference { kind, id: self.read_id(field)? })
+        Ok(Reference {
+            kind,
+            id: self.read_id(field)?,
+        })
     }
 
     /// Reads a varint, and refuses one that is not minimal or does not fit 64 bits.
@@ -102,7 +115,10 @@ impl<'a> Reader<'a> {
                 return Ok(value);
             }
         }
-        Err(FormatError::malformed(field, "the varint is not minimal or exceeds 64 bits"))
+        Err(FormatError::malformed(
+            field,
+            "the varint is not minimal or exceeds 64 bits",
+        ))
     }
 
     /// Reads a zigzag varint.
@@ -124,7 +140,11 @@ impl<'a> Reader<'a> {
 
     /// Reads what [`write_bytes`] wrote, of at most `limit` bytes.
     #[inline]
-    pub fn read_bytes(&mut self, field: &'static str, limit: usize) -> Result<&'a [u8], FormatError> {
+    pub fn read_bytes(
+        &mut self,
+        field: &'static str,
+        limit: usize,
+    ) -> Result<&'a [u8], FormatError> {
         let length = self.read_count(field, limit)?;
         self.read_slice(field, length)
     }
@@ -136,13 +156,23 @@ impl<'a> Reader<'a> {
     }
 
     /// Reads the two magic bytes and the version byte that start an artifact of `kind`.
-    pub(crate) fn read_preamble(&mut self, kind: Kind, expected: [u8; 3]) -> Result<(), FormatError> {
+    pub(crate) fn read_preamble(
+        &mut self,
+        kind: Kind,
+        expected: [u8; 3],
+    ) -> Result<(), FormatError> {
         let actual: [u8; 3] = self.read_array("magic number")?;
         if actual[..2] != expected[..2] {
-            return Err(FormatError::malformed("magic number", format!("the content is not a {kind}")));
+            return Err(FormatError::malformed(
+                "magic number",
+                format!("the content is not a {kind}"),
+            ));
         }
         if actual[2] != expected[2] {
-            return Err(FormatError::UnsupportedVersion { kind, version: actual[2] });
+            return Err(FormatError::UnsupportedVersion {
+                kind,
+                version: actual[2],
+            });
         }
         Ok(())
     }
@@ -151,12 +181,22 @@ impl<'a> Reader<'a> {
     pub fn finish(&self, field: &'static str) -> Result<(), FormatError> {
         match self.remaining.len() {
             0 => Ok(()),
-            count => Err(FormatError::malformed(field, format!("{count} bytes follow its end"))),
+            count => Err(FormatError::malformed(
+                field,
+                format!("{count} bytes follow its end"),
+            )),
         }
     }
 }
 
 #[cold]
-fn make_truncation_error(field: &'static str, expected_count: usize, actual_count: usize) -> FormatError {
-    FormatError::malformed(field, format!("it needs {expected_count} bytes and {actual_count} remain"))
+fn make_truncation_error(
+    field: &'static str,
+    expected_count: usize,
+    actual_count: usize,
+) -> FormatError {
+    FormatError::malformed(
+        field,
+        format!("it needs {expected_count} bytes and {actual_count} remain"),
+    )
 }

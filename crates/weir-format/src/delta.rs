@@ -22,14 +22,23 @@ pub fn encode_delta(base: &[u8], target: &[u8]) -> Vec<u8> {
     let (mut literal_start, mut position) = (prefix_length, prefix_length);
     while position + BLOCK_BYTES <= target_end {
         let base_offset = blocks.find_candidate(&target[position..]);
-        let forward_length = count_common_prefix(&base[base_offset..], &target[position..target_end]);
+        let forward_length =
+            count_common_prefix(&base[base_offset..], &target[position..target_end]);
         if forward_length < BLOCK_BYTES {
             position += 1;
             continue;
         }
-        let backward_length = count_common_suffix(&base[..base_offset], &target[literal_start..position]);
-        write_insert(&mut delta, &target[literal_start..position - backward_length]);
-        write_copy(&mut delta, base_offset - backward_length, backward_length + forward_length);
+        let backward_length =
+            count_common_suffix(&base[..base_offset], &target[literal_start..position]);
+        write_insert(
+            &mut delta,
+            &target[literal_start..position - backward_length],
+        );
+        write_copy(
+            &mut delta,
+            base_offset - backward_length,
+            backward_length + forward_length,
+        );
         position += forward_length;
         literal_start = position;
     }
@@ -39,9 +48,15 @@ pub fn encode_delta(base: &[u8], target: &[u8]) -> Vec<u8> {
 }
 
 /// Applies `delta` to `base`. Fails unless the result has exactly `target_length` bytes, and never holds more.
-pub fn apply_delta(base: &[u8], delta: &[u8], target_length: usize) -> Result<Vec<u8>, FormatError> {
+pub fn apply_delta(
+    base: &[u8],
+    delta: &[u8],
+    target_length: usize,
+) -> Result<Vec<u8>, FormatError> {
     let mut target = Vec::with_capacity(target_length);
-    visit_pieces(delta, base.len(), target_length, |piece| target.extend_from_slice(piece.get_bytes(base)))?;
+    visit_pieces(delta, base.len(), target_length, |piece| {
+        target.extend_from_slice(piece.get_bytes(base))
+    })?;
     Ok(target)
 }
 
@@ -54,7 +69,10 @@ pub fn compose_deltas<'a>(
     deltas: impl IntoIterator<Item = (&'a [u8], usize)>,
 ) -> Option<Vec<u8>> {
     let (mut base, mut target) = (PieceTable::default(), PieceTable::default());
-    base.push(Piece::Copy { offset: 0, length: base_length });
+    base.push(Piece::Copy {
+        offset: 0,
+        length: base_length,
+    });
     for (delta, target_length) in deltas {
         let max_piece_count = 16 + target_length / MIN_MEAN_PIECE_BYTES;
         target.0.clear();
@@ -62,7 +80,9 @@ pub fn compose_deltas<'a>(
         let add_piece = |piece| match piece {
             _ if target.0.len() > max_piece_count => {}
             Piece::Literal(_) => target.push(piece),
-            Piece::Copy { offset, length } => target.extend_from_range(&base, offset..offset + length),
+            Piece::Copy { offset, length } => {
+                target.extend_from_range(&base, offset..offset + length)
+            }
         };
         visit_pieces(delta, base.get_length(), target_length, add_piece).ok()?;
         if target.0.len() > max_piece_count {
@@ -98,7 +118,10 @@ impl<'a> Piece<'a> {
     fn slice(self, range: Range<usize>) -> Self {
         match self {
             Self::Literal(bytes) => Self::Literal(&bytes[range]),
-            Self::Copy { offset, .. } => Self::Copy { offset: offset + range.start, length: range.len() },
+            Self::Copy { offset, .. } => Self::Copy {
+                offset: offset + range.start,
+                length: range.len(),
+            },
         }
     }
 }
@@ -130,7 +153,10 @@ fn visit_pieces<'a>(
                 offset.saturating_add(length as u64),
                 base_length,
             )?;
-            Piece::Copy { offset: end - length, length }
+            Piece::Copy {
+                offset: end - length,
+                length,
+            }
         });
     }
     if total_length != target_length {
@@ -204,13 +230,26 @@ fn write_insert(delta: &mut Vec<u8>, literal: &[u8]) {
 
 /// Returns how many leading bytes `left` and `right` share.
 pub fn count_common_prefix(left: &[u8], right: &[u8]) -> usize {
-    let blocks = left.as_chunks::<BLOCK_BYTES>().0.iter().zip(right.as_chunks::<BLOCK_BYTES>().0);
+    let blocks = left
+        .as_chunks::<BLOCK_BYTES>()
+        .0
+        .iter()
+        .zip(right.as_chunks::<BLOCK_BYTES>().0);
     let length = blocks.take_while(|(left, right)| left == right).count() * BLOCK_BYTES;
-    length + left[length..].iter().zip(&right[length..]).take_while(|(left, right)| left == right).count()
+    length
+        + left[length..]
+            .iter()
+            .zip(&right[length..])
+            .take_while(|(left, right)| left == right)
+            .count()
 }
 
 fn count_common_suffix(left: &[u8], right: &[u8]) -> usize {
-    left.iter().rev().zip(right.iter().rev()).take_while(|(left, right)| left == right).count()
+    left.iter()
+        .rev()
+        .zip(right.iter().rev())
+        .take_while(|(left, right)| left == right)
+        .count()
 }
 
 /// Maps the hash of a block to one offset in the base that may hold it.
@@ -223,9 +262,15 @@ impl BlockTable {
     fn build(base: &[u8], start: usize) -> Self {
         let block_count = (base.len() - start) / BLOCK_BYTES;
         let slot_count = (block_count * 2).next_power_of_two().max(2);
-        let mut table = Self { offsets: vec![0; slot_count], shift: 64 - slot_count.ilog2() };
+        let mut table = Self {
+            offsets: vec![0; slot_count],
+            shift: 64 - slot_count.ilog2(),
+        };
         // In reverse, so that the earliest of equal blocks stays: it has the longest run after it.
-        for offset in (0..block_count).rev().map(|block_index| start + block_index * BLOCK_BYTES) {
+        for offset in (0..block_count)
+            .rev()
+            .map(|block_index| start + block_index * BLOCK_BYTES)
+        {
             let slot = table.get_slot(&base[offset..]);
             table.offsets[slot] = offset as u32;
         }
@@ -238,7 +283,11 @@ impl BlockTable {
 
     fn get_slot(&self, bytes: &[u8]) -> usize {
         const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
-        let block = u128::from_le_bytes(*bytes.first_chunk().expect("the caller passes a whole block"));
+        let block = u128::from_le_bytes(
+            *bytes
+                .first_chunk()
+                .expect("the caller passes a whole block"),
+        );
         let mixed = (block as u64).wrapping_mul(MULTIPLIER).rotate_left(29) ^ (block >> 64) as u64;
         (mixed.wrapping_mul(MULTIPLIER) >> self.shift) as usize
     }

@@ -10,7 +10,11 @@ pub enum FormatError {
     Malformed { field: &'static str, reason: String },
     /// A size or count is past its constant in [`crate::limits`].
     #[error("{field} is {actual}, over the limit of {limit}")]
-    LimitExceeded { field: &'static str, actual: u64, limit: u64 },
+    LimitExceeded {
+        field: &'static str,
+        actual: u64,
+        limit: u64,
+    },
     /// The encoding has a version that this release does not know.
     #[error("{kind} has format version {version}, and this release of weir reads version 1")]
     UnsupportedVersion { kind: Kind, version: u8 },
@@ -22,19 +26,29 @@ pub enum FormatError {
     InvalidPath { path: String, reason: &'static str },
     /// A branch name may not appear in a manifest.
     #[error("invalid branch name {branch:?}: {reason}")]
-    InvalidBranch { branch: String, reason: &'static str },
+    InvalidBranch {
+        branch: String,
+        reason: &'static str,
+    },
 }
 
 impl FormatError {
     /// Builds [`FormatError::Malformed`].
     pub fn malformed(field: &'static str, reason: impl ToString) -> Self {
-        Self::Malformed { field, reason: reason.to_string() }
+        Self::Malformed {
+            field,
+            reason: reason.to_string(),
+        }
     }
 
     /// Returns `actual` if it is at most `limit`, and [`FormatError::LimitExceeded`] otherwise.
     pub fn check_limit(field: &'static str, actual: u64, limit: usize) -> Result<usize, Self> {
         if actual > limit as u64 {
-            return Err(Self::LimitExceeded { field, actual, limit: limit as u64 });
+            return Err(Self::LimitExceeded {
+                field,
+                actual,
+                limit: limit as u64,
+            });
         }
         Ok(actual as usize)
     }

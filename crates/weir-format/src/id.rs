@@ -19,7 +19,9 @@ pub struct Id(pub [u8; 32]);
 impl Ord for Id {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
-        self.get_prefix().cmp(&other.get_prefix()).then_with(|| self.0.cmp(&other.0))
+        self.get_prefix()
+            .cmp(&other.get_prefix())
+            .then_with(|| self.0.cmp(&other.0))
     }
 }
 
@@ -34,15 +36,20 @@ impl PartialOrd for Id {
 impl Hash for Id {
     #[inline]
     fn hash<H: Hasher>(&self, state: &mut H) {
-        self.0.as_chunks().0.iter().for_each(|&half| state.write_u128(u128::from_le_bytes(half)));
+        self.0
+            .as_chunks()
+            .0
+            .iter()
+            .for_each(|&half| state.write_u128(u128::from_le_bytes(half)));
     }
 }
 
 impl Id {
     /// Hashes `content` in the domain of `kind`.
     pub fn compute(kind: Kind, content: &[u8]) -> Self {
-        static CONTEXT_KEYS: LazyLock<[ContextKey; 3]> =
-            LazyLock::new(|| ["weir chunk list", "weir manifest", "weir admin"].map(hash_derive_key_context));
+        static CONTEXT_KEYS: LazyLock<[ContextKey; 3]> = LazyLock::new(|| {
+            ["weir chunk list", "weir manifest", "weir admin"].map(hash_derive_key_context)
+        });
         let hash = match kind {
             Kind::Blob => blake3::hash(content),
             _ => blake3::Hasher::new_from_context_key(&CONTEXT_KEYS[kind as usize - 1])
@@ -96,7 +103,9 @@ impl Serialize for Id {
 impl<'de> Deserialize<'de> for Id {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         if deserializer.is_human_readable() {
-            String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+            String::deserialize(deserializer)?
+                .parse()
+                .map_err(serde::de::Error::custom)
         } else {
             Deserialize::deserialize(deserializer).map(Self)
         }
@@ -171,17 +180,26 @@ pub struct Reference {
 impl Reference {
     /// A reference to the blob `id`.
     pub fn blob(id: Id) -> Self {
-        Self { id, kind: Kind::Blob }
+        Self {
+            id,
+            kind: Kind::Blob,
+        }
     }
 
     /// A reference to the chunk list `id`.
     pub fn chunk_list(id: Id) -> Self {
-        Self { id, kind: Kind::ChunkList }
+        Self {
+            id,
+            kind: Kind::ChunkList,
+        }
     }
 
     /// A reference to the manifest `id`.
     pub fn manifest(id: Id) -> Self {
-        Self { id, kind: Kind::Manifest }
+        Self {
+            id,
+            kind: Kind::Manifest,
+        }
     }
 }
 

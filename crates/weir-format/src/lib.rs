@@ -22,7 +22,9 @@ pub use chunk_list::{ChunkList, split_chunks};
 pub use error::FormatError;
 pub use id::{Id, Kind, Reference};
 pub use manifest::{Entry, FileState, Manifest, ManifestHeader, Mode};
-pub use name::{escape_path, unescape_path, validate_branch, validate_path, validate_symlink_target};
+pub use name::{
+    escape_path, unescape_path, validate_branch, validate_path, validate_symlink_target,
+};
 pub use record::{Encoding, Record, encode_records, parse_records};
 pub use stream::{Batch, Lane, Origin, VersionVector};
 pub use text::normalize_encoding;

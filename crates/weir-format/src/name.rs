@@ -16,7 +16,8 @@ pub fn validate_path(path: &[u8]) -> Result<(), FormatError> {
     } else if path.contains(&0) {
         Some("it contains a NUL byte")
     } else {
-        path.split(|&byte| byte == b'/').find_map(find_component_defect)
+        path.split(|&byte| byte == b'/')
+            .find_map(find_component_defect)
     };
     reason.map_or(Ok(()), |reason| Err(make_path_error(path, reason)))
 }
@@ -26,13 +27,18 @@ fn find_component_defect(component: &[u8]) -> Option<&'static str> {
         b"" => Some("it has an empty component"),
         b"." | b".." => Some("it has a `.` or `..` component"),
         _ if is_reserved(component) => Some("it has a `.weir` or `.git` component"),
-        _ if component.len() > MAX_PATH_COMPONENT_BYTES => Some("it has a component of over 255 bytes"),
+        _ if component.len() > MAX_PATH_COMPONENT_BYTES => {
+            Some("it has a component of over 255 bytes")
+        }
         _ => None,
     }
 }
 
 pub(crate) fn make_path_error(path: &[u8], reason: &'static str) -> FormatError {
-    FormatError::InvalidPath { path: escape_path(path).into_owned(), reason }
+    FormatError::InvalidPath {
+        path: escape_path(path).into_owned(),
+        reason,
+    }
 }
 
 /// Checks that `branch` may appear in a manifest.
@@ -40,19 +46,28 @@ pub fn validate_branch(branch: &str) -> Result<(), FormatError> {
     FormatError::check_limit("branch name length", branch.len() as u64, MAX_BRANCH_BYTES)?;
     let reason = if branch.is_empty() {
         "it is empty"
-    } else if branch.bytes().any(|byte| byte == b' ' || byte.is_ascii_control()) {
+    } else if branch
+        .bytes()
+        .any(|byte| byte == b' ' || byte.is_ascii_control())
+    {
         "it contains a space or a control character"
     } else {
         return Ok(());
     };
-    Err(FormatError::InvalidBranch { branch: branch.to_owned(), reason })
+    Err(FormatError::InvalidBranch {
+        branch: branch.to_owned(),
+        reason,
+    })
 }
 
 /// Checks that Linux can create a symlink at `path` that points to `target`.
 pub fn validate_symlink_target(path: &[u8], target: &[u8]) -> Result<(), FormatError> {
     FormatError::check_limit("symlink target length", target.len() as u64, MAX_PATH_BYTES)?;
     if target.is_empty() || target.contains(&0) {
-        return Err(make_path_error(path, "it is a symlink whose target is empty or contains a NUL byte"));
+        return Err(make_path_error(
+            path,
+            "it is a symlink whose target is empty or contains a NUL byte",
+        ));
     }
     Ok(())
 }
@@ -68,7 +83,10 @@ pub fn escape_path(path: &[u8]) -> Cow<'_, str> {
 
 /// Reverses [`escape_path`].
 pub fn unescape_path(text: &str) -> Cow<'_, [u8]> {
-    match text.strip_prefix('"').and_then(|text| text.strip_suffix('"')) {
+    match text
+        .strip_prefix('"')
+        .and_then(|text| text.strip_suffix('"'))
+    {
         Some(quoted) => Cow::Owned(Vec::unescape_bytes(quoted)),
         None => Cow::Borrowed(text.as_bytes()),
     }

@@ -58,7 +58,11 @@ impl Record {
             })
             .filter(|compressed| compressed.len() <= content.len() - content.len() / 16);
         match compressed {
-            Some(compressed) => Self::new(artifact, Encoding::Zstd, compressed.into_boxed_slice().into()),
+            Some(compressed) => Self::new(
+                artifact,
+                Encoding::Zstd,
+                compressed.into_boxed_slice().into(),
+            ),
             None => Self::new(artifact, Encoding::Raw, content.clone()),
         }
     }
@@ -66,7 +70,9 @@ impl Record {
     /// Encodes `artifact` as a delta on the blob `base_id`, or without a base if that is smaller or if `artifact`
     /// is not a blob. The caller bounds the chain.
     pub fn from_artifact_with_base(artifact: &Artifact, base_id: Id, base_content: &[u8]) -> Self {
-        let Artifact::Blob { id, content } = artifact else { return Self::from_artifact(artifact) };
+        let Artifact::Blob { id, content } = artifact else {
+            return Self::from_artifact(artifact);
+        };
         if *id == base_id {
             return Self::from_artifact(artifact);
         }
@@ -79,17 +85,30 @@ impl Record {
         if delta.get_encoded_length() < content.len() / 8 {
             return delta;
         }
-        std::cmp::min_by_key(Self::from_artifact(artifact), delta, Self::get_encoded_length)
+        std::cmp::min_by_key(
+            Self::from_artifact(artifact),
+            delta,
+            Self::get_encoded_length,
+        )
     }
 
     fn new(artifact: &Artifact, encoding: Encoding, payload: Bytes) -> Self {
         let Reference { id, kind } = artifact.reference();
-        Self { id, kind, encoding, content_length: artifact.content().len() as u32, payload }
+        Self {
+            id,
+            kind,
+            encoding,
+            content_length: artifact.content().len() as u32,
+            payload,
+        }
     }
 
     /// The kind and id that the record claims.
     pub fn reference(&self) -> Reference {
-        Reference { id: self.id, kind: self.kind }
+        Reference {
+            id: self.id,
+            kind: self.kind,
+        }
     }
 
     /// The blob that a delta applies to.
@@ -106,7 +125,10 @@ impl Record {
         let artifact = Artifact::parse(self.kind, self.decode_unverified(base_content)?)?;
         match artifact.reference().id {
             actual if actual == self.id => Ok(artifact),
-            actual => Err(FormatError::HashMismatch { expected: self.id, actual }),
+            actual => Err(FormatError::HashMismatch {
+                expected: self.id,
+                actual,
+            }),
         }
     }
 
@@ -168,13 +190,21 @@ impl Record {
         let encoding = match (tag >> 4, kind) {
             (0, _) => Encoding::Raw,
             (1, _) => Encoding::Zstd,
-            (2, Kind::Blob) => Encoding::Delta { base: reader.read_id("delta base")? },
+            (2, Kind::Blob) => Encoding::Delta {
+                base: reader.read_id("delta base")?,
+            },
             (tag, _) => {
-                return Err(FormatError::malformed("record tag", format!("a {kind} has no encoding {tag}")));
+                return Err(FormatError::malformed(
+                    "record tag",
+                    format!("a {kind} has no encoding {tag}"),
+                ));
             }
         };
         if encoding == (Encoding::Delta { base: id }) {
-            return Err(FormatError::malformed("delta base", format!("the blob {id} is a delta on itself")));
+            return Err(FormatError::malformed(
+                "delta base",
+                format!("the blob {id} is a delta on itself"),
+            ));
         }
         let content_length = kind.check_size(reader.read_varint("content length")?)?;
         let payload = match encoding {
@@ -184,7 +214,13 @@ impl Record {
         let payload = input.slice_ref(payload);
         let record_length = input.len() - reader.get_remaining().len();
         bytes::Buf::advance(input, record_length);
-        Ok(Self { id, kind, encoding, content_length: content_length as u32, payload })
+        Ok(Self {
+            id,
+            kind,
+            encoding,
+            content_length: content_length as u32,
+            payload,
+        })
     }
 }
 

@@ -35,7 +35,11 @@ impl Origin {
 
     /// The lane that the stream travels in.
     pub fn lane(self) -> Lane {
-        if self.0 & 1 == 0 { Lane::Small } else { Lane::Bulk }
+        if self.0 & 1 == 0 {
+            Lane::Small
+        } else {
+            Lane::Bulk
+        }
     }
 
     /// Whether the stream is a hub's, and so belongs in version vectors.
@@ -50,7 +54,9 @@ impl Origin {
 
     /// Reads what [`Origin::write_to`] wrote.
     pub fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
-        reader.read_array("origin").map(|bytes| Self(u64::from_le_bytes(bytes)))
+        reader
+            .read_array("origin")
+            .map(|bytes| Self(u64::from_le_bytes(bytes)))
     }
 }
 
@@ -79,7 +85,11 @@ pub struct Batch {
 impl Batch {
     /// Encodes `records` as the body.
     pub fn from_records(origin: Origin, sequence: u64, records: &[Record]) -> Self {
-        Self { origin, sequence, body: encode_records(records) }
+        Self {
+            origin,
+            sequence,
+            body: encode_records(records),
+        }
     }
 
     /// Splits the body into its records, without copying payloads.
@@ -115,22 +125,30 @@ impl VersionVector {
 
     /// Raises every origin to its position in `other`, and returns whether any was lower.
     pub fn merge(&mut self, other: &Self) -> bool {
-        other.iter().fold(false, |is_changed, (origin, sequence)| self.advance(origin, sequence) | is_changed)
+        other.iter().fold(false, |is_changed, (origin, sequence)| {
+            self.advance(origin, sequence) | is_changed
+        })
     }
 
     /// Whether this vector is at or past `other` in every origin.
     pub fn includes(&self, other: &Self) -> bool {
-        other.iter().all(|(origin, sequence)| self.get(origin) >= sequence)
+        other
+            .iter()
+            .all(|(origin, sequence)| self.get(origin) >= sequence)
     }
 
     /// Returns the batches that both vectors have.
     pub fn intersect(&self, other: &Self) -> Self {
-        self.iter().map(|(origin, sequence)| (origin, sequence.min(other.get(origin)))).collect()
+        self.iter()
+            .map(|(origin, sequence)| (origin, sequence.min(other.get(origin))))
+            .collect()
     }
 
     /// Returns the entries that are past those of `other`.
     pub fn get_changes_since(&self, other: &Self) -> Self {
-        self.iter().filter(|&(origin, sequence)| sequence > other.get(origin)).collect()
+        self.iter()
+            .filter(|&(origin, sequence)| sequence > other.get(origin))
+            .collect()
     }
 
     /// Returns how many batches this vector has that `other` lacks.
@@ -163,7 +181,12 @@ impl VersionVector {
     pub fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
         let origin_count = reader.read_count("origin count", usize::MAX)?;
         (0..origin_count)
-            .map(|_| Ok((Origin::read_from(reader)?, reader.read_varint("sequence number")?)))
+            .map(|_| {
+                Ok((
+                    Origin::read_from(reader)?,
+                    reader.read_varint("sequence number")?,
+                ))
+            })
             .collect()
     }
 }

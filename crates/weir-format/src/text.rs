@@ -11,7 +11,8 @@ pub fn normalize_encoding(bytes: &[u8]) -> Cow<'_, [u8]> {
         [0xef, 0xbb, 0xbf, body @ ..] | body => return Cow::Borrowed(body),
     };
     let (units, remainder) = body.as_chunks::<2>();
-    match char::decode_utf16(units.iter().copied().map(decode_unit)).collect::<Result<String, _>>() {
+    match char::decode_utf16(units.iter().copied().map(decode_unit)).collect::<Result<String, _>>()
+    {
         Ok(text) if remainder.is_empty() => Cow::Owned(text.into_bytes()),
         _ => Cow::Borrowed(bytes),
     }
@@ -23,7 +24,11 @@ mod tests {
 
     #[test]
     fn marked_encodings_become_utf8_and_other_bytes_stay() {
-        for input in [&b"\xef\xbb\xbf\xc3\xa9\n"[..], b"\xff\xfe\xe9\0\n\0", b"\xfe\xff\0\xe9\0\n"] {
+        for input in [
+            &b"\xef\xbb\xbf\xc3\xa9\n"[..],
+            b"\xff\xfe\xe9\0\n\0",
+            b"\xfe\xff\0\xe9\0\n",
+        ] {
             assert_eq!(normalize_encoding(input), "é\n".as_bytes());
         }
         for input in [&b""[..], b"\xe9", b"\xff\xfea", b"\xff\xfe\x00\xd8"] {

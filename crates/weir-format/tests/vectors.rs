@@ -11,7 +11,10 @@ const DOCUMENT: &str = include_str!("../../../docs/format.md");
 #[track_caller]
 fn assert_documented(name: &str, actual: impl ToString) {
     let row = format!("| {name} | `{}` |", actual.to_string());
-    assert!(DOCUMENT.lines().any(|line| line == row), "docs/format.md lacks the row {row}");
+    assert!(
+        DOCUMENT.lines().any(|line| line == row),
+        "docs/format.md lacks the row {row}"
+    );
 }
 
 #[test]
@@ -28,8 +31,18 @@ fn encodings_match_the_documented_vectors() {
         message: "Add a".into(),
         ..ManifestHeader::default()
     };
-    let file = FileState { mode: Mode::File, content: Reference::blob(blob_id) };
-    let full = Manifest::build(&header, [Entry { path: b"a", file: Some(file) }]).unwrap();
+    let file = FileState {
+        mode: Mode::File,
+        content: Reference::blob(blob_id),
+    };
+    let full = Manifest::build(
+        &header,
+        [Entry {
+            path: b"a",
+            file: Some(file),
+        }],
+    )
+    .unwrap();
     assert_documented("Full manifest bytes", hex::encode(full.bytes()));
     assert_documented("Full manifest id", full.id());
 
@@ -42,8 +55,20 @@ fn encodings_match_the_documented_vectors() {
         extensions: [("k".into(), b"v".to_vec())].into(),
         ..ManifestHeader::default()
     };
-    let file = FileState { mode: Mode::Executable, content: Reference::chunk_list(chunk_list.id()) };
-    let entries = [Entry { path: b"b/c", file: Some(file) }, Entry { path: b"a", file: None }];
+    let file = FileState {
+        mode: Mode::Executable,
+        content: Reference::chunk_list(chunk_list.id()),
+    };
+    let entries = [
+        Entry {
+            path: b"b/c",
+            file: Some(file),
+        },
+        Entry {
+            path: b"a",
+            file: None,
+        },
+    ];
     let delta = Manifest::build(&header, entries).unwrap();
     assert_documented("Delta manifest bytes", hex::encode(delta.bytes()));
     assert_documented("Delta manifest id", delta.id());
@@ -54,7 +79,8 @@ fn encodings_match_the_documented_vectors() {
 fn chunk_boundaries_match_the_documented_vector() {
     let mut content = vec![0; 6 << 20];
     blake3::Hasher::new().finalize_xof().fill(&mut content);
-    let lengths: Vec<String> =
-        split_chunks(&content[..]).map(|chunk| chunk.unwrap().len().to_string()).collect();
+    let lengths: Vec<String> = split_chunks(&content[..])
+        .map(|chunk| chunk.unwrap().len().to_string())
+        .collect();
     assert_documented("Chunk lengths", lengths.join(" "));
 }

@@ -36,19 +36,35 @@ pub struct CommitText {
 impl CommitText {
     /// Splits a commit object.
     pub fn parse_object(object: &[u8]) -> Self {
-        let (headers, message) =
-            object.find(b"\n\n").map_or((object, &[][..]), |end| (&object[..=end], &object[end + 2..]));
-        let is_structural = |line: &&[u8]| line.starts_with(b"tree ") || line.starts_with(b"parent ");
-        let headers = headers.lines_with_terminator().skip_while(is_structural).flatten().copied().collect();
-        Self { headers, message: message.to_vec() }
+        let (headers, message) = object.find(b"\n\n").map_or((object, &[][..]), |end| {
+            (&object[..=end], &object[end + 2..])
+        });
+        let is_structural =
+            |line: &&[u8]| line.starts_with(b"tree ") || line.starts_with(b"parent ");
+        let headers = headers
+            .lines_with_terminator()
+            .skip_while(is_structural)
+            .flatten()
+            .copied()
+            .collect();
+        Self {
+            headers,
+            message: message.to_vec(),
+        }
     }
 
     /// Returns what the manifest was imported from, or else what it is exported as.
     pub fn from_header(header: &ManifestHeader) -> Self {
-        let mut message =
-            header.extensions.get(MESSAGE_EXTENSION).cloned().unwrap_or(header.message.clone().into());
+        let mut message = header
+            .extensions
+            .get(MESSAGE_EXTENSION)
+            .cloned()
+            .unwrap_or(header.message.clone().into());
         if let Some(headers) = header.extensions.get(HEADERS_EXTENSION) {
-            return Self { headers: headers.clone(), message };
+            return Self {
+                headers: headers.clone(),
+                message,
+            };
         }
         // git refuses a NUL byte in a message.
         message.retain(|&byte| byte != 0);
@@ -56,7 +72,10 @@ impl CommitText {
             message.push(b'\n');
         }
         let identity = format_identity(&header.author, header.time_microseconds);
-        Self { headers: format!("author {identity}\ncommitter {identity}\n").into(), message }
+        Self {
+            headers: format!("author {identity}\ncommitter {identity}\n").into(),
+            message,
+        }
     }
 
     /// Returns a manifest header that holds this commit, without parents or a branch.
@@ -69,17 +88,33 @@ impl CommitText {
             extensions.insert(MESSAGE_EXTENSION.to_owned(), self.message.clone());
         }
         if !submodules.is_empty() {
-            let entries = submodules.iter().flat_map(|(path, commit)| [commit.as_bytes(), b" ", path, b"\0"]);
-            extensions.insert(SUBMODULES_EXTENSION.to_owned(), entries.flatten().copied().collect());
+            let entries = submodules
+                .iter()
+                .flat_map(|(path, commit)| [commit.as_bytes(), b" ", path, b"\0"]);
+            extensions.insert(
+                SUBMODULES_EXTENSION.to_owned(),
+                entries.flatten().copied().collect(),
+            );
         }
-        let (author, time_microseconds) =
-            (decode_text(author.trim(), MAX_AUTHOR_BYTES), self.get_time_microseconds());
-        ManifestHeader { author, time_microseconds, message, extensions, ..ManifestHeader::default() }
+        let (author, time_microseconds) = (
+            decode_text(author.trim(), MAX_AUTHOR_BYTES),
+            self.get_time_microseconds(),
+        );
+        ManifestHeader {
+            author,
+            time_microseconds,
+            message,
+            extensions,
+            ..ManifestHeader::default()
+        }
     }
 
     /// Returns the committer's time, within a manifest's range.
     pub fn get_time_microseconds(&self) -> i64 {
-        let seconds = self.find_header("committer").and_then(parse_identity_time).unwrap_or(0);
+        let seconds = self
+            .find_header("committer")
+            .and_then(parse_identity_time)
+            .unwrap_or(0);
         i64::try_from(seconds)
             .unwrap_or(i64::MAX)
             .saturating_mul(1_000_000)
@@ -88,12 +123,15 @@ impl CommitText {
 
     /// Returns the first line of the value of the header `name`.
     pub fn find_header(&self, name: &str) -> Option<&[u8]> {
-        self.headers.split_str("\n").find_map(|line| line.strip_prefix(name.as_bytes())?.strip_prefix(b" "))
+        self.headers
+            .split_str("\n")
+            .find_map(|line| line.strip_prefix(name.as_bytes())?.strip_prefix(b" "))
     }
 
     /// Appends a header whose value may have several lines.
     pub fn append_header(&mut self, name: &str, value: &[u8]) {
-        self.headers.extend([name.as_bytes(), b" ", &value.replace("\n", "\n "), b"\n"].concat());
+        self.headers
+            .extend([name.as_bytes(), b" ", &value.replace("\n", "\n "), b"\n"].concat());
     }
 }
 
@@ -114,8 +152,11 @@ pub fn parse_identity_time(identity: &[u8]) -> Option<u64> {
     let (email, date) = rest.split_once_str("> ")?;
     let (seconds, zone) = date.split_once_str(" ")?;
     let is_number = |digits: &[u8]| !digits.is_empty() && digits.iter().all(u8::is_ascii_digit);
-    let is_zone = matches!(zone, [b'+' | b'-', digits @ ..] if is_number(digits) && digits.len() < 19);
-    let is_valid = [name, email].iter().all(|text| text.find_byteset(b"<>\0").is_none())
+    let is_zone =
+        matches!(zone, [b'+' | b'-', digits @ ..] if is_number(digits) && digits.len() < 19);
+    let is_valid = [name, email]
+        .iter()
+        .all(|text| text.find_byteset(b"<>\0").is_none())
         && is_number(seconds)
         && is_zone;
     seconds.to_str().ok().filter(|_| is_valid)?.parse().ok()
@@ -123,21 +164,39 @@ pub fn parse_identity_time(identity: &[u8]) -> Option<u64> {
 
 /// Returns a git identity for a weir author, which is `NAME <EMAIL>` or any other text.
 pub fn format_identity(author: &str, time_microseconds: i64) -> String {
-    let (name, email) =
-        author.strip_suffix('>').and_then(|text| text.rsplit_once('<')).unwrap_or((author, ""));
-    let [name, email] = [name, email]
-        .map(|text| text.replace(|character: char| character.is_control() || "<>".contains(character), ""));
-    format!("{} <{email}> {} +0000", name.trim(), time_microseconds.max(0) / 1_000_000)
+    let (name, email) = author
+        .strip_suffix('>')
+        .and_then(|text| text.rsplit_once('<'))
+        .unwrap_or((author, ""));
+    let [name, email] = [name, email].map(|text| {
+        text.replace(
+            |character: char| character.is_control() || "<>".contains(character),
+            "",
+        )
+    });
+    format!(
+        "{} <{email}> {} +0000",
+        name.trim(),
+        time_microseconds.max(0) / 1_000_000
+    )
 }
 
 /// Returns the submodules of an imported manifest. Any other has those of its first parent in git.
 pub fn find_submodules(header: &ManifestHeader) -> Option<Submodules> {
-    let entries = header.extensions.get(SUBMODULES_EXTENSION).map_or(&[][..], Vec::as_slice).split_str("\0");
-    let entries =
-        entries.filter_map(|entry| entry.split_once_str(" ")).filter(|(commit, _)| is_git_id(commit));
+    let entries = header
+        .extensions
+        .get(SUBMODULES_EXTENSION)
+        .map_or(&[][..], Vec::as_slice)
+        .split_str("\0");
+    let entries = entries
+        .filter_map(|entry| entry.split_once_str(" "))
+        .filter(|(commit, _)| is_git_id(commit));
     let entries = entries.filter(|(_, path)| weir_format::validate_path(path).is_ok());
-    is_imported(header)
-        .then(|| entries.map(|(commit, path)| (path.to_vec(), commit.to_str_lossy().into())).collect())
+    is_imported(header).then(|| {
+        entries
+            .map(|(commit, path)| (path.to_vec(), commit.to_str_lossy().into()))
+            .collect()
+    })
 }
 
 pub fn is_imported(header: &ManifestHeader) -> bool {
@@ -186,8 +245,10 @@ pub fn list_git_parents(history: &History, header: &ManifestHeader) -> Result<Ve
 
 /// Decodes UTF-8, or else Latin-1, and cuts the text to `max_bytes`. The exact bytes are kept elsewhere.
 fn decode_text(bytes: &[u8], max_bytes: usize) -> String {
-    let mut text =
-        bytes.to_str().map_or_else(|_| bytes.iter().copied().map(char::from).collect(), str::to_owned);
+    let mut text = bytes.to_str().map_or_else(
+        |_| bytes.iter().copied().map(char::from).collect(),
+        str::to_owned,
+    );
     text.truncate(text.floor_char_boundary(max_bytes));
     text
 }

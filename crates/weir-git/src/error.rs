@@ -32,7 +32,10 @@ pub enum GitError {
 
 impl GitError {
     pub(crate) fn at_line(line_number: u64, reason: impl ToString) -> Self {
-        Self::Stream { line_number, reason: reason.to_string() }
+        Self::Stream {
+            line_number,
+            reason: reason.to_string(),
+        }
     }
 }
 

@@ -25,8 +25,12 @@ pub fn read_id_map(repository: &GitRepository<'_>) -> Result<HashMap<Id, String>
         Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
         result => result?,
     };
-    let entries = content.lines().filter_map(|line| line.to_str().ok()?.split_once(' '));
-    Ok(entries.filter_map(|(id, git_id)| Some((id.parse().ok()?, git_id.to_owned()))).collect())
+    let entries = content
+        .lines()
+        .filter_map(|line| line.to_str().ok()?.split_once(' '));
+    Ok(entries
+        .filter_map(|(id, git_id)| Some((id.parse().ok()?, git_id.to_owned())))
+        .collect())
 }
 
 /// Records `entries`, each a manifest id and its git id.
@@ -34,8 +38,13 @@ pub fn append_to_id_map<'a>(
     repository: &GitRepository<'_>,
     entries: impl Iterator<Item = (Id, &'a str)>,
 ) -> Result<()> {
-    let lines: String = entries.map(|(id, git_id)| format!("{id} {git_id}\n")).collect();
-    let mut file = File::options().create(true).append(true).open(find_file(repository)?)?;
+    let lines: String = entries
+        .map(|(id, git_id)| format!("{id} {git_id}\n"))
+        .collect();
+    let mut file = File::options()
+        .create(true)
+        .append(true)
+        .open(find_file(repository)?)?;
     Ok(file.write_all(lines.as_bytes())?)
 }
 
@@ -43,6 +52,8 @@ fn find_file(repository: &GitRepository<'_>) -> Result<PathBuf> {
     let output = repository.run(&["rev-parse", "--git-common-dir"], b"")?;
     Ok(repository
         .0
-        .join(OsStr::from_bytes(output.trim_end_with(|character| character == '\n')))
+        .join(OsStr::from_bytes(
+            output.trim_end_with(|character| character == '\n'),
+        ))
         .join(FILE_NAME))
 }

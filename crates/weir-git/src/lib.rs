@@ -32,6 +32,13 @@ pub struct Bridge<'a> {
 impl Bridge<'_> {
     /// Returns the heads of `branch`, or of all branches, ordered by branch and then newest first.
     fn list_heads(&self, branch: Option<&str>, open_only: bool) -> Result<Vec<Head>> {
-        Ok(self.store.list_heads(HeadQuery { branch, open_only, after: None }, usize::MAX)?)
+        Ok(self.store.list_heads(
+            HeadQuery {
+                branch,
+                open_only,
+                after: None,
+            },
+            usize::MAX,
+        )?)
     }
 }

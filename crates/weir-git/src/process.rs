@@ -49,7 +49,10 @@ impl GitRepository<'_> {
         arguments: &[&str],
         exchange: impl FnOnce(BufWriter<ChildStdin>, BufReader<ChildStdout>) -> Result<T>,
     ) -> Result<T> {
-        let make_error = |reason: String| GitError::Process { subcommand: arguments[0].to_owned(), reason };
+        let make_error = |reason: String| GitError::Process {
+            subcommand: arguments[0].to_owned(),
+            reason,
+        };
         let mut command = Command::new("git");
         // A daemon's environment must not redirect git, and git must not find a repository above the path.
         for name in [
@@ -67,9 +70,16 @@ impl GitRepository<'_> {
             .canonicalize()
             .map_err(|error| make_error(format!("cannot open {:?}: {error}", self.0)))?;
         command.env("GIT_CEILING_DIRECTORIES", path.parent().unwrap_or(&path));
-        command.arg("--no-replace-objects").args(arguments).current_dir(&path);
-        let mut child = (command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn())
-            .map_err(|error| make_error(format!("cannot start git in {path:?}: {error}")))?;
+        command
+            .arg("--no-replace-objects")
+            .args(arguments)
+            .current_dir(&path);
+        let mut child = (command
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .spawn())
+        .map_err(|error| make_error(format!("cannot start git in {path:?}: {error}")))?;
         let (Some(stdin), Some(stdout), Some(mut stderr)) =
             (child.stdin.take(), child.stdout.take(), child.stderr.take())
         else {
@@ -86,26 +96,38 @@ impl GitRepository<'_> {
         let status = child.wait()?;
         match result {
             Ok(value) if status.success() => Ok(value),
-            _ if status.signal().is_some_and(|signal| signal != SIGPIPE) => {
-                Err(GitError::Interrupted(format!("`git {}` was killed ({status})", arguments[0])))
-            }
+            _ if status.signal().is_some_and(|signal| signal != SIGPIPE) => Err(
+                GitError::Interrupted(format!("`git {}` was killed ({status})", arguments[0])),
+            ),
             // git was ended by the closed pipe.
-            Err(error) if status.success() || matches!(status.code(), None | Some(141)) => Err(error),
+            Err(error) if status.success() || matches!(status.code(), None | Some(141)) => {
+                Err(error)
+            }
             // git saw its input end early.
-            Err(GitError::History(error)) if !matches!(error, weir_history::HistoryError::Io(_)) => {
+            Err(GitError::History(error))
+                if !matches!(error, weir_history::HistoryError::Io(_)) =>
+            {
                 Err(error.into())
             }
-            _ => Err(make_error(format!("{} ({status})", message.trim().to_str_lossy()))),
+            _ => Err(make_error(format!(
+                "{} ({status})",
+                message.trim().to_str_lossy()
+            ))),
         }
     }
 
     /// Passes each object of `ids`, one per line, to `visit` with its id.
-    pub fn read_objects(&self, ids: &[u8], mut visit: impl FnMut(&str, Vec<u8>) -> Result<()>) -> Result<()> {
+    pub fn read_objects(
+        &self,
+        ids: &[u8],
+        mut visit: impl FnMut(&str, Vec<u8>) -> Result<()>,
+    ) -> Result<()> {
         self.read_output(&["cat-file", "--batch", "--buffer"], ids, |output| {
             let mut line = String::new();
             while output.read_line(&mut line)? > 0 {
                 let fields: Vec<&str> = line.split_whitespace().collect();
-                let Some(length) = fields.get(2).and_then(|length| length.parse::<u64>().ok()) else {
+                let Some(length) = fields.get(2).and_then(|length| length.parse::<u64>().ok())
+                else {
                     return Err(GitError::Process {
                         subcommand: "cat-file".to_owned(),
                         reason: line.trim().to_owned(),

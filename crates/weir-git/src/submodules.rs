@@ -18,7 +18,9 @@ impl SubmoduleCache {
     pub fn load(&mut self, history: &History, id: Id) -> Result<Rc<Submodules>> {
         let (mut visited_ids, mut ancestor) = (Vec::new(), Some(id));
         let submodules = loop {
-            let Some(id) = ancestor else { break Rc::default() };
+            let Some(id) = ancestor else {
+                break Rc::default();
+            };
             if let Some(submodules) = self.0.get(&id) {
                 break submodules.clone();
             }
@@ -27,9 +29,12 @@ impl SubmoduleCache {
             if let Some(submodules) = find_submodules(manifest.header()) {
                 break Rc::new(submodules);
             }
-            ancestor = list_git_parents(history, manifest.header())?.first().copied();
+            ancestor = list_git_parents(history, manifest.header())?
+                .first()
+                .copied();
         };
-        self.0.extend(visited_ids.into_iter().map(|id| (id, submodules.clone())));
+        self.0
+            .extend(visited_ids.into_iter().map(|id| (id, submodules.clone())));
         Ok(submodules)
     }
 }

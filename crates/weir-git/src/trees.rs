@@ -38,7 +38,9 @@ impl IrregularTrees {
             repository.read_objects(&ids, |id, object| {
                 let has_irregular_subtree =
                     || list_subtrees(&object, id).any(|subtree| trees.contains_key(&subtree));
-                if !is_regular(&object, id.len() / 2) || !trees.is_empty() && has_irregular_subtree() {
+                if !is_regular(&object, id.len() / 2)
+                    || !trees.is_empty() && has_irregular_subtree()
+                {
                     trees.insert(id.to_owned(), object);
                 }
                 Ok(())
@@ -53,7 +55,8 @@ impl IrregularTrees {
     pub fn encode_extension(&self, root_id: &str) -> Option<Vec<u8>> {
         // An empty root needs none, but an empty directory does.
         self.0.get(root_id).filter(|root| !root.is_empty())?;
-        let (mut value, mut seen_ids, mut stack) = (Vec::new(), BTreeSet::new(), vec![root_id.to_owned()]);
+        let (mut value, mut seen_ids, mut stack) =
+            (Vec::new(), BTreeSet::new(), vec![root_id.to_owned()]);
         while let Some(id) = stack.pop() {
             if let Some(object) = self.0.get(&id).filter(|_| seen_ids.insert(id.clone())) {
                 write_bytes(&mut value, object);
@@ -72,15 +75,24 @@ pub fn restore_tree(
 ) -> Result<Option<String>> {
     let (mut reader, mut root_id) = (Reader::new(extension), None);
     while let Ok(object) = reader.read_bytes("tree object", MAX_EXTENSION_VALUE_BYTES) {
-        let id = repository.run(&["hash-object", "-w", "-t", "tree", "--literally", "--stdin"], object)?;
+        let id = repository.run(
+            &["hash-object", "-w", "-t", "tree", "--literally", "--stdin"],
+            object,
+        )?;
         root_id.get_or_insert_with(|| id.trim().to_str_lossy().into_owned());
     }
     let list_files = |id: &str| {
         let lines = repository.run(&["ls-tree", "-r", "-z", id], b"").ok()?;
-        Some(lines.split_str("\0").map(<[u8]>::to_vec).collect::<BTreeSet<_>>())
+        Some(
+            lines
+                .split_str("\0")
+                .map(<[u8]>::to_vec)
+                .collect::<BTreeSet<_>>(),
+        )
     };
-    Ok(root_id
-        .filter(|root_id| list_files(root_id).is_some_and(|files| Some(files) == list_files(regular_id))))
+    Ok(root_id.filter(|root_id| {
+        list_files(root_id).is_some_and(|files| Some(files) == list_files(regular_id))
+    }))
 }
 
 /// Yields the mode, name and id of each entry, until the first malformed one.
@@ -95,7 +107,8 @@ fn iterate_entries(mut object: &[u8], id_length: usize) -> impl Iterator<Item = 
 }
 
 fn list_subtrees<'a>(object: &'a [u8], object_id: &str) -> impl Iterator<Item = String> + use<'a> {
-    let subtrees = iterate_entries(object, object_id.len() / 2).filter(|[mode, ..]| mode.ends_with(b"40000"));
+    let subtrees =
+        iterate_entries(object, object_id.len() / 2).filter(|[mode, ..]| mode.ends_with(b"40000"));
     subtrees.map(|[.., id]| {
         id.iter().fold(String::new(), |mut text, byte| {
             let _ = write!(text, "{byte:02x}");
@@ -107,11 +120,16 @@ fn list_subtrees<'a>(object: &'a [u8], object_id: &str) -> impl Iterator<Item = 
 fn is_regular(object: &[u8], id_length: usize) -> bool {
     let mut previous: Option<(&[u8], bool)> = None;
     // git sorts a directory as if its name ended in a slash.
-    let to_key = |(name, is_directory): (_, bool)| <[u8]>::iter(name).chain(is_directory.then_some(&b'/'));
+    let to_key =
+        |(name, is_directory): (_, bool)| <[u8]>::iter(name).chain(is_directory.then_some(&b'/'));
     !object.is_empty()
         && iterate_entries(object, id_length).all(|[mode, name, _]| {
             let current = (name, mode == b"40000");
-            matches!(mode, b"40000" | b"100644" | b"100755" | b"120000" | b"160000")
-                && previous.replace(current).is_none_or(|previous| to_key(previous).lt(to_key(current)))
+            matches!(
+                mode,
+                b"40000" | b"100644" | b"100755" | b"120000" | b"160000"
+            ) && previous
+                .replace(current)
+                .is_none_or(|previous| to_key(previous).lt(to_key(current)))
         })
 }

@@ -28,6 +28,10 @@ pub enum WarningKind {
 
 impl Warning {
     pub(crate) fn new(kind: WarningKind, name: impl ToString, message: impl Into<String>) -> Self {
-        Self { kind, name: name.to_string(), message: message.into() }
+        Self {
+            kind,
+            name: name.to_string(),
+            message: message.into(),
+        }
     }
 }

@@ -37,7 +37,9 @@ impl History {
     ) -> Result<Manifest> {
         let tree = self.load_tree(base)?.apply_changes(changes)?;
         let parents = header.parents.iter().take(MAX_CANDIDATE_PARENT_COUNT);
-        let parent_trees = parents.map(|&parent| self.load_tree(parent)).collect::<Result<Vec<_>>>()?;
+        let parent_trees = parents
+            .map(|&parent| self.load_tree(parent))
+            .collect::<Result<Vec<_>>>()?;
         tree.build_manifest(header, &parent_trees)
     }
 }
@@ -46,21 +48,36 @@ impl Tree {
     /// Returns this tree with `changes` applied. The result is only for reading and for [`Tree::build_manifest`]:
     /// its id names no stored manifest.
     pub fn apply_changes<'a>(&self, changes: impl IntoIterator<Item = Entry<'a>>) -> Result<Tree> {
-        let header =
-            ManifestHeader { baseline: self.id(), branch: "-".to_owned(), ..ManifestHeader::default() };
-        Ok(self.derive_tree(&Manifest::build(&header, changes)?).expect("the baseline is this tree"))
+        let header = ManifestHeader {
+            baseline: self.id(),
+            branch: "-".to_owned(),
+            ..ManifestHeader::default()
+        };
+        Ok(self
+            .derive_tree(&Manifest::build(&header, changes)?)
+            .expect("the baseline is this tree"))
     }
 
     /// Builds a manifest that has this tree's files, as a delta on a link of one of `parent_trees`.
-    pub fn build_manifest(&self, mut header: ManifestHeader, parent_trees: &[Tree]) -> Result<Manifest> {
+    pub fn build_manifest(
+        &self,
+        mut header: ManifestHeader,
+        parent_trees: &[Tree],
+    ) -> Result<Manifest> {
         header.extensions.remove(SKIP_EXTENSION);
         let Some((parent, changes)) = self.find_closest_tree(parent_trees) else {
             return self.build_full_manifest(header);
         };
         header.baseline = parent.id();
         let delta = Manifest::build(&header, changes.iter().map(Change::to_entry))?;
-        let chain = parent.derive_tree(&delta).expect("the baseline is the parent");
-        let entry_counts: Vec<usize> = chain.layers().iter().map(|layer| layer.entry_count()).collect();
+        let chain = parent
+            .derive_tree(&delta)
+            .expect("the baseline is the parent");
+        let entry_counts: Vec<usize> = chain
+            .layers()
+            .iter()
+            .map(|layer| layer.entry_count())
+            .collect();
         match choose_collapse_length(&entry_counts, delta.id().get_prefix()) {
             1 => Ok(delta),
             length if length == entry_counts.len() => self.build_full_manifest(header),
@@ -70,20 +87,35 @@ impl Tree {
 
     /// Returns the first of `trees` with the fewest changes to this tree, without computing the longer diffs in full.
     fn find_closest_tree<'a>(&self, trees: &'a [Tree]) -> Option<(&'a Tree, Vec<Change>)> {
-        let first_limit = if trees.len() > 1 { INITIAL_DIFF_LIMIT } else { usize::MAX };
-        std::iter::successors(Some(first_limit), |limit| limit.checked_mul(8)).find_map(|mut limit| {
-            let deltas = trees.iter().filter_map(|tree| {
-                let changes = tree.diff_within(self, limit)?;
-                limit = changes.len();
-                Some((tree, changes))
-            });
-            deltas.min_by_key(|(_, changes)| changes.len())
-        })
+        let first_limit = if trees.len() > 1 {
+            INITIAL_DIFF_LIMIT
+        } else {
+            usize::MAX
+        };
+        std::iter::successors(Some(first_limit), |limit| limit.checked_mul(8)).find_map(
+            |mut limit| {
+                let deltas = trees.iter().filter_map(|tree| {
+                    let changes = tree.diff_within(self, limit)?;
+                    limit = changes.len();
+                    Some((tree, changes))
+                });
+                deltas.min_by_key(|(_, changes)| changes.len())
+            },
+        )
     }
 
     fn build_full_manifest(&self, header: ManifestHeader) -> Result<Manifest> {
-        let entries = self.iterate_files().map(|(path, file)| Entry { path, file: Some(file) });
-        Ok(Manifest::build(&ManifestHeader { baseline: None, ..header }, entries)?)
+        let entries = self.iterate_files().map(|(path, file)| Entry {
+            path,
+            file: Some(file),
+        });
+        Ok(Manifest::build(
+            &ManifestHeader {
+                baseline: None,
+                ..header
+            },
+            entries,
+        )?)
     }
 
     /// Builds one delta with the effect of the newest `length` layers.
@@ -91,22 +123,42 @@ impl Tree {
         let (collapsed_layers, kept_layers) = self.layers().split_at(length);
         let baseline = Tree::from_layers(kept_layers.to_vec());
         header.baseline = baseline.id();
-        if collapsed_layers.iter().all(|layer| find_skip_target(layer).is_some()) {
-            header.extensions.insert(SKIP_EXTENSION.to_owned(), Vec::new());
+        if collapsed_layers
+            .iter()
+            .all(|layer| find_skip_target(layer).is_some())
+        {
+            header
+                .extensions
+                .insert(SKIP_EXTENSION.to_owned(), Vec::new());
         }
         // The diff adds the implicit removals, and the overlay the paths that changed and changed back.
         let changes = baseline.diff(self);
-        let named_entries = Overlay::new(collapsed_layers, b"").map(|entry| (entry.path, entry.file));
-        let files: BTreeMap<_, _> =
-            named_entries.chain(changes.iter().map(|change| (change.path.as_slice(), change.new))).collect();
-        Ok(Manifest::build(&header, files.into_iter().map(|(path, file)| Entry { path, file }))?)
+        let named_entries =
+            Overlay::new(collapsed_layers, b"").map(|entry| (entry.path, entry.file));
+        let files: BTreeMap<_, _> = named_entries
+            .chain(
+                changes
+                    .iter()
+                    .map(|change| (change.path.as_slice(), change.new)),
+            )
+            .collect();
+        Ok(Manifest::build(
+            &header,
+            files.into_iter().map(|(path, file)| Entry { path, file }),
+        )?)
     }
 }
 
 /// Returns the baseline of `manifest` if it is an ancestor, and no path without an entry changed on the way.
 pub(crate) fn find_skip_target(manifest: &Manifest) -> Option<Id> {
-    let ManifestHeader { baseline, parents, extensions, .. } = manifest.header();
-    baseline.filter(|baseline| parents.contains(baseline) || extensions.contains_key(SKIP_EXTENSION))
+    let ManifestHeader {
+        baseline,
+        parents,
+        extensions,
+        ..
+    } = manifest.header();
+    baseline
+        .filter(|baseline| parents.contains(baseline) || extensions.contains_key(SKIP_EXTENSION))
 }
 
 /// Returns how many of the newest links become one. `entry_counts` lists the chain newest first, starting with the
@@ -117,7 +169,9 @@ pub(crate) fn find_skip_target(manifest: &Manifest) -> Option<Id> {
 /// parent, only a few write a large delta.
 fn choose_collapse_length(entry_counts: &[usize], hash: u64) -> usize {
     let costs = entry_counts.iter().map(|count| count + 1);
-    let forced_length = (entry_counts.len() + 1).saturating_sub(MAX_BASELINE_CHAIN_LENGTH).max(1);
+    let forced_length = (entry_counts.len() + 1)
+        .saturating_sub(MAX_BASELINE_CHAIN_LENGTH)
+        .max(1);
     let forced_cost: usize = costs.clone().take(forced_length).sum();
     let budget = (forced_cost * BUDGET_SCALE).saturating_mul((u64::MAX / hash.max(1)) as usize);
     let (mut chosen_length, mut total_cost, mut largest_cost) = (forced_length, 0, 0);
@@ -129,7 +183,8 @@ fn choose_collapse_length(entry_counts: &[usize], hash: u64) -> usize {
             length >= TARGET_CHAIN_LENGTH / 4 && total_cost > (FULL_MANIFEST_RATIO + 1) * cost
         } else {
             // A chain at the limit must get shorter even if its links are of very different sizes.
-            let is_balanced = forced_length > 1 || largest_cost * length <= MAX_IMBALANCE * total_cost;
+            let is_balanced =
+                forced_length > 1 || largest_cost * length <= MAX_IMBALANCE * total_cost;
             is_balanced && length * 3 >= TARGET_CHAIN_LENGTH.saturating_sub(kept_count) * 2
         };
         if is_due && total_cost <= budget {

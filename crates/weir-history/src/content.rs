@@ -28,10 +28,16 @@ pub fn hash_file(source: impl Read) -> Result<Reference> {
 }
 
 /// Passes the artifacts of a file to `visit`, a chunk list after its chunks, and returns the file's reference.
-fn split_file(mut source: impl Read, mut visit: impl FnMut(&Artifact) -> Result<()>) -> Result<Reference> {
+fn split_file(
+    mut source: impl Read,
+    mut visit: impl FnMut(&Artifact) -> Result<()>,
+) -> Result<Reference> {
     let mut emit = |artifact: Artifact| visit(&artifact).map(|()| artifact.reference());
     let mut prefix = Vec::with_capacity(16 << 10);
-    source.by_ref().take(MAX_BLOB_BYTES as u64 + 1).read_to_end(&mut prefix)?;
+    source
+        .by_ref()
+        .take(MAX_BLOB_BYTES as u64 + 1)
+        .read_to_end(&mut prefix)?;
     if prefix.len() <= MAX_BLOB_BYTES {
         return emit(Artifact::parse(Kind::Blob, prefix.into())?);
     }
@@ -44,12 +50,19 @@ fn split_file(mut source: impl Read, mut visit: impl FnMut(&Artifact) -> Result<
 impl History {
     /// Returns the content of the blob `id`.
     pub fn read_blob(&self, id: Id) -> Result<Bytes> {
-        Ok(self.repository().read_artifact(Reference::blob(id))?.content().clone())
+        Ok(self
+            .repository()
+            .read_artifact(Reference::blob(id))?
+            .content()
+            .clone())
     }
 
     /// Streams the blob or chunk list `content`, in bounded memory.
     pub fn read_chunks(&self, content: Reference) -> Result<ContentChunks> {
-        Ok(ContentChunks { history: self.clone(), chunk_ids: self.list_chunk_ids(content)?.into_iter() })
+        Ok(ContentChunks {
+            history: self.clone(),
+            chunk_ids: self.list_chunk_ids(content)?.into_iter(),
+        })
     }
 
     /// Writes the whole of `content` to `output`, and returns its length.
@@ -90,12 +103,18 @@ impl History {
         sink: &dyn RecordSink,
     ) -> Result<Reference> {
         let previous_ids = previous.map(|content| self.list_chunk_ids(content));
-        let previous_ids = previous_ids.map_or(Ok(None), ignore_unreadable)?.unwrap_or_default();
+        let previous_ids = previous_ids
+            .map_or(Ok(None), ignore_unreadable)?
+            .unwrap_or_default();
         // A changed chunk most likely replaces the one that followed the last unchanged chunk.
         let mut base_index = 0;
         split_file(source, |artifact| {
             let id = artifact.reference().id;
-            let unchanged_offset = previous_ids.iter().skip(base_index).take(64).position(|&old| old == id);
+            let unchanged_offset = previous_ids
+                .iter()
+                .skip(base_index)
+                .take(64)
+                .position(|&old| old == id);
             let base_id = previous_ids.get(base_index).copied();
             base_index += unchanged_offset.unwrap_or(0) + 1;
             self.write_artifact(artifact, base_id, |id| self.read_blob(id), sink)
@@ -113,7 +132,9 @@ impl History {
             return self.write_file(&*content, previous, sink);
         }
         let artifact = Artifact::parse(Kind::Blob, content)?;
-        let base_id = previous.filter(|previous| previous.kind == Kind::Blob).map(|previous| previous.id);
+        let base_id = previous
+            .filter(|previous| previous.kind == Kind::Blob)
+            .map(|previous| previous.id);
         self.write_artifact(&artifact, base_id, |id| self.read_blob(id), sink)?;
         Ok(artifact.reference())
     }

@@ -26,16 +26,31 @@ pub struct History {
 impl History {
     /// Reads through `repository`, with an empty cache.
     pub fn new(repository: Arc<dyn Repository>) -> Self {
-        let cache = ManifestCache { manifests: LruCache::unbounded(), used_bytes: 0 };
-        Self { repository, cache: Arc::new(Mutex::new(cache)) }
+        let cache = ManifestCache {
+            manifests: LruCache::unbounded(),
+            used_bytes: 0,
+        };
+        Self {
+            repository,
+            cache: Arc::new(Mutex::new(cache)),
+        }
     }
 
     /// Returns a view in which the blobs of `records` seem stored too. It is only for reading: a write through it
     /// would leave them out.
     pub fn with_local_blobs<'a>(&self, records: impl IntoIterator<Item = &'a Record>) -> Self {
-        let records = records.into_iter().map(|record| (record.reference(), record.clone())).collect();
-        let repository = LocalBlobRepository { repository: self.repository.clone(), records };
-        Self { repository: Arc::new(repository), cache: self.cache.clone() }
+        let records = records
+            .into_iter()
+            .map(|record| (record.reference(), record.clone()))
+            .collect();
+        let repository = LocalBlobRepository {
+            repository: self.repository.clone(),
+            records,
+        };
+        Self {
+            repository: Arc::new(repository),
+            cache: self.cache.clone(),
+        }
     }
 
     /// The underlying repository.
@@ -54,7 +69,9 @@ impl History {
             return Ok(manifest.clone());
         }
         self.get_visible_node(id)?;
-        let Artifact::Manifest(manifest) = self.repository.read_artifact(Reference::manifest(id))? else {
+        let Artifact::Manifest(manifest) =
+            self.repository.read_artifact(Reference::manifest(id))?
+        else {
             return Err(HistoryError::Missing(Reference::manifest(id)));
         };
         let layer = Layer::from(manifest);
@@ -80,7 +97,9 @@ impl History {
     }
 
     pub(crate) fn get_visible_node(&self, id: Id) -> Result<GraphNode> {
-        self.repository.get_graph_node(id)?.ok_or(HistoryError::NotVisible(id))
+        self.repository
+            .get_graph_node(id)?
+            .ok_or(HistoryError::NotVisible(id))
     }
 }
 
@@ -92,7 +111,9 @@ struct ManifestCache {
 impl ManifestCache {
     fn insert(&mut self, manifest: Layer) {
         let get_weight = |manifest: &Manifest| {
-            manifest.bytes().len() + manifest.entry_count() * INDEX_BYTES_PER_ENTRY + CACHE_ENTRY_BYTES
+            manifest.bytes().len()
+                + manifest.entry_count() * INDEX_BYTES_PER_ENTRY
+                + CACHE_ENTRY_BYTES
         };
         let weight = get_weight(&manifest);
         if self.manifests.put(manifest.id(), manifest).is_none() {

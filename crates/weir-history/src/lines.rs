@@ -45,22 +45,45 @@ impl<'a> LineComparer<'a> {
         offsets.extend(memchr::memchr_iter(b'\n', text).map(|offset| offset + 1));
         offsets.extend((offsets.last() != Some(&text.len())).then_some(text.len()));
         let mut interner = Interner::new(offsets.len());
-        let tokens: Vec<Token> =
-            offsets.windows(2).map(|line| interner.intern(&text[line[0]..line[1]])).collect();
+        let tokens: Vec<Token> = offsets
+            .windows(2)
+            .map(|line| interner.intern(&text[line[0]..line[1]]))
+            .collect();
         let mut line_indexes = vec![0; interner.num_tokens() as usize];
-        tokens.iter().enumerate().for_each(|(index, token)| line_indexes[token.0 as usize] = index);
-        Self { base: Lines { text, offsets, tokens }, interner, line_indexes }
+        tokens
+            .iter()
+            .enumerate()
+            .for_each(|(index, token)| line_indexes[token.0 as usize] = index);
+        Self {
+            base: Lines {
+                text,
+                offsets,
+                tokens,
+            },
+            interner,
+            line_indexes,
+        }
     }
 
     /// Returns the lines of `text`, and its diff from the base by the histogram algorithm, which `git merge` also uses.
     pub fn compare_text(&mut self, text: &'a [u8]) -> (Lines<'a>, Vec<Hunk>) {
         let lines = self.split_text(text);
         let mut diff = Diff::default();
-        diff.compute_with(Algorithm::Histogram, &self.base.tokens, &lines.tokens, self.interner.num_tokens());
+        diff.compute_with(
+            Algorithm::Histogram,
+            &self.base.tokens,
+            &lines.tokens,
+            self.interner.num_tokens(),
+        );
         diff.postprocess_with(&self.base.tokens, &lines.tokens, NoSliderHeuristic);
         let widen = |range: Range<u32>| range.start as usize..range.end as usize;
-        let hunks =
-            diff.hunks().map(|hunk| Hunk { old: widen(hunk.before), new: widen(hunk.after) }).collect();
+        let hunks = diff
+            .hunks()
+            .map(|hunk| Hunk {
+                old: widen(hunk.before),
+                new: widen(hunk.after),
+            })
+            .collect();
         (lines, hunks)
     }
 
@@ -69,29 +92,45 @@ impl<'a> LineComparer<'a> {
     fn split_text(&mut self, text: &'a [u8]) -> Lines<'a> {
         let base = &self.base;
         let capacity = base.offsets.len() + 16;
-        let mut lines =
-            Lines { text, offsets: Vec::with_capacity(capacity), tokens: Vec::with_capacity(capacity) };
+        let mut lines = Lines {
+            text,
+            offsets: Vec::with_capacity(capacity),
+            tokens: Vec::with_capacity(capacity),
+        };
         lines.offsets.push(0);
         // The line of the base that probably comes next.
         let (mut offset, mut base_index) = (0, 0);
         while offset < text.len() {
             let base_offset = base.offsets[base_index];
-            let run_end = base_offset + count_common_prefix(&base.text[base_offset..], &text[offset..]);
+            let run_end =
+                base_offset + count_common_prefix(&base.text[base_offset..], &text[offset..]);
             // The last line of the base is left out, since without a line feed it may be the start of a longer one.
-            let line_ends = base.offsets.get(base_index + 1..base.count_lines()).unwrap_or_default();
+            let line_ends = base
+                .offsets
+                .get(base_index + 1..base.count_lines())
+                .unwrap_or_default();
             let run_length = line_ends.partition_point(|&end| end <= run_end);
-            lines.offsets.extend(line_ends[..run_length].iter().map(|end| end - base_offset + offset));
-            lines.tokens.extend_from_slice(&base.tokens[base_index..base_index + run_length]);
+            lines.offsets.extend(
+                line_ends[..run_length]
+                    .iter()
+                    .map(|end| end - base_offset + offset),
+            );
+            lines
+                .tokens
+                .extend_from_slice(&base.tokens[base_index..base_index + run_length]);
             base_index += run_length;
             offset += base.offsets[base_index] - base_offset;
             if offset < text.len() {
-                let end =
-                    memchr::memchr(b'\n', &text[offset..]).map_or(text.len(), |length| offset + length + 1);
+                let end = memchr::memchr(b'\n', &text[offset..])
+                    .map_or(text.len(), |length| offset + length + 1);
                 let token = self.interner.intern(&text[offset..end]);
                 lines.offsets.push(end);
                 lines.tokens.push(token);
                 offset = end;
-                base_index = self.line_indexes.get(token.0 as usize).map_or(base_index, |index| index + 1);
+                base_index = self
+                    .line_indexes
+                    .get(token.0 as usize)
+                    .map_or(base_index, |index| index + 1);
             }
         }
         lines
@@ -109,15 +148,20 @@ mod tests {
     fn tokens_equal_those_of_hashing_every_line() {
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         for _ in 0..5_000 {
-            let base: Vec<u8> =
-                (0..random.random_range(0..80)).map(|_| *b"ab\n".choose(&mut random).unwrap()).collect();
+            let base: Vec<u8> = (0..random.random_range(0..80))
+                .map(|_| *b"ab\n".choose(&mut random).unwrap())
+                .collect();
             let mut text = base.clone();
             for _ in 0..random.random_range(0..4) {
                 let start = random.random_range(0..=text.len());
                 let end = text.len().min(start + random.random_range(0..4));
                 text.splice(
                     start..end,
-                    [&b""[..], b"a", b"\n", b"c\nb"].choose(&mut random).unwrap().iter().copied(),
+                    [&b""[..], b"a", b"\n", b"c\nb"]
+                        .choose(&mut random)
+                        .unwrap()
+                        .iter()
+                        .copied(),
                 );
             }
             let mut comparer = LineComparer::new(&base);

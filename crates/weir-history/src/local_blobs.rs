@@ -18,12 +18,18 @@ impl Repository for LocalBlobRepository {
         let Some(record) = self.records.get(&reference) else {
             return self.repository.read_artifact(reference);
         };
-        let base = record.base().map(|id| self.repository.read_artifact(Reference::blob(id))).transpose()?;
+        let base = record
+            .base()
+            .map(|id| self.repository.read_artifact(Reference::blob(id)))
+            .transpose()?;
         Ok(record.decode(base.as_ref().map_or(&[], |base| base.content()))?)
     }
 
     fn contains_artifact(&self, reference: Reference) -> Result<bool> {
-        Ok(self.records.contains_key(&reference) || self.repository.contains_artifact(reference)?)
+        Ok(
+            self.records.contains_key(&reference)
+                || self.repository.contains_artifact(reference)?,
+        )
     }
 
     fn get_graph_node(&self, id: Id) -> Result<Option<GraphNode>> {

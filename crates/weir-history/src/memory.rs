@@ -26,7 +26,13 @@ impl State {
         let parent_nodes = header.parents.iter().map(|parent| self.nodes.get(parent));
         let node = GraphNode {
             parents: header.parents.clone(),
-            generation: parent_nodes.clone().flatten().map(|node| node.generation).max().unwrap_or(0) + 1,
+            generation: parent_nodes
+                .clone()
+                .flatten()
+                .map(|node| node.generation)
+                .max()
+                .unwrap_or(0)
+                + 1,
             has_complete_history: { parent_nodes }
                 .all(|node| node.is_some_and(|node| node.has_complete_history)),
             time_microseconds: header.time_microseconds,
@@ -51,9 +57,13 @@ impl MemoryRepository {
 
     /// Returns a copy with the graph of a scoped leaf on which exactly `ids` became visible, in that order.
     pub fn create_scoped_copy(&self, ids: &[Id]) -> Self {
-        let mut state = State { artifacts: self.0.read().artifacts.clone(), ..State::default() };
+        let mut state = State {
+            artifacts: self.0.read().artifacts.clone(),
+            ..State::default()
+        };
         for &id in ids {
-            if let Some(Artifact::Manifest(manifest)) = state.artifacts.get(&Reference::manifest(id)).cloned()
+            if let Some(Artifact::Manifest(manifest)) =
+                state.artifacts.get(&Reference::manifest(id)).cloned()
             {
                 state.link_manifest(&manifest);
             }
@@ -74,7 +84,12 @@ impl MemoryRepository {
 
 impl Repository for MemoryRepository {
     fn read_artifact(&self, reference: Reference) -> Result<Artifact> {
-        self.0.read().artifacts.get(&reference).cloned().ok_or(HistoryError::Missing(reference))
+        self.0
+            .read()
+            .artifacts
+            .get(&reference)
+            .cloned()
+            .ok_or(HistoryError::Missing(reference))
     }
 
     fn contains_artifact(&self, reference: Reference) -> Result<bool> {
@@ -88,10 +103,16 @@ impl Repository for MemoryRepository {
 
 impl RecordSink for MemoryRepository {
     fn write_record(&self, record: Record) -> Result<()> {
-        let base = record.base().map(|id| self.read_artifact(Reference::blob(id))).transpose()?;
+        let base = record
+            .base()
+            .map(|id| self.read_artifact(Reference::blob(id)))
+            .transpose()?;
         let artifact = record.decode(base.as_ref().map_or(&[], |base| base.content()))?;
         let mut state = self.0.write();
-        if let Some(missing) = artifact.references().find(|needed| !state.artifacts.contains_key(needed)) {
+        if let Some(missing) = artifact
+            .references()
+            .find(|needed| !state.artifacts.contains_key(needed))
+        {
             return Err(match missing.kind {
                 Kind::Manifest => HistoryError::NotVisible(missing.id),
                 _ => HistoryError::Missing(missing),

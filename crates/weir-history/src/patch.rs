@@ -26,8 +26,22 @@ pub fn write_patch(
         && (old_file.mode == Mode::Symlink) != (new_file.mode == Mode::Symlink)
     {
         // git has no patch for a change of type.
-        write_patch(&Change { new: None, ..change.clone() }, read_content, output)?;
-        return write_patch(&Change { old: None, ..change.clone() }, read_content, output);
+        write_patch(
+            &Change {
+                new: None,
+                ..change.clone()
+            },
+            read_content,
+            output,
+        )?;
+        return write_patch(
+            &Change {
+                old: None,
+                ..change.clone()
+            },
+            read_content,
+            output,
+        );
     }
     let names = [b"a/", b"b/"].map(|prefix| quote_path(&[prefix.as_slice(), path].concat()));
     writeln!(output, "diff --git {} {}", names[0], names[1])?;
@@ -40,14 +54,25 @@ pub fn write_patch(
     if old.map(|file| file.content) == new.map(|file| file.content) {
         return Ok(());
     }
-    let (old, new) = (old.map(read_content).transpose()?, new.map(read_content).transpose()?);
+    let (old, new) = (
+        old.map(read_content).transpose()?,
+        new.map(read_content).transpose()?,
+    );
     let contents = [old.as_deref(), new.as_deref()];
     if contents.into_iter().flatten().any(is_binary) {
         write_binary_patch(contents, output)?;
-    } else if contents.into_iter().flatten().any(|content| !content.is_empty()) {
+    } else if contents
+        .into_iter()
+        .flatten()
+        .any(|content| !content.is_empty())
+    {
         for ((marker, name), content) in ["---", "+++"].into_iter().zip(&names).zip(contents) {
             let name = if content.is_some() { name } else { "/dev/null" };
-            writeln!(output, "{marker} {name}{}", if name.contains(' ') { "\t" } else { "" })?;
+            writeln!(
+                output,
+                "{marker} {name}{}",
+                if name.contains(' ') { "\t" } else { "" }
+            )?;
         }
         write_hunks(contents.map(Option::unwrap_or_default), output)?;
     }
@@ -64,7 +89,11 @@ pub fn quote_path(path: &[u8]) -> String {
             _ => text += &format!("\\{byte:03o}"),
         }
     }
-    if text.len() == path.len() { text } else { format!("\"{text}\"") }
+    if text.len() == path.len() {
+        text
+    } else {
+        format!("\"{text}\"")
+    }
 }
 
 /// Returns the octal digits by which git names `mode`.
@@ -79,13 +108,20 @@ pub fn get_git_mode(mode: Mode) -> &'static str {
 fn write_hunks(contents: [&[u8]; 2], output: &mut dyn Write) -> io::Result<()> {
     let [old, new] = contents.map(split_lines);
     let hunks = LineComparer::new(contents[0]).compare_text(contents[1]).1;
-    for group in hunks.chunk_by(|first, second| second.old.start - first.old.end <= 2 * CONTEXT_LINE_COUNT) {
+    for group in
+        hunks.chunk_by(|first, second| second.old.start - first.old.end <= 2 * CONTEXT_LINE_COUNT)
+    {
         let (first, last) = (&group[0], &group[group.len() - 1]);
         let leading_count = first.old.start.min(CONTEXT_LINE_COUNT);
         let trailing_count = (old.len() - last.old.end).min(CONTEXT_LINE_COUNT);
         let old_range = first.old.start - leading_count..last.old.end + trailing_count;
         let new_range = first.new.start - leading_count..last.new.end + trailing_count;
-        writeln!(output, "@@ -{} +{} @@", format_range(&old_range), format_range(&new_range))?;
+        writeln!(
+            output,
+            "@@ -{} +{} @@",
+            format_range(&old_range),
+            format_range(&new_range)
+        )?;
         let mut position = old_range.start;
         for hunk in group {
             write_lines(b' ', &old[position..hunk.old.start], output)?;
@@ -110,23 +146,36 @@ fn write_lines(marker: u8, lines: &[&[u8]], output: &mut dyn Write) -> io::Resul
     lines.iter().try_for_each(|line| {
         output.write_all(&[marker])?;
         output.write_all(line)?;
-        output.write_all(if line.ends_with(b"\n") { b"" } else { b"\n\\ No newline at end of file\n" })
+        output.write_all(if line.ends_with(b"\n") {
+            b""
+        } else {
+            b"\n\\ No newline at end of file\n"
+        })
     })
 }
 
 /// Writes the new content and, for `git apply --reverse`, the old. git requires the full blob ids with them.
 fn write_binary_patch(contents: [Option<&[u8]>; 2], output: &mut dyn Write) -> io::Result<()> {
-    let [old_id, new_id] = contents.map(|content| content.map_or("0".repeat(40), compute_git_blob_id));
+    let [old_id, new_id] =
+        contents.map(|content| content.map_or("0".repeat(40), compute_git_blob_id));
     writeln!(output, "index {old_id}..{new_id}\nGIT binary patch")?;
     for content in contents.into_iter().rev().map(Option::unwrap_or_default) {
         writeln!(output, "literal {}", content.len())?;
         for bytes in miniz_oxide::deflate::compress_to_vec_zlib(content, 1).chunks(52) {
             let length = bytes.len() as u8;
-            let mut line = vec![if length <= 26 { b'A' + length - 1 } else { b'a' + length - 27 }];
+            let mut line = vec![if length <= 26 {
+                b'A' + length - 1
+            } else {
+                b'a' + length - 27
+            }];
             for group in bytes.chunks(4) {
-                let value = u32::from_be_bytes(std::array::from_fn(|index| *group.get(index).unwrap_or(&0)));
+                let value = u32::from_be_bytes(std::array::from_fn(|index| {
+                    *group.get(index).unwrap_or(&0)
+                }));
                 line.extend(
-                    (0..5).rev().map(|power| BASE85_DIGITS[(value / 85_u32.pow(power) % 85) as usize]),
+                    (0..5)
+                        .rev()
+                        .map(|power| BASE85_DIGITS[(value / 85_u32.pow(power) % 85) as usize]),
                 );
             }
             line.push(b'\n');

@@ -53,7 +53,15 @@ impl RecordSink for StoreSink {
     fn write_record(&self, record: Record) -> Result<()> {
         let mut writer = self.0.lock();
         let records = writer.store().verify_records(&[record])?;
-        writer.append(Origin::LOCAL, 0, records, Arrival { time_seconds: 0, sender: "local".into() })?;
+        writer.append(
+            Origin::LOCAL,
+            0,
+            records,
+            Arrival {
+                time_seconds: 0,
+                sender: "local".into(),
+            },
+        )?;
         let is_full = writer.get_staged_bytes() > MAX_STAGED_BYTES;
         drop(writer);
         if is_full { self.flush() } else { Ok(()) }

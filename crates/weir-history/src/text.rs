@@ -38,7 +38,11 @@ pub(crate) fn merge_text(base: &[u8], sides: [&[u8]; 2]) -> MergedText {
         changed_line_counts: [0; 2],
     };
     let mut base_position = 0;
-    while let Some(start) = hunks.iter_mut().filter_map(|hunks| Some(hunks.peek()?.old.start)).min() {
+    while let Some(start) = hunks
+        .iter_mut()
+        .filter_map(|hunks| Some(hunks.peek()?.old.start))
+        .min()
+    {
         // Grow a region of the base until no hunk touches its end. Each side's hunks in it become one.
         let mut end = start;
         let mut joined: [Option<Hunk>; 2] = [None, None];
@@ -48,28 +52,38 @@ pub(crate) fn merge_text(base: &[u8], sides: [&[u8]; 2]) -> MergedText {
             end = end.max(hunk.old.end);
             merged.changed_line_counts[side] += hunk.old.len() + hunk.new.len();
             joined[side] = Some(match joined[side].take() {
-                Some(first) => {
-                    Hunk { old: first.old.start..hunk.old.end, new: first.new.start..hunk.new.end }
-                }
+                Some(first) => Hunk {
+                    old: first.old.start..hunk.old.end,
+                    new: first.new.start..hunk.new.end,
+                },
                 None => hunk,
             });
         }
         let [left, right] = [0, 1].map(|side| {
             let Hunk { old, new } = joined[side].as_ref()?;
-            Some(side_lines[side].get_text(new.start - (old.start - start)..new.end + (end - old.end)))
+            Some(
+                side_lines[side]
+                    .get_text(new.start - (old.start - start)..new.end + (end - old.end)),
+            )
         });
-        merged.content.extend_from_slice(base_lines.get_text(base_position..start));
+        merged
+            .content
+            .extend_from_slice(base_lines.get_text(base_position..start));
         match (left, right) {
             (Some(left), Some(right)) if left != right => merged.append_conflict(
                 &[base_lines.get_text(start..end)],
                 &split_lines(left),
                 &split_lines(right),
             ),
-            _ => merged.content.extend_from_slice(left.or(right).unwrap_or_default()),
+            _ => merged
+                .content
+                .extend_from_slice(left.or(right).unwrap_or_default()),
         }
         base_position = end;
     }
-    merged.content.extend_from_slice(base_lines.get_text(base_position..base_lines.count_lines()));
+    merged
+        .content
+        .extend_from_slice(base_lines.get_text(base_position..base_lines.count_lines()));
     merged
 }
 
@@ -79,7 +93,11 @@ pub(crate) fn merge_text(base: &[u8], sides: [&[u8]; 2]) -> MergedText {
 pub(crate) fn mask_differences(sides: [&[u8]; 2]) -> MergedText {
     let mut comparer = LineComparer::new(sides[0]);
     let (hunks, left) = (comparer.compare_text(sides[1]).1, comparer.base);
-    let mut merged = MergedText { content: Vec::new(), has_conflicts: true, changed_line_counts: [0; 2] };
+    let mut merged = MergedText {
+        content: Vec::new(),
+        has_conflicts: true,
+        changed_line_counts: [0; 2],
+    };
     let mut position = 0;
     for hunk in hunks {
         merged.append_lines(&[left.get_text(position..hunk.old.start), UNKNOWN_LINE]);
@@ -91,22 +109,44 @@ pub(crate) fn mask_differences(sides: [&[u8]; 2]) -> MergedText {
 
 impl MergedText {
     fn append_lines(&mut self, lines: &[&[u8]]) {
-        lines.iter().for_each(|line| self.content.extend_from_slice(line));
+        lines
+            .iter()
+            .for_each(|line| self.content.extend_from_slice(line));
     }
 
     /// Appends a conflict in git's `zdiff3` style: with the base, and with the sides' common ends outside it.
     fn append_conflict(&mut self, base: &[&[u8]], left: &[&[u8]], right: &[&[u8]]) {
-        let prefix_length = left.iter().zip(right).take_while(|(left, right)| left == right).count();
-        let (prefix, left, right) = (&left[..prefix_length], &left[prefix_length..], &right[prefix_length..]);
-        let suffix_length =
-            left.iter().rev().zip(right.iter().rev()).take_while(|(left, right)| left == right).count();
+        let prefix_length = left
+            .iter()
+            .zip(right)
+            .take_while(|(left, right)| left == right)
+            .count();
+        let (prefix, left, right) = (
+            &left[..prefix_length],
+            &left[prefix_length..],
+            &right[prefix_length..],
+        );
+        let suffix_length = left
+            .iter()
+            .rev()
+            .zip(right.iter().rev())
+            .take_while(|(left, right)| left == right)
+            .count();
         let (left, suffix) = left.split_at(left.len() - suffix_length);
         let right = &right[..right.len() - suffix_length];
-        let uses_crlf = left.iter().chain(right).next().is_some_and(|line| line.ends_with(b"\r\n"));
+        let uses_crlf = left
+            .iter()
+            .chain(right)
+            .next()
+            .is_some_and(|line| line.ends_with(b"\r\n"));
         let line_ending: &[u8] = if uses_crlf { b"\r\n" } else { b"\n" };
         self.append_lines(prefix);
-        let sections =
-            [("<<<<<<< ours", left), ("||||||| base", base), ("=======", right), (">>>>>>> theirs", suffix)];
+        let sections = [
+            ("<<<<<<< ours", left),
+            ("||||||| base", base),
+            ("=======", right),
+            (">>>>>>> theirs", suffix),
+        ];
         for (marker, lines) in sections {
             if self.content.last().is_some_and(|&byte| byte != b'\n') {
                 self.content.extend_from_slice(line_ending);

@@ -16,8 +16,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Runtime;
 use weir_api::{
-    ApiError, ApiResult, DeferredPage, DeferredQuery, ErrorCode, ErrorDocument, FilesPage, HubStatus,
-    HeadsPage, HeadsQuery, LogPage, LogQuery, PageRequest, Queries, Revision,
+    ApiError, ApiResult, DeferredPage, DeferredQuery, ErrorCode, ErrorDocument, FilesPage,
+    HeadsPage, HeadsQuery, HubStatus, LogPage, LogQuery, PageRequest, Queries, Revision,
 };
 use weir_format::{Id, escape_path};
 use weir_node::ClientConfig;
@@ -43,15 +43,35 @@ impl HubClient {
     }
 
     /// Like [`HubClient::connect`], for a hub that `config` need not list.
-    pub fn connect_to_address(config: &ClientConfig, hub: HubAddress, timeout: Duration) -> ApiResult<Self> {
+    pub fn connect_to_address(
+        config: &ClientConfig,
+        hub: HubAddress,
+        timeout: Duration,
+    ) -> ApiResult<Self> {
         let tls_config = build_client_config(&config.ca_certificate, HTTP_PROTOCOL, None)?;
         let authorization = format!("Bearer {}", config.token).try_into().map_err(|_| {
-            ApiError::new(ErrorCode::Unauthenticated, "the token contains a control character")
+            ApiError::new(
+                ErrorCode::Unauthenticated,
+                "the token contains a control character",
+            )
         })?;
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let connection =
-            run_with_timeout(&runtime, &hub, timeout, open_connection(tls_config.clone(), &hub))?;
-        Ok(Self { hub, authorization, timeout, tls_config, connection: Mutex::new(connection), runtime })
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
+        let connection = run_with_timeout(
+            &runtime,
+            &hub,
+            timeout,
+            open_connection(tls_config.clone(), &hub),
+        )?;
+        Ok(Self {
+            hub,
+            authorization,
+            timeout,
+            tls_config,
+            connection: Mutex::new(connection),
+            runtime,
+        })
     }
 
     /// Returns the hub's status. A recovering hub answers this too.
@@ -70,7 +90,11 @@ impl HubClient {
         query: &impl Serialize,
         page: &PageRequest,
     ) -> ApiResult<T> {
-        self.get_json(&format!("{path}?{}&{}", encode_parameters(query), encode_parameters(page)))
+        self.get_json(&format!(
+            "{path}?{}&{}",
+            encode_parameters(query),
+            encode_parameters(page)
+        ))
     }
 
     fn get_json<T: DeserializeOwned>(&self, target: &str) -> ApiResult<T> {
@@ -90,7 +114,9 @@ impl HubClient {
             .header(header::HOST, &self.hub.address)
             .header(header::AUTHORIZATION, &self.authorization)
             .body(Empty::new())
-            .map_err(|error| ApiError::new(ErrorCode::InvalidInput, format!("invalid request: {error}")))?;
+            .map_err(|error| {
+                ApiError::new(ErrorCode::InvalidInput, format!("invalid request: {error}"))
+            })?;
         let connection = &mut *self.connection.lock();
         let response = run_with_timeout(&self.runtime, &self.hub, self.timeout, async {
             if let Ok(response) = exchange_messages(connection, request.clone()).await {
@@ -98,7 +124,9 @@ impl HubClient {
             }
             // The hub closes an idle connection, as while a pager shows the previous page.
             *connection = open_connection(self.tls_config.clone(), &self.hub).await?;
-            exchange_messages(connection, request).await.map_err(io::Error::other)
+            exchange_messages(connection, request)
+                .await
+                .map_err(io::Error::other)
         })?;
         let status = response.status();
         if status.is_success() {
@@ -107,7 +135,10 @@ impl HubClient {
         let mut body = Vec::new();
         self.copy_body(response, &mut body)?;
         let Ok(ErrorDocument { mut error }) = serde_json::from_slice(&body) else {
-            return Err(create_unavailable_error(&self.hub, format!("it replied {status}")));
+            return Err(create_unavailable_error(
+                &self.hub,
+                format!("it replied {status}"),
+            ));
         };
         // The `missing` of a deferred manifest is beside the error over HTTP, and within it elsewhere.
         let document: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
@@ -131,7 +162,10 @@ impl HubClient {
 
 impl Queries for HubClient {
     fn resolve_revision(&self, revision: &str) -> ApiResult<Revision> {
-        self.get_json(&format!("/v1/revision?{}", encode_parameters(&[("name", revision)])))
+        self.get_json(&format!(
+            "/v1/revision?{}",
+            encode_parameters(&[("name", revision)])
+        ))
     }
 
     fn list_manifests(&self, query: &LogQuery, page: &PageRequest) -> ApiResult<LogPage> {
@@ -152,13 +186,18 @@ impl Queries for HubClient {
 
     fn write_file(&self, manifest_id: Id, path: &[u8], output: &mut dyn Write) -> ApiResult<()> {
         let path = utf8_percent_encode(&escape_path(path), NON_ALPHANUMERIC).to_string();
-        self.copy_body(self.send_request(&format!("/v1/manifests/{manifest_id}/files/{path}"))?, output)
+        self.copy_body(
+            self.send_request(&format!("/v1/manifests/{manifest_id}/files/{path}"))?,
+            output,
+        )
     }
 }
 
 async fn open_connection(tls_config: ClientTlsConfig, hub: &HubAddress) -> io::Result<Connection> {
     let stream = connect_to_hub(tls_config, hub).await?;
-    let (sender, connection) = handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
+    let (sender, connection) = handshake(TokioIo::new(stream))
+        .await
+        .map_err(io::Error::other)?;
     tokio::spawn(connection);
     Ok(sender)
 }
@@ -185,14 +224,18 @@ fn run_with_timeout<T>(
         Ok(Ok(value)) => Ok(value),
         // The certificate is not that hub's. A firewall causes the same kind, but as an error of the system.
         Ok(Err(error))
-            if error.kind() == io::ErrorKind::PermissionDenied && error.raw_os_error().is_none() =>
+            if error.kind() == io::ErrorKind::PermissionDenied
+                && error.raw_os_error().is_none() =>
         {
             Err(ApiError::new(ErrorCode::Incompatible, error.to_string()))
         }
         Ok(Err(error)) => Err(create_unavailable_error(hub, error)),
         Err(_) => {
             let reason = format!("it was silent for {timeout:.1?}");
-            Err(ApiError { code: ErrorCode::Timeout, ..create_unavailable_error(hub, reason) })
+            Err(ApiError {
+                code: ErrorCode::Timeout,
+                ..create_unavailable_error(hub, reason)
+            })
         }
     }
 }
@@ -212,13 +255,27 @@ mod tests {
     #[test]
     fn prohibited_route_is_retryable_and_a_wrong_certificate_is_not() {
         const EACCES: i32 = 13;
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
-        let hub = HubAddress { name: "hub-1".to_owned(), address: "127.0.0.1:1".to_owned() };
-        let get_code = |error| {
-            run_with_timeout::<()>(&runtime, &hub, Duration::MAX, async { Err(error) }).unwrap_err().code
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_time()
+            .build()
+            .unwrap();
+        let hub = HubAddress {
+            name: "hub-1".to_owned(),
+            address: "127.0.0.1:1".to_owned(),
         };
-        assert_eq!(get_code(io::Error::from_raw_os_error(EACCES)), ErrorCode::Unavailable);
-        let certificate_error = io::Error::new(io::ErrorKind::PermissionDenied, "the certificate is invalid");
+        let get_code = |error| {
+            run_with_timeout::<()>(&runtime, &hub, Duration::MAX, async { Err(error) })
+                .unwrap_err()
+                .code
+        };
+        assert_eq!(
+            get_code(io::Error::from_raw_os_error(EACCES)),
+            ErrorCode::Unavailable
+        );
+        let certificate_error = io::Error::new(
+            io::ErrorKind::PermissionDenied,
+            "the certificate is invalid",
+        );
         assert_eq!(get_code(certificate_error), ErrorCode::Incompatible);
     }
 }

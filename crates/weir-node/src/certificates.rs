@@ -6,8 +6,8 @@
 //! removal from the membership, not expiry, revokes a hub.
 
 use rcgen::{
-    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
-    KeyPair, KeyUsagePurpose,
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose,
 };
 use rustls::pki_types::CertificateDer;
 use weir_sync::HubAddress;
@@ -46,26 +46,41 @@ pub fn generate_authority(repository: &str) -> Result<CertifiedKey, NodeError> {
 }
 
 /// Generates a key for `hub` and a certificate that is valid for both ends of a TLS connection.
-pub fn issue_hub_certificate(authority: &CertifiedKey, hub: &HubAddress) -> Result<CertifiedKey, NodeError> {
+pub fn issue_hub_certificate(
+    authority: &CertifiedKey,
+    hub: &HubAddress,
+) -> Result<CertifiedKey, NodeError> {
     let issue = || -> Result<CertifiedKey, rcgen::Error> {
-        let issuer =
-            Issuer::from_ca_cert_pem(&authority.certificate, KeyPair::from_pem(&authority.private_key)?)?;
+        let issuer = Issuer::from_ca_cert_pem(
+            &authority.certificate,
+            KeyPair::from_pem(&authority.private_key)?,
+        )?;
         let key = KeyPair::generate_for(KEY_ALGORITHM)?;
         let mut parameters = CertificateParams::new([
             format_hub_identity(&hub.name),
-            parse_address(&hub.address).map_or("", |(host, _)| host).to_owned(),
+            parse_address(&hub.address)
+                .map_or("", |(host, _)| host)
+                .to_owned(),
         ])?;
         parameters.distinguished_name = build_subject(&hub.name);
         parameters.is_ca = IsCa::ExplicitNoCa;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        parameters.extended_key_usages =
-            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        parameters.extended_key_usages = vec![
+            ExtendedKeyUsagePurpose::ServerAuth,
+            ExtendedKeyUsagePurpose::ClientAuth,
+        ];
         parameters.use_authority_key_identifier_extension = true;
         let certificate = parameters.signed_by(&key, &issuer)?.pem();
-        Ok(CertifiedKey { certificate, private_key: key.serialize_pem() })
+        Ok(CertifiedKey {
+            certificate,
+            private_key: key.serialize_pem(),
+        })
     };
     issue().map_err(|error| {
-        NodeError::InvalidArgument(format!("cannot issue a certificate for hub {}: {error}", hub.name))
+        NodeError::InvalidArgument(format!(
+            "cannot issue a certificate for hub {}: {error}",
+            hub.name
+        ))
     })
 }
 
@@ -77,7 +92,10 @@ pub(crate) fn format_hub_identity(hub_name: &str) -> String {
 /// Returns the hub name in `certificate`. Does not verify the certificate.
 pub(crate) fn parse_hub_name(certificate: &CertificateDer<'_>) -> Option<String> {
     let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
-    certificate.valid_dns_names().find_map(|name| name.strip_suffix(HUB_IDENTITY_SUFFIX)).map(str::to_owned)
+    certificate
+        .valid_dns_names()
+        .find_map(|name| name.strip_suffix(HUB_IDENTITY_SUFFIX))
+        .map(str::to_owned)
 }
 
 fn build_subject(common_name: &str) -> DistinguishedName {

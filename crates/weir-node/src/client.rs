@@ -53,7 +53,10 @@ impl WireClient {
     }
 
     /// Completes the TLS handshake with `hub`, and sends nothing.
-    pub async fn connect_without_hello(config: &ClientConfig, hub: &HubAddress) -> Result<Self, NodeError> {
+    pub async fn connect_without_hello(
+        config: &ClientConfig,
+        hub: &HubAddress,
+    ) -> Result<Self, NodeError> {
         let tls_config = build_client_config(&config.ca_certificate, WIRE_PROTOCOL, None)?;
         let stream = connect_to_hub(tls_config, hub)
             .await
@@ -64,7 +67,10 @@ impl WireClient {
     /// Wraps an established connection.
     pub fn from_stream(stream: ClientStream) -> Self {
         let (read_half, write_half) = tokio::io::split(stream);
-        Self { sender: WireSender(write_half), receiver: WireReceiver(FrameReader::new(read_half)) }
+        Self {
+            sender: WireSender(write_half),
+            receiver: WireReceiver(FrameReader::new(read_half)),
+        }
     }
 
     /// Pushes `records`, and returns the two hubs that acknowledged them. Discards all other messages.
@@ -75,11 +81,21 @@ impl WireClient {
     ) -> Result<[String; 2], NodeError> {
         let push_id = u64::from(rand::random::<u32>());
         let records = encode_records(records);
-        self.sender.send(&Message::Push { request_id: push_id, require_visible, records }).await?;
+        self.sender
+            .send(&Message::Push {
+                request_id: push_id,
+                require_visible,
+                records,
+            })
+            .await?;
         loop {
             match self.receiver.receive().await? {
-                Message::Acknowledged { request_id, hubs } if request_id == push_id => return Ok(hubs),
-                Message::Rejected { request_id, error } if request_id == push_id => return Err(error.into()),
+                Message::Acknowledged { request_id, hubs } if request_id == push_id => {
+                    return Ok(hubs);
+                }
+                Message::Rejected { request_id, error } if request_id == push_id => {
+                    return Err(error.into());
+                }
                 _ => {}
             }
         }
@@ -94,18 +110,27 @@ impl WireSender {
 
     /// Sends encoded frames in one write.
     pub async fn send_frames(&mut self, frames: &[Bytes]) -> Result<(), NodeError> {
-        write_parts(&mut self.0, frames).await.with_operation(|| "send to the hub".into())
+        write_parts(&mut self.0, frames)
+            .await
+            .with_operation(|| "send to the hub".into())
     }
 }
 
 impl WireReceiver {
     /// Returns the next message; [`Message::Refused`] becomes [`NodeError::Refused`]. It is cancel-safe.
     pub async fn receive(&mut self) -> Result<Message, NodeError> {
-        let describe = |source: io::Error| NodeError::Io { operation: "receive from the hub".into(), source };
-        let body_length = self.0.read_header(MAX_FRAME_BYTES).await.map_err(|error| match error {
-            FrameError::Io(error) => describe(error),
-            FrameError::Oversized(error) => error.into(),
-        })?;
+        let describe = |source: io::Error| NodeError::Io {
+            operation: "receive from the hub".into(),
+            source,
+        };
+        let body_length =
+            self.0
+                .read_header(MAX_FRAME_BYTES)
+                .await
+                .map_err(|error| match error {
+                    FrameError::Io(error) => describe(error),
+                    FrameError::Oversized(error) => error.into(),
+                })?;
         loop {
             if let Some(body) = self.0.read_body_part(body_length).await.map_err(describe)? {
                 return match Message::decode(&body)? {

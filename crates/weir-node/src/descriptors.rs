@@ -21,7 +21,20 @@ pub(crate) fn get_handshake_limit() -> usize {
 /// Raises the soft limit, which is commonly 1,024, to the hard limit, and returns the limit in force.
 fn raise_descriptor_limit() -> usize {
     let limit = getrlimit(Resource::Nofile);
-    let is_raised = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).is_ok();
-    let descriptor_count = if is_raised { limit.maximum } else { limit.current };
-    descriptor_count.and_then(|count| count.try_into().ok()).unwrap_or(usize::MAX)
+    let is_raised = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: limit.maximum,
+            ..limit
+        },
+    )
+    .is_ok();
+    let descriptor_count = if is_raised {
+        limit.maximum
+    } else {
+        limit.current
+    };
+    descriptor_count
+        .and_then(|count| count.try_into().ok())
+        .unwrap_or(usize::MAX)
 }

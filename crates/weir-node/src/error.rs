@@ -18,10 +18,16 @@ pub enum NodeError {
     InvalidArgument(String),
     /// An operating system call failed. `operation` completes the sentence "cannot ...".
     #[error("cannot {operation}: {source}")]
-    Io { operation: String, source: io::Error },
+    Io {
+        operation: String,
+        source: io::Error,
+    },
     /// No hub has this name.
     #[error("there is no hub {name:?}; the hubs are {}", known_names.join(", "))]
-    UnknownHub { name: String, known_names: Vec<String> },
+    UnknownHub {
+        name: String,
+        known_names: Vec<String>,
+    },
     /// The local store failed or refused the input.
     #[error(transparent)]
     Store(#[from] StoreError),
@@ -30,7 +36,10 @@ pub enum NodeError {
     Refused(#[from] SyncError),
     /// A request did not finish in time. A push may still take effect. `detail` says what held it up.
     #[error("timed out after {:.1} s{}", timeout.as_secs_f64(), detail.iter().map(|detail| format!(": {detail}")).collect::<String>())]
-    Timeout { timeout: Duration, detail: Option<String> },
+    Timeout {
+        timeout: Duration,
+        detail: Option<String>,
+    },
     /// The node has stopped, or is reopening its store after a failed write.
     #[error("the node has stopped")]
     Stopped,
@@ -44,6 +53,9 @@ pub trait IoContext<T> {
 
 impl<T> IoContext<T> for io::Result<T> {
     fn with_operation(self, describe_operation: impl FnOnce() -> String) -> Result<T, NodeError> {
-        self.map_err(|source| NodeError::Io { operation: describe_operation(), source })
+        self.map_err(|source| NodeError::Io {
+            operation: describe_operation(),
+            source,
+        })
     }
 }

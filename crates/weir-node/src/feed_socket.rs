@@ -27,10 +27,14 @@ pub(crate) async fn serve_feed(driver: DriverHandle, listener: UnixListener) {
         match listener.accept().await {
             // A leaf that is refused here takes its feed from a hub.
             Ok((stream, _)) => {
-                let Ok(permit) = connection_permits.clone().try_acquire_owned() else { continue };
+                let Ok(permit) = connection_permits.clone().try_acquire_owned() else {
+                    continue;
+                };
                 let driver = driver.clone();
                 tokio::spawn(async move {
-                    driver.serve_connection(BufReader::with_capacity(READ_BUFFER_BYTES, stream), None).await;
+                    driver
+                        .serve_connection(BufReader::with_capacity(READ_BUFFER_BYTES, stream), None)
+                        .await;
                     drop(permit);
                 });
             }

@@ -23,7 +23,9 @@ pub(crate) fn create_private_directory(path: &Path) -> io::Result<()> {
 
 /// Returns the directory that contains `path`, which is `.` for a bare file name.
 pub(crate) fn get_parent_directory(path: &Path) -> &Path {
-    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+    path.parent()
+        .filter(|parent| !parent.as_os_str().is_empty())
+        .unwrap_or(Path::new("."))
 }
 
 /// Fails unless this process may replace `path`. It writes nothing, so it succeeds on a full disk.

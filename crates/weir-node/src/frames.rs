@@ -30,14 +30,22 @@ pub(crate) struct FrameReader<R> {
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
     pub fn new(stream: R) -> Self {
-        Self { stream, header: [0; FRAME_HEADER_BYTES], header_length: 0, body: Vec::new() }
+        Self {
+            stream,
+            header: [0; FRAME_HEADER_BYTES],
+            header_length: 0,
+            body: Vec::new(),
+        }
     }
 
     /// Returns the body length of the current frame.
     pub async fn read_header(&mut self, max_body_bytes: usize) -> Result<usize, FrameError> {
         while self.header_length < FRAME_HEADER_BYTES {
-            self.header_length +=
-                require_data(self.stream.read(&mut self.header[self.header_length..]).await)?;
+            self.header_length += require_data(
+                self.stream
+                    .read(&mut self.header[self.header_length..])
+                    .await,
+            )?;
         }
         Ok(parse_frame_header(self.header, max_body_bytes)?)
     }
@@ -47,7 +55,11 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         let remaining_length = body_length - self.body.len();
         if remaining_length > 0 {
             self.body.reserve_exact(remaining_length);
-            require_data(self.stream.read_buf(&mut (&mut self.body).limit(remaining_length)).await)?;
+            require_data(
+                self.stream
+                    .read_buf(&mut (&mut self.body).limit(remaining_length))
+                    .await,
+            )?;
         }
         if self.body.len() < body_length {
             return Ok(None);
@@ -61,14 +73,23 @@ fn require_data(result: io::Result<usize>) -> io::Result<usize> {
     match result {
         Ok(1..) => result,
         Err(ref error) if error.kind() != io::ErrorKind::UnexpectedEof => result,
-        _ => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the other side closed the connection")),
+        _ => Err(io::Error::new(
+            io::ErrorKind::UnexpectedEof,
+            "the other side closed the connection",
+        )),
     }
 }
 
 /// Writes `parts` with as few TLS records and system calls as possible.
-pub(crate) async fn write_parts(stream: &mut (impl AsyncWrite + Unpin), parts: &[Bytes]) -> io::Result<()> {
-    let mut slices: Vec<_> =
-        parts.iter().filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)).collect();
+pub(crate) async fn write_parts(
+    stream: &mut (impl AsyncWrite + Unpin),
+    parts: &[Bytes],
+) -> io::Result<()> {
+    let mut slices: Vec<_> = parts
+        .iter()
+        .filter(|part| !part.is_empty())
+        .map(|part| IoSlice::new(part))
+        .collect();
     let mut remaining = &mut slices[..];
     while !remaining.is_empty() {
         match stream.write_vectored(remaining).await? {

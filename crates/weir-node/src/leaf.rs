@@ -15,7 +15,9 @@ use weir_store::{Store, StoreError, StoreOptions};
 use weir_sync::{Leaf, Request, Response, Scope, SharedState, Status, Tuning, load_membership};
 
 use crate::config::ClientConfig;
-use crate::driver::{Dialer, DriverHandle, PendingRequest, StopReason, get_unix_time, start_driver};
+use crate::driver::{
+    Dialer, DriverHandle, PendingRequest, StopReason, get_unix_time, start_driver,
+};
 use crate::error::{IoContext, NodeError};
 use crate::feed_socket::{bind_feed_socket, serve_feed};
 use crate::files::create_private_directory;
@@ -61,7 +63,8 @@ impl LeafHandle {
         if let Some(name) = &config.preferred_hub {
             config.find_hub(name)?;
         }
-        create_private_directory(directory).with_operation(|| format!("create {}", directory.display()))?;
+        create_private_directory(directory)
+            .with_operation(|| format!("create {}", directory.display()))?;
         config.save(&directory.join(LEAF_CONFIG_FILE))
     }
 
@@ -75,8 +78,11 @@ impl LeafHandle {
         if let Some(token) = token_override {
             token.trim().clone_into(&mut config.token);
         }
-        let (writer, _) =
-            open_store(&directory.join(LEAF_STORE_DIRECTORY), &config.repository, StoreOptions::for_leaf())?;
+        let (writer, _) = open_store(
+            &directory.join(LEAF_STORE_DIRECTORY),
+            &config.repository,
+            StoreOptions::for_leaf(),
+        )?;
         let options = build_options(directory, &config, connectivity);
         config.hubs = load_membership(writer.store(), &config.hubs).list_hubs();
         let machine = Leaf::new(Duration::ZERO, options, writer)?;
@@ -93,7 +99,9 @@ impl LeafHandle {
         let feed_listener = (connectivity == Connectivity::Daemon)
             .then(|| bind_feed_socket(&directory.join(FEED_SOCKET_FILE)))
             .transpose()
-            .with_operation(|| format!("listen on {}", directory.join(FEED_SOCKET_FILE).display()))?;
+            .with_operation(|| {
+                format!("listen on {}", directory.join(FEED_SOCKET_FILE).display())
+            })?;
         let driver = start_driver(machine, Instant::now(), dialer, None)?;
         if let Some(listener) = feed_listener {
             tokio::spawn(serve_feed(driver.clone(), listener));
@@ -105,9 +113,15 @@ impl LeafHandle {
             // The jobs have finished. What may remain, such as a DNS lookup, is not worth waiting for.
             runtime.shutdown_background();
         };
-        let thread = std::thread::Builder::new().name("weir-leaf".into()).spawn(run);
+        let thread = std::thread::Builder::new()
+            .name("weir-leaf".into())
+            .spawn(run);
         let thread = thread.with_operation(|| "start the leaf's thread".into())?;
-        Ok(Self(Arc::new(LeafHandleInner { driver, config, thread: Mutex::new(Some(thread)) })))
+        Ok(Self(Arc::new(LeafHandleInner {
+            driver,
+            config,
+            thread: Mutex::new(Some(thread)),
+        })))
     }
 
     /// The store's read handle.
@@ -138,9 +152,9 @@ impl LeafHandle {
     pub fn begin_write(&self, records: &[Record]) -> Result<PendingRequest, NodeError> {
         let records = match self.store().verify_records(records) {
             // The base may be in an earlier write that the state machine has not staged yet.
-            Err(StoreError::MissingBase(_)) => {
-                self.get_status().map(|_| self.store().verify_records(records))?
-            }
+            Err(StoreError::MissingBase(_)) => self
+                .get_status()
+                .map(|_| self.store().verify_records(records))?,
             result => result,
         }?;
         Ok(self.begin_request(Request::Write { records }))
@@ -153,7 +167,9 @@ impl LeafHandle {
 
     /// Returns once everything written so far is acknowledged, with the hubs that hold the latest write.
     pub fn push(&self, timeout: Duration) -> Result<Vec<String>, NodeError> {
-        self.begin_request(Request::WaitUntilAcknowledged).wait(timeout).map(Response::into_hubs)
+        self.begin_request(Request::WaitUntilAcknowledged)
+            .wait(timeout)
+            .map(Response::into_hubs)
     }
 
     /// Returns once the leaf has all that its hub had at the call.
@@ -166,12 +182,16 @@ impl LeafHandle {
         if self.store().is_visible(id)? {
             return Ok(());
         }
-        self.begin_request(Request::WaitUntilVisible { id }).wait(timeout).map(drop)
+        self.begin_request(Request::WaitUntilVisible { id })
+            .wait(timeout)
+            .map(drop)
     }
 
     /// Adds `scope` to a scoped leaf permanently, and returns once that has been fetched.
     pub fn widen_scope(&self, scope: Scope, timeout: Duration) -> Result<(), NodeError> {
-        self.begin_request(Request::WidenScope { scope }).wait(timeout).map(drop)
+        self.begin_request(Request::WidenScope { scope })
+            .wait(timeout)
+            .map(drop)
     }
 
     /// Returns why the leaf stopped, if it has.
@@ -195,7 +215,9 @@ impl LeafHandleInner {
         // The lock is held during the join, so a second caller also returns only after the stop.
         let mut thread = self.thread.lock();
         let _ = thread.take().map(JoinHandle::join);
-        self.driver.get_stop_reason().unwrap_or(StopReason::Panicked)
+        self.driver
+            .get_stop_reason()
+            .unwrap_or(StopReason::Panicked)
     }
 
     fn shutdown(&self) {
@@ -220,7 +242,11 @@ fn build_options(
         repository: config.repository.clone(),
         name: build_leaf_name(directory),
         token: config.token.clone(),
-        hubs: if is_online { config.hubs.clone() } else { Vec::new() },
+        hubs: if is_online {
+            config.hubs.clone()
+        } else {
+            Vec::new()
+        },
         preferred_hub: config.preferred_hub.clone(),
         use_relay: is_online && config.relay.is_some(),
         scope: config.scope.to_scope(),
@@ -235,13 +261,22 @@ fn build_options(
 
 /// Returns `HOST:WORKING_TREE`, by which an operator finds the sender of a deferred manifest.
 fn build_leaf_name(directory: &Path) -> String {
-    let working_tree = directory.parent().and_then(Path::file_name).unwrap_or_default();
+    let working_tree = directory
+        .parent()
+        .and_then(Path::file_name)
+        .unwrap_or_default();
     let host = rustix::system::uname();
-    let mut name = format!("{}:{}", host.nodename().to_string_lossy(), working_tree.to_string_lossy());
+    let mut name = format!(
+        "{}:{}",
+        host.nodename().to_string_lossy(),
+        working_tree.to_string_lossy()
+    );
     name.truncate(name.floor_char_boundary(MAX_NAME_BYTES));
     name
 }
 
 fn get_relay_socket(relay_working_tree: &Path) -> PathBuf {
-    relay_working_tree.join(LEAF_DIRECTORY).join(FEED_SOCKET_FILE)
+    relay_working_tree
+        .join(LEAF_DIRECTORY)
+        .join(FEED_SOCKET_FILE)
 }

@@ -24,8 +24,8 @@ mod unix_socket;
 pub use certificates::CertifiedKey;
 pub use client::{WireClient, WireReceiver, WireSender};
 pub use config::{
-    AdminConfig, ClientConfig, HubConfig, ScopeConfig, keep_known_addresses, update_configured_hubs,
-    validate_hubs,
+    AdminConfig, ClientConfig, HubConfig, ScopeConfig, keep_known_addresses,
+    update_configured_hubs, validate_hubs,
 };
 pub use driver::{PendingRequest, StopReason, get_unix_time};
 pub use error::{IoContext, NodeError};

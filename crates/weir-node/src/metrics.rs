@@ -35,8 +35,15 @@ pub(crate) enum Stage {
 }
 
 /// The label of each [`Stage`], in its order.
-const STAGE_NAMES: [&str; 7] =
-    ["handshake", "verify", "queue", "state_machine", "flush", "send", "background_job"];
+const STAGE_NAMES: [&str; 7] = [
+    "handshake",
+    "verify",
+    "queue",
+    "state_machine",
+    "flush",
+    "send",
+    "background_job",
+];
 
 /// What the driver measures itself. Clones share their values.
 #[derive(Clone, Debug)]
@@ -70,7 +77,10 @@ pub(crate) fn get_acknowledgement_bound(index: usize) -> f64 {
 
 /// Returns the metrics of a hub in the OpenMetrics text format.
 pub(crate) fn render_metrics(status: Status, store: &Store, stages: &StageMetrics) -> String {
-    let oldest_arrival_time = store.list_deferred(0, 1).first().map(|deferred| deferred.arrival.time_seconds);
+    let oldest_arrival_time = store
+        .list_deferred(0, 1)
+        .first()
+        .map(|deferred| deferred.arrival.time_seconds);
     let mut registry = Registry::with_prefix("weir");
     registry.register_collector(Box::new(Snapshot {
         status,
@@ -80,7 +90,8 @@ pub(crate) fn render_metrics(status: Status, store: &Store, stages: &StageMetric
         stages: stages.clone(),
     }));
     let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a string succeeds");
+    prometheus_client::encoding::text::encode(&mut text, &registry)
+        .expect("writing to a string succeeds");
     text
 }
 
@@ -106,26 +117,74 @@ impl Snapshot {
         let Self { status, store, .. } = self;
         let connected_peer_count = status.peers.iter().filter(|peer| peer.connected).count() as u64;
         for (name, help, value) in [
-            ("serving", "Whether the hub acknowledges pushes", (status.state == NodeState::Serving).into()),
-            ("recovering", "Whether the hub is catching up", (status.state == NodeState::Recovering).into()),
-            ("disk_full", "Whether writes are refused for lack of space", store.is_disk_full.into()),
+            (
+                "serving",
+                "Whether the hub acknowledges pushes",
+                (status.state == NodeState::Serving).into(),
+            ),
+            (
+                "recovering",
+                "Whether the hub is catching up",
+                (status.state == NodeState::Recovering).into(),
+            ),
+            (
+                "disk_full",
+                "Whether writes are refused for lack of space",
+                store.is_disk_full.into(),
+            ),
             (
                 "digest_alarm",
                 "Whether a peer has the same vector and other manifests",
                 status.digest_alarm.into(),
             ),
-            ("peers", "Other members of the cluster", status.peers.len() as u64),
-            ("connected_peers", "Peers that are responsive", connected_peer_count),
+            (
+                "peers",
+                "Other members of the cluster",
+                status.peers.len() as u64,
+            ),
+            (
+                "connected_peers",
+                "Peers that are responsive",
+                connected_peer_count,
+            ),
             ("clients", "Connected wire clients", status.client_count),
-            ("subscribers", "Clients that follow the feed", status.subscriber_count),
-            ("unacknowledged_pushes", "Pushes that wait for two copies", status.unacknowledged_count),
-            ("backlog_batches", "Batches that a peer has and this hub lacks", status.backlog_batch_count),
+            (
+                "subscribers",
+                "Clients that follow the feed",
+                status.subscriber_count,
+            ),
+            (
+                "unacknowledged_pushes",
+                "Pushes that wait for two copies",
+                status.unacknowledged_count,
+            ),
+            (
+                "backlog_batches",
+                "Batches that a peer has and this hub lacks",
+                status.backlog_batch_count,
+            ),
             ("blobs", "Stored blobs", store.blob_count),
-            ("visible_manifests", "Visible manifests", store.visible_count),
+            (
+                "visible_manifests",
+                "Visible manifests",
+                store.visible_count,
+            ),
             ("heads", "Heads, open and closed", store.head_count),
-            ("deferred_manifests", "Manifests with missing references", store.deferred_count),
-            ("deferred_oldest_age_seconds", "Age of the oldest deferral", self.oldest_deferred_age_seconds),
-            ("damaged_artifacts", "Artifacts that await repair", store.damaged_count),
+            (
+                "deferred_manifests",
+                "Manifests with missing references",
+                store.deferred_count,
+            ),
+            (
+                "deferred_oldest_age_seconds",
+                "Age of the oldest deferral",
+                self.oldest_deferred_age_seconds,
+            ),
+            (
+                "damaged_artifacts",
+                "Artifacts that await repair",
+                store.damaged_count,
+            ),
             ("log_bytes", "Size of the log", store.log_bytes),
             ("index_bytes", "Size of the index", store.index_bytes),
         ] {
@@ -139,23 +198,67 @@ impl Snapshot {
         let (counters, stages) = (&self.status.counters, &self.stages);
         let refused_count = counters.refused_connection_count + stages.connections_over_limit.get();
         for (name, help, value) in [
-            ("acknowledged_pushes", "Pushes that two hubs hold", counters.acknowledged_push_count),
-            ("rejected_pushes", "Pushes that were refused", counters.rejected_push_count),
-            ("refused_connections", "Connections that were refused", refused_count),
-            ("failed_handshakes", "TLS handshakes that failed or timed out", stages.failed_handshakes.get()),
-            ("received_batches", "Batches from peers", counters.received_batch_count),
+            (
+                "acknowledged_pushes",
+                "Pushes that two hubs hold",
+                counters.acknowledged_push_count,
+            ),
+            (
+                "rejected_pushes",
+                "Pushes that were refused",
+                counters.rejected_push_count,
+            ),
+            (
+                "refused_connections",
+                "Connections that were refused",
+                refused_count,
+            ),
+            (
+                "failed_handshakes",
+                "TLS handshakes that failed or timed out",
+                stages.failed_handshakes.get(),
+            ),
+            (
+                "received_batches",
+                "Batches from peers",
+                counters.received_batch_count,
+            ),
             (
                 "duplicate_batches",
                 "Received batches that were already stored",
                 counters.duplicate_batch_count,
             ),
-            ("sent_batches", "Batches to peers and subscribers", counters.sent_batch_count),
-            ("received_bytes", "Bytes of wire frames received", counters.received_bytes),
-            ("sent_bytes", "Bytes of wire frames sent", counters.sent_bytes),
+            (
+                "sent_batches",
+                "Batches to peers and subscribers",
+                counters.sent_batch_count,
+            ),
+            (
+                "received_bytes",
+                "Bytes of wire frames received",
+                counters.received_bytes,
+            ),
+            (
+                "sent_bytes",
+                "Bytes of wire frames sent",
+                counters.sent_bytes,
+            ),
             ("flushes", "Group commits", counters.flush_count),
-            ("requested_references", "Missing artifacts requested by id", counters.requested_reference_count),
-            ("fetched_artifacts", "Artifacts obtained by id", counters.fetched_artifact_count),
-            ("scrub_passes", "Complete passes of the scrub over the log", self.store.scrub_pass_count),
+            (
+                "requested_references",
+                "Missing artifacts requested by id",
+                counters.requested_reference_count,
+            ),
+            (
+                "fetched_artifacts",
+                "Artifacts obtained by id",
+                counters.fetched_artifact_count,
+            ),
+            (
+                "scrub_passes",
+                "Complete passes of the scrub over the log",
+                self.store.scrub_pass_count,
+            ),
         ] {
             ConstCounter::new(value).encode(encoder.encode_descriptor(
                 name,
@@ -175,32 +278,54 @@ impl Snapshot {
                     .encode(family.encode_family(&[("peer", peer.name.as_str())])?)
             })
         };
-        encode_family("peer_lag_batches", "Batches that the peer lacks", |peer| peer.lag_batch_count as f64)?;
-        encode_family("peer_silence_seconds", "Time since the peer was heard", |peer| peer.silence_seconds)
+        encode_family("peer_lag_batches", "Batches that the peer lacks", |peer| {
+            peer.lag_batch_count as f64
+        })?;
+        encode_family(
+            "peer_silence_seconds",
+            "Time since the peer was heard",
+            |peer| peer.silence_seconds,
+        )
     }
 
     fn encode_histograms(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
         let counters = &self.status.counters;
         let counts = &counters.acknowledgement_histogram;
         // The encoder prints `f64::MAX` as `+Inf`.
-        let get_bound =
-            |index| if index + 1 < counts.len() { get_acknowledgement_bound(index) } else { f64::MAX };
-        let buckets: Vec<_> =
-            counts.iter().enumerate().map(|(index, &count)| (get_bound(index), count)).collect();
+        let get_bound = |index| {
+            if index + 1 < counts.len() {
+                get_acknowledgement_bound(index)
+            } else {
+                f64::MAX
+            }
+        };
+        let buckets: Vec<_> = counts
+            .iter()
+            .enumerate()
+            .map(|(index, &count)| (get_bound(index), count))
+            .collect();
         let help = "Time from the arrival of a push to its acknowledgement";
         encoder
-            .encode_descriptor("push_acknowledgement_seconds", help, None, MetricType::Histogram)?
+            .encode_descriptor(
+                "push_acknowledgement_seconds",
+                help,
+                None,
+                MetricType::Histogram,
+            )?
             .encode_histogram::<NoLabelSet>(
-            counters.acknowledgement_microseconds as f64 / 1e6,
-            counts.iter().sum(),
-            &buckets,
-            None,
-        )?;
+                counters.acknowledgement_microseconds as f64 / 1e6,
+                counts.iter().sum(),
+                &buckets,
+                None,
+            )?;
         let help = "Time spent in each stage of handling a frame";
-        let mut family = encoder.encode_descriptor("stage_seconds", help, None, MetricType::Histogram)?;
+        let mut family =
+            encoder.encode_descriptor("stage_seconds", help, None, MetricType::Histogram)?;
         STAGE_NAMES
             .iter()
             .zip(&self.stages.histograms)
-            .try_for_each(|(name, histogram)| histogram.encode(family.encode_family(&[("stage", *name)])?))
+            .try_for_each(|(name, histogram)| {
+                histogram.encode(family.encode_family(&[("stage", *name)])?)
+            })
     }
 }

@@ -6,7 +6,9 @@ use weir_format::limits::MIN_HUB_COUNT;
 use weir_sync::{Access, AdminKey, HubAddress, Token, hash_token};
 
 use crate::certificates::{CertifiedKey, generate_authority, issue_hub_certificate};
-use crate::config::{AdminConfig, ClientConfig, HubConfig, ScopeConfig, parse_address, validate_hubs};
+use crate::config::{
+    AdminConfig, ClientConfig, HubConfig, ScopeConfig, parse_address, validate_hubs,
+};
 use crate::error::NodeError;
 
 /// The name of the token in `admin.toml`.
@@ -17,7 +19,15 @@ const DEFAULT_TOKEN_NAME: &str = "default";
 /// Generates a token and returns it with its secret, which has 256 random bits.
 pub fn generate_token(name: &str, access: Access, expiry_time: Option<u64>) -> (Token, String) {
     let secret = format!("weir_{}", hex::encode(rand::random::<[u8; 32]>()));
-    (Token { name: name.to_owned(), hash: hash_token(&secret), access, expiry_time }, secret)
+    (
+        Token {
+            name: name.to_owned(),
+            hash: hash_token(&secret),
+            access,
+            expiry_time,
+        },
+        secret,
+    )
 }
 
 /// Generates the root keys of a new cluster of `hubs`, and a client configuration with a write token.
@@ -47,7 +57,10 @@ pub fn generate_cluster(hubs: Vec<HubAddress>) -> Result<(AdminConfig, ClientCon
         admin_private_key,
         ca_private_key: authority.private_key,
         tokens: vec![admin_token, default_token],
-        client: ClientConfig { token: admin_secret, ..client.clone() },
+        client: ClientConfig {
+            token: admin_secret,
+            ..client.clone()
+        },
     };
     Ok((admin, client))
 }
@@ -60,7 +73,10 @@ pub fn generate_hub_config(admin: &AdminConfig, name: &str) -> Result<HubConfig,
         certificate: client.ca_certificate.clone(),
         private_key: admin.ca_private_key.clone(),
     };
-    let CertifiedKey { certificate, private_key } = issue_hub_certificate(&authority, hub)?;
+    let CertifiedKey {
+        certificate,
+        private_key,
+    } = issue_hub_certificate(&authority, hub)?;
     Ok(HubConfig {
         name: name.to_owned(),
         repository: client.repository.clone(),

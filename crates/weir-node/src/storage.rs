@@ -35,7 +35,10 @@ pub fn lock_directory(directory: &Path, timeout: Duration) -> Result<File, NodeE
                     std::thread::sleep(RELEASE_POLL_INTERVAL);
                 }
                 Err(TryLockError::WouldBlock) => {
-                    return Err(io::Error::new(io::ErrorKind::ResourceBusy, "another process is using it"));
+                    return Err(io::Error::new(
+                        io::ErrorKind::ResourceBusy,
+                        "another process is using it",
+                    ));
                 }
             }
         }
@@ -52,13 +55,15 @@ pub(crate) fn open_store(
     options: StoreOptions,
 ) -> Result<(StoreWriter, RecoveryReport), NodeError> {
     let start_time = Instant::now();
-    let disk = FileDisk::open(directory).with_operation(|| format!("open {}", directory.display()))?;
+    let disk =
+        FileDisk::open(directory).with_operation(|| format!("open {}", directory.display()))?;
     let (mut writer, report) = StoreWriter::open(Arc::new(disk), randomize_thresholds(options))?;
     match writer.store().get_metadata(REPOSITORY_NOTE) {
         Some(actual) if actual != repository.as_bytes() => {
             let (directory, actual) = (directory.display(), String::from_utf8_lossy(&actual));
-            let message =
-                format!("{directory} holds repository {actual}, but the configuration names {repository}");
+            let message = format!(
+                "{directory} holds repository {actual}, but the configuration names {repository}"
+            );
             return Err(SyncError::new(ErrorCode::WrongRepository, message).into());
         }
         Some(_) => {}

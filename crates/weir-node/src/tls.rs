@@ -47,7 +47,9 @@ pub fn build_client_config(
     let mut config = match hub_key {
         Some(hub_key) => {
             let (chain, private_key) = parse_certified_key(hub_key)?;
-            builder.with_client_auth_cert(chain, private_key).map_err(describe_tls_error)?
+            builder
+                .with_client_auth_cert(chain, private_key)
+                .map_err(describe_tls_error)?
         }
         None => builder.with_no_client_auth(),
     };
@@ -81,8 +83,12 @@ pub(crate) fn build_server_config(
 
 /// Returns the name that the certificate of the hub `hub_name` must contain.
 fn build_server_name(hub_name: &str) -> io::Result<ServerName<'static>> {
-    ServerName::try_from(format_hub_identity(hub_name))
-        .map_err(|_| io::Error::new(io::ErrorKind::InvalidInput, format!("invalid hub name {hub_name:?}")))
+    ServerName::try_from(format_hub_identity(hub_name)).map_err(|_| {
+        io::Error::new(
+            io::ErrorKind::InvalidInput,
+            format!("invalid hub name {hub_name:?}"),
+        )
+    })
 }
 
 /// Connects to `hub` and verifies that the server is that hub. The caller bounds the time.
@@ -117,28 +123,41 @@ pub(crate) fn prepare_socket(socket: TcpStream) -> io::Result<TcpStream> {
 
 pub(crate) fn build_root_store(ca_certificate: &str) -> Result<RootCertStore, NodeError> {
     let mut roots = RootCertStore::empty();
-    roots.add(parse_pem("ca_certificate", ca_certificate)?).map_err(|error| {
-        NodeError::InvalidArgument(format!("`ca_certificate` is not a valid certificate: {error}"))
-    })?;
+    roots
+        .add(parse_pem("ca_certificate", ca_certificate)?)
+        .map_err(|error| {
+            NodeError::InvalidArgument(format!(
+                "`ca_certificate` is not a valid certificate: {error}"
+            ))
+        })?;
     Ok(roots)
 }
 
 fn parse_certified_key(
     key: &CertifiedKey,
 ) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>), NodeError> {
-    Ok((vec![parse_pem("certificate", &key.certificate)?], parse_pem("private_key", &key.private_key)?))
+    Ok((
+        vec![parse_pem("certificate", &key.certificate)?],
+        parse_pem("private_key", &key.private_key)?,
+    ))
 }
 
 pub(crate) fn parse_pem<T: PemObject>(key_name: &str, text: &str) -> Result<T, NodeError> {
-    T::from_pem_slice(text.as_bytes())
-        .map_err(|error| NodeError::InvalidArgument(format!("`{key_name}` is not valid PEM text: {error}")))
+    T::from_pem_slice(text.as_bytes()).map_err(|error| {
+        NodeError::InvalidArgument(format!("`{key_name}` is not valid PEM text: {error}"))
+    })
 }
 
-#[allow(deprecated, reason = "ring has no post-quantum key exchange, which docs/deployment.md states")]
+#[allow(
+    deprecated,
+    reason = "ring has no post-quantum key exchange, which docs/deployment.md states"
+)]
 fn build_provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
 
 fn describe_tls_error(error: impl std::fmt::Display) -> NodeError {
-    NodeError::InvalidArgument(format!("`certificate` and `private_key` are not usable for TLS: {error}"))
+    NodeError::InvalidArgument(format!(
+        "`certificate` and `private_key` are not usable for TLS: {error}"
+    ))
 }

@@ -38,7 +38,10 @@ pub fn connect_unix_socket(path: &Path) -> io::Result<UnixStream> {
 /// Connects to the socket at `path` without blocking, even if its server is paused.
 pub(crate) async fn connect_buffered(path: &Path) -> io::Result<BufReader<tokio::net::UnixStream>> {
     let (short_path, _directory) = shorten_path(path)?;
-    Ok(BufReader::with_capacity(READ_BUFFER_BYTES, tokio::net::UnixStream::connect(short_path).await?))
+    Ok(BufReader::with_capacity(
+        READ_BUFFER_BYTES,
+        tokio::net::UnixStream::connect(short_path).await?,
+    ))
 }
 
 /// Returns a path that fits a socket address, and the descriptor that must stay open while it is used.
@@ -46,8 +49,9 @@ fn shorten_path(path: &Path) -> io::Result<(PathBuf, Option<File>)> {
     match path.file_name() {
         Some(file_name) if path.as_os_str().len() > MAX_SOCKET_PATH_BYTES => {
             let directory = File::open(get_parent_directory(path))?;
-            let short_path =
-                Path::new("/proc/self/fd").join(directory.as_raw_fd().to_string()).join(file_name);
+            let short_path = Path::new("/proc/self/fd")
+                .join(directory.as_raw_fd().to_string())
+                .join(file_name);
             Ok((short_path, Some(directory)))
         }
         _ => Ok((path.to_owned(), None)),
@@ -68,6 +72,9 @@ mod tests {
         let listener = bind_unix_socket(&path).unwrap();
         let _client = connect_unix_socket(&path).unwrap();
         listener.accept().unwrap();
-        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+        assert_eq!(
+            fs::metadata(&path).unwrap().permissions().mode() & 0o777,
+            0o600
+        );
     }
 }

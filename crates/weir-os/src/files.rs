@@ -13,9 +13,15 @@ pub fn sync_directory(path: &Path) -> io::Result<()> {
 /// Durably creates `path` and its missing ancestors, with `mode` less the umask.
 pub fn create_directory(path: &Path, mode: u32) -> io::Result<()> {
     let path = std::path::absolute(path)?;
-    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    let missing_count = path
+        .ancestors()
+        .take_while(|ancestor| !ancestor.exists())
+        .count();
     DirBuilder::new().recursive(true).mode(mode).create(&path)?;
-    path.ancestors().skip(1).take(missing_count).try_for_each(sync_directory)
+    path.ancestors()
+        .skip(1)
+        .take(missing_count)
+        .try_for_each(sync_directory)
 }
 
 /// Creates `temporary_path` with `mode` less the umask, fills it with `write`, fsyncs it and renames it to `path`.
@@ -29,7 +35,11 @@ pub fn replace_file(
     // If the removal fails and the file exists, its creation reports that.
     let remove_temporary_file = || drop(fs::remove_file(temporary_path));
     remove_temporary_file();
-    let mut file = File::options().write(true).create_new(true).mode(mode).open(temporary_path)?;
+    let mut file = File::options()
+        .write(true)
+        .create_new(true)
+        .mode(mode)
+        .open(temporary_path)?;
     write(&mut file)
         .and_then(|()| file.sync_all())
         .and_then(|()| fs::rename(temporary_path, path))
@@ -52,14 +62,23 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let directory = root.path().join("parent/child");
         create_directory(&directory, 0o700).unwrap();
-        assert_eq!([directory.parent().unwrap(), &directory].map(read_mode), [0o700; 2]);
+        assert_eq!(
+            [directory.parent().unwrap(), &directory].map(read_mode),
+            [0o700; 2]
+        );
 
         let (path, temporary_path) = (directory.join("file"), directory.join("temporary"));
         fs::write(&temporary_path, "what a crash left").unwrap();
         replace_file(&path, &temporary_path, 0o600, |file| file.write_all(b"old")).unwrap();
-        let write_and_fail = |file: &mut File| file.write_all(b"new").and(Err(io::Error::other("expected")));
+        let write_and_fail = |file: &mut File| {
+            file.write_all(b"new")
+                .and(Err(io::Error::other("expected")))
+        };
         replace_file(&path, &temporary_path, 0o600, write_and_fail).unwrap_err();
-        assert_eq!((fs::read(&path).unwrap(), read_mode(&path)), (b"old".to_vec(), 0o600));
+        assert_eq!(
+            (fs::read(&path).unwrap(), read_mode(&path)),
+            (b"old".to_vec(), 0o600)
+        );
         assert!(!temporary_path.exists());
     }
 }

@@ -37,28 +37,42 @@ pub fn map_on_threads_with_state<'a, Item: Sync, State, Output: Send, Error: Sen
 ) -> Result<Vec<Output>, Error> {
     let thread_count = thread_count.min(items.len());
     if thread_count <= 1 {
-        return items.iter().map(|item| process(&mut own_state, item)).collect();
+        return items
+            .iter()
+            .map(|item| process(&mut own_state, item))
+            .collect();
     }
     let next_index = AtomicUsize::new(0);
     let run_worker = |mut state: State| {
         let mut outputs = Vec::new();
         loop {
             let index = next_index.fetch_add(1, Ordering::Relaxed);
-            let Some(item) = items.get(index) else { return Ok(outputs) };
+            let Some(item) = items.get(index) else {
+                return Ok(outputs);
+            };
             let result = process(&mut state, item);
-            outputs.push((index, result.inspect_err(|_| next_index.store(items.len(), Ordering::Relaxed))?));
+            outputs.push((
+                index,
+                result.inspect_err(|_| next_index.store(items.len(), Ordering::Relaxed))?,
+            ));
         }
     };
     let mut outputs = thread::scope(|scope| {
         // If the process may start no more threads, the running ones do the work.
         let start_worker = |_| {
             let builder = thread::Builder::new().name("weir-worker".into());
-            builder.spawn_scoped(scope, || run_worker(make_state())).ok()
+            builder
+                .spawn_scoped(scope, || run_worker(make_state()))
+                .ok()
         };
         let workers: Vec<_> = (1..thread_count).map_while(start_worker).collect();
         let mut outputs = run_worker(own_state)?;
         for worker in workers {
-            outputs.extend(worker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?);
+            outputs.extend(
+                worker
+                    .join()
+                    .unwrap_or_else(|panic| std::panic::resume_unwind(panic))?,
+            );
         }
         Ok(outputs)
     })?;
@@ -78,7 +92,10 @@ mod tests {
     fn results_are_in_the_order_of_the_items_and_an_error_is_returned() {
         let items: Vec<u32> = (0..1000).collect();
         for thread_count in [0, 1, 2, 7] {
-            assert_eq!(map_on_threads(&items, thread_count, |&item| Ok::<_, u32>(item)), Ok(items.clone()));
+            assert_eq!(
+                map_on_threads(&items, thread_count, |&item| Ok::<_, u32>(item)),
+                Ok(items.clone())
+            );
             let fail_one = |&item: &u32| if item == 500 { Err(item) } else { Ok(item) };
             assert_eq!(map_on_threads(&items, thread_count, fail_one), Err(500));
         }

@@ -21,7 +21,10 @@ impl Weighter<(Id, u32), Bytes> for ContentWeighter {
 
 impl BaseCache {
     pub fn new(capacity_bytes: usize) -> Self {
-        Self(Mutex::new(Cache::with_weighter(capacity_bytes as u64, ContentWeighter)))
+        Self(Mutex::new(Cache::with_weighter(
+            capacity_bytes as u64,
+            ContentWeighter,
+        )))
     }
 
     pub fn set_capacity(&self, capacity_bytes: usize) {
@@ -33,7 +36,9 @@ impl BaseCache {
         let is_cacheable = record.kind == Kind::Blob && record.encoding == Encoding::Zstd;
         let key = is_cacheable.then(|| compute_cache_key(record))?;
         let content = self.0.lock().get(&key)?.clone();
-        Artifact::parse(Kind::Blob, content).ok().filter(|artifact| artifact.reference().id == record.id)
+        Artifact::parse(Kind::Blob, content)
+            .ok()
+            .filter(|artifact| artifact.reference().id == record.id)
     }
 
     pub fn decompress(&self, record: &Record) -> Result<Bytes, FormatError> {
@@ -48,5 +53,8 @@ impl BaseCache {
 }
 
 fn compute_cache_key(record: &Record) -> (Id, u32) {
-    (record.id, crc32fast::hash(&record.payload) ^ record.content_length)
+    (
+        record.id,
+        crc32fast::hash(&record.payload) ^ record.content_length,
+    )
 }

@@ -36,19 +36,30 @@ pub(crate) fn reconstruct_artifact(
         if links.len() > MAX_DELTA_CHAIN_LENGTH && !visited_ids.insert(link.id) {
             return Err(damage);
         }
-        links.push(std::mem::replace(&mut link, load_record(Reference::blob(base))?.ok_or(damage)?));
+        links.push(std::mem::replace(
+            &mut link,
+            load_record(Reference::blob(base))?.ok_or(damage)?,
+        ));
     }
     let depth = links.len();
     links.push(link);
     let (target, bases) = links.split_first().expect("the chain has its whole record");
     let composed_record = compose_chain(&links);
     let result = match &composed_record {
-        Some(record) => decode_bases(&links[depth..], cache).and_then(|content| record.decode(&content)),
-        None if let Some(artifact) = cache.and_then(|cache| cache.find_blob(target)) => Ok(artifact),
+        Some(record) => {
+            decode_bases(&links[depth..], cache).and_then(|content| record.decode(&content))
+        }
+        None if let Some(artifact) = cache.and_then(|cache| cache.find_blob(target)) => {
+            Ok(artifact)
+        }
         None => decode_bases(bases, cache).and_then(|content| target.decode(&content)),
     };
     match result {
-        Ok(artifact) => Ok(Reconstruction { artifact, depth, composed_record }),
+        Ok(artifact) => Ok(Reconstruction {
+            artifact,
+            depth,
+            composed_record,
+        }),
         Err(_) => Err(StoreError::Damaged(find_damaged_link(target, bases))),
     }
 }
@@ -56,24 +67,40 @@ pub(crate) fn reconstruct_artifact(
 /// Returns the first of `links` as one delta on the last, so that no version in between is built.
 fn compose_chain(links: &[Record]) -> Option<Record> {
     let (root, deltas) = links.split_last().filter(|(_, deltas)| deltas.len() > 1)?;
-    let payloads = deltas.iter().rev().map(|delta| (&delta.payload[..], delta.content_length as usize));
+    let payloads = deltas
+        .iter()
+        .rev()
+        .map(|delta| (&delta.payload[..], delta.content_length as usize));
     let payload = compose_deltas(root.content_length as usize, payloads)?.into();
-    Some(Record { encoding: Encoding::Delta { base: root.id }, payload, ..deltas[0] })
+    Some(Record {
+        encoding: Encoding::Delta { base: root.id },
+        payload,
+        ..deltas[0]
+    })
 }
 
 /// Returns the unverified content of the first of `bases`, each of which is a delta on the next.
 fn decode_bases(bases: &[Record], cache: Option<&BaseCache>) -> Result<Bytes, FormatError> {
-    let Some((root, deltas)) = bases.split_last() else { return Ok(Bytes::new()) };
+    let Some((root, deltas)) = bases.split_last() else {
+        return Ok(Bytes::new());
+    };
     let root_content = match cache {
         Some(cache) if root.encoding == Encoding::Zstd => cache.decompress(root)?,
         _ => root.decode_unverified(&[])?,
     };
-    deltas.iter().rev().try_fold(root_content, |content, delta| delta.decode_unverified(&content))
+    deltas
+        .iter()
+        .rev()
+        .try_fold(root_content, |content, delta| {
+            delta.decode_unverified(&content)
+        })
 }
 
 fn find_damaged_link(target: &Record, bases: &[Record]) -> Reference {
     let result = bases.iter().rev().try_fold(Bytes::new(), |content, link| {
-        link.decode(&content).map(|artifact| artifact.content().clone()).map_err(|_| link.reference())
+        link.decode(&content)
+            .map(|artifact| artifact.content().clone())
+            .map_err(|_| link.reference())
     });
     result.err().unwrap_or(target.reference())
 }

@@ -90,7 +90,9 @@ impl CheckpointState {
         self.cursor.write_to(output);
         self.scrub_cursor.write_to(output);
         self.streams.write_to(output);
-        self.get_counters().into_iter().for_each(|counter| write_varint(output, *counter));
+        self.get_counters()
+            .into_iter()
+            .for_each(|counter| write_varint(output, *counter));
         output.extend_from_slice(&self.visible.digest);
         write_varint(output, self.notes.len() as u64);
         for (key, value) in &self.notes {
@@ -112,7 +114,10 @@ impl CheckpointState {
         checkpoint_state.visible.digest = reader.read_array("digest")?;
         for _ in 0..reader.read_count("note count", usize::MAX)? {
             let key = reader.read_text("note key", usize::MAX)?.to_owned();
-            checkpoint_state.notes.insert(key, Bytes::copy_from_slice(reader.read_bytes("note value", usize::MAX)?));
+            checkpoint_state.notes.insert(
+                key,
+                Bytes::copy_from_slice(reader.read_bytes("note value", usize::MAX)?),
+            );
         }
         Ok(checkpoint_state)
     }
@@ -155,9 +160,13 @@ impl Checkpoint {
         let mut output = PREAMBLE.to_vec();
         self.checkpoint_state.write_to(&mut output);
         write_varint(&mut output, self.run_numbers.len() as u64);
-        self.run_numbers.iter().for_each(|&number| write_varint(&mut output, number));
+        self.run_numbers
+            .iter()
+            .for_each(|&number| write_varint(&mut output, number));
         write_varint(&mut output, self.damaged.len() as u64);
-        self.damaged.iter().for_each(|&reference| write_reference(&mut output, reference));
+        self.damaged
+            .iter()
+            .for_each(|&reference| write_reference(&mut output, reference));
         output.extend_from_slice(&self.gate_snapshot);
         output.extend_from_slice(&crc32fast::hash(&output).to_le_bytes());
         output
@@ -166,11 +175,18 @@ impl Checkpoint {
     fn decode(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
         let checkpoint_state = CheckpointState::read_from(reader)?;
         let run_count = reader.read_count("run count", usize::MAX)?;
-        let run_numbers =
-            (0..run_count).map(|_| reader.read_varint("run number")).collect::<Result<_, _>>()?;
+        let run_numbers = (0..run_count)
+            .map(|_| reader.read_varint("run number"))
+            .collect::<Result<_, _>>()?;
         let damaged_count = reader.read_count("damaged count", usize::MAX)?;
-        let damaged =
-            (0..damaged_count).map(|_| reader.read_reference("damaged")).collect::<Result<_, _>>()?;
-        Ok(Self { checkpoint_state, run_numbers, damaged, gate_snapshot: reader.get_remaining().to_vec() })
+        let damaged = (0..damaged_count)
+            .map(|_| reader.read_reference("damaged"))
+            .collect::<Result<_, _>>()?;
+        Ok(Self {
+            checkpoint_state,
+            run_numbers,
+            damaged,
+            gate_snapshot: reader.get_remaining().to_vec(),
+        })
     }
 }

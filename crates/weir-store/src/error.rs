@@ -14,13 +14,21 @@ pub enum StoreError {
     #[error("the delta base {0} is not stored here")]
     MissingBase(Id),
     /// A batch is not the next one of its stream. Nothing was stored.
-    #[error("batch {sequence} of origin {origin} is out of order: the next sequence number is {expected}")]
-    OutOfOrder { origin: Origin, sequence: u64, expected: u64 },
+    #[error(
+        "batch {sequence} of origin {origin} is out of order: the next sequence number is {expected}"
+    )]
+    OutOfOrder {
+        origin: Origin,
+        sequence: u64,
+        expected: u64,
+    },
     /// The stored copy fails its check. It is in [`crate::Store::list_damaged`] until a whole record replaces it.
     #[error("the stored copy of {0} is damaged and awaits repair")]
     Damaged(Reference),
     /// A batch is damaged and cannot be rebuilt, so this node cannot forward it until it is replaced.
-    #[error("batch {sequence} of origin {origin} is damaged, and cannot be rebuilt from its summary")]
+    #[error(
+        "batch {sequence} of origin {origin} is damaged, and cannot be rebuilt from its summary"
+    )]
     UnreadableBatch { origin: Origin, sequence: u64 },
     /// Writes are refused until a flush succeeds. Reads still work.
     #[error("the disk is full")]
@@ -40,7 +48,10 @@ impl StoreError {
     pub(crate) fn from_io(operation: impl Into<String>, error: &io::Error) -> Self {
         match error.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::DiskFull,
-            _ => Self::Io { operation: operation.into(), reason: error.to_string() },
+            _ => Self::Io {
+                operation: operation.into(),
+                reason: error.to_string(),
+            },
         }
     }
 }

@@ -9,23 +9,32 @@ const VERSION: &str = "1";
 
 /// Returns whether `disk` holds a store. A store of another version is an error.
 pub(crate) fn check_format(disk: &dyn Disk) -> Result<bool, StoreError> {
-    let names = disk.list().map_err(|error| StoreError::from_io("list the store", &error))?;
-    let reason =
-        match names.iter().filter_map(|name| name.strip_prefix(PREFIX)).max_by_key(|&text| text != VERSION) {
-            Some(VERSION) => return Ok(true),
-            Some(version) => {
-                format!("the store has version {version}, and this release of weir reads version {VERSION}")
-            }
-            None if names.iter().any(|name| Part::parse_segment(name).is_some()) => {
-                format!("the directory has log segments and no file {PREFIX}{VERSION}")
-            }
-            None => return Ok(false),
-        };
+    let names = disk
+        .list()
+        .map_err(|error| StoreError::from_io("list the store", &error))?;
+    let reason = match names
+        .iter()
+        .filter_map(|name| name.strip_prefix(PREFIX))
+        .max_by_key(|&text| text != VERSION)
+    {
+        Some(VERSION) => return Ok(true),
+        Some(version) => {
+            format!(
+                "the store has version {version}, and this release of weir reads version {VERSION}"
+            )
+        }
+        None if names.iter().any(|name| Part::parse_segment(name).is_some()) => {
+            format!("the directory has log segments and no file {PREFIX}{VERSION}")
+        }
+        None => return Ok(false),
+    };
     Err(StoreError::UnsupportedFormat { reason })
 }
 
 /// Durably marks `disk` as a store of the current version.
 pub(crate) fn write_format(disk: &dyn Disk) -> Result<(), StoreError> {
-    let result = disk.create(&format!("{PREFIX}{VERSION}")).and_then(|_| disk.sync_directory());
+    let result = disk
+        .create(&format!("{PREFIX}{VERSION}"))
+        .and_then(|_| disk.sync_directory());
     result.map_err(|error| StoreError::from_io("create the store", &error))
 }

@@ -42,7 +42,8 @@ pub use log::{FlushJob, FlushResult};
 pub use options::StoreOptions;
 pub use store::Store;
 pub use types::{
-    Head, HeadQuery, LogPosition, ManifestInfo, Presence, Published, RecoveryReport, ScopeRecord, StoreStatus,
+    Head, HeadQuery, LogPosition, ManifestInfo, Presence, Published, RecoveryReport, ScopeRecord,
+    StoreStatus,
 };
 pub use verify::{UnverifiedRecords, VerifiedRecords};
 pub use verify_log::{VerifyReport, verify_log};

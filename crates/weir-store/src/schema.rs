@@ -19,7 +19,9 @@ pub(crate) fn encode_numbers(numbers: &[u64]) -> Value {
     thread_local!(static BUFFER: std::cell::RefCell<Vec<u8>> = const { std::cell::RefCell::new(Vec::new()) });
     BUFFER.with_borrow_mut(|buffer| {
         buffer.clear();
-        numbers.iter().for_each(|&number| write_varint(buffer, number));
+        numbers
+            .iter()
+            .for_each(|&number| write_varint(buffer, number));
         Value::from_slice(buffer)
     })
 }
@@ -50,7 +52,10 @@ pub(crate) fn make_reference_key(reference: Reference) -> Key {
 
 pub(crate) fn parse_reference_key(key: &[u8]) -> Reference {
     decode(key, |reader| {
-        Ok(Reference { id: reader.read_id("id")?, kind: reader.read_byte("kind")?.try_into()? })
+        Ok(Reference {
+            id: reader.read_id("id")?,
+            kind: reader.read_byte("kind")?.try_into()?,
+        })
     })
 }
 
@@ -64,14 +69,23 @@ pub(crate) struct ArtifactLocation {
 
 impl ArtifactLocation {
     pub fn encode(&self) -> Value {
-        let Extent { segment, offset, length } = self.extent;
+        let Extent {
+            segment,
+            offset,
+            length,
+        } = self.extent;
         encode_numbers(&[segment, offset, length, self.copy_offset.unwrap_or(0)].map(u64::from))
     }
 
     pub fn decode(value: &[u8]) -> Self {
-        let [segment, offset, length, copy_offset] = decode_numbers(value).map(|number| number as u32);
+        let [segment, offset, length, copy_offset] =
+            decode_numbers(value).map(|number| number as u32);
         Self {
-            extent: Extent { segment, offset, length },
+            extent: Extent {
+                segment,
+                offset,
+                length,
+            },
             copy_offset: (copy_offset > 0).then_some(copy_offset),
         }
     }
@@ -85,7 +99,10 @@ pub(crate) fn make_batch_key(origin: Origin, sequence: u64) -> Key {
 pub(crate) fn parse_batch_key(key: &[u8]) -> (Origin, u64) {
     decode(key, |reader| {
         let sequence = u64::from_be_bytes(reader.read_array("sequence number")?);
-        Ok((Origin(u64::from_be_bytes(reader.read_array("origin")?)), sequence))
+        Ok((
+            Origin(u64::from_be_bytes(reader.read_array("origin")?)),
+            sequence,
+        ))
     })
 }
 
@@ -99,14 +116,32 @@ pub(crate) struct BatchLocation {
 
 impl BatchLocation {
     pub fn encode(&self) -> Value {
-        let Extent { segment, offset, length } = self.extent;
-        encode_numbers(&[self.position, segment.into(), offset.into(), length.into(), self.checksum.into()])
+        let Extent {
+            segment,
+            offset,
+            length,
+        } = self.extent;
+        encode_numbers(&[
+            self.position,
+            segment.into(),
+            offset.into(),
+            length.into(),
+            self.checksum.into(),
+        ])
     }
 
     pub fn decode(value: &[u8]) -> Self {
         let [position, numbers @ ..] = decode_numbers::<5>(value);
         let [segment, offset, length, checksum] = numbers.map(|number| number as u32);
-        Self { position, extent: Extent { segment, offset, length }, checksum }
+        Self {
+            position,
+            extent: Extent {
+                segment,
+                offset,
+                length,
+            },
+            checksum,
+        }
     }
 }
 
@@ -119,12 +154,18 @@ pub(crate) fn encode_manifest_info(info: &ManifestInfo) -> Value {
     let mut value = Vec::with_capacity(96 + info.branch.len());
     value.extend_from_slice(&info.id.0);
     value.extend_from_slice(&info.timeline_checksum.to_le_bytes());
-    value.push(u8::from(info.closed) | u8::from(info.has_complete_history) << 1 | u8::from(has_parents) << 2);
+    value.push(
+        u8::from(info.closed)
+            | u8::from(info.has_complete_history) << 1
+            | u8::from(has_parents) << 2,
+    );
     write_varint(&mut value, info.generation);
     write_signed(&mut value, info.time_microseconds);
     write_bytes(&mut value, info.branch.as_bytes());
     if has_parents {
-        info.parents.iter().for_each(|parent| value.extend_from_slice(&parent.0));
+        info.parents
+            .iter()
+            .for_each(|parent| value.extend_from_slice(&parent.0));
     }
     value.into()
 }
@@ -144,7 +185,14 @@ pub(crate) fn decode_manifest_info(key: &[u8], value: &[u8]) -> (ManifestInfo, b
             generation: reader.read_varint("generation")?,
             time_microseconds: reader.read_signed("time")?,
             branch: reader.read_text("branch", usize::MAX)?.to_owned(),
-            parents: reader.get_remaining().as_chunks().0.iter().copied().map(Id).collect(),
+            parents: reader
+                .get_remaining()
+                .as_chunks()
+                .0
+                .iter()
+                .copied()
+                .map(Id)
+                .collect(),
         };
         Ok((info, flags & 4 != 0))
     })
@@ -153,7 +201,12 @@ pub(crate) fn decode_manifest_info(key: &[u8], value: &[u8]) -> (ManifestInfo, b
 /// Sorts by branch, then by descending time and id. A branch name has no NUL.
 pub(crate) fn make_head_key(info: &ManifestInfo) -> Key {
     let time = (info.time_microseconds ^ i64::MAX).to_be_bytes();
-    concatenate_key(&[info.branch.as_bytes(), &[0], &time, &info.id.0.map(|byte| !byte)])
+    concatenate_key(&[
+        info.branch.as_bytes(),
+        &[0],
+        &time,
+        &info.id.0.map(|byte| !byte),
+    ])
 }
 
 pub(crate) fn encode_head_value(closed: bool) -> Value {
@@ -193,7 +246,9 @@ impl ScopeKey<'_> {
 
     pub fn encode(self) -> Key {
         match self {
-            Self::ParentExemption { manifest, parent } => concatenate_key(&[&manifest.0, &[0], &parent.0]),
+            Self::ParentExemption { manifest, parent } => {
+                concatenate_key(&[&manifest.0, &[0], &parent.0])
+            }
             Self::HeadSuppression(id) => concatenate_key(&[&id.0, &[1]]),
             Self::Child { id, branch } => concatenate_key(&[&id.0, &[2], branch.as_bytes()]),
         }

@@ -27,16 +27,23 @@ pub struct VerifyReport {
 /// store is open. It needs about 170 bytes of memory for each artifact.
 pub fn verify_log(disk: &dyn Disk) -> Result<VerifyReport, StoreError> {
     if !check_format(disk)? {
-        return Err(StoreError::UnsupportedFormat { reason: "the directory holds no store".to_owned() });
+        return Err(StoreError::UnsupportedFormat {
+            reason: "the directory holds no store".to_owned(),
+        });
     }
     let segments = Segments::new(disk);
     let mut verifier = LogVerifier::default();
     let mut scanner = LogScanner::new(&segments, LogCursor::START);
     while let Some(scanned) = scanner.read_next()? {
         for entry in scanned.frame.parse_entries()? {
-            entry.get_records().iter().try_for_each(|record| verifier.add_record(&segments, record))?;
+            entry
+                .get_records()
+                .iter()
+                .try_for_each(|record| verifier.add_record(&segments, record))?;
             match entry {
-                Entry::Batch { origin, sequence, .. } => verifier.add_batch(origin, sequence),
+                Entry::Batch {
+                    origin, sequence, ..
+                } => verifier.add_batch(origin, sequence),
                 Entry::Scope(ScopeRecord::ExemptParent { manifest, parent }) => {
                     verifier.closure.exempt(manifest, parent)
                 }
@@ -75,7 +82,11 @@ impl LogVerifier {
             }
         }
         if is_new {
-            let artifact = record.copy.as_ref().map(|(_, copy)| copy.decode(&[])).transpose()?;
+            let artifact = record
+                .copy
+                .as_ref()
+                .map(|(_, copy)| copy.decode(&[]))
+                .transpose()?;
             self.closure.add(reference, artifact);
         }
         Ok(())
@@ -89,13 +100,21 @@ impl LogVerifier {
         }
     }
 
-    fn is_readable(&self, segments: &Segments<&dyn Disk>, reference: Reference) -> Result<bool, StoreError> {
+    fn is_readable(
+        &self,
+        segments: &Segments<&dyn Disk>,
+        reference: Reference,
+    ) -> Result<bool, StoreError> {
         let load_record = |reference| {
-            let extent = self.extents.get(&reference).ok_or(StoreError::Damaged(reference))?;
+            let extent = self
+                .extents
+                .get(&reference)
+                .ok_or(StoreError::Damaged(reference))?;
             segments.read_record(reference, Part::Log, *extent)
         };
-        let result = load_record(reference)
-            .and_then(|record| reconstruct_artifact(record, None, |base| load_record(base).map(Some)));
+        let result = load_record(reference).and_then(|record| {
+            reconstruct_artifact(record, None, |base| load_record(base).map(Some))
+        });
         match result {
             Err(StoreError::Damaged(_)) => Ok(false),
             result => result.map(|_| true),
@@ -111,10 +130,17 @@ impl LogVerifier {
         }
         for (origin, (contiguous, later)) in &self.streams {
             if !later.is_empty() {
-                violations.push(format!("batch {} of origin {origin} is lost", contiguous + 1));
+                violations.push(format!(
+                    "batch {} of origin {origin} is lost",
+                    contiguous + 1
+                ));
             }
         }
-        let Closure { totals, missing_references, .. } = self.closure;
+        let Closure {
+            totals,
+            missing_references,
+            ..
+        } = self.closure;
         Ok(VerifyReport {
             artifact_count: self.extents.len() as u64,
             visible_count: totals.count,
@@ -149,7 +175,9 @@ impl Closure {
         for needed in artifact.iter().flat_map(Artifact::references) {
             let is_exemptible = needed.kind == Kind::Manifest && Some(needed.id) != baseline;
             let is_exempt = is_exemptible && self.exemptions.contains(&(reference.id, needed.id));
-            if !is_exempt && !self.closed.contains(&needed) && missing.insert(needed, is_exemptible).is_none()
+            if !is_exempt
+                && !self.closed.contains(&needed)
+                && missing.insert(needed, is_exemptible).is_none()
             {
                 self.waiters.entry(needed).or_default().push(reference);
             }
@@ -164,8 +192,11 @@ impl Closure {
     fn exempt(&mut self, manifest: Id, parent: Id) {
         self.exemptions.insert((manifest, parent));
         let (manifest, parent) = (Reference::manifest(manifest), Reference::manifest(parent));
-        let is_exemptible =
-            self.missing_references.get(&manifest).and_then(|missing| missing.get(&parent)) == Some(&true);
+        let is_exemptible = self
+            .missing_references
+            .get(&manifest)
+            .and_then(|missing| missing.get(&parent))
+            == Some(&true);
         if is_exemptible && self.resolve_reference(manifest, parent) {
             self.close(manifest);
         }
@@ -173,10 +204,13 @@ impl Closure {
 
     /// Returns whether `needed` was the last missing reference of `waiter`.
     fn resolve_reference(&mut self, waiter: Reference, needed: Reference) -> bool {
-        let is_complete = self.missing_references.get_mut(&waiter).is_some_and(|missing| {
-            missing.remove(&needed);
-            missing.is_empty()
-        });
+        let is_complete = self
+            .missing_references
+            .get_mut(&waiter)
+            .is_some_and(|missing| {
+                missing.remove(&needed);
+                missing.is_empty()
+            });
         is_complete && self.missing_references.remove(&waiter).is_some()
     }
 
@@ -188,7 +222,11 @@ impl Closure {
                 self.totals.add_manifest(reference.id);
             }
             let waiters = self.waiters.remove(&reference).unwrap_or_default();
-            pending.extend(waiters.into_iter().filter(|&waiter| self.resolve_reference(waiter, reference)));
+            pending.extend(
+                waiters
+                    .into_iter()
+                    .filter(|&waiter| self.resolve_reference(waiter, reference)),
+            );
         }
     }
 }

@@ -56,14 +56,23 @@ pub enum Input {
     Connected { connection: ConnectionId },
     /// A hub accepted a TLS connection, or a leaf accepted a local one that asks for its feed.
     /// `certified_hub` is the name in a verified client certificate.
-    Accepted { connection: ConnectionId, certified_hub: Option<String> },
+    Accepted {
+        connection: ConnectionId,
+        certified_hub: Option<String>,
+    },
     /// A frame arrived, and [`Inbound::decode`] has run on it. Frames of one connection must stay in order.
     /// Read a connection's first frame with the limit `MAX_HELLO_BYTES` and the others with `MAX_FRAME_BYTES`.
-    Received { connection: ConnectionId, inbound: Inbound },
+    Received {
+        connection: ConnectionId,
+        inbound: Inbound,
+    },
     /// Part of a frame arrived. Send this about every 100 ms during a long frame, so a slow link is not a timeout.
     Receiving { connection: ConnectionId },
     /// A connection failed or ended, or an [`Action::Connect`] failed.
-    Disconnected { connection: ConnectionId, reason: String },
+    Disconnected {
+        connection: ConnectionId,
+        reason: String,
+    },
     /// An [`Action::RunJob`] finished.
     JobFinished(JobOutput),
     /// A request from this process. It gets one [`Action::Reply`], unless it is cancelled. It has no timeout.
@@ -79,18 +88,27 @@ pub enum Input {
 #[derive(Debug)]
 pub enum Action {
     /// Connect, then send [`Input::Connected`] or [`Input::Disconnected`]. The state machine times the attempt.
-    Connect { connection: ConnectionId, endpoint: Endpoint },
+    Connect {
+        connection: ConnectionId,
+        endpoint: Endpoint,
+    },
     /// Write `frames`: whole frames, or consecutive parts of them. Coalesce what is queued for a connection into
     /// one write. Credit windows bound the batches in the queue. To bound the replies to a client that does not
     /// read them, stop reading from it while its queue is longer than any window.
-    Send { connection: ConnectionId, frames: Bytes },
+    Send {
+        connection: ConnectionId,
+        frames: Bytes,
+    },
     /// Try briefly to write what is queued, then close. It also cancels an [`Action::Connect`].
     Close { connection: ConnectionId },
     /// Call [`Job::run`] on another thread, and return the output in [`Input::JobFinished`]. Jobs block on the
     /// disk and may run concurrently in any order. Never queue a flush ([`Job::is_flush`]) behind another job.
     RunJob(Job),
     /// The outcome of an [`Input::Request`].
-    Reply { request_id: u64, result: Result<Response, SyncError> },
+    Reply {
+        request_id: u64,
+        result: Result<Response, SyncError>,
+    },
     /// These manifests became visible, in timeline order.
     Visible(Vec<Id>),
     /// A hub's durable position (I9). Replace a file outside the data directory with these bytes, atomically and
@@ -116,7 +134,11 @@ pub enum LogLevel {
 pub enum Request {
     /// Hub: store `records` durably on two hubs (P1), and with `require_visible` make their manifests visible on
     /// both. `sender` is a token's name. Replies [`Response::Acknowledged`].
-    Push { records: VerifiedRecords, require_visible: bool, sender: String },
+    Push {
+        records: VerifiedRecords,
+        require_visible: bool,
+        sender: String,
+    },
     /// Leaf: append `records` to the outbox, from which they are pushed. Replies [`Response::Done`] once they are
     /// durable here and the gate has processed them. Keep each request to a few MiB, and a few in flight.
     Write { records: VerifiedRecords },

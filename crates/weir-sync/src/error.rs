@@ -54,7 +54,11 @@ impl ErrorCode {
     pub fn is_retryable(self) -> bool {
         matches!(
             self,
-            Self::Incomplete | Self::Unavailable | Self::Overloaded | Self::StorageFailure | Self::NotFound
+            Self::Incomplete
+                | Self::Unavailable
+                | Self::Overloaded
+                | Self::StorageFailure
+                | Self::NotFound
         )
     }
 }
@@ -70,7 +74,10 @@ pub struct SyncError {
 impl SyncError {
     /// Makes an error of `code`.
     pub fn new(code: ErrorCode, message: impl ToString) -> Self {
-        Self { code, message: message.to_string() }
+        Self {
+            code,
+            message: message.to_string(),
+        }
     }
 }
 

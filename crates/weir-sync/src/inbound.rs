@@ -59,7 +59,11 @@ impl ParsedFrame {
             }
             _ => None,
         };
-        Self { body_bytes: body.len(), message, records }
+        Self {
+            body_bytes: body.len(),
+            message,
+            records,
+        }
     }
 
     pub fn body_bytes(&self) -> usize {
@@ -68,7 +72,10 @@ impl ParsedFrame {
 
     /// Returns about how many bytes its verification hashes. A short frame of deltas can stand for megabytes.
     pub fn estimate_decoded_bytes(&self) -> usize {
-        self.list_records().map(|record| record.content_length as usize).sum::<usize>().max(self.body_bytes)
+        self.list_records()
+            .map(|record| record.content_length as usize)
+            .sum::<usize>()
+            .max(self.body_bytes)
     }
 
     /// Whether it is a batch whose delta bases may be in the batches just before it.
@@ -83,8 +90,12 @@ impl ParsedFrame {
 
     /// Takes the records of a batch, unless it is a duplicate that `store` has no use for.
     fn take_new_batch(&mut self, store: &Store) -> Option<UnverifiedRecords> {
-        let Ok(Message::Batch(batch)) = &self.message else { return None };
-        let Batch { origin, sequence, .. } = *batch;
+        let Ok(Message::Batch(batch)) = &self.message else {
+            return None;
+        };
+        let Batch {
+            origin, sequence, ..
+        } = *batch;
         self.records.take_if(|_| {
             sequence > store.get_durable_sequence(origin) || store.is_batch_lost(origin, sequence)
         })
@@ -94,26 +105,49 @@ impl ParsedFrame {
 impl Inbound {
     /// Decodes a frame `body` and verifies its records. Call it off the state machine's thread.
     pub fn decode(store: &Store, body: Bytes) -> Self {
-        Self::verify_frames(store, vec![ParsedFrame::parse(body)]).pop().expect("each frame has a result")
+        Self::verify_frames(store, vec![ParsedFrame::parse(body)])
+            .pop()
+            .expect("each frame has a result")
     }
 
     /// Verifies consecutive frames of one connection. Their batches are verified together, so that one may hold the
     /// delta bases of the next, and so that they can share several threads.
     pub fn verify_frames(store: &Store, mut frames: Vec<ParsedFrame>) -> Vec<Self> {
-        let new_batches = frames.iter_mut().filter_map(|frame| frame.take_new_batch(store)).collect();
+        let new_batches = frames
+            .iter_mut()
+            .filter_map(|frame| frame.take_new_batch(store))
+            .collect();
         let mut results = store.verify_bodies(new_batches).into_iter();
-        let convert_frame = |ParsedFrame { body_bytes, message, records }| {
+        let convert_frame = |ParsedFrame {
+                                 body_bytes,
+                                 message,
+                                 records,
+                             }| {
             let content = message.map(|message| match (message, records) {
                 (Message::Batch(batch), None) => Content::Batch(batch, results.next()),
                 (Message::Batch(batch), Some(_)) => Content::Batch(batch, None),
-                (Message::Push { request_id, require_visible, records: body }, Some(records)) => {
-                    let push = WirePush { request_id, require_visible, body };
+                (
+                    Message::Push {
+                        request_id,
+                        require_visible,
+                        records: body,
+                    },
+                    Some(records),
+                ) => {
+                    let push = WirePush {
+                        request_id,
+                        require_visible,
+                        body,
+                    };
                     let prepared = push.prepare_records(store, records);
                     Content::Push(push, prepared)
                 }
                 (message, _) => Content::Other(message),
             });
-            Self { frame_bytes: FRAME_HEADER_BYTES + body_bytes, content }
+            Self {
+                frame_bytes: FRAME_HEADER_BYTES + body_bytes,
+                content,
+            }
         };
         frames.into_iter().map(convert_frame).collect()
     }
@@ -125,7 +159,10 @@ impl Inbound {
 
     /// Reports a frame that could not be read, such as an oversized one. The sender is told, and disconnected.
     pub fn from_error(error: SyncError) -> Self {
-        Self { frame_bytes: 0, content: Err(error) }
+        Self {
+            frame_bytes: 0,
+            content: Err(error),
+        }
     }
 }
 
@@ -134,8 +171,16 @@ impl WirePush {
         self.prepare_records(store, UnverifiedRecords::parse(self.body.clone()))
     }
 
-    fn prepare_records(&self, store: &Store, records: UnverifiedRecords) -> Result<PreparedPush, StoreError> {
-        PreparedPush::new(store, store.verify_parsed_body(records)?, self.require_visible)
+    fn prepare_records(
+        &self,
+        store: &Store,
+        records: UnverifiedRecords,
+    ) -> Result<PreparedPush, StoreError> {
+        PreparedPush::new(
+            store,
+            store.verify_parsed_body(records)?,
+            self.require_visible,
+        )
     }
 }
 
@@ -165,14 +210,24 @@ impl PreparedPush {
             records.retain(|_| is_new.next().unwrap_or(true));
         }
         let is_complete = records.artifacts().is_empty() || is_complete(store, &records);
-        Ok(Self { new_records: records, condition, is_complete })
+        Ok(Self {
+            new_records: records,
+            condition,
+            is_complete,
+        })
     }
 
     /// Whether the push holds admin records and nothing else.
     pub fn is_administrative(&self) -> bool {
         let new_kinds = self.new_records.records().iter().map(|record| record.kind);
-        let mut kinds =
-            new_kinds.chain(self.condition.durable.iter().map(|reference| reference.kind)).peekable();
+        let mut kinds = new_kinds
+            .chain(
+                self.condition
+                    .durable
+                    .iter()
+                    .map(|reference| reference.kind),
+            )
+            .peekable();
         kinds.peek().is_some() && kinds.all(|kind| kind == Kind::Admin)
     }
 }
@@ -197,7 +252,11 @@ pub(crate) fn check_push_size(records: &VerifiedRecords) -> Result<(), FormatErr
     /// Room for a message's other fields.
     const HEADER_ALLOWANCE_BYTES: usize = 64;
     let record_count = records.records().len() as u64;
-    FormatError::check_limit("record count of a push", record_count, MAX_MESSAGE_REFERENCE_COUNT)?;
+    FormatError::check_limit(
+        "record count of a push",
+        record_count,
+        MAX_MESSAGE_REFERENCE_COUNT,
+    )?;
     FormatError::check_limit(
         "push size",
         records.body().len() as u64,

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use weir_format::{Batch, Lane, Origin};
 use weir_store::{FlushResult, JobResult, StoreError, VerifiedRecords};
 
-use crate::hub::{LostBatchRecoveryStep, AdmittedPush};
+use crate::hub::{AdmittedPush, LostBatchRecoveryStep};
 use crate::inbound::{PreparedPush, WirePush};
 use crate::replica::{AbsentReferences, FetchRequest, FetchTarget};
 use crate::{ConnectionId, Listing, Message};
@@ -89,7 +89,10 @@ pub(crate) enum Output {
 
 impl Job {
     pub(crate) fn new(is_flush: bool, work: impl FnOnce() -> Output + Send + 'static) -> Self {
-        Self { is_flush, work: Box::new(work) }
+        Self {
+            is_flush,
+            work: Box::new(work),
+        }
     }
 
     /// Whether this is the group commit, whose latency matters most.
@@ -105,6 +108,9 @@ impl Job {
 
 impl fmt::Debug for Job {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("Job").field("is_flush", &self.is_flush).finish_non_exhaustive()
+        formatter
+            .debug_struct("Job")
+            .field("is_flush", &self.is_flush)
+            .finish_non_exhaustive()
     }
 }

@@ -16,10 +16,12 @@ mod status;
 mod wire;
 
 pub use admin::{
-    Access, AdminChange, AdminKey, DRAINING_GENERATION, HubAddress, Membership, REVOKED_GENERATION, Token,
-    hash_token,
+    Access, AdminChange, AdminKey, DRAINING_GENERATION, HubAddress, Membership, REVOKED_GENERATION,
+    Token, hash_token,
 };
-pub use driver::{Action, ConnectionId, Endpoint, Input, LogLevel, Request, Response, StateMachine, Time};
+pub use driver::{
+    Action, ConnectionId, Endpoint, Input, LogLevel, Request, Response, StateMachine, Time,
+};
 pub use error::{ErrorCode, SyncError};
 pub use hub::Hub;
 pub use inbound::{Inbound, ParsedFrame};
@@ -28,6 +30,6 @@ pub use leaf::{Leaf, load_membership};
 pub use options::{HubOptions, LeafOptions, Scope, Tuning};
 pub use status::{Counters, FetchAttempts, PeerStatus, SharedState, Status};
 pub use wire::{
-    BranchRule, Condition, Digest, FRAME_HEADER_BYTES, Hello, Listing, ListingQuery, Message, NodeState,
-    PROTOCOL_VERSION, PeerState, Progress, parse_frame_header,
+    BranchRule, Condition, Digest, FRAME_HEADER_BYTES, Hello, Listing, ListingQuery, Message,
+    NodeState, PROTOCOL_VERSION, PeerState, Progress, parse_frame_header,
 };

@@ -82,7 +82,9 @@ pub struct Counters {
 impl Counters {
     pub(crate) fn record_acknowledgement(&mut self, latency: std::time::Duration) {
         let microseconds = latency.as_micros() as u64;
-        let bucket = (microseconds / 250).checked_ilog2().map_or(0, |exponent| exponent as usize + 1);
+        let bucket = (microseconds / 250)
+            .checked_ilog2()
+            .map_or(0, |exponent| exponent as usize + 1);
         self.acknowledged_push_count += 1;
         self.acknowledgement_microseconds += microseconds;
         self.acknowledgement_histogram[bucket.min(self.acknowledgement_histogram.len() - 1)] += 1;
@@ -116,12 +118,19 @@ impl SharedState {
 
     /// Returns a hub's current hubs and tokens.
     pub fn get_membership(&self) -> Arc<Membership> {
-        self.0.membership.read().unwrap_or_else(PoisonError::into_inner).clone()
+        self.0
+            .membership
+            .read()
+            .unwrap_or_else(PoisonError::into_inner)
+            .clone()
     }
 
     /// Returns the requests made since the start of the process for what the deferred `reference` lacks.
     pub fn get_attempts(&self, reference: Reference) -> FetchAttempts {
-        self.lock_attempts().get(&reference).cloned().unwrap_or_default()
+        self.lock_attempts()
+            .get(&reference)
+            .cloned()
+            .unwrap_or_default()
     }
 
     pub(crate) fn set_state(&self, state: NodeState) {
@@ -129,10 +138,19 @@ impl SharedState {
     }
 
     pub(crate) fn set_membership(&self, membership: Arc<Membership>) {
-        *self.0.membership.write().unwrap_or_else(PoisonError::into_inner) = membership;
+        *self
+            .0
+            .membership
+            .write()
+            .unwrap_or_else(PoisonError::into_inner) = membership;
     }
 
-    pub(crate) fn lock_attempts(&self) -> std::sync::MutexGuard<'_, HashMap<Reference, FetchAttempts>> {
-        self.0.attempts.lock().unwrap_or_else(PoisonError::into_inner)
+    pub(crate) fn lock_attempts(
+        &self,
+    ) -> std::sync::MutexGuard<'_, HashMap<Reference, FetchAttempts>> {
+        self.0
+            .attempts
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -62,7 +62,11 @@ pub enum Error {
     Interrupted,
     /// A system call on `path`, which is relative to the root unless it is absolute, failed.
     #[error("cannot {operation} {}: {source}", if path.is_empty() { ".".into() } else { escape_path(path) })]
-    Io { operation: &'static str, path: Vec<u8>, source: io::Error },
+    Io {
+        operation: &'static str,
+        path: Vec<u8>,
+        source: io::Error,
+    },
     #[error(transparent)]
     Format(#[from] FormatError),
     #[error(transparent)]
@@ -70,7 +74,11 @@ pub enum Error {
 }
 
 fn list_paths(paths: &[Vec<u8>]) -> String {
-    let listed: Vec<_> = paths.iter().take(LISTED_PATH_COUNT).map(|path| escape_path(path)).collect();
+    let listed: Vec<_> = paths
+        .iter()
+        .take(LISTED_PATH_COUNT)
+        .map(|path| escape_path(path))
+        .collect();
     match paths.len() - listed.len() {
         0 => listed.join(", "),
         unlisted_count => format!("{} and {unlisted_count} more", listed.join(", ")),
@@ -85,20 +93,31 @@ pub(crate) trait IoContext<T> {
 impl<T, E: Into<io::Error>> IoContext<T> for Result<T, E> {
     #[inline]
     fn in_operation(self, operation: &'static str, path: &[u8]) -> Result<T> {
-        self.map_err(|source| Error::Io { operation, path: path.to_vec(), source: source.into() })
+        self.map_err(|source| Error::Io {
+            operation,
+            path: path.to_vec(),
+            source: source.into(),
+        })
     }
 }
 
 impl Error {
     /// Wraps a failure to read the stored content of `path`.
     pub(crate) fn from_content(path: &[u8], source: HistoryError) -> Self {
-        Self::Content { path: path.to_vec(), source }
+        Self::Content {
+            path: path.to_vec(),
+            source,
+        }
     }
 
     /// Wraps a failure of a history function that was reading the file at `path`.
     pub(crate) fn from_file_read(path: &[u8], error: HistoryError) -> Self {
         match error {
-            HistoryError::Io(source) => Self::Io { operation: "read", path: path.to_vec(), source },
+            HistoryError::Io(source) => Self::Io {
+                operation: "read",
+                path: path.to_vec(),
+                source,
+            },
             error => Self::History(error),
         }
     }

@@ -66,15 +66,19 @@ pub struct FlushJob {
 
 impl OpenTree {
     /// Returns those of `paths` that may belong to a transition in the journal.
-    pub fn select_unsynced_paths<'a>(&self, paths: impl Iterator<Item = &'a [u8]>) -> BTreeSet<&'a [u8]> {
+    pub fn select_unsynced_paths<'a>(
+        &self,
+        paths: impl Iterator<Item = &'a [u8]>,
+    ) -> BTreeSet<&'a [u8]> {
         if self.journal.transitions.is_empty() {
             return BTreeSet::new();
         }
         let paths: BTreeSet<&[u8]> = paths.collect();
         match &self.unsynced_paths {
-            UnsyncedPaths::Listed(files) if !self.is_flushing && !paths.is_empty() => {
-                files.iter().filter_map(|(path, _)| paths.get(&**path).copied()).collect()
-            }
+            UnsyncedPaths::Listed(files) if !self.is_flushing && !paths.is_empty() => files
+                .iter()
+                .filter_map(|(path, _)| paths.get(&**path).copied())
+                .collect(),
             _ => paths,
         }
     }
@@ -86,11 +90,19 @@ impl OpenTree {
         }
         let (paths, transition_count) = match self.unsynced_paths {
             UnsyncedPaths::Failed => (UnsyncedPaths::default(), 0),
-            _ => (std::mem::take(&mut self.unsynced_paths), self.journal.transitions.len()),
+            _ => (
+                std::mem::take(&mut self.unsynced_paths),
+                self.journal.transitions.len(),
+            ),
         };
         self.is_flushing = true;
         let index_write = self.index_file.prepare_write(&mut self.index);
-        Some(FlushJob { root: Arc::clone(&self.root), paths, transition_count, index_write })
+        Some(FlushJob {
+            root: Arc::clone(&self.root),
+            paths,
+            transition_count,
+            index_write,
+        })
     }
 
     /// Drops the transitions that `job` made durable. The write is fsynced: otherwise a torn write hours later
@@ -127,7 +139,9 @@ impl FlushJob {
         if crate::tests::faults::is_simulating() {
             return Ok(());
         }
-        let UnsyncedPaths::Listed(files) = &self.paths else { return self.sync_file_system() };
+        let UnsyncedPaths::Listed(files) = &self.paths else {
+            return self.sync_file_system();
+        };
         let mut paths = BTreeSet::new();
         for (path, is_entry_changed) in files {
             paths.insert(&**path);
@@ -142,7 +156,8 @@ impl FlushJob {
             if priority == FlushPriority::Canceled {
                 return Err(Error::Interrupted);
             }
-            let is_slow = remaining_count > MAX_AWAITED_FSYNC_COUNT && priority == FlushPriority::Awaited;
+            let is_slow =
+                remaining_count > MAX_AWAITED_FSYNC_COUNT && priority == FlushPriority::Awaited;
             if is_slow || !sync_path(&mut cursor, path)? {
                 return self.sync_file_system();
             }
@@ -158,7 +173,9 @@ impl FlushJob {
 /// Returns false if `path` cannot be opened for an fsync.
 fn sync_path(cursor: &mut DirectoryCursor<'_>, path: &[u8]) -> Result<bool> {
     let (prefix, name) = split_path(path);
-    let Some(directory) = cursor.find(prefix)? else { return Ok(true) };
+    let Some(directory) = cursor.find(prefix)? else {
+        return Ok(true);
+    };
     let name = if name.is_empty() { b"." } else { name };
     match open_for_reading(directory, name).map(rustix::fs::fsync) {
         // A removal is synced with its directory, and a special file has nothing to sync.

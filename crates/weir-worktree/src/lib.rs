@@ -37,8 +37,8 @@ mod update;
 mod working_tree;
 
 pub use commands::{
-    ChangeKind, CheckoutRequest, Commit, CommitRequest, Description, MergeCommit, MergeOutcome, MergeRequest,
-    PathChange, Status,
+    ChangeKind, CheckoutRequest, Commit, CommitRequest, Description, MergeCommit, MergeOutcome,
+    MergeRequest, PathChange, Status,
 };
 pub use context::{Context, StageTimings};
 pub use error::{Error, Result};

@@ -73,8 +73,11 @@ pub fn run_maintenance(shared: &Shared) {
             let now = Instant::now();
             if schedule.flush_time.take_if(|time| *time <= now).is_some() {
                 // A flush can take seconds, in which the watcher's queue must not fill up.
-                let spawn_flush =
-                    || thread::Builder::new().spawn_scoped(scope, || log_failure(shared.flush())).ok();
+                let spawn_flush = || {
+                    thread::Builder::new()
+                        .spawn_scoped(scope, || log_failure(shared.flush()))
+                        .ok()
+                };
                 match flush_thread
                     .as_ref()
                     .is_none_or(ScopedJoinHandle::is_finished)
@@ -83,8 +86,9 @@ pub fn run_maintenance(shared: &Shared) {
                 {
                     Some(thread) => {
                         flush_thread = Some(thread);
-                        schedule.poll_time =
-                            schedule.poll_time.map(|time| time.min(now + FLUSH_POLL_INTERVAL));
+                        schedule.poll_time = schedule
+                            .poll_time
+                            .map(|time| time.min(now + FLUSH_POLL_INTERVAL));
                     }
                     None => schedule.flush_time = Some(now + FLUSH_RETRY_DELAY),
                 }
@@ -95,19 +99,33 @@ pub fn run_maintenance(shared: &Shared) {
             {
                 // A command that interrupts the refresh schedules the next one.
                 let is_after_command = schedule.refresh_time.take().is_some();
-                let is_due = std::mem::replace(&mut was_after_command, is_after_command) || is_after_command;
+                let is_due =
+                    std::mem::replace(&mut was_after_command, is_after_command) || is_after_command;
                 let is_watching = MutexGuard::unlocked(&mut schedule, || {
                     refresh_watcher(shared, is_due, !is_after_command)
                 });
                 let burst_window = REFRESH_BURST * REFRESH_SHARE_DIVISOR;
-                budget_refill_time =
-                    budget_refill_time.clamp(now, now + burst_window) + now.elapsed() * REFRESH_SHARE_DIVISOR;
-                let is_flushing = flush_thread.as_ref().is_some_and(|thread| !thread.is_finished());
-                let interval = if is_flushing { FLUSH_POLL_INTERVAL } else { POLL_INTERVAL };
-                schedule.poll_time = is_watching
-                    .then(|| now + interval.max((budget_refill_time - now).saturating_sub(burst_window)));
-            } else if let Some(deadline) =
-                [schedule.refresh_time, schedule.flush_time, schedule.poll_time].into_iter().flatten().min()
+                budget_refill_time = budget_refill_time.clamp(now, now + burst_window)
+                    + now.elapsed() * REFRESH_SHARE_DIVISOR;
+                let is_flushing = flush_thread
+                    .as_ref()
+                    .is_some_and(|thread| !thread.is_finished());
+                let interval = if is_flushing {
+                    FLUSH_POLL_INTERVAL
+                } else {
+                    POLL_INTERVAL
+                };
+                schedule.poll_time = is_watching.then(|| {
+                    now + interval.max((budget_refill_time - now).saturating_sub(burst_window))
+                });
+            } else if let Some(deadline) = [
+                schedule.refresh_time,
+                schedule.flush_time,
+                schedule.poll_time,
+            ]
+            .into_iter()
+            .flatten()
+            .min()
             {
                 shared.schedule_changed.wait_until(&mut schedule, deadline);
             } else {
@@ -135,12 +153,19 @@ fn refresh_watcher(shared: &Shared, is_due: bool, should_record_edits: bool) -> 
     if is_due || tree.watcher.has_queued_events() {
         let should_stop = || shared.waiting_count.load(Ordering::Relaxed) > 0;
         let (scanner, watcher) = tree.create_scanner();
-        let result =
-            watcher.refresh(Scanner { should_stop: Some(&should_stop), ..scanner }, MIN_WATCHED_FILE_AGE);
-        log_failure(result.and_then(|result| match should_record_edits && !should_stop() {
-            true => tree.record_recent_edits(result.candidates),
-            false => Ok(()),
-        }));
+        let result = watcher.refresh(
+            Scanner {
+                should_stop: Some(&should_stop),
+                ..scanner
+            },
+            MIN_WATCHED_FILE_AGE,
+        );
+        log_failure(
+            result.and_then(|result| match should_record_edits && !should_stop() {
+                true => tree.record_recent_edits(result.candidates),
+                false => Ok(()),
+            }),
+        );
     }
     true
 }

@@ -62,14 +62,27 @@ impl OpenTree {
         if state_path.exists() {
             return Err(Error::AlreadyExists(root_path.to_owned()));
         }
-        let state = TreeState { branch: branch.to_owned(), ..TreeState::default() };
+        let state = TreeState {
+            branch: branch.to_owned(),
+            ..TreeState::default()
+        };
         let temporary_path = state_path.with_extension("new");
         let create_files = || {
             fs::create_dir_all(&temporary_path)?;
-            JournalFile::create(&temporary_path, &Journal { state, ..Journal::default() })?;
+            JournalFile::create(
+                &temporary_path,
+                &Journal {
+                    state,
+                    ..Journal::default()
+                },
+            )?;
             sync_directory(&temporary_path)?;
             fs::rename(&temporary_path, &state_path)?;
-            state_path.ancestors().skip(1).take(2).try_for_each(sync_directory)
+            state_path
+                .ancestors()
+                .skip(1)
+                .take(2)
+                .try_for_each(sync_directory)
         };
         create_files().in_operation("create", state_path.as_os_str().as_bytes())
     }
@@ -90,7 +103,9 @@ impl OpenTree {
         let (index_file, index) = IndexFile::load(&state_path);
         Ok(Self {
             root_path: root_path.to_owned(),
-            root: Arc::new(File::open(root_path).in_operation("open", root_path.as_os_str().as_bytes())?),
+            root: Arc::new(
+                File::open(root_path).in_operation("open", root_path.as_os_str().as_bytes())?,
+            ),
             state_directory,
             unsynced_paths: UnsyncedPaths::default(),
             journal,
@@ -109,8 +124,12 @@ impl OpenTree {
     /// Reads the state again if it is stale, or if the directory at the root path was replaced.
     pub fn reopen_if_needed(&mut self, should_watch: bool) -> Result<()> {
         let get_identity = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
-        let current_identity = fs::metadata(self.root_path.join(STATE_DIRECTORY)).map(get_identity).ok();
-        if self.is_stale || current_identity != self.state_directory.metadata().map(get_identity).ok() {
+        let current_identity = fs::metadata(self.root_path.join(STATE_DIRECTORY))
+            .map(get_identity)
+            .ok();
+        if self.is_stale
+            || current_identity != self.state_directory.metadata().map(get_identity).ok()
+        {
             *self = Self::open(&self.root_path, should_watch)?;
         }
         Ok(())
@@ -126,7 +145,14 @@ impl OpenTree {
 
     /// Returns a scanner, and the watcher that can narrow its scan.
     pub fn create_scanner(&mut self) -> (Scanner<'_>, &mut Watcher) {
-        (Scanner { root: self.root.as_fd(), index: &self.index, should_stop: None }, &mut self.watcher)
+        (
+            Scanner {
+                root: self.root.as_fd(),
+                index: &self.index,
+                should_stop: None,
+            },
+            &mut self.watcher,
+        )
     }
 
     /// Writes the journal without an fsync.
@@ -160,18 +186,27 @@ impl OpenTree {
 
     /// Reads the clock that the file system stamps files with, which on a network file system is the server's.
     pub fn read_clock(&self) -> Result<Timestamp> {
-        let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
-        rustix::fs::futimens(&self.state_directory, &Timestamps { last_access: now, last_modification: now })
-            .and_then(|()| rustix::fs::fstat(&self.state_directory))
-            .map(|stat| FileStat::from(stat).changed)
-            .in_operation("set the time of", STATE_DIRECTORY.as_bytes())
+        let now = Timespec {
+            tv_sec: 0,
+            tv_nsec: UTIME_NOW,
+        };
+        rustix::fs::futimens(
+            &self.state_directory,
+            &Timestamps {
+                last_access: now,
+                last_modification: now,
+            },
+        )
+        .and_then(|()| rustix::fs::fstat(&self.state_directory))
+        .map(|stat| FileStat::from(stat).changed)
+        .in_operation("set the time of", STATE_DIRECTORY.as_bytes())
     }
 
     /// Returns a number that changes whenever unsynced writes may have been lost: at each boot and each mount.
     pub fn read_cache_epoch(&self) -> u64 {
         let mask = StatxFlags::MNT_ID | UNIQUE_MOUNT_ID;
-        let mount_id =
-            rustix::fs::statx(&*self.root, "", AtFlags::EMPTY_PATH, mask).map_or(0, |stat| stat.stx_mnt_id);
+        let mount_id = rustix::fs::statx(&*self.root, "", AtFlags::EMPTY_PATH, mask)
+            .map_or(0, |stat| stat.stx_mnt_id);
         #[cfg(test)]
         let mount_id = mount_id + crate::tests::faults::get_boot_count();
         // Without a boot id, every process must assume a reboot.
@@ -187,12 +222,18 @@ impl OpenTree {
             return Ok(());
         }
         let tree = context.history.load_tree(id)?;
-        let indexed_tree = context.history.load_tree(self.index.manifest()).unwrap_or_else(|_| {
-            self.index = Index::default();
-            self.index_file = IndexFile::new(&self.root_path.join(STATE_DIRECTORY));
-            Default::default()
-        });
-        self.move_index(id, indexed_tree.diff(&tree).iter().map(|change| (change, None)));
+        let indexed_tree = context
+            .history
+            .load_tree(self.index.manifest())
+            .unwrap_or_else(|_| {
+                self.index = Index::default();
+                self.index_file = IndexFile::new(&self.root_path.join(STATE_DIRECTORY));
+                Default::default()
+            });
+        self.move_index(
+            id,
+            indexed_tree.diff(&tree).iter().map(|change| (change, None)),
+        );
         Ok(())
     }
 
@@ -204,8 +245,11 @@ impl OpenTree {
     ) {
         for (change, fingerprint) in changes {
             // An ignored directory has no watch until it gets a tracked file and is scanned.
-            let new_directory = change.new.and_then(|_| self.index.find_untracked_ancestor(&change.path));
-            self.watcher.mark_dirty(new_directory.unwrap_or(&change.path));
+            let new_directory = change
+                .new
+                .and_then(|_| self.index.find_untracked_ancestor(&change.path));
+            self.watcher
+                .mark_dirty(new_directory.unwrap_or(&change.path));
             let entry = change.new.map(|file| IndexEntry { file, fingerprint });
             self.index.set(&change.path, entry);
         }

@@ -27,17 +27,21 @@ pub fn map_parallel<'a, Item: Sync, State, Output: Send>(
     make_state: impl Fn() -> State + Sync,
     process: impl Fn(&mut State, &'a Item) -> Result<Output> + Sync,
 ) -> Result<Vec<Output>> {
-    let max_thread_count =
-        (items.len() / items_per_thread).min(MAX_WORKING_TREE_THREAD_COUNT).min(get_core_count());
+    let max_thread_count = (items.len() / items_per_thread)
+        .min(MAX_WORKING_TREE_THREAD_COUNT)
+        .min(get_core_count());
     #[cfg(test)]
-    let max_thread_count = if crate::tests::faults::is_simulating() { 1 } else { max_thread_count };
+    let max_thread_count = if crate::tests::faults::is_simulating() {
+        1
+    } else {
+        max_thread_count
+    };
     let (mut outputs, mut state) = (Vec::with_capacity(items.len()), make_state());
     let start_time = Instant::now();
     for (index, item) in items.iter().enumerate() {
         let thread_count = match max_thread_count > 1 {
-            true => {
-                estimate_thread_count(start_time.elapsed(), index, items.len() - index).min(max_thread_count)
-            }
+            true => estimate_thread_count(start_time.elapsed(), index, items.len() - index)
+                .min(max_thread_count),
             false => 1,
         };
         if thread_count > 1 {
@@ -46,7 +50,8 @@ pub fn map_parallel<'a, Item: Sync, State, Output: Send>(
             let process_run = |state: &mut State, run: &&'a [Item]| -> Result<Vec<Output>> {
                 run.iter().map(|item| process(state, item)).collect()
             };
-            let run_outputs = map_on_threads_with_state(&runs, thread_count, state, make_state, process_run)?;
+            let run_outputs =
+                map_on_threads_with_state(&runs, thread_count, state, make_state, process_run)?;
             outputs.extend(run_outputs.into_iter().flatten());
             break;
         }
@@ -55,7 +60,11 @@ pub fn map_parallel<'a, Item: Sync, State, Output: Send>(
     Ok(outputs)
 }
 
-fn estimate_thread_count(elapsed: Duration, finished_count: usize, remaining_count: usize) -> usize {
+fn estimate_thread_count(
+    elapsed: Duration,
+    finished_count: usize,
+    remaining_count: usize,
+) -> usize {
     if elapsed < SAMPLE_DURATION || finished_count == 0 {
         return 1;
     }
@@ -75,8 +84,15 @@ pub fn run_concurrently<Foreground, Background: Send>(
     }
     let background = Mutex::new(Some(background));
     let run_background = || background.lock().take().expect("it runs once")();
-    thread::scope(|scope| match thread::Builder::new().spawn_scoped(scope, run_background) {
-        Ok(thread) => (foreground(), thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))),
-        Err(_) => (foreground(), run_background()),
-    })
+    thread::scope(
+        |scope| match thread::Builder::new().spawn_scoped(scope, run_background) {
+            Ok(thread) => (
+                foreground(),
+                thread
+                    .join()
+                    .unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
+            ),
+            Err(_) => (foreground(), run_background()),
+        },
+    )
 }

@@ -17,8 +17,8 @@ use crate::flush::FlushPriority;
 use crate::maintenance::{Schedule, run_maintenance};
 use crate::open_tree::{OpenTree, STATE_DIRECTORY};
 use crate::{
-    CheckoutRequest, Commit, CommitRequest, Context, Description, Error, MergeOutcome, MergeRequest,
-    PathChange, Result, StagedCheckout, Status, TreeState,
+    CheckoutRequest, Commit, CommitRequest, Context, Description, Error, MergeOutcome,
+    MergeRequest, PathChange, Result, StagedCheckout, Status, TreeState,
 };
 
 /// How a working tree is opened.
@@ -52,10 +52,16 @@ pub(crate) struct Shared {
 impl Shared {
     /// Syncs the files of all earlier commands, and saves the stat cache. Calls must not overlap.
     pub fn flush(&self) -> Result<()> {
-        let Some(job) = self.tree.lock().begin_flush() else { return Ok(()) };
+        let Some(job) = self.tree.lock().begin_flush() else {
+            return Ok(());
+        };
         let result = job.run(|| match *self.schedule.lock() {
-            Schedule { is_discarded: true, .. } => FlushPriority::Canceled,
-            Schedule { is_stopping: true, .. } => FlushPriority::Awaited,
+            Schedule {
+                is_discarded: true, ..
+            } => FlushPriority::Canceled,
+            Schedule {
+                is_stopping: true, ..
+            } => FlushPriority::Awaited,
             _ => FlushPriority::Background,
         });
         self.tree.lock().finish_flush(job, result)
@@ -85,11 +91,17 @@ impl WorkingTree {
         });
         let maintenance_thread = options.background.then(|| {
             let shared = Arc::clone(&shared);
-            thread::Builder::new().name("worktree".to_owned()).spawn(move || run_maintenance(&shared))
+            thread::Builder::new()
+                .name("worktree".to_owned())
+                .spawn(move || run_maintenance(&shared))
         });
-        let maintenance_thread =
-            maintenance_thread.transpose().in_operation("start a thread for", root.as_os_str().as_bytes())?;
-        Ok(Self { shared, maintenance_thread })
+        let maintenance_thread = maintenance_thread
+            .transpose()
+            .in_operation("start a thread for", root.as_os_str().as_bytes())?;
+        Ok(Self {
+            shared,
+            maintenance_thread,
+        })
     }
 
     /// Returns what is checked out, without looking at the files.
@@ -118,7 +130,8 @@ impl WorkingTree {
     pub fn open_file(&self, path: &[u8]) -> Result<impl Read + use<>> {
         validate_path(path)?;
         let tree = self.shared.tree.lock();
-        open_file(&mut tree.create_cursor(), path)?.ok_or_else(|| Error::PathNotFound(path.to_vec()))
+        open_file(&mut tree.create_cursor(), path)?
+            .ok_or_else(|| Error::PathNotFound(path.to_vec()))
     }
 
     /// Commits, and returns after the manifest and this tree's new state are durable.
@@ -127,7 +140,11 @@ impl WorkingTree {
     }
 
     /// Returns the changes that a commit of `paths` would hold, or the error that it would fail with.
-    pub fn preview_commit(&self, context: Context<'_>, paths: &[Vec<u8>]) -> Result<Vec<PathChange>> {
+    pub fn preview_commit(
+        &self,
+        context: Context<'_>,
+        paths: &[Vec<u8>],
+    ) -> Result<Vec<PathChange>> {
         self.run_command(context, |tree| tree.preview_commit(context, paths))
     }
 
@@ -139,7 +156,11 @@ impl WorkingTree {
 
     /// Makes `staged` the tree's first checkout, and returns its file count. Returns `None` and deletes it, unless
     /// its manifest is visible and the tree is empty.
-    pub fn adopt_checkout(&self, context: Context<'_>, staged: StagedCheckout) -> Result<Option<usize>> {
+    pub fn adopt_checkout(
+        &self,
+        context: Context<'_>,
+        staged: StagedCheckout,
+    ) -> Result<Option<usize>> {
         self.run_command(context, |tree| tree.adopt_checkout(context, staged))
     }
 
@@ -171,7 +192,12 @@ impl WorkingTree {
 
     /// Resets `paths` to their state in `source`, or in the checked-out manifest, and returns how many files were
     /// written or deleted. An untracked file is overwritten only if it is named itself.
-    pub fn restore(&self, context: Context<'_>, paths: &[Vec<u8>], source: Option<Id>) -> Result<usize> {
+    pub fn restore(
+        &self,
+        context: Context<'_>,
+        paths: &[Vec<u8>],
+        source: Option<Id>,
+    ) -> Result<usize> {
         self.run_command(context, |tree| tree.restore(context, paths, source))
     }
 
@@ -191,11 +217,18 @@ impl WorkingTree {
         self.shared.waiting_count.fetch_sub(1, Ordering::Relaxed);
         let tree = &mut *guard.0;
         let is_background = self.maintenance_thread.is_some();
-        let result = tree.reopen_if_needed(is_background).and_then(|()| tree.recover(context));
-        self.shared.repaired_file_count.store(tree.journal.repaired_file_count, Ordering::Relaxed);
+        let result = tree
+            .reopen_if_needed(is_background)
+            .and_then(|()| tree.recover(context));
+        self.shared
+            .repaired_file_count
+            .store(tree.journal.repaired_file_count, Ordering::Relaxed);
         let result = result.and_then(|()| command(tree));
         if is_background {
-            self.shared.schedule.lock().handle_command_finished(tree.journal.transitions.len());
+            self.shared
+                .schedule
+                .lock()
+                .handle_command_finished(tree.journal.transitions.len());
             self.shared.schedule_changed.notify_one();
         }
         result

@@ -34,7 +34,12 @@ pub struct Arguments {
 #[command(next_help_heading = "Global options")]
 pub struct GlobalOptions {
     /// Run as if started in DIR
-    #[arg(short = 'C', id = "working_directory", value_name = "DIR", global = true)]
+    #[arg(
+        short = 'C',
+        id = "working_directory",
+        value_name = "DIR",
+        global = true
+    )]
     pub working_directory: Option<PathBuf>,
     /// Print one JSON document on stdout, for errors too
     #[arg(long, global = true)]
@@ -47,8 +52,12 @@ pub struct GlobalOptions {
 fn parse_seconds(text: &str) -> Result<Duration, String> {
     const MAX_TIMEOUT_SECONDS: f64 = 365.0 * 24.0 * 3600.0;
     match text.parse::<f64>() {
-        Ok(seconds) if (0.0..=MAX_TIMEOUT_SECONDS).contains(&seconds) => Ok(Duration::from_secs_f64(seconds)),
-        _ => Err(format!("expected a number of seconds from 0 to {MAX_TIMEOUT_SECONDS}")),
+        Ok(seconds) if (0.0..=MAX_TIMEOUT_SECONDS).contains(&seconds) => {
+            Ok(Duration::from_secs_f64(seconds))
+        }
+        _ => Err(format!(
+            "expected a number of seconds from 0 to {MAX_TIMEOUT_SECONDS}"
+        )),
     }
 }
 
@@ -203,20 +212,31 @@ pub enum DaemonCommand {
 #[derive(Debug, Args)]
 pub struct MessageOption {
     /// The commit message, or with several -m its paragraphs; merges and reverts have a default
-    #[arg(id = "message", short, long, value_name = "MESSAGE", allow_hyphen_values = true)]
+    #[arg(
+        id = "message",
+        short,
+        long,
+        value_name = "MESSAGE",
+        allow_hyphen_values = true
+    )]
     paragraphs: Vec<String>,
 }
 
 impl MessageOption {
     /// Returns the message, if one was given. A blank one is usually an unset variable, and could never be amended.
     pub fn join_paragraphs(&self) -> ApiResult<Option<String>> {
-        let paragraphs = self.paragraphs.iter().map(String::as_str).filter(|text| !text.trim().is_empty());
+        let paragraphs = self
+            .paragraphs
+            .iter()
+            .map(String::as_str)
+            .filter(|text| !text.trim().is_empty());
         match paragraphs.collect::<Vec<_>>().join("\n\n") {
             _ if self.paragraphs.is_empty() => Ok(None),
-            message if message.is_empty() => {
-                Err(ApiError::new(ErrorCode::Usage, "the message of -m is blank")
-                    .with_hint("describe the change with `-m MESSAGE`"))
-            }
+            message if message.is_empty() => Err(ApiError::new(
+                ErrorCode::Usage,
+                "the message of -m is blank",
+            )
+            .with_hint("describe the change with `-m MESSAGE`")),
             message => Ok(Some(message)),
         }
     }

@@ -42,7 +42,10 @@ impl Console for ProcessConsole {
     fn write_stdout(&self, bytes: &[u8]) -> io::Result<()> {
         let mut stdout = io::stdout().lock();
         let escaped = stdout.is_terminal().then(|| escape_stream(bytes));
-        match stdout.write_all(escaped.as_deref().unwrap_or(bytes)).and_then(|()| stdout.flush()) {
+        match stdout
+            .write_all(escaped.as_deref().unwrap_or(bytes))
+            .and_then(|()| stdout.flush())
+        {
             // The reader has all that it needs, as in `weir log | head`. End quietly, as SIGPIPE would.
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {
                 std::process::exit(SIGPIPE_EXIT_STATUS)
@@ -76,10 +79,16 @@ pub struct Environment {
 impl Environment {
     /// Captures this process's environment, and applies `-C`.
     pub fn capture(global: &GlobalOptions) -> ApiResult<Self> {
-        let directory = global.working_directory.as_deref().unwrap_or(Path::new("."));
+        let directory = global
+            .working_directory
+            .as_deref()
+            .unwrap_or(Path::new("."));
         let working_directory = directory.join(".").canonicalize().map_err(|error| {
-            ApiError::new(ErrorCode::NotFound, format!("cannot enter directory {directory:?}: {error}"))
-                .with_hint("change to an existing directory, or pass one to `-C`")
+            ApiError::new(
+                ErrorCode::NotFound,
+                format!("cannot enter directory {directory:?}: {error}"),
+            )
+            .with_hint("change to an existing directory, or pass one to `-C`")
         })?;
         let author = read_variable("WEIR_AUTHOR")?.or_else(|| read_variable("USER").ok()?);
         Ok(Environment {
@@ -94,11 +103,15 @@ impl Environment {
 /// Returns the variable `name` unless it is blank, without the byte order mark and line ending of a file that it
 /// was read from.
 fn read_variable(name: &str) -> ApiResult<Option<String>> {
-    let value = std::env::var_os(name).unwrap_or_default().into_string().map_err(|_| {
-        ApiError::new(ErrorCode::Usage, format!("{name} is not valid UTF-8"))
-            .with_hint("if it was read from a file, save that file as UTF-8")
-    })?;
-    Ok(Some(value.trim_start_matches('\u{feff}').trim().to_owned()).filter(|value| !value.is_empty()))
+    let value = std::env::var_os(name)
+        .unwrap_or_default()
+        .into_string()
+        .map_err(|_| {
+            ApiError::new(ErrorCode::Usage, format!("{name} is not valid UTF-8"))
+                .with_hint("if it was read from a file, save that file as UTF-8")
+        })?;
+    Ok(Some(value.trim_start_matches('\u{feff}').trim().to_owned())
+        .filter(|value| !value.is_empty()))
 }
 
 /// One invocation of the command line.
@@ -119,7 +132,11 @@ pub struct Context {
 
 impl Context {
     /// Creates the context of a command that starts now.
-    pub fn new(global: &GlobalOptions, environment: Environment, console: Arc<dyn Console>) -> Self {
+    pub fn new(
+        global: &GlobalOptions,
+        environment: Environment,
+        console: Arc<dyn Console>,
+    ) -> Self {
         Context {
             json: global.json,
             environment,
@@ -132,7 +149,10 @@ impl Context {
 
     /// Returns a context for cleaning up, which must not fail because `--timeout` has been used up.
     pub fn with_default_timeout(&self) -> Self {
-        let global = GlobalOptions { json: self.json, ..GlobalOptions::default() };
+        let global = GlobalOptions {
+            json: self.json,
+            ..GlobalOptions::default()
+        };
         Context::new(&global, self.environment.clone(), self.console.clone())
     }
 
@@ -197,16 +217,33 @@ impl Context {
     /// Opens the regular file `path`, or the caller's stdin for `-`. Anything else is refused: in the daemon,
     /// `/dev/fd/N` would be one of the daemon's own descriptors, and a FIFO could block without a bound.
     pub fn open_input(&self, path: &Path) -> ApiResult<Box<dyn Read + Send>> {
-        if ["-", "/dev/stdin", "/dev/fd/0"].map(Path::new).contains(&path) {
+        if ["-", "/dev/stdin", "/dev/fd/0"]
+            .map(Path::new)
+            .contains(&path)
+        {
             return Ok(Box::new(ConsoleStream(self.console.clone())));
         }
         let absolute_path = self.resolve_path(path);
-        let build_open_error =
-            |error| ApiError::new(ErrorCode::NotFound, format!("cannot open {path:?}: {error}"));
-        let is_descriptor = ["/dev/fd", "/proc/self"].iter().any(|prefix| absolute_path.starts_with(prefix));
-        if is_descriptor || !absolute_path.metadata().map_err(build_open_error)?.is_file() {
-            return Err(ApiError::new(ErrorCode::InvalidInput, format!("{path:?} is not a regular file"))
-                .with_hint("name a file, or pass `-` to read stdin"));
+        let build_open_error = |error| {
+            ApiError::new(
+                ErrorCode::NotFound,
+                format!("cannot open {path:?}: {error}"),
+            )
+        };
+        let is_descriptor = ["/dev/fd", "/proc/self"]
+            .iter()
+            .any(|prefix| absolute_path.starts_with(prefix));
+        if is_descriptor
+            || !absolute_path
+                .metadata()
+                .map_err(build_open_error)?
+                .is_file()
+        {
+            return Err(ApiError::new(
+                ErrorCode::InvalidInput,
+                format!("{path:?} is not a regular file"),
+            )
+            .with_hint("name a file, or pass `-` to read stdin"));
         }
         Ok(Box::new(File::open(&absolute_path).with_path(path)?))
     }

@@ -23,8 +23,9 @@ impl JsonContent {
         document: &mut Map<String, Value>,
     ) -> ApiResult<()> {
         if self.is_too_large {
-            let message =
-                format!("the output exceeds {MAX_JSON_CONTENT_BYTES} bytes, the limit for `--json`");
+            let message = format!(
+                "the output exceeds {MAX_JSON_CONTENT_BYTES} bytes, the limit for `--json`"
+            );
             return Err(ApiError::new(ErrorCode::LimitExceeded, message)
                 .with_hint("run the command without `--json` to stream the bytes"));
         }
@@ -33,7 +34,10 @@ impl JsonContent {
             Ok(text) => ("utf-8", text),
             Err(error) => ("base64", BASE64_STANDARD.encode(error.as_bytes())),
         };
-        document.extend([("encoding".to_owned(), encoding.into()), (field.to_owned(), text.into())]);
+        document.extend([
+            ("encoding".to_owned(), encoding.into()),
+            (field.to_owned(), text.into()),
+        ]);
         Ok(())
     }
 }

@@ -25,12 +25,18 @@ pub struct Location {
 impl Location {
     /// Returns the location of the tree that `clone` creates at `tree_root`.
     pub fn from_clone_root(tree_root: PathBuf) -> Self {
-        Location { leaf_directory: tree_root.join(LEAF_DIRECTORY), tree_root }
+        Location {
+            leaf_directory: tree_root.join(LEAF_DIRECTORY),
+            tree_root,
+        }
     }
 
     /// Finds the innermost working tree that contains the canonical path `directory`.
     pub fn find(directory: &Path) -> ApiResult<Self> {
-        let Some(tree_root) = directory.ancestors().find(|root| root.join(LEAF_DIRECTORY).is_dir()) else {
+        let Some(tree_root) = directory
+            .ancestors()
+            .find(|root| root.join(LEAF_DIRECTORY).is_dir())
+        else {
             let message = format!("{} is not inside a weir working tree", directory.display());
             return Err(ApiError::new(ErrorCode::NotARepository, message)
                 .with_hint("pass `-C DIR`, or run `weir clone CLIENT_TOML DIR` to create one"));
@@ -75,14 +81,25 @@ impl LeafLock {
     pub fn try_acquire(leaf_directory: &Path) -> ApiResult<Option<Self>> {
         let path = leaf_directory.join(LOCK_FILE);
         if !leaf_directory.is_dir() {
-            let message =
-                format!("the leaf {} of this working tree does not exist", leaf_directory.display());
-            return Err(ApiError::new(ErrorCode::NotARepository, message)
-                .with_hint("move it back, or run `weir clone CLIENT_TOML DIR` and copy your files there"));
+            let message = format!(
+                "the leaf {} of this working tree does not exist",
+                leaf_directory.display()
+            );
+            return Err(ApiError::new(ErrorCode::NotARepository, message).with_hint(
+                "move it back, or run `weir clone CLIENT_TOML DIR` and copy your files there",
+            ));
         }
-        let file = File::options().create(true).append(true).open(&path).with_path(&path)?;
+        let file = File::options()
+            .create(true)
+            .append(true)
+            .open(&path)
+            .with_path(&path)?;
         match file.try_lock() {
-            Ok(()) => Ok(Some(LeafLock { identity: file.metadata()?.into(), _file: file, path })),
+            Ok(()) => Ok(Some(LeafLock {
+                identity: file.metadata()?.into(),
+                _file: file,
+                path,
+            })),
             Err(TryLockError::WouldBlock) => Ok(None),
             Err(TryLockError::Error(error)) => Err(error).with_path(&path),
         }
@@ -95,7 +112,9 @@ impl LeafLock {
 
     /// Returns the directory that the lock guards.
     pub fn get_leaf_directory(&self) -> &Path {
-        self.path.parent().expect("the lock file is in the leaf directory")
+        self.path
+            .parent()
+            .expect("the lock file is in the leaf directory")
     }
 }
 
@@ -115,6 +134,9 @@ impl FileIdentity {
 
 impl From<Metadata> for FileIdentity {
     fn from(metadata: Metadata) -> Self {
-        FileIdentity { device: metadata.dev(), inode: metadata.ino() }
+        FileIdentity {
+            device: metadata.dev(),
+            inode: metadata.ino(),
+        }
     }
 }

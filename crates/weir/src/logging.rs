@@ -14,7 +14,11 @@ pub fn initialize_logging(json: bool) -> ApiResult<()> {
         .with_target(false)
         .log_internal_errors(false);
     // This fails only if logging is initialized already.
-    let _ = if json { builder.json().flatten_event(true).try_init() } else { builder.try_init() };
+    let _ = if json {
+        builder.json().flatten_event(true).try_init()
+    } else {
+        builder.try_init()
+    };
     Ok(())
 }
 

@@ -42,9 +42,14 @@ fn main() -> ExitCode {
     let exit_status = match Environment::capture(&global) {
         Ok(environment) => {
             let context = Context::new(&global, environment, Arc::new(ProcessConsole));
-            run_command(command, &context, &command_line).unwrap_or_else(|error| context.report_error(&error))
+            run_command(command, &context, &command_line)
+                .unwrap_or_else(|error| context.report_error(&error))
         }
-        Err(error) => report_error(&error, ErrorFormat::from_command_line(&command_line), &ProcessConsole),
+        Err(error) => report_error(
+            &error,
+            ErrorFormat::from_command_line(&command_line),
+            &ProcessConsole,
+        ),
     };
     exit_status.into()
 }

@@ -75,7 +75,10 @@ impl HeapTrimmer {
 
 fn read_anonymous_page_count() -> Option<u64> {
     let text = std::fs::read_to_string("/proc/self/statm").ok()?;
-    let mut fields = text.split(' ').skip(1).map(|field| field.parse::<u64>().ok());
+    let mut fields = text
+        .split(' ')
+        .skip(1)
+        .map(|field| field.parse::<u64>().ok());
     let (resident_count, file_backed_count) = (fields.next()??, fields.next()??);
     resident_count.checked_sub(file_backed_count)
 }

@@ -27,7 +27,11 @@ impl ErrorFormat {
     /// Selects the format for a command line that cannot be parsed.
     pub fn from_command_line(command_line: &[OsString]) -> Self {
         let mut options = command_line.iter().take_while(|argument| *argument != "--");
-        if options.any(|argument| argument == "--json") { Self::Json } else { Self::Text }
+        if options.any(|argument| argument == "--json") {
+            Self::Json
+        } else {
+            Self::Text
+        }
     }
 }
 
@@ -38,7 +42,9 @@ pub fn report_error(error: &ApiError, format: ErrorFormat, console: &dyn Console
     let _ = match format {
         ErrorFormat::Text => console.write_stderr(format_error(error).as_bytes()),
         ErrorFormat::Json => console.write_stdout(document.as_bytes()),
-        ErrorFormat::JsonAfterArray => console.write_stdout(format!("],{}", &document[1..]).as_bytes()),
+        ErrorFormat::JsonAfterArray => {
+            console.write_stdout(format!("],{}", &document[1..]).as_bytes())
+        }
     };
     error.code.get_exit_status()
 }

@@ -16,7 +16,12 @@ pub fn build_detached_command() -> io::Result<Command> {
         command.pre_exec(|| {
             rustix::process::setsid()?;
             // Kernels before 5.11 lack this call, and the descriptors are then inherited.
-            libc::syscall(libc::SYS_close_range, 3, libc::c_uint::MAX, libc::CLOSE_RANGE_CLOEXEC);
+            libc::syscall(
+                libc::SYS_close_range,
+                3,
+                libc::c_uint::MAX,
+                libc::CLOSE_RANGE_CLOEXEC,
+            );
             Ok(())
         });
     }
@@ -26,5 +31,9 @@ pub fn build_detached_command() -> io::Result<Command> {
 /// Returns the code for a background process that has ended with `exit_status` while it was starting: `failure_code`
 /// if it failed by itself, and a retryable one if it was killed or stopped.
 pub fn classify_exit(exit_status: ExitStatus, failure_code: ErrorCode) -> ErrorCode {
-    if matches!(exit_status.code(), None | Some(0)) { ErrorCode::Unavailable } else { failure_code }
+    if matches!(exit_status.code(), None | Some(0)) {
+        ErrorCode::Unavailable
+    } else {
+        failure_code
+    }
 }

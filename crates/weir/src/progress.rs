@@ -30,19 +30,32 @@ impl Progress {
     pub fn start(context: &Context, label: &'static str) -> Self {
         Progress {
             label,
-            terminal: context.environment.stderr_is_terminal.then(|| context.get_console().clone()),
-            state: Mutex::new(DrawState { next_draw_time: Instant::now() + INITIAL_DELAY, is_drawn: false }),
+            terminal: context
+                .environment
+                .stderr_is_terminal
+                .then(|| context.get_console().clone()),
+            state: Mutex::new(DrawState {
+                next_draw_time: Instant::now() + INITIAL_DELAY,
+                is_drawn: false,
+            }),
         }
     }
 
     /// Reports `done_count` of `total_count` units; a `total_count` of 0 means unknown. Callable from any
     /// thread, at any rate.
     pub fn update(&self, done_count: u64, total_count: u64) {
-        let Some(terminal) = &self.terminal else { return };
-        let Some(mut state) = self.state.try_lock() else { return };
+        let Some(terminal) = &self.terminal else {
+            return;
+        };
+        let Some(mut state) = self.state.try_lock() else {
+            return;
+        };
         let now = Instant::now();
         if now >= state.next_draw_time {
-            *state = DrawState { next_draw_time: now + REDRAW_INTERVAL, is_drawn: true };
+            *state = DrawState {
+                next_draw_time: now + REDRAW_INTERVAL,
+                is_drawn: true,
+            };
             let line = format_line(self.label, done_count, total_count);
             let _ = terminal.write_stderr(format!("{CLEAR_LINE}{line}").as_bytes());
         }
@@ -51,7 +64,11 @@ impl Progress {
 
 impl Drop for Progress {
     fn drop(&mut self) {
-        if let Some(terminal) = self.terminal.as_ref().filter(|_| self.state.get_mut().is_drawn) {
+        if let Some(terminal) = self
+            .terminal
+            .as_ref()
+            .filter(|_| self.state.get_mut().is_drawn)
+        {
             let _ = terminal.write_stderr(CLEAR_LINE.as_bytes());
         }
     }
@@ -62,5 +79,8 @@ fn format_line(label: &str, done_count: u64, total_count: u64) -> String {
         return format!("{label}: {done_count}");
     }
     let bar = "#".repeat((done_count.min(total_count) * BAR_WIDTH / total_count) as usize);
-    format!("{label} [{bar:<width$}] {done_count}/{total_count}", width = BAR_WIDTH as usize)
+    format!(
+        "{label} [{bar:<width$}] {done_count}/{total_count}",
+        width = BAR_WIDTH as usize
+    )
 }

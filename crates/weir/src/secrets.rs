@@ -21,7 +21,10 @@ pub fn exclude_from_commits(directory: &Path) -> ApiResult<()> {
 /// Fails if a commit of weir or git could take a secret that is written to the absolute `path`.
 pub fn check_secret_path(path: &Path) -> ApiResult<()> {
     let (Some(directory), Some(file_name)) = (path.parent(), path.file_name()) else {
-        return Err(ApiError::new(ErrorCode::InvalidInput, format!("{} names no file", path.display())));
+        return Err(ApiError::new(
+            ErrorCode::InvalidInput,
+            format!("{} names no file", path.display()),
+        ));
     };
     let directory = directory.canonicalize().with_path(directory)?;
     let tool = if is_committed_by_weir(&directory) {
@@ -31,7 +34,10 @@ pub fn check_secret_path(path: &Path) -> ApiResult<()> {
     } else {
         return Ok(());
     };
-    let message = format!("{} would hold a secret that the next {tool} commit could take", path.display());
+    let message = format!(
+        "{} would hold a secret that the next {tool} commit could take",
+        path.display()
+    );
     Err(ApiError::new(ErrorCode::InvalidInput, message).with_hint(format!(
         "choose a directory outside the working tree, or one whose {IGNORE_FILE} is the single line `*`"
     )))
@@ -56,7 +62,10 @@ fn is_committed_by_git(directory: &Path, file_name: &Path) -> bool {
     // git exits with 0 for an ignored path, and with 128 outside a working tree.
     const NOT_IGNORED_EXIT_STATUS: i32 = 1;
     let mut command = Command::new("git");
-    command.args(["check-ignore", "--quiet"]).arg(Path::new(".").join(file_name)).current_dir(directory);
+    command
+        .args(["check-ignore", "--quiet"])
+        .arg(Path::new(".").join(file_name))
+        .current_dir(directory);
     let status = command.stdin(Stdio::null()).stderr(Stdio::null()).status();
     status.is_ok_and(|status| status.code() == Some(NOT_IGNORED_EXIT_STATUS))
 }

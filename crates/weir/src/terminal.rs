@@ -48,12 +48,18 @@ mod tests {
 
     #[test]
     fn escape_text_neutralizes_terminal_sequences_and_keeps_other_text() {
-        assert_eq!(escape_text("é\u{1b}[2J\n\u{202e}x"), "é\\u{1b}[2J\\n\\u{202e}x");
+        assert_eq!(
+            escape_text("é\u{1b}[2J\n\u{202e}x"),
+            "é\\u{1b}[2J\\n\\u{202e}x"
+        );
     }
 
     #[test]
     fn escape_stream_keeps_layout_and_the_meaning_of_json() {
-        assert_eq!(escape_stream(b"\xff\ta\r\n\rb\x1b\n"), b"\xff\ta\r\n\\u000db\\u001b\n");
+        assert_eq!(
+            escape_stream(b"\xff\ta\r\n\rb\x1b\n"),
+            b"\xff\ta\r\n\\u000db\\u001b\n"
+        );
         let text = "é\u{9b}\u{202e}\u{7f}\u{1b}";
         let escaped = escape_stream(&serde_json::to_vec(text).unwrap());
         assert_eq!(serde_json::from_slice::<String>(&escaped).unwrap(), text);

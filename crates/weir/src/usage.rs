@@ -12,21 +12,37 @@ use crate::output::{ErrorFormat, report_error};
 /// `--json` was given.
 pub fn report_usage(error: &clap::Error, command_line: &[OsString]) -> u8 {
     let format = ErrorFormat::from_command_line(command_line);
-    let subcommand =
-        error.get(ContextKind::InvalidSubcommand).filter(|_| error.kind() == ErrorKind::InvalidSubcommand);
-    let argument = error.get(ContextKind::InvalidArg).filter(|_| error.kind() == ErrorKind::UnknownArgument);
-    let git_hint = subcommand.or(argument).and_then(|word| find_git_hint(&word.to_string()));
+    let subcommand = error
+        .get(ContextKind::InvalidSubcommand)
+        .filter(|_| error.kind() == ErrorKind::InvalidSubcommand);
+    let argument = error
+        .get(ContextKind::InvalidArg)
+        .filter(|_| error.kind() == ErrorKind::UnknownArgument);
+    let git_hint = subcommand
+        .or(argument)
+        .and_then(|word| find_git_hint(&word.to_string()));
     if !error.use_stderr() || (format == ErrorFormat::Text && git_hint.is_none()) {
         let _ = error.print();
-        return if error.use_stderr() { ErrorCode::Usage.get_exit_status() } else { 0 };
+        return if error.use_stderr() {
+            ErrorCode::Usage.get_exit_status()
+        } else {
+            0
+        };
     }
     let text = error.render().to_string();
-    let message = match text.strip_prefix("error: ").and_then(|text| text.split("\n\n").next()) {
+    let message = match text
+        .strip_prefix("error: ")
+        .and_then(|text| text.split("\n\n").next())
+    {
         Some(summary) => summary.split_whitespace().collect::<Vec<_>>().join(" "),
         None => "a subcommand is required".to_owned(),
     };
     let hint = git_hint.unwrap_or("run `weir help COMMAND` for its options");
-    report_error(&ApiError::new(ErrorCode::Usage, message).with_hint(hint), format, &ProcessConsole)
+    report_error(
+        &ApiError::new(ErrorCode::Usage, message).with_hint(hint),
+        format,
+        &ProcessConsole,
+    )
 }
 
 /// Agents type git's commands and options out of habit. The parser would suggest by spelling, such as `land` for `add`.
@@ -41,9 +57,13 @@ fn find_git_hint(git_word: &str) -> Option<&'static str> {
         "switch" => "run `weir checkout REV`",
         "fetch" => "run `weir pull`, which leaves the working tree alone",
         "rebase" | "cherry-pick" => "history is never rewritten: run `weir merge REV`",
-        "reset" => "`weir restore PATH` discards uncommitted changes, and `weir revert REV` undoes a commit",
+        "reset" => {
+            "`weir restore PATH` discards uncommitted changes, and `weir revert REV` undoes a commit"
+        }
         "blame" => "`weir log -- PATH` lists the commits that changed a file",
-        "tag" => "there are no tags: record the id, or start a branch with `weir commit --branch NAME`",
+        "tag" => {
+            "there are no tags: record the id, or start a branch with `weir commit --branch NAME`"
+        }
         "rev-parse" => {
             "`weir status --json` has the checked-out `id`, and `weir show REV --name-only --json` any other"
         }
@@ -57,12 +77,16 @@ fn find_git_hint(git_word: &str) -> Option<&'static str> {
         "origin" | "remote" | "-u" | "--set-upstream" => {
             "there are no remotes: `weir push` and `weir pull` sync every branch"
         }
-        "--rebase" => "`weir pull` leaves the working tree alone, and `weir merge --all-heads` then merges",
+        "--rebase" => {
+            "`weir pull` leaves the working tree alone, and `weir merge --all-heads` then merges"
+        }
         "--oneline" => "`weir log` prints one line for each commit, and `weir show REV` the rest",
         "--stat" | "--name-status" => {
             "`weir diff --name-only` lists the files, and `--json` adds the kind of each change"
         }
-        "--porcelain" | "--short" | "--format" | "--pretty" => "`--json` prints a form for programs",
+        "--porcelain" | "--short" | "--format" | "--pretty" => {
+            "`--json` prints a form for programs"
+        }
         "-F" => "pass the message itself, as in `-m \"$(cat FILE)\"`",
         _ => return None,
     })

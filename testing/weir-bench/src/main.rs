@@ -92,51 +92,105 @@ enum Command {
 
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    let find_weir =
-        || arguments.weir.as_ref().map_or_else(Weir::find_sibling, |path| Ok(Weir(path.canonicalize()?)));
+    let find_weir = || {
+        arguments
+            .weir
+            .as_ref()
+            .map_or_else(Weir::find_sibling, |path| Ok(Weir(path.canonicalize()?)))
+    };
     match arguments.command {
-        Command::Handoff { directory, fleet, load } => {
+        Command::Handoff {
+            directory,
+            fleet,
+            load,
+        } => {
             let weir = find_weir()?;
-            let directory = tempfile::Builder::new().prefix("weir-bench-").tempdir_in(directory)?;
-            let cluster = LocalCluster::start(&weir, &directory.path().join("cluster"), fleet.hubs)?;
-            push_initial_tree(&weir, &cluster.get_client_config(), directory.path(), &fleet.tree)?;
-            let fleet = Fleet::create(&weir, &cluster.get_client_config(), directory.path(), fleet)?;
+            let directory = tempfile::Builder::new()
+                .prefix("weir-bench-")
+                .tempdir_in(directory)?;
+            let cluster =
+                LocalCluster::start(&weir, &directory.path().join("cluster"), fleet.hubs)?;
+            push_initial_tree(
+                &weir,
+                &cluster.get_client_config(),
+                directory.path(),
+                &fleet.tree,
+            )?;
+            let fleet =
+                Fleet::create(&weir, &cluster.get_client_config(), directory.path(), fleet)?;
             // The load must not compete with the write-back of the working trees' creation.
             rustix::fs::syncfs(fs::File::open(directory.path())?)?;
             let record = run_load(&weir, &fleet, &load, &[]);
             fleet.control_daemons(&weir, "stop")?;
             print_report(&[record?])
         }
-        Command::SmallPush { client_config: Some(path), load, .. } => print_small_pushes(&path, &load),
-        Command::SmallPush { client_config: None, directory, hubs, hub_cores, load } => {
-            let directory = tempfile::Builder::new().prefix("weir-bench-").tempdir_in(directory)?;
-            hub_cores.map(|count| confine_to_cores(0..count)).transpose()?;
+        Command::SmallPush {
+            client_config: Some(path),
+            load,
+            ..
+        } => print_small_pushes(&path, &load),
+        Command::SmallPush {
+            client_config: None,
+            directory,
+            hubs,
+            hub_cores,
+            load,
+        } => {
+            let directory = tempfile::Builder::new()
+                .prefix("weir-bench-")
+                .tempdir_in(directory)?;
+            hub_cores
+                .map(|count| confine_to_cores(0..count))
+                .transpose()?;
             let cluster = LocalCluster::start(&find_weir()?, directory.path(), hubs)?;
-            hub_cores.map(|count| confine_to_cores(count..CpuSet::MAX_CPU)).transpose()?;
+            hub_cores
+                .map(|count| confine_to_cores(count..CpuSet::MAX_CPU))
+                .transpose()?;
             print_small_pushes(&cluster.get_client_config(), &load)
         }
         Command::WriteTree { directory, tree } => {
-            println!("{}", serde_json::json!({ "byte_count": tree.build_tree().write_files(&directory)? }));
+            println!(
+                "{}",
+                serde_json::json!({ "byte_count": tree.build_tree().write_files(&directory)? })
+            );
             Ok(())
         }
-        Command::PushTree { client_config, directory, tree } => {
-            push_initial_tree(&find_weir()?, &client_config, &directory, &tree)
-        }
-        Command::CreateLeaves { client_config, directory, fleet } => {
-            Fleet::create(&find_weir()?, &client_config, &directory, fleet).map(drop)
-        }
-        Command::RunAgents { directory, machines, load } => {
+        Command::PushTree {
+            client_config,
+            directory,
+            tree,
+        } => push_initial_tree(&find_weir()?, &client_config, &directory, &tree),
+        Command::CreateLeaves {
+            client_config,
+            directory,
+            fleet,
+        } => Fleet::create(&find_weir()?, &client_config, &directory, fleet).map(drop),
+        Command::RunAgents {
+            directory,
+            machines,
+            load,
+        } => {
             let (weir, fleet) = (find_weir()?, Fleet::open(&directory)?);
             fleet.control_daemons(&weir, "start")?;
-            println!("{}", serde_json::to_string(&run_load(&weir, &fleet, &load, &machines)?)?);
+            println!(
+                "{}",
+                serde_json::to_string(&run_load(&weir, &fleet, &load, &machines)?)?
+            );
             Ok(())
         }
-        Command::Report { sample_files, window_start } => {
+        Command::Report {
+            sample_files,
+            window_start,
+        } => {
             let read_record = |path| Ok(serde_json::from_slice(&fs::read(path)?)?);
-            let mut records: Vec<MachineRecord> =
-                sample_files.iter().map(read_record).collect::<Result<_>>()?;
+            let mut records: Vec<MachineRecord> = sample_files
+                .iter()
+                .map(read_record)
+                .collect::<Result<_>>()?;
             if let Some(start) = window_start {
-                records.iter_mut().for_each(|record| record.retain_window(start));
+                records
+                    .iter_mut()
+                    .for_each(|record| record.retain_window(start));
             }
             print_report(&records)
         }
@@ -146,7 +200,11 @@ fn main() -> Result<()> {
 fn print_report(records: &[MachineRecord]) -> Result<()> {
     let report = build_report(records);
     println!("{}", serde_json::to_string(&report)?);
-    ensure!(report.violation_count == 0, "the run had {} violations", report.violation_count);
+    ensure!(
+        report.violation_count == 0,
+        "the run had {} violations",
+        report.violation_count
+    );
     Ok(())
 }
 

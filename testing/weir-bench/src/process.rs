@@ -16,15 +16,30 @@ impl Weir {
     /// Returns the `weir` binary in the directory of the running benchmark.
     pub fn find_sibling() -> Result<Self> {
         let path = std::env::current_exe()?.with_file_name("weir");
-        ensure!(path.exists(), "{} does not exist; run `cargo build --release` first", path.display());
+        ensure!(
+            path.exists(),
+            "{} does not exist; run `cargo build --release` first",
+            path.display()
+        );
         Ok(Self(path))
     }
 
     /// Runs a command with `--json` in `directory`, and returns its exit status and output.
-    pub fn run_unchecked(&self, directory: &Path, arguments: &[impl AsRef<OsStr>]) -> Result<(i32, Value)> {
+    pub fn run_unchecked(
+        &self,
+        directory: &Path,
+        arguments: &[impl AsRef<OsStr>],
+    ) -> Result<(i32, Value)> {
         let mut command = Command::new(&self.0);
-        command.arg("--json").arg("-C").arg(directory).args(arguments).stdin(Stdio::null());
-        let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
+        command
+            .arg("--json")
+            .arg("-C")
+            .arg(directory)
+            .args(arguments)
+            .stdin(Stdio::null());
+        let output = command
+            .output()
+            .with_context(|| format!("cannot run {command:?}"))?;
         let document = serde_json::from_slice(&output.stdout).with_context(|| {
             format!(
                 "{command:?} printed no JSON ({}): {}",
@@ -38,15 +53,24 @@ impl Weir {
     /// Runs a command with `--json` in `directory`, and fails unless it succeeds.
     pub fn run(&self, directory: &Path, arguments: &[impl AsRef<OsStr>]) -> Result<Value> {
         let (status, document) = self.run_unchecked(directory, arguments)?;
-        let name = arguments.first().map(|name| name.as_ref().to_string_lossy()).unwrap_or_default();
-        ensure!(status == 0, "weir {name} in {} exited with {status}: {document}", directory.display());
+        let name = arguments
+            .first()
+            .map(|name| name.as_ref().to_string_lossy())
+            .unwrap_or_default();
+        ensure!(
+            status == 0,
+            "weir {name} in {} exited with {status}: {document}",
+            directory.display()
+        );
         Ok(document)
     }
 }
 
 /// Returns the string at `key` of a command's output.
 pub fn get_text<'a>(document: &'a Value, key: &str) -> Result<&'a str> {
-    document[key].as_str().with_context(|| format!("the output has no string {key:?}: {document}"))
+    document[key]
+        .as_str()
+        .with_context(|| format!("the output has no string {key:?}: {document}"))
 }
 
 /// Confines the calling thread, and the threads and processes that it starts from now on.
@@ -66,7 +90,10 @@ impl LocalCluster {
     /// Starts `hub_count` hubs in the existing or new `directory`.
     pub fn start(weir: &Weir, directory: &Path, hub_count: usize) -> Result<Self> {
         std::fs::create_dir_all(directory)?;
-        let cluster = Self { weir: weir.clone(), directory: directory.canonicalize()? };
+        let cluster = Self {
+            weir: weir.clone(),
+            directory: directory.canonicalize()?,
+        };
         cluster.run_command(&["up", "--hubs", &hub_count.to_string()])?;
         Ok(cluster)
     }
@@ -79,7 +106,10 @@ impl LocalCluster {
     /// Runs `weir cluster ARGUMENTS --directory DIRECTORY`.
     pub fn run_command(&self, arguments: &[&str]) -> Result<Value> {
         let directory = self.directory.to_string_lossy();
-        self.weir.run(&self.directory, &[&["cluster"], arguments, &["--directory", &directory]].concat())
+        self.weir.run(
+            &self.directory,
+            &[&["cluster"], arguments, &["--directory", &directory]].concat(),
+        )
     }
 }
 

@@ -45,12 +45,21 @@ mod tests {
     #[test]
     fn failures_in_over_one_percent_of_samples_make_p99_infinite() {
         let summarize_with_failures = |failure_count| {
-            summarize_samples(
-                (1..=100)
-                    .map(|rank| if rank > 100 - failure_count { f64::INFINITY } else { f64::from(rank) }),
-            )
+            summarize_samples((1..=100).map(|rank| {
+                if rank > 100 - failure_count {
+                    f64::INFINITY
+                } else {
+                    f64::from(rank)
+                }
+            }))
         };
-        assert_eq!((summarize_with_failures(1).p50, summarize_with_failures(1).p99), (50.0, 99.0));
+        assert_eq!(
+            (
+                summarize_with_failures(1).p50,
+                summarize_with_failures(1).p99
+            ),
+            (50.0, 99.0)
+        );
         assert_eq!(summarize_with_failures(2).p99, f64::INFINITY);
     }
 }

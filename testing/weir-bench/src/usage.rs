@@ -17,15 +17,21 @@ pub fn get_process_cpu_time() -> Duration {
 }
 
 fn read_clock(clock: ClockId) -> Duration {
-    clock_gettime(clock).try_into().expect("a CPU time is not negative")
+    clock_gettime(clock)
+        .try_into()
+        .expect("a CPU time is not negative")
 }
 
 /// Returns the first number after `prefix` at the start of a line of `/proc/PID/FILE_NAME`. `pid` may be `self`.
 pub fn read_process_field(pid: impl Display, file_name: &str, prefix: &str) -> Result<u64> {
     let path = format!("/proc/{pid}/{file_name}");
     let text = std::fs::read_to_string(&path).with_context(|| format!("cannot read {path}"))?;
-    let value = text.lines().find_map(|line| line.strip_prefix(prefix)?.split_whitespace().next());
-    Ok(value.with_context(|| format!("{path} has no {prefix}"))?.parse()?)
+    let value = text
+        .lines()
+        .find_map(|line| line.strip_prefix(prefix)?.split_whitespace().next());
+    Ok(value
+        .with_context(|| format!("{path} has no {prefix}"))?
+        .parse()?)
 }
 
 /// Returns the anonymous resident memory of `pid`, in whole megabytes.

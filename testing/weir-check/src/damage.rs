@@ -58,9 +58,18 @@ fn damage_root_blobs(directory: &Path) -> Result<()> {
 fn damage_file(paths: &[PathBuf], zeroes_block: bool, random: &mut impl Rng) -> Result<()> {
     let mut files = Vec::new();
     for path in paths {
-        files.push((path, fs::read(path)?.iter().rposition(|&byte| byte != 0).unwrap_or_default() / 2));
+        files.push((
+            path,
+            fs::read(path)?
+                .iter()
+                .rposition(|&byte| byte != 0)
+                .unwrap_or_default()
+                / 2,
+        ));
     }
-    let Ok(&(path, length)) = files.choose_weighted(random, |file| file.1) else { return Ok(()) };
+    let Ok(&(path, length)) = files.choose_weighted(random, |file| file.1) else {
+        return Ok(());
+    };
     let (mut bytes, offset) = (fs::read(path)?, random.random_range(0..length));
     if zeroes_block {
         bytes[offset / BLOCK_BYTES * BLOCK_BYTES..length]
@@ -95,7 +104,13 @@ pub fn damage_store(
             damage_file(&paths, false, random)?;
         }
     }
-    let manifests = previous_ids.difference(&read_ids()?.collect()).copied().collect();
-    recorder.record_event(Event::Damaged { node: node.to_owned(), manifests });
+    let manifests = previous_ids
+        .difference(&read_ids()?.collect())
+        .copied()
+        .collect();
+    recorder.record_event(Event::Damaged {
+        node: node.to_owned(),
+        manifests,
+    });
     Ok(())
 }

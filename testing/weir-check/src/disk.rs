@@ -118,15 +118,24 @@ impl<'a> Search<'a> {
             }
         }
         candidates.sort_unstable_by_key(|candidate| candidate.0);
-        Self { candidates, ..Self::default() }
+        Self {
+            candidates,
+            ..Self::default()
+        }
     }
 
     /// Decodes the record at the start of `bytes`, if its hash holds.
     fn decode_record(&mut self, bytes: &[u8]) -> Option<(Id, Vec<u8>)> {
         let mut reader = Reader(bytes);
         let (tag, id) = (reader.read_slice(1)?[0], reader.read_id()?);
-        let base = if tag == DELTA_FLAG { Some((BLOB_KIND, reader.read_id()?)) } else { None };
-        let length = reader.read_varint().filter(|&length| length <= MAX_CONTENT_BYTES)?;
+        let base = if tag == DELTA_FLAG {
+            Some((BLOB_KIND, reader.read_id()?))
+        } else {
+            None
+        };
+        let length = reader
+            .read_varint()
+            .filter(|&length| length <= MAX_CONTENT_BYTES)?;
         let content = match base {
             Some(base) => apply_delta(self.find_content(base)?, reader.read_bytes()?)?,
             None if tag & ZSTD_FLAG == 0 => reader.read_slice(length)?.to_vec(),
@@ -142,11 +151,16 @@ impl<'a> Search<'a> {
 
     fn find_content(&mut self, reference: Reference) -> Option<&[u8]> {
         if !self.contents.contains_key(&reference) && self.visiting.insert(reference) {
-            let first_index = self.candidates.partition_point(|candidate| candidate.0 < reference);
-            let end_index = self.candidates.partition_point(|candidate| candidate.0 <= reference);
-            let record =
-                (first_index..end_index).find_map(|index| self.decode_record(self.candidates[index].1));
-            self.contents.extend(record.map(|(_, content)| (reference, content)));
+            let first_index = self
+                .candidates
+                .partition_point(|candidate| candidate.0 < reference);
+            let end_index = self
+                .candidates
+                .partition_point(|candidate| candidate.0 <= reference);
+            let record = (first_index..end_index)
+                .find_map(|index| self.decode_record(self.candidates[index].1));
+            self.contents
+                .extend(record.map(|(_, content)| (reference, content)));
             self.visiting.remove(&reference);
         }
         self.contents.get(&reference).map(Vec::as_slice)
@@ -154,13 +168,16 @@ impl<'a> Search<'a> {
 
     /// Returns whether a blob, or a chunk list and all its chunks, can be rebuilt.
     fn has_file(&mut self, reference: Reference) -> bool {
-        let Some(content) = self.find_content(reference) else { return false };
+        let Some(content) = self.find_content(reference) else {
+            return false;
+        };
         if reference.0 == BLOB_KIND {
             return true;
         }
         let mut reader = Reader(content.strip_prefix(CHUNK_LIST_MAGIC).unwrap_or_default());
-        let chunks: Option<Vec<Id>> =
-            reader.read_varint().and_then(|count| (0..count).map(|_| reader.read_id()).collect());
+        let chunks: Option<Vec<Id>> = reader
+            .read_varint()
+            .and_then(|count| (0..count).map(|_| reader.read_id()).collect());
         chunks.is_some_and(|chunks| chunks.into_iter().all(|id| self.has_file((BLOB_KIND, id))))
     }
 }
@@ -170,20 +187,27 @@ fn find_manifests(files: &[Vec<u8>]) -> (Vec<Id>, Vec<Id>) {
     let mut search = Search::new(files);
     let mut manifests = HashMap::new();
     for file in files {
-        for (magic, tag) in [(MANIFEST_MAGIC, MANIFEST_KIND), (ZSTD_MAGIC, MANIFEST_KIND + ZSTD_FLAG)] {
+        for (magic, tag) in [
+            (MANIFEST_MAGIC, MANIFEST_KIND),
+            (ZSTD_MAGIC, MANIFEST_KIND + ZSTD_FLAG),
+        ] {
             for offset in memchr::memmem::find_iter(file, magic) {
                 // A tag, an id and one or two varints precede the payload.
-                let starts = (34..=39).filter_map(|header_length| offset.checked_sub(header_length));
+                let starts =
+                    (34..=39).filter_map(|header_length| offset.checked_sub(header_length));
                 let record = starts
                     .filter(|&start| file[start] == tag)
                     .find_map(|start| search.decode_record(&file[start..]));
-                manifests.extend(record.and_then(|(id, manifest)| Some((id, parse_entries(&manifest)?))));
+                manifests.extend(
+                    record.and_then(|(id, manifest)| Some((id, parse_entries(&manifest)?))),
+                );
             }
         }
     }
     let mut ids: Vec<Id> = manifests.keys().copied().collect();
     ids.sort_unstable();
-    ids.into_iter().partition(|id| manifests[id].iter().all(|&entry| search.has_file(entry)))
+    ids.into_iter()
+        .partition(|id| manifests[id].iter().all(|&entry| search.has_file(entry)))
 }
 
 /// Returns the files below `directory` that have this extension, in order of name.
@@ -200,8 +224,10 @@ pub(crate) fn list_files(directory: &Path, extension: &str) -> Result<Vec<PathBu
 
 /// Returns the manifests of the store in `directory`: those with all their own blobs, and the others.
 pub(crate) fn read_manifests(directory: &Path) -> Result<(Vec<Id>, Vec<Id>)> {
-    let files =
-        list_files(directory, "log")?.into_iter().map(std::fs::read).collect::<Result<Vec<_>, _>>()?;
+    let files = list_files(directory, "log")?
+        .into_iter()
+        .map(std::fs::read)
+        .collect::<Result<Vec<_>, _>>()?;
     Ok(find_manifests(&files))
 }
 
@@ -209,7 +235,14 @@ pub(crate) fn read_manifests(directory: &Path) -> Result<(Vec<Id>, Vec<Id>)> {
 pub fn record_disk(recorder: &Recorder, node: &str, data_directory: &Path) -> Result<()> {
     let start = recorder.get_time();
     let (whole, incomplete) = read_manifests(data_directory)?;
-    recorder.record_since(start, Event::Disk { node: node.to_owned(), whole, incomplete });
+    recorder.record_since(
+        start,
+        Event::Disk {
+            node: node.to_owned(),
+            whole,
+            incomplete,
+        },
+    );
     Ok(())
 }
 
@@ -224,9 +257,13 @@ pub fn verify_disk(
 ) -> Result<bool> {
     let cli = Cli::new(&binary.canonicalize()?, data_directory, node);
     let log_files = list_files(data_directory, "log")?;
-    let log_bytes: u64 =
-        log_files.iter().filter_map(|path| path.metadata().ok()).map(|file| file.len()).sum();
-    let deadline = recorder.get_time() + CONVERGENCE_LIMIT + 2000 * log_bytes / SCRUB_BYTES_PER_SECOND;
+    let log_bytes: u64 = log_files
+        .iter()
+        .filter_map(|path| path.metadata().ok())
+        .map(|file| file.len())
+        .sum();
+    let deadline =
+        recorder.get_time() + CONVERGENCE_LIMIT + 2000 * log_bytes / SCRUB_BYTES_PER_SECOND;
     while !cli.verify_store(recorder, &["--data-directory", "."]) {
         if !is_damaged || recorder.get_time() > deadline {
             return Ok(false);
@@ -249,7 +286,13 @@ mod tests {
         let manifest_id = blake3::derive_key("weir manifest", &manifest);
         (
             [b"\0".as_slice(), blob_id.as_bytes(), b"\x06hello\n"].concat(),
-            [[MANIFEST_KIND].as_slice(), &manifest_id, &[manifest.len() as u8], &manifest].concat(),
+            [
+                [MANIFEST_KIND].as_slice(),
+                &manifest_id,
+                &[manifest.len() as u8],
+                &manifest,
+            ]
+            .concat(),
         )
     }
 
@@ -257,7 +300,10 @@ mod tests {
     fn search_distinguishes_whole_incomplete_and_damaged_manifests() {
         let (blob, mut manifest) = build_records();
         let ids = vec![Id(0xd5db04ef9e4022d3)];
-        assert_eq!(find_manifests(&[blob.clone(), manifest.clone()]), (ids.clone(), vec![]));
+        assert_eq!(
+            find_manifests(&[blob.clone(), manifest.clone()]),
+            (ids.clone(), vec![])
+        );
         assert_eq!(find_manifests(&[manifest.clone()]), (vec![], ids));
         manifest[45] ^= 1;
         assert_eq!(find_manifests(&[blob, manifest]), (vec![], vec![]));
@@ -269,8 +315,18 @@ mod tests {
         let base_id = blake3::hash(b"hello");
         let base = [b"\0".as_slice(), base_id.as_bytes(), b"\x05hello"].concat();
         // Copy 5 bytes from offset 0, and insert a line feed.
-        let delta = [&[DELTA_FLAG], &blob[1..33], base_id.as_bytes(), b"\x06\x04\x0b\0\x02\n"].concat();
-        let is_whole = |files: &[&[u8]]| find_manifests(&[files.concat(), manifest.clone()]).1.is_empty();
+        let delta = [
+            &[DELTA_FLAG],
+            &blob[1..33],
+            base_id.as_bytes(),
+            b"\x06\x04\x0b\0\x02\n",
+        ]
+        .concat();
+        let is_whole = |files: &[&[u8]]| {
+            find_manifests(&[files.concat(), manifest.clone()])
+                .1
+                .is_empty()
+        };
         assert!(is_whole(&[&base, &delta]));
         assert!(!is_whole(&[&delta]));
         blob[35] ^= 1;

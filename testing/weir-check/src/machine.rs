@@ -22,8 +22,14 @@ use crate::record::{Event, Expectation, Id, Role};
 use crate::tree::{STORM_PREFIX, Tree};
 
 /// The roles of a machine's leaves, in order. The second takes its feed from the first, as a relay.
-const LEAF_ROLES: [Role; 6] =
-    [Role::FullLeaf, Role::FullLeaf, Role::BranchLeaf, Role::ShallowLeaf, Role::WidenedLeaf, Role::FullLeaf];
+const LEAF_ROLES: [Role; 6] = [
+    Role::FullLeaf,
+    Role::FullLeaf,
+    Role::BranchLeaf,
+    Role::ShallowLeaf,
+    Role::WidenedLeaf,
+    Role::FullLeaf,
+];
 /// The index of the leaf that uses the first as a relay.
 pub(crate) const RELAY_CLIENT_INDEX: usize = 1;
 const WRITER_COUNT: u64 = 16;
@@ -89,7 +95,10 @@ impl Leaf {
     pub fn start_daemon(&self) -> Result<()> {
         let mut daemon = self.daemon.lock();
         *daemon = None;
-        *daemon = Some(Process::spawn(&mut self.cli.build_command(&["daemon", "run"]), &self.log_path)?);
+        *daemon = Some(Process::spawn(
+            &mut self.cli.build_command(&["daemon", "run"]),
+            &self.log_path,
+        )?);
         Ok(())
     }
 }
@@ -111,19 +120,37 @@ impl LeafMachine {
         log_directory: &Path,
     ) -> Result<Self> {
         let hubs = load_hubs(client_config)?;
-        let root = Writer::new(session, &hubs, "root").push_root().context("no hub acknowledged the root")?;
+        let root = Writer::new(session, &hubs, "root")
+            .push_root()
+            .context("no hub acknowledged the root")?;
         fs::create_dir_all(&options.directory)?;
-        let (binary, directory) = (options.binary.canonicalize()?, options.directory.canonicalize()?);
+        let (binary, directory) = (
+            options.binary.canonicalize()?,
+            options.directory.canonicalize()?,
+        );
         let client_config = client_config.canonicalize()?.display().to_string();
         let get_name = |index: u64| format!("leaf-{}-{index}", options.machine_index);
-        let (relay, storm_glob) =
-            (directory.join(get_name(0)).display().to_string(), format!("{STORM_PREFIX}*"));
+        let (relay, storm_glob) = (
+            directory.join(get_name(0)).display().to_string(),
+            format!("{STORM_PREFIX}*"),
+        );
         let mut leaves = Vec::new();
         for index in 0..options.leaf_count {
-            let (name, role) = (get_name(index), LEAF_ROLES[index as usize % LEAF_ROLES.len()]);
+            let (name, role) = (
+                get_name(index),
+                LEAF_ROLES[index as usize % LEAF_ROLES.len()],
+            );
             let cli = Cli::new(&binary, &directory.join(&name), &name);
-            let hub = &hubs[(options.machine_index * options.leaf_count + index) as usize % hubs.len()];
-            let mut arguments = vec!["clone", &client_config, &name, "--no-daemon", "--hub", &hub.name];
+            let hub =
+                &hubs[(options.machine_index * options.leaf_count + index) as usize % hubs.len()];
+            let mut arguments = vec![
+                "clone",
+                &client_config,
+                &name,
+                "--no-daemon",
+                "--hub",
+                &hub.name,
+            ];
             match role {
                 Role::BranchLeaf => arguments.extend(["--branch", &storm_glob, "--rev", &root]),
                 Role::ShallowLeaf | Role::WidenedLeaf => {
@@ -139,14 +166,30 @@ impl LeafMachine {
             for worktree_index in 1..options.worktree_count {
                 let worktree = directory.join(format!("{name}-worktree-{worktree_index}"));
                 if !worktree.exists() {
-                    cli.run_with_retries(&["worktree", "add", &worktree.display().to_string(), &root])?;
+                    cli.run_with_retries(&[
+                        "worktree",
+                        "add",
+                        &worktree.display().to_string(),
+                        &root,
+                    ])?;
                 }
                 worktrees.push(worktree);
             }
             let log_path = log_directory.join(format!("{name}.log"));
-            leaves.push(Leaf { cli, daemon: Mutex::new(None), role, worktrees, log_path });
+            leaves.push(Leaf {
+                cli,
+                daemon: Mutex::new(None),
+                role,
+                worktrees,
+                log_path,
+            });
         }
-        Ok(Self { leaves, options, hubs, root })
+        Ok(Self {
+            leaves,
+            options,
+            hubs,
+            root,
+        })
     }
 
     /// Runs the daemons, observers and agents until the session is finished, and then verifies each store.
@@ -181,8 +224,12 @@ impl LeafMachine {
                     commit_interval: 60_000 * local_agent_count / options.commits_per_minute,
                     large_file_interval: options.large_file_interval,
                 };
-                let cli = Cli { directory: directory.clone(), ..leaf.cli.clone() };
-                scope.spawn(move || Agent::new(session, cli, &self.hubs, &self.root, schedule).run())
+                let cli = Cli {
+                    directory: directory.clone(),
+                    ..leaf.cli.clone()
+                };
+                scope
+                    .spawn(move || Agent::new(session, cli, &self.hubs, &self.root, schedule).run())
             };
             let outcome = join_threads((0..).zip(&leaf.worktrees).map(run_agent).collect());
             session.recorder.record_event(Event::LoadStopped);
@@ -197,35 +244,56 @@ impl LeafMachine {
     /// damage waits for the repair and ends with exit status 4, so it is repeated once.
     fn read_root_files(&self, session: &Session, cli: &Cli) {
         for (path, (_, content)) in Tree::build_root().0 {
-            let read_file = || cli.run_recorded_command(&session.recorder, 60, &["cat", &self.root, &path]);
+            let read_file =
+                || cli.run_recorded_command(&session.recorder, 60, &["cat", &self.root, &path]);
             let document = read_file().or_else(|_| read_file()).unwrap_or_default();
-            let actual = document["content"].as_str().map(|text| blake3::hash(text.as_bytes()));
+            let actual = document["content"]
+                .as_str()
+                .map(|text| blake3::hash(text.as_bytes()));
             let expected = Some(blake3::hash(&content));
-            session.recorder.record_response(&cli.node, Expectation::FileContent, expected, actual);
+            session
+                .recorder
+                .record_response(&cli.node, Expectation::FileContent, expected, actual);
         }
     }
 }
 
 /// Waits for every thread and returns the first error.
 pub(crate) fn join_threads(threads: Vec<thread::ScopedJoinHandle<'_, Result<()>>>) -> Result<()> {
-    let join =
-        |thread: thread::ScopedJoinHandle<'_, _>| thread.join().map_err(|_| anyhow!("a client panicked"))?;
-    threads.into_iter().map(join).collect::<Vec<Result<()>>>().into_iter().collect()
+    let join = |thread: thread::ScopedJoinHandle<'_, _>| {
+        thread.join().map_err(|_| anyhow!("a client panicked"))?
+    };
+    threads
+        .into_iter()
+        .map(join)
+        .collect::<Vec<Result<()>>>()
+        .into_iter()
+        .collect()
 }
 
 /// Writes through the HTTP API, and observes every hub that `client_config` comes to name, until the session
 /// is finished. It also changes tokens and takes backups, so `client_config` must be in the cluster's directory.
 /// A history needs exactly one such client, on a machine that does not fail.
-pub fn run_api_clients(session: &Session, client_config: &Path, options: &ApiOptions) -> Result<()> {
+pub fn run_api_clients(
+    session: &Session,
+    client_config: &Path,
+    options: &ApiOptions,
+) -> Result<()> {
     let (hubs, client_config) = (&load_hubs(client_config)?, &client_config.canonicalize()?);
-    let cluster_directory = client_config.parent().context("client_config has no directory")?;
-    let operator = &Cli::new(&options.binary.canonicalize()?, cluster_directory, "operator");
+    let cluster_directory = client_config
+        .parent()
+        .context("client_config has no directory")?;
+    let operator = &Cli::new(
+        &options.binary.canonicalize()?,
+        cluster_directory,
+        "operator",
+    );
     let backup_directory = &std::path::absolute(&options.backup_directory)?;
     let tokens = &Tokens::new(session);
     let (listed, read) = (&Mutex::new(HashSet::new()), &Mutex::new(HashSet::new()));
     thread::scope(|scope| {
-        let backups =
-            scope.spawn(move || backup::run_backups(session, operator, client_config, backup_directory));
+        let backups = scope
+            .spawn(move || backup::run_backups(session, operator, client_config, backup_directory));
         scope.spawn(move || {
             thread::scope(|scope| {
                 scope.spawn(move || tokens.run_changes(operator, hubs));
@@ -260,26 +328,39 @@ pub fn run_api_clients(session: &Session, client_config: &Path, options: &ApiOpt
     })
 }
 
-fn observe_hub(session: &Session, hub: &Hub, listed: &Mutex<HashSet<Id>>, read: &Mutex<HashSet<Id>>) {
+fn observe_hub(
+    session: &Session,
+    hub: &Hub,
+    listed: &Mutex<HashSet<Id>>,
+    read: &Mutex<HashSet<Id>>,
+) {
     let (sender, receiver) = mpsc::channel::<(String, Id)>();
     thread::scope(|scope| {
         scope.spawn(|| {
-            for (full_id, id) in receiver.into_iter().take_while(|_| session.get_phase() != Phase::Finished) {
+            for (full_id, id) in receiver
+                .into_iter()
+                .take_while(|_| session.get_phase() != Phase::Finished)
+            {
                 let is_due = id.0.is_multiple_of(REREAD_INTERVAL) || !read.lock().contains(&id);
                 if is_due && read_archive(session, hub, &full_id, id) {
                     read.lock().insert(id);
                 }
             }
         });
-        Observer::new(session, hub, Role::Hub).run(move |manifest| match parse_manifest(manifest) {
-            Ok((full_id, manifest)) => {
-                let _ = sender.send((full_id, manifest.id));
-                if listed.lock().insert(manifest.id) {
-                    session.recorder.record_event(Event::Manifest(manifest));
+        Observer::new(session, hub, Role::Hub).run(move |manifest| {
+            match parse_manifest(manifest) {
+                Ok((full_id, manifest)) => {
+                    let _ = sender.send((full_id, manifest.id));
+                    if listed.lock().insert(manifest.id) {
+                        session.recorder.record_event(Event::Manifest(manifest));
+                    }
                 }
-            }
-            Err(failure) => {
-                failure.record_as(&session.recorder, session.recorder.get_time(), &hub.name, "list")
+                Err(failure) => failure.record_as(
+                    &session.recorder,
+                    session.recorder.get_time(),
+                    &hub.name,
+                    "list",
+                ),
             }
         });
     });

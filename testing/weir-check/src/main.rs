@@ -102,11 +102,15 @@ impl SessionOptions {
     /// Runs `run_clients` while another thread advances the session's phase.
     fn run_session(&self, run_clients: impl FnOnce(&Session) -> Result<()>) -> Result<()> {
         // A restarted process must not repeat its commit messages, so the seed is random.
-        let session = Arc::new(Session::new(Recorder::create(&self.records)?, rand::random()));
+        let session = Arc::new(Session::new(
+            Recorder::create(&self.records)?,
+            rand::random(),
+        ));
         let is_terminated = Arc::new(AtomicBool::new(false));
         signal_hook::flag::register(signal_hook::consts::SIGTERM, is_terminated.clone())?;
         let load_end = Instant::now() + Duration::from_secs(self.load_seconds);
-        let (timer_session, settle_duration) = (session.clone(), Duration::from_secs(self.settle_seconds));
+        let (timer_session, settle_duration) =
+            (session.clone(), Duration::from_secs(self.settle_seconds));
         thread::spawn(move || {
             while Instant::now() < load_end && !is_terminated.load(Ordering::Relaxed) {
                 thread::sleep(Duration::from_millis(50));
@@ -121,27 +125,59 @@ impl SessionOptions {
 
 fn print_report(report: &Report) -> Result<ExitCode> {
     println!("{}", serde_json::to_string_pretty(report)?);
-    Ok(if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if report.violations.is_empty() {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
 }
 
 fn main() -> Result<ExitCode> {
     match Command::parse() {
         Command::Local(options) => return print_report(&run_local(options)?),
-        Command::Check { records, clock_error_milliseconds } => {
-            return print_report(&check_records(read_records(&records)?, clock_error_milliseconds));
+        Command::Check {
+            records,
+            clock_error_milliseconds,
+        } => {
+            return print_report(&check_records(
+                read_records(&records)?,
+                clock_error_milliseconds,
+            ));
         }
-        Command::Leaves { session: options, leaves } => options.run_session(|session| {
-            LeafMachine::open(session, &options.client_config, leaves, &options.records)?.run(session)
+        Command::Leaves {
+            session: options,
+            leaves,
+        } => options.run_session(|session| {
+            LeafMachine::open(session, &options.client_config, leaves, &options.records)?
+                .run(session)
         })?,
-        Command::Api { session: options, api } => {
-            options.run_session(|session| run_api_clients(session, &options.client_config, &api))?;
+        Command::Api {
+            session: options,
+            api,
+        } => {
+            options
+                .run_session(|session| run_api_clients(session, &options.client_config, &api))?;
         }
-        Command::Disk(hub) => record_disk(&Recorder::create(&hub.records)?, &hub.node, &hub.data_directory)?,
+        Command::Disk(hub) => record_disk(
+            &Recorder::create(&hub.records)?,
+            &hub.node,
+            &hub.data_directory,
+        )?,
         Command::Damage { store, kind } => {
             let recorder = Recorder::create(&store.records)?;
-            damage_store(&recorder, &store.node, &store.data_directory, kind, &mut rand::rng())?;
+            damage_store(
+                &recorder,
+                &store.node,
+                &store.data_directory,
+                kind,
+                &mut rand::rng(),
+            )?;
         }
-        Command::Verify { hub, binary, is_damaged } => {
+        Command::Verify {
+            hub,
+            binary,
+            is_damaged,
+        } => {
             verify_disk(
                 &Recorder::create(&hub.records)?,
                 &binary,
@@ -150,7 +186,11 @@ fn main() -> Result<ExitCode> {
                 is_damaged,
             )?;
         }
-        Command::Fault { records, kind, node } => {
+        Command::Fault {
+            records,
+            kind,
+            node,
+        } => {
             Recorder::create(&records)?.record_event(Event::Fault { kind, node });
         }
     }

@@ -56,7 +56,10 @@ pub struct Observer<'a> {
 
 impl<'a> Observer<'a> {
     pub fn new(session: &'a Session, node: &'a dyn Node, role: Role) -> Self {
-        session.recorder.record_event(Event::Observer { node: node.get_name().to_owned(), role });
+        session.recorder.record_event(Event::Observer {
+            node: node.get_name().to_owned(),
+            role,
+        });
         Self {
             session,
             node,
@@ -73,36 +76,62 @@ impl<'a> Observer<'a> {
     /// Makes the observer pull `leaf`, or widen its scope, from the next poll on. Other leaves depend on their feed.
     pub fn enable_pulls(&mut self, leaf: &'a Cli) {
         self.pulling_leaf = Some(leaf);
-        self.next_complete_listing = self.next_complete_listing.min(self.session.recorder.get_time());
+        self.next_complete_listing = self
+            .next_complete_listing
+            .min(self.session.recorder.get_time());
     }
 
     /// Pulls or widens. If that fetched whole branches, returns the event to record after the next listing.
     fn pull_leaf(&mut self, leaf: &Cli) -> Response<Option<Event>> {
         let node = leaf.node.clone();
         let (document, glob) = if self.role == Role::WidenedLeaf {
-            let writer = ["agent", "api"].choose(&mut self.random).expect("the array has elements");
+            let writer = ["agent", "api"]
+                .choose(&mut self.random)
+                .expect("the array has elements");
             let branch = format!("{writer}-{}", self.random.random_range(0..16));
-            let depth =
-                *["1", "2", "5", WHOLE_DEPTH].choose(&mut self.random).expect("the array has elements");
+            let depth = *["1", "2", "5", WHOLE_DEPTH]
+                .choose(&mut self.random)
+                .expect("the array has elements");
             let arguments = ["scope", "widen", "--branch", &branch, "--depth", depth];
             let document = leaf.run_command(PULL_TIMEOUT_SECONDS, &arguments)?;
             let is_whole = depth == WHOLE_DEPTH;
-            let event = Event::Widened { node: node.clone(), branch: branch.clone(), is_whole };
+            let event = Event::Widened {
+                node: node.clone(),
+                branch: branch.clone(),
+                is_whole,
+            };
             self.session.recorder.record_event(event);
             (document, is_whole.then_some(branch))
         } else {
-            let prefix = if self.role.is_scoped() { STORM_PREFIX } else { "" };
-            (leaf.run_command(PULL_TIMEOUT_SECONDS, &["pull"])?, Some(format!("{prefix}*")))
+            let prefix = if self.role.is_scoped() {
+                STORM_PREFIX
+            } else {
+                ""
+            };
+            (
+                leaf.run_command(PULL_TIMEOUT_SECONDS, &["pull"])?,
+                Some(format!("{prefix}*")),
+            )
         };
-        let Some(glob) = glob.filter(|_| document["state"] == "serving") else { return Ok(None) };
-        Ok(Some(Event::Pulled { node, hub: get_field(&document, "hub")?, glob }))
+        let Some(glob) = glob.filter(|_| document["state"] == "serving") else {
+            return Ok(None);
+        };
+        Ok(Some(Event::Pulled {
+            node,
+            hub: get_field(&document, "hub")?,
+            glob,
+        }))
     }
 
     /// Polls until the session ends, passing each newly visible manifest's JSON to `handle_manifest`.
     pub fn run(&mut self, mut handle_manifest: impl FnMut(Value)) {
         while self.session.get_phase() != Phase::Finished {
             self.poll_node(&mut handle_manifest);
-            thread::sleep(if self.failure_code.is_some() { RETRY_INTERVAL } else { POLL_INTERVAL });
+            thread::sleep(if self.failure_code.is_some() {
+                RETRY_INTERVAL
+            } else {
+                POLL_INTERVAL
+            });
         }
     }
 
@@ -110,13 +139,15 @@ impl<'a> Observer<'a> {
     pub fn poll_node(&mut self, handle_manifest: &mut impl FnMut(Value)) {
         let recorder = &self.session.recorder;
         let start = recorder.get_time();
-        let takes_snapshot = self.session.get_phase() == Phase::Settling && start >= self.next_snapshot;
+        let takes_snapshot =
+            self.session.get_phase() == Phase::Settling && start >= self.next_snapshot;
         let is_complete = takes_snapshot || start >= self.next_complete_listing;
         // The first answer after a failure must come from the node's own disk.
         let can_pull = is_complete && self.next_complete_listing != 0 && self.session.is_loading();
         let pull = self.pulling_leaf.filter(|_| can_pull).and_then(|leaf| {
             let pull = self.pull_leaf(leaf);
-            pull.inspect_err(|failure| failure.record_as(recorder, start, &leaf.node, "pull")).ok()?
+            pull.inspect_err(|failure| failure.record_as(recorder, start, &leaf.node, "pull"))
+                .ok()?
         });
         let listing_start = recorder.get_time();
         let mut outcome = self.list_timeline(is_complete, handle_manifest);
@@ -163,23 +194,43 @@ impl<'a> Observer<'a> {
         }
     }
 
-    fn list_timeline(&mut self, is_complete: bool, handle_manifest: &mut impl FnMut(Value)) -> Response<()> {
+    fn list_timeline(
+        &mut self,
+        is_complete: bool,
+        handle_manifest: &mut impl FnMut(Value),
+    ) -> Response<()> {
         let start = self.session.recorder.get_time();
-        let is_known = |manifest: &Value| get_field(manifest, "id").is_ok_and(|id| self.known.contains(&id));
-        let manifests = self.read_list(List::Timeline, |manifest| !is_complete && is_known(manifest))?;
-        let ids =
-            manifests.iter().map(|manifest| get_field(manifest, "id")).collect::<Response<Vec<Id>>>()?;
+        let is_known =
+            |manifest: &Value| get_field(manifest, "id").is_ok_and(|id| self.known.contains(&id));
+        let manifests = self.read_list(List::Timeline, |manifest| {
+            !is_complete && is_known(manifest)
+        })?;
+        let ids = manifests
+            .iter()
+            .map(|manifest| get_field(manifest, "id"))
+            .collect::<Response<Vec<Id>>>()?;
         let mut absent = Vec::new();
         if is_complete {
             let listed: HashSet<Id> = ids.iter().copied().collect();
             absent.extend(self.known.difference(&listed));
             self.known.retain(|id| listed.contains(id));
         }
-        let (added, new_manifests): (Vec<Id>, Vec<Value>) =
-            ids.into_iter().zip(manifests).filter(|(id, _)| self.known.insert(*id)).unzip();
+        let (added, new_manifests): (Vec<Id>, Vec<Value>) = ids
+            .into_iter()
+            .zip(manifests)
+            .filter(|(id, _)| self.known.insert(*id))
+            .unzip();
         if is_complete || !added.is_empty() {
             let node = self.node.get_name().to_owned();
-            self.session.recorder.record_since(start, Event::Listing { node, is_complete, added, absent });
+            self.session.recorder.record_since(
+                start,
+                Event::Listing {
+                    node,
+                    is_complete,
+                    added,
+                    absent,
+                },
+            );
         }
         new_manifests.into_iter().for_each(handle_manifest);
         Ok(())
@@ -188,18 +239,31 @@ impl<'a> Observer<'a> {
     fn take_snapshot(&self) -> Response<()> {
         let start = self.session.recorder.get_time();
         let heads: Vec<Head> = parse_value(self.read_list(List::Heads, |_| false)?.into())?;
-        let (heads, others): (Vec<_>, Vec<_>) =
-            heads.iter().partition(|head| !self.role.is_scoped() || head.branch.starts_with(STORM_PREFIX));
+        let (heads, others): (Vec<_>, Vec<_>) = heads
+            .iter()
+            .partition(|head| !self.role.is_scoped() || head.branch.starts_with(STORM_PREFIX));
         let mut other_heads = BTreeMap::new();
         for head in others {
             let digest = other_heads.entry(head.branch.clone()).or_insert(Id(0));
             *digest = Id::compute_digest([*digest, head.id]);
         }
         let heads = Id::compute_digest(heads.iter().map(|head| head.id));
-        let deferred: Vec<Deferred> = parse_value(self.read_list(List::Deferred, |_| false)?.into())?;
-        let deferred: BTreeMap<_, _> = deferred.into_iter().map(|entry| (entry.id, entry.missing)).collect();
+        let deferred: Vec<Deferred> =
+            parse_value(self.read_list(List::Deferred, |_| false)?.into())?;
+        let deferred: BTreeMap<_, _> = deferred
+            .into_iter()
+            .map(|entry| (entry.id, entry.missing))
+            .collect();
         let node = self.node.get_name().to_owned();
-        self.session.recorder.record_since(start, Event::Snapshot { node, heads, other_heads, deferred });
+        self.session.recorder.record_since(
+            start,
+            Event::Snapshot {
+                node,
+                heads,
+                other_heads,
+                deferred,
+            },
+        );
         Ok(())
     }
 }

@@ -16,8 +16,14 @@ impl Process {
     /// Starts `command`, appending its output to `log_path`.
     pub fn spawn(command: &mut Command, log_path: &Path) -> Result<Self> {
         let log = File::options().create(true).append(true).open(log_path)?;
-        let child = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn();
-        Ok(Self(child.with_context(|| format!("cannot start {command:?}"))?))
+        let child = command
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .spawn();
+        Ok(Self(
+            child.with_context(|| format!("cannot start {command:?}"))?,
+        ))
     }
 
     /// Sends a signal. The pid cannot have been reused, because only the end of `self` reaps the child.
@@ -31,10 +37,16 @@ impl Process {
         let deadline = Instant::now() + timeout;
         loop {
             if let Some(status) = self.0.try_wait()? {
-                ensure!(status.success(), "the process ended with {status} after SIGTERM");
+                ensure!(
+                    status.success(),
+                    "the process ended with {status} after SIGTERM"
+                );
                 return Ok(());
             }
-            ensure!(Instant::now() < deadline, "the process still runs {timeout:?} after SIGTERM");
+            ensure!(
+                Instant::now() < deadline,
+                "the process still runs {timeout:?} after SIGTERM"
+            );
             thread::sleep(Duration::from_millis(10));
         }
     }

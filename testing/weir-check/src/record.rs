@@ -23,13 +23,21 @@ pub struct Id(pub u64);
 impl Id {
     /// Takes the prefix of a hexadecimal id.
     pub fn parse(text: &str) -> Result<Self> {
-        let prefix = text.get(..16).with_context(|| format!("id {text:?} has fewer than 16 digits"))?;
-        Ok(Self(u64::from_str_radix(prefix, 16).with_context(|| format!("id {text:?} is not hexadecimal"))?))
+        let prefix = text
+            .get(..16)
+            .with_context(|| format!("id {text:?} has fewer than 16 digits"))?;
+        Ok(Self(u64::from_str_radix(prefix, 16).with_context(
+            || format!("id {text:?} is not hexadecimal"),
+        )?))
     }
 
     /// Takes the prefix of a binary id.
     pub fn from_bytes(bytes: &[u8; 32]) -> Self {
-        Self(bytes[..8].iter().fold(0, |prefix, &byte| prefix << 8 | u64::from(byte)))
+        Self(
+            bytes[..8]
+                .iter()
+                .fold(0, |prefix, &byte| prefix << 8 | u64::from(byte)),
+        )
     }
 
     /// Computes an order-independent digest of distinct ids.
@@ -80,7 +88,10 @@ pub enum Role {
 impl Role {
     /// Returns whether the node holds only part of the repository.
     pub fn is_scoped(self) -> bool {
-        matches!(self, Self::BranchLeaf | Self::ShallowLeaf | Self::WidenedLeaf)
+        matches!(
+            self,
+            Self::BranchLeaf | Self::ShallowLeaf | Self::WidenedLeaf
+        )
     }
 }
 
@@ -144,7 +155,12 @@ pub enum Event {
     Manifest(Manifest),
     /// A timeline, as its difference from the ids that the observer already knew. Only a complete listing
     /// has `absent` ids.
-    Listing { node: String, is_complete: bool, added: Vec<Id>, absent: Vec<Id> },
+    Listing {
+        node: String,
+        is_complete: bool,
+        added: Vec<Id>,
+        absent: Vec<Id>,
+    },
     /// A node's state after the load stopped. A scoped leaf's `heads` digest covers the storm branches, and
     /// `other_heads` has a digest for each other branch.
     Snapshot {
@@ -154,15 +170,27 @@ pub enum Event {
         deferred: BTreeMap<Id, BTreeSet<Missing>>,
     },
     /// A leaf pulled the whole history of the branches that match `glob` from `hub`, and was then listed.
-    Pulled { node: String, hub: String, glob: String },
+    Pulled {
+        node: String,
+        hub: String,
+        glob: String,
+    },
     /// A leaf added `branch` to its scope, with its whole history or with some generations.
-    Widened { node: String, branch: String, is_whole: bool },
+    Widened {
+        node: String,
+        branch: String,
+        is_whole: bool,
+    },
     /// A client is about to commit the tree with this digest, under a unique message.
     Intent { message: String, tree: Id },
     /// A leaf reported a commit or merge as durable.
     Committed { node: String, id: Id },
     /// A push was acknowledged. `is_visible` is false for a deferred manifest.
-    Acknowledged { id: Id, hubs: Vec<String>, is_visible: bool },
+    Acknowledged {
+        id: Id,
+        hubs: Vec<String>,
+        is_visible: bool,
+    },
     /// A checkout or an archive of manifest `id` had the digest `tree`.
     Tree { node: String, id: Id, tree: Id },
     /// A node answered that it does not show manifest `id`.
@@ -174,30 +202,68 @@ pub enum Event {
     /// The hubs acknowledged a withheld artifact.
     Supplied { id: Id, hubs: Vec<String> },
     /// What a hub reported as missing for manifest `id`: empty if visible, `None` if unknown.
-    MissingList { node: String, id: Id, missing: Option<BTreeSet<Missing>> },
+    MissingList {
+        node: String,
+        id: Id,
+        missing: Option<BTreeSet<Missing>>,
+    },
     /// The manifests in a stopped hub's files: those with all their own blobs, and the others.
-    Disk { node: String, whole: Vec<Id>, incomplete: Vec<Id> },
+    Disk {
+        node: String,
+        whole: Vec<Id>,
+        incomplete: Vec<Id>,
+    },
     /// `weir verify` found no violation.
     Verified { node: String },
     /// Bytes of a stopped node's store were altered, after which its files lacked these manifests.
     Damaged { node: String, manifests: Vec<Id> },
     /// A backup ended with these manifests in its files. `hubs` served both before and after it.
-    Backup { hubs: Vec<String>, manifests: Vec<Id> },
+    Backup {
+        hubs: Vec<String>,
+        manifests: Vec<Id>,
+    },
     /// A request for events ended. `premature` manifests came before a parent, and `received` is the digest of all
     /// since the last request for the whole timeline.
-    Streamed { hub: String, premature: Vec<Id>, received: Id },
+    Streamed {
+        hub: String,
+        premature: Vec<Id>,
+        received: Id,
+    },
     /// A token was created, and every hub but the pending ones has applied that.
-    TokenCreated { name: String, is_read_only: bool, pending_hubs: Vec<String> },
+    TokenCreated {
+        name: String,
+        is_read_only: bool,
+        pending_hubs: Vec<String>,
+    },
     /// An administrator is about to revoke a token.
     TokenRevoking { name: String },
     /// A token was revoked, and every hub but the pending ones has applied that.
-    TokenRevoked { name: String, pending_hubs: Vec<String> },
+    TokenRevoked {
+        name: String,
+        pending_hubs: Vec<String>,
+    },
     /// A hub served a request with this token, or refused it with the error code `refusal`.
-    TokenUsed { node: String, name: String, is_write: bool, refusal: Option<String> },
+    TokenUsed {
+        node: String,
+        name: String,
+        is_write: bool,
+        refusal: Option<String>,
+    },
     /// A response, and what the documentation requires of it.
-    Response { node: String, expectation: Expectation, expected: String, actual: String },
+    Response {
+        node: String,
+        expectation: Expectation,
+        expected: String,
+        actual: String,
+    },
     /// A request failed.
-    Failure { node: String, request: String, code: String, message: String, is_retryable: bool },
+    Failure {
+        node: String,
+        request: String,
+        code: String,
+        message: String,
+        is_retryable: bool,
+    },
     /// A client process has made its last write.
     LoadStopped,
     /// The fault injector acted on `node`, or on several nodes if it is `None`.
@@ -252,10 +318,14 @@ impl Recorder {
     /// Creates a file in `directory`. The first recorder since boot stores the clock's origin there, so that
     /// setting the system clock later changes no recorded time.
     pub fn create(directory: &Path) -> Result<Self> {
-        fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+        fs::create_dir_all(directory)
+            .with_context(|| format!("cannot create {}", directory.display()))?;
         let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
         let clock_path = directory.join(format!("{}.clock", boot_id.trim()));
-        let boot_time = match fs::read_to_string(&clock_path).ok().and_then(|text| text.parse().ok()) {
+        let boot_time = match fs::read_to_string(&clock_path)
+            .ok()
+            .and_then(|text| text.parse().ok())
+        {
             Some(boot_time) => boot_time,
             None => {
                 let boot_time =
@@ -264,8 +334,15 @@ impl Recorder {
                 boot_time
             }
         };
-        let name = format!("{}-{:08x}.jsonl", boot_time + get_uptime(), rand::random::<u32>());
-        Ok(Self { file: Mutex::new(File::create_new(directory.join(name))?), boot_time })
+        let name = format!(
+            "{}-{:08x}.jsonl",
+            boot_time + get_uptime(),
+            rand::random::<u32>()
+        );
+        Ok(Self {
+            file: Mutex::new(File::create_new(directory.join(name))?),
+            boot_time,
+        })
     }
 
     /// Returns the time by a monotonic clock that is shared by the recorders of one directory.
@@ -278,10 +355,17 @@ impl Recorder {
     /// # Panics
     /// If the file cannot be written, because an incomplete history proves nothing.
     pub fn record_since(&self, start: Time, event: Event) {
-        let record = Record { start, end: self.get_time(), event };
+        let record = Record {
+            start,
+            end: self.get_time(),
+            event,
+        };
         let mut line = serde_json::to_vec(&record).expect("a record is serializable");
         line.push(b'\n');
-        self.file.lock().write_all(&line).expect("the history file is writable");
+        self.file
+            .lock()
+            .write_all(&line)
+            .expect("the history file is writable");
     }
 
     /// Records an instantaneous event.
@@ -298,7 +382,12 @@ impl Recorder {
         actual: T,
     ) {
         let (expected, actual) = (format!("{expected:?}"), format!("{actual:?}"));
-        self.record_event(Event::Response { node: node.to_owned(), expectation, expected, actual });
+        self.record_event(Event::Response {
+            node: node.to_owned(),
+            expectation,
+            expected,
+            actual,
+        });
     }
 }
 
@@ -307,11 +396,18 @@ pub fn read_records(directory: &Path) -> Result<Vec<Record>> {
     let mut records = Vec::new();
     for entry in walkdir::WalkDir::new(directory).sort_by_file_name() {
         let path = entry?.into_path();
-        if path.extension().is_some_and(|extension| extension == "jsonl") {
+        if path
+            .extension()
+            .is_some_and(|extension| extension == "jsonl")
+        {
             let content = fs::read(&path)?;
-            for line in content.split_inclusive(|&byte| byte == b'\n').filter(|line| line.ends_with(b"\n")) {
+            for line in content
+                .split_inclusive(|&byte| byte == b'\n')
+                .filter(|line| line.ends_with(b"\n"))
+            {
                 let record = serde_json::from_slice(line);
-                records.push(record.with_context(|| format!("invalid record in {}", path.display()))?);
+                records
+                    .push(record.with_context(|| format!("invalid record in {}", path.display()))?);
             }
         }
     }

@@ -31,7 +31,11 @@ pub enum Mode {
 
 impl Mode {
     fn from_permissions(permissions: u32) -> Self {
-        if permissions & 0o100 == 0 { Self::File } else { Self::Executable }
+        if permissions & 0o100 == 0 {
+            Self::File
+        } else {
+            Self::Executable
+        }
     }
 }
 
@@ -70,12 +74,16 @@ impl Tree {
     /// Reads a working tree, without `.weir`.
     pub fn read_directory(directory: &Path) -> Result<Self> {
         let mut tree = Self::default();
-        for entry in
-            walkdir::WalkDir::new(directory).into_iter().filter_entry(|entry| entry.file_name() != ".weir")
+        for entry in walkdir::WalkDir::new(directory)
+            .into_iter()
+            .filter_entry(|entry| entry.file_name() != ".weir")
         {
             let entry = entry?;
             let file = if entry.file_type().is_symlink() {
-                (Mode::Symlink, fs::read_link(entry.path())?.into_os_string().into_vec())
+                (
+                    Mode::Symlink,
+                    fs::read_link(entry.path())?.into_os_string().into_vec(),
+                )
             } else if entry.file_type().is_file() {
                 (
                     Mode::from_permissions(fs::metadata(entry.path())?.permissions().mode()),
@@ -84,7 +92,14 @@ impl Tree {
             } else {
                 continue;
             };
-            tree.0.insert(entry.path().strip_prefix(directory)?.to_string_lossy().into_owned(), file);
+            tree.0.insert(
+                entry
+                    .path()
+                    .strip_prefix(directory)?
+                    .to_string_lossy()
+                    .into_owned(),
+                file,
+            );
         }
         Ok(tree)
     }
@@ -103,7 +118,10 @@ impl Tree {
             } else {
                 continue;
             };
-            tree.0.insert(String::from_utf8_lossy(&entry.path_bytes()).into_owned(), file);
+            tree.0.insert(
+                String::from_utf8_lossy(&entry.path_bytes()).into_owned(),
+                file,
+            );
         }
         Ok(tree)
     }
@@ -131,7 +149,11 @@ impl Tree {
                 std::os::unix::fs::symlink(&*String::from_utf8_lossy(content), target)?;
             } else {
                 fs::write(&target, content)?;
-                let permissions = if *mode == Mode::Executable { 0o755 } else { 0o644 };
+                let permissions = if *mode == Mode::Executable {
+                    0o755
+                } else {
+                    0o644
+                };
                 fs::set_permissions(target, fs::Permissions::from_mode(permissions))?;
             }
         }
@@ -143,7 +165,9 @@ impl Tree {
         let mut hasher = blake3::Hasher::new();
         for (path, (mode, content)) in &self.0 {
             hasher.update(path.as_bytes()).update(&[0, *mode as u8]);
-            hasher.update(&(content.len() as u64).to_le_bytes()).update(content);
+            hasher
+                .update(&(content.len() as u64).to_le_bytes())
+                .update(content);
         }
         Id::from_bytes(hasher.finalize().as_bytes())
     }
@@ -157,7 +181,13 @@ pub fn get_source_path(index: usize) -> String {
 /// Generates lines that occur nowhere else.
 pub fn generate_text(random: &mut impl Rng, line_count: usize) -> String {
     (0..line_count)
-        .map(|_| format!("let value_{:x} = compute({});\n", random.random::<u64>(), random.random::<u32>()))
+        .map(|_| {
+            format!(
+                "let value_{:x} = compute({});\n",
+                random.random::<u64>(),
+                random.random::<u32>()
+            )
+        })
         .collect()
 }
 

@@ -15,16 +15,28 @@ pub struct Target {
 }
 
 /// Manifests and chunk lists.
-pub const MANIFEST: Target =
-    Target { name: "manifest", check: format::check_manifest, create_seeds: format::create_manifest_seeds };
+pub const MANIFEST: Target = Target {
+    name: "manifest",
+    check: format::check_manifest,
+    create_seeds: format::create_manifest_seeds,
+};
 /// Concatenated records.
-pub const RECORD: Target =
-    Target { name: "record", check: format::check_records, create_seeds: format::create_record_seeds };
+pub const RECORD: Target = Target {
+    name: "record",
+    check: format::check_records,
+    create_seeds: format::create_record_seeds,
+};
 /// Blob deltas.
-pub const DELTA: Target =
-    Target { name: "delta", check: format::check_delta, create_seeds: format::create_delta_seeds };
+pub const DELTA: Target = Target {
+    name: "delta",
+    check: format::check_delta,
+    create_seeds: format::create_delta_seeds,
+};
 /// Frame bodies of the wire protocol.
-pub const WIRE: Target =
-    Target { name: "wire", check: wire::check_message, create_seeds: wire::create_message_seeds };
+pub const WIRE: Target = Target {
+    name: "wire",
+    check: wire::check_message,
+    create_seeds: wire::create_message_seeds,
+};
 /// Every target.
 pub const TARGETS: [Target; 4] = [MANIFEST, RECORD, DELTA, WIRE];

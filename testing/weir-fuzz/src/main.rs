@@ -4,8 +4,10 @@ use std::path::PathBuf;
 use std::{env, fs, io};
 
 fn main() -> io::Result<()> {
-    let corpus_directory: PathBuf =
-        env::args_os().nth(1).ok_or_else(|| io::Error::other("usage: weir-fuzz DIRECTORY"))?.into();
+    let corpus_directory: PathBuf = env::args_os()
+        .nth(1)
+        .ok_or_else(|| io::Error::other("usage: weir-fuzz DIRECTORY"))?
+        .into();
     for target in weir_fuzz::TARGETS {
         let target_directory = corpus_directory.join(target.name);
         fs::create_dir_all(&target_directory)?;

@@ -1,21 +1,28 @@
 //! Properties of the wire message parser.
 
 use bytes::Bytes;
-use weir_format::{Batch, Id, Lane, Origin, Reference, VersionVector, encode_records, parse_records};
+use weir_format::{
+    Batch, Id, Lane, Origin, Reference, VersionVector, encode_records, parse_records,
+};
 use weir_sync::{
-    AdminChange, Condition, Digest, ErrorCode, FRAME_HEADER_BYTES, Hello, HubAddress, Message, NodeState,
-    PeerState, Progress, SyncError, parse_frame_header,
+    AdminChange, Condition, Digest, ErrorCode, FRAME_HEADER_BYTES, Hello, HubAddress, Message,
+    NodeState, PeerState, Progress, SyncError, parse_frame_header,
 };
 
 use crate::format::create_records;
 
 /// `input` is a frame body. An accepted message survives encoding, in a frame whose header has its length.
 pub fn check_message(input: &[u8]) -> bool {
-    let Ok(message) = Message::decode(&Bytes::copy_from_slice(input)) else { return false };
+    let Ok(message) = Message::decode(&Bytes::copy_from_slice(input)) else {
+        return false;
+    };
     let mut header = message.encode();
     let body = header.split_off(FRAME_HEADER_BYTES);
     assert_eq!(
-        parse_frame_header(header[..].try_into().expect("it was split there"), usize::MAX),
+        parse_frame_header(
+            header[..].try_into().expect("it was split there"),
+            usize::MAX
+        ),
         Ok(body.len())
     );
     assert_eq!(Message::decode(&body).as_ref(), Ok(&message));
@@ -33,9 +40,15 @@ pub fn create_message_seeds() -> Vec<Vec<u8>> {
     let origins = [Lane::Small, Lane::Bulk].map(|lane| Origin::from_random(42, lane));
     let vector: VersionVector = origins.into_iter().zip([1, 300]).collect();
     let records = create_records();
-    let hub = HubAddress { name: name.clone(), address: "127.0.0.1:7400".to_owned() };
-    let condition =
-        Condition { position: Some((origins[0], 5)), durable: vec![Reference::blob(id)], visible: vec![id] };
+    let hub = HubAddress {
+        name: name.clone(),
+        address: "127.0.0.1:7400".to_owned(),
+    };
+    let condition = Condition {
+        position: Some((origins[0], 5)),
+        durable: vec![Reference::blob(id)],
+        visible: vec![id],
+    };
     let messages = [
         Message::Hello(Hello {
             repository: "repository".to_owned(),
@@ -43,8 +56,15 @@ pub fn create_message_seeds() -> Vec<Vec<u8>> {
             lane: Lane::Small,
             token: Some("token".to_owned()),
         }),
-        Message::Welcome { name: name.clone(), state: NodeState::Recovering, is_lagging: false },
-        Message::Progress(Progress { durable_changes: vector.clone(), ..Progress::default() }),
+        Message::Welcome {
+            name: name.clone(),
+            state: NodeState::Recovering,
+            is_lagging: false,
+        },
+        Message::Progress(Progress {
+            durable_changes: vector.clone(),
+            ..Progress::default()
+        }),
         Message::Synchronize(PeerState {
             state: NodeState::Serving,
             origins,
@@ -53,15 +73,37 @@ pub fn create_message_seeds() -> Vec<Vec<u8>> {
         }),
         Message::Subscribe { vector },
         Message::Batch(Batch::from_records(origins[0], 1, &records)),
-        Message::Push { request_id: 1, require_visible: true, records: encode_records(&records[..1]) },
-        Message::Acknowledged { request_id: 1, hubs: [name, "hub-2".to_owned()] },
-        Message::Rejected { request_id: 1, error: SyncError::new(ErrorCode::Overloaded, "overloaded") },
+        Message::Push {
+            request_id: 1,
+            require_visible: true,
+            records: encode_records(&records[..1]),
+        },
+        Message::Acknowledged {
+            request_id: 1,
+            hubs: [name, "hub-2".to_owned()],
+        },
+        Message::Rejected {
+            request_id: 1,
+            error: SyncError::new(ErrorCode::Overloaded, "overloaded"),
+        },
         Message::Confirm(vec![(1, condition), (2, Condition::default())]),
         Message::Confirmed(vec![1, 200]),
-        Message::Fetch { request_id: 1, references: vec![Reference::manifest(id)] },
-        Message::Digest(Digest { vector_hash: 1, visible_hash: u64::MAX }),
-        Message::VisibleList { next_cursor: 9, ids: vec![id] },
+        Message::Fetch {
+            request_id: 1,
+            references: vec![Reference::manifest(id)],
+        },
+        Message::Digest(Digest {
+            vector_hash: 1,
+            visible_hash: u64::MAX,
+        }),
+        Message::VisibleList {
+            next_cursor: 9,
+            ids: vec![id],
+        },
         Message::HubChanges(vec![AdminChange::AddHub { hub, generation: 1 }]),
     ];
-    messages.iter().map(|message| message.encode()[FRAME_HEADER_BYTES..].to_vec()).collect()
+    messages
+        .iter()
+        .map(|message| message.encode()[FRAME_HEADER_BYTES..].to_vec())
+        .collect()
 }

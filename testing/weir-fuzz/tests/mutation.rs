@@ -27,27 +27,47 @@ fn mutate_input(input: &mut Vec<u8>, seeds: &[Vec<u8>], random: &mut ChaCha8Rng)
     let end = input.len().min(start + random.random_range(0..4));
     let fragment = *FRAGMENTS.choose(random).unwrap();
     match random.random_range(0..5) {
-        0 => input[start..end].iter_mut().for_each(|byte| *byte ^= 1 << random.random_range(0..8)),
-        1 => input[start..].iter_mut().zip(fragment).for_each(|(byte, replacement)| *byte = *replacement),
+        0 => input[start..end]
+            .iter_mut()
+            .for_each(|byte| *byte ^= 1 << random.random_range(0..8)),
+        1 => input[start..]
+            .iter_mut()
+            .zip(fragment)
+            .for_each(|(byte, replacement)| *byte = *replacement),
         2 => drop(input.splice(start..end, fragment.iter().copied())),
         3 => drop(input.drain(start..end)),
         _ => {
             let other = seeds.choose(random).unwrap();
-            input.splice(start.., other[random.random_range(0..=other.len())..].iter().copied());
+            input.splice(
+                start..,
+                other[random.random_range(0..=other.len())..]
+                    .iter()
+                    .copied(),
+            );
         }
     }
 }
 
 fn check_input(target: &Target, input: &[u8]) -> bool {
-    panic::catch_unwind(|| (target.check)(input))
-        .unwrap_or_else(|_| panic!("target {} failed on b\"{}\"", target.name, input.escape_ascii()))
+    panic::catch_unwind(|| (target.check)(input)).unwrap_or_else(|_| {
+        panic!(
+            "target {} failed on b\"{}\"",
+            target.name,
+            input.escape_ascii()
+        )
+    })
 }
 
 #[test]
 fn seeds_are_accepted_and_their_prefixes_keep_the_properties() {
     for target in &TARGETS {
         for seed in (target.create_seeds)() {
-            assert!(check_input(target, &seed), "{} refused b\"{}\"", target.name, seed.escape_ascii());
+            assert!(
+                check_input(target, &seed),
+                "{} refused b\"{}\"",
+                target.name,
+                seed.escape_ascii()
+            );
             for length in 0..seed.len() {
                 check_input(target, &seed[..length]);
             }
@@ -70,6 +90,10 @@ fn mutants_keep_the_properties() {
         }
         // Both the accepting and the refusing paths must have run.
         let expected_range = MUTANT_COUNT / 100..MUTANT_COUNT * 99 / 100;
-        assert!(expected_range.contains(&accepted_count), "{} accepted {accepted_count}", target.name);
+        assert!(
+            expected_range.contains(&accepted_count),
+            "{} accepted {accepted_count}",
+            target.name
+        );
     }
 }

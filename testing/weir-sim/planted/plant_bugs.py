@@ -20,14 +20,16 @@ BUILD_OPTIONS = ["--config", "profile.release.lto='off'", "--target-dir", "targe
 
 
 def apply_substitutions(crates_directory: Path, substitutions: list[dict[str, str]]) -> None:
-    """Replaces each `old` text, which must occur exactly once in its file."""
+    """Replaces each `old` text, which must occur exactly once in its file, ignoring whitespace."""
     for substitution in substitutions:
         path = crates_directory / substitution["file"]
         source = path.read_text()
-        match_count = source.count(substitution["old"])
+        pattern = r"\s*".join(map(re.escape, "".join(substitution["old"].split())))
+        parts = re.split(pattern, source)
+        match_count = len(parts) - 1
         if match_count != 1:
             sys.exit(f"{substitution['file']} has {match_count} matches of {substitution['old']!r}")
-        path.write_text(source.replace(substitution["old"], substitution["new"]))
+        path.write_text(substitution["new"].join(parts))
 
 
 def run_simulator(directory: Path, first_seed: int, seed_count: int, profile: str) -> tuple[int, str]:

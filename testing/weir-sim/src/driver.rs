@@ -10,8 +10,8 @@ use rand::Rng;
 use weir_store::disk::DiskOperation;
 use weir_store::{StoreError, StoreWriter};
 use weir_sync::{
-    Access, Action, Endpoint, Hub, HubOptions, Inbound, Input, Leaf, LeafOptions, Message, ParsedFrame,
-    StateMachine, Time, Token, hash_token,
+    Access, Action, Endpoint, Hub, HubOptions, Inbound, Input, Leaf, LeafOptions, Message,
+    ParsedFrame, StateMachine, Time, Token, hash_token,
 };
 
 use crate::membership::ADMIN_KEY;
@@ -37,13 +37,16 @@ impl Simulation<'_> {
         }
         self.nodes[node_index].has_power = true;
         self.network.retry_stalled(&mut self.scheduler);
-        let result = self.run_with_disk_errors(node_index, |simulation| simulation.open_machine(node_index));
+        let result =
+            self.run_with_disk_errors(node_index, |simulation| simulation.open_machine(node_index));
         if self.stop_if_crashed(node_index) {
             return Ok(());
         }
         let machine = match result {
             Ok(machine) => machine,
-            Err(error) => return self.handle_store_failure(node_index, &format!("cannot open: {error}")),
+            Err(error) => {
+                return self.handle_store_failure(node_index, &format!("cannot open: {error}"));
+            }
         };
         self.nodes[node_index].process = Some(Process {
             machine,
@@ -62,11 +65,20 @@ impl Simulation<'_> {
     }
 
     fn open_machine(&mut self, node_index: NodeIndex) -> Result<Box<dyn StateMachine>, StoreError> {
-        let (seed, unix_time) = (self.scheduler.random.random(), self.get_unix_time(node_index));
+        let (seed, unix_time) = (
+            self.scheduler.random.random(),
+            self.get_unix_time(node_index),
+        );
         let node = &self.nodes[node_index];
-        let (writer, recovery) =
-            StoreWriter::open(Arc::new(node.disk.clone()), self.scenario.store_options.clone())?;
-        self.trace(format_args!("{} starts: {recovery:?} {:?}", node.name, writer.store().get_vector()));
+        let (writer, recovery) = StoreWriter::open(
+            Arc::new(node.disk.clone()),
+            self.scenario.store_options.clone(),
+        )?;
+        self.trace(format_args!(
+            "{} starts: {recovery:?} {:?}",
+            node.name,
+            writer.store().get_vector()
+        ));
         let (repository, name) = (REPOSITORY.to_owned(), node.name.clone());
         let (hubs, tuning) = (node.configured_hubs.clone(), self.scenario.tuning.clone());
         let machine: Box<dyn StateMachine> = match &node.role {
@@ -83,7 +95,10 @@ impl Simulation<'_> {
                         expiry_time: None,
                     }],
                     admin_public_key: ADMIN_KEY.get_public_key(),
-                    recorded_position: node.recorded_position.as_ref().map(|(bytes, _)| bytes.clone()),
+                    recorded_position: node
+                        .recorded_position
+                        .as_ref()
+                        .map(|(bytes, _)| bytes.clone()),
                     seed,
                     unix_time,
                     tuning,
@@ -98,7 +113,11 @@ impl Simulation<'_> {
                     hubs,
                     preferred_hub: None,
                     use_relay: *kind == LeafKind::Relayed,
-                    scope: if let LeafKind::Scoped(scope) = kind { Some(scope.clone()) } else { None },
+                    scope: if let LeafKind::Scoped(scope) = kind {
+                        Some(scope.clone())
+                    } else {
+                        None
+                    },
                     seed,
                     unix_time,
                     tuning,
@@ -111,7 +130,10 @@ impl Simulation<'_> {
 
     /// Ends the node's process, if it has one, and starts another after `downtime`.
     pub fn stop_node(&mut self, node_index: NodeIndex, is_power_loss: bool, downtime: Duration) {
-        self.trace(format_args!("{} stops, is_power_loss={is_power_loss}", self.nodes[node_index].name));
+        self.trace(format_args!(
+            "{} stops, is_power_loss={is_power_loss}",
+            self.nodes[node_index].name
+        ));
         let node = &mut self.nodes[node_index];
         if is_power_loss {
             node.disk.lose_power();
@@ -121,9 +143,13 @@ impl Simulation<'_> {
         }
         node.process_number += 1;
         let requests = node.process.take().map(|process| process.requests);
-        requests.into_iter().flatten().for_each(|(_, request)| self.abandon_request(request));
+        requests
+            .into_iter()
+            .flatten()
+            .for_each(|(_, request)| self.abandon_request(request));
         for id in self.network.list_connections(node_index) {
-            self.network.abort(&mut self.scheduler, node_index, id, is_power_loss);
+            self.network
+                .abort(&mut self.scheduler, node_index, id, is_power_loss);
         }
         self.network.retry_stalled(&mut self.scheduler);
         self.scheduler.schedule(downtime, Event::Start(node_index));
@@ -135,7 +161,11 @@ impl Simulation<'_> {
         if has_crashed {
             self.statistics.count("crashes within a write or fsync");
             let downtime = self.scheduler.draw_delay(Duration::from_secs(1));
-            self.stop_node(node_index, self.nodes[node_index].disk_faults.is_crash_power_loss, downtime);
+            self.stop_node(
+                node_index,
+                self.nodes[node_index].disk_faults.is_crash_power_loss,
+                downtime,
+            );
         }
         has_crashed
     }
@@ -144,20 +174,36 @@ impl Simulation<'_> {
         let node = &self.nodes[node_index];
         self.trace(format_args!("{} fails: {reason}", node.name));
         let has_cause = node.disk_faults.is_unreliable || node.disk_faults.is_full;
-        require!(has_cause, Fault, "{} failed on a sound disk: {reason}", node.name);
+        require!(
+            has_cause,
+            Fault,
+            "{} failed on a sound disk: {reason}",
+            node.name
+        );
         self.statistics.count("restarts after a store failure");
         self.stop_node(node_index, false, RESTART_DELAY);
         Ok(())
     }
 
     /// Runs product code. Errors are injected only here, so that the checkers' reads never fail.
-    fn run_with_disk_errors<T>(&mut self, node_index: NodeIndex, run: impl FnOnce(&mut Self) -> T) -> T {
+    fn run_with_disk_errors<T>(
+        &mut self,
+        node_index: NodeIndex,
+        run: impl FnOnce(&mut Self) -> T,
+    ) -> T {
         let node = &self.nodes[node_index];
-        if node.disk_faults.error_end_time <= self.scheduler.now || self.scheduler.random.random_bool(0.7) {
+        if node.disk_faults.error_end_time <= self.scheduler.now
+            || self.scheduler.random.random_bool(0.7)
+        {
             return run(self);
         }
-        let operations = [DiskOperation::Read, DiskOperation::Write, DiskOperation::Sync];
-        node.disk.fail_next(choose(&mut self.scheduler.random, &operations));
+        let operations = [
+            DiskOperation::Read,
+            DiskOperation::Write,
+            DiskOperation::Sync,
+        ];
+        node.disk
+            .fail_next(choose(&mut self.scheduler.random, &operations));
         let result = run(self);
         self.nodes[node_index].disk.clear_failures();
         result
@@ -169,12 +215,27 @@ impl Simulation<'_> {
 
     /// Returns the node's process, which must be running.
     pub fn get_process(&mut self, node_index: NodeIndex) -> &mut Process {
-        self.nodes[node_index].process.as_mut().expect("the process is running")
+        self.nodes[node_index]
+            .process
+            .as_mut()
+            .expect("the process is running")
     }
 
-    pub fn schedule_process_event(&mut self, node_index: NodeIndex, delay: Duration, event: ProcessEvent) {
+    pub fn schedule_process_event(
+        &mut self,
+        node_index: NodeIndex,
+        delay: Duration,
+        event: ProcessEvent,
+    ) {
         let process_number = self.nodes[node_index].process_number;
-        self.scheduler.schedule(delay, Event::Process { node_index, process_number, event });
+        self.scheduler.schedule(
+            delay,
+            Event::Process {
+                node_index,
+                process_number,
+                event,
+            },
+        );
     }
 
     pub fn schedule_poll(&mut self, node_index: NodeIndex, delay: Duration) {
@@ -192,7 +253,11 @@ impl Simulation<'_> {
         self.schedule_poll(node_index, delay);
     }
 
-    pub fn handle_process_event(&mut self, node_index: NodeIndex, event: ProcessEvent) -> CheckResult {
+    pub fn handle_process_event(
+        &mut self,
+        node_index: NodeIndex,
+        event: ProcessEvent,
+    ) -> CheckResult {
         if let Some(paused_events) = &mut self.get_process(node_index).paused_events {
             paused_events.push(event);
             return Ok(());
@@ -208,7 +273,9 @@ impl Simulation<'_> {
                 ));
                 let output = self.run_with_disk_errors(node_index, |_| job.run());
                 if !self.stop_if_crashed(node_index) {
-                    let delay = self.scheduler.draw_delay(self.scenario.max_disk_latency / 4);
+                    let delay = self
+                        .scheduler
+                        .draw_delay(self.scenario.max_disk_latency / 4);
                     let input = Box::new(Input::JobFinished(output));
                     self.schedule_process_event(node_index, delay, ProcessEvent::Input(input));
                 }
@@ -219,25 +286,41 @@ impl Simulation<'_> {
 
     fn poll_node(&mut self, node_index: NodeIndex) -> CheckResult {
         let (now, unix_time) = (self.scheduler.now, self.get_unix_time(node_index));
-        if self.get_process(node_index).poll_time.take_if(|time| *time <= now).is_none() {
+        if self
+            .get_process(node_index)
+            .poll_time
+            .take_if(|time| *time <= now)
+            .is_none()
+        {
             return Ok(());
         }
         let (actions, timeout) = self.run_with_disk_errors(node_index, |simulation| {
             let process = simulation.get_process(node_index);
             let now = now - process.start_time;
             if std::mem::replace(&mut process.last_unix_time, unix_time) != unix_time {
-                process.machine.handle_input(now, Input::WallClock { unix_time });
+                process
+                    .machine
+                    .handle_input(now, Input::WallClock { unix_time });
             }
-            process.inbox.drain(..).for_each(|input| process.machine.handle_input(now, input));
+            process
+                .inbox
+                .drain(..)
+                .for_each(|input| process.machine.handle_input(now, input));
             let mut actions = Vec::new();
             process.machine.poll_actions(now, &mut actions);
-            (actions, process.machine.get_next_timeout().saturating_sub(now))
+            (
+                actions,
+                process.machine.get_next_timeout().saturating_sub(now),
+            )
         });
         if self.stop_if_crashed(node_index) {
             return Ok(());
         }
         // A real timer fires late, which also lets virtual time pass in a busy loop.
-        self.schedule_poll(node_index, timeout.min(Duration::from_secs(1)) + Duration::from_micros(100));
+        self.schedule_poll(
+            node_index,
+            timeout.min(Duration::from_secs(1)) + Duration::from_micros(100),
+        );
         self.check_visible_set(node_index)?;
         for action in actions {
             if self.nodes[node_index].process.is_some() {
@@ -252,28 +335,44 @@ impl Simulation<'_> {
             self.trace(format_args!("{} {action:?}", self.nodes[node_index].name));
         }
         match action {
-            Action::Connect { connection, endpoint } => {
+            Action::Connect {
+                connection,
+                endpoint,
+            } => {
                 let server = match endpoint {
-                    Endpoint::Hub(hub) => hub.address.parse().expect("a hub's address is its node index"),
+                    Endpoint::Hub(hub) => hub
+                        .address
+                        .parse()
+                        .expect("a hub's address is its node index"),
                     Endpoint::Relay => self.scenario.hub_count,
                 };
-                self.network.connect(&mut self.scheduler, node_index, connection, server);
+                self.network
+                    .connect(&mut self.scheduler, node_index, connection, server);
             }
             Action::Send { connection, frames } => {
                 (self.scheduler.now, node_index, &frames).hash(&mut self.trace_hasher);
-                self.network.send(&mut self.scheduler, node_index, connection, frames);
+                self.network
+                    .send(&mut self.scheduler, node_index, connection, frames);
             }
-            Action::Close { connection } => self.network.close(&mut self.scheduler, node_index, connection),
+            Action::Close { connection } => {
+                self.network
+                    .close(&mut self.scheduler, node_index, connection)
+            }
             Action::RunJob(job) => {
                 let is_slow = self.nodes[node_index].disk_faults.slow_end_time > self.scheduler.now;
                 let factor = if is_slow { 30 } else { 1 } * if job.is_flush() { 1 } else { 4 };
-                let delay = self.scheduler.draw_delay(self.scenario.max_disk_latency * factor);
+                let delay = self
+                    .scheduler
+                    .draw_delay(self.scenario.max_disk_latency * factor);
                 self.schedule_process_event(node_index, delay, ProcessEvent::RunJob(Box::new(job)));
             }
-            Action::Reply { request_id, result } => self.handle_reply(node_index, request_id, result)?,
+            Action::Reply { request_id, result } => {
+                self.handle_reply(node_index, request_id, result)?
+            }
             Action::Visible(ids) => self.check_announced(node_index, &ids)?,
             Action::RecordPosition(bytes) => {
-                let position = DurablePosition::of_store(self.get_process(node_index).machine.store());
+                let position =
+                    DurablePosition::of_store(self.get_process(node_index).machine.store());
                 self.nodes[node_index].recorded_position = Some((bytes, position));
             }
             Action::HubsChanged(_) | Action::Log { .. } => {}
@@ -283,24 +382,43 @@ impl Simulation<'_> {
     }
 
     pub fn deliver_packet(&mut self, direction: Direction) -> CheckResult {
-        let delivery =
-            self.network.receive(&mut self.scheduler, direction, |index| self.nodes[index].is_responsive());
-        let Some(Delivery { sender, receiver, id, packet, later_frames }) = delivery else { return Ok(()) };
+        let delivery = self
+            .network
+            .receive(&mut self.scheduler, direction, |index| {
+                self.nodes[index].is_responsive()
+            });
+        let Some(Delivery {
+            sender,
+            receiver,
+            id,
+            packet,
+            later_frames,
+        }) = delivery
+        else {
+            return Ok(());
+        };
         let input = match (packet, id) {
             (Packet::Connect, _) if self.nodes[receiver].process.is_some() => {
                 let connection = self.network.accept(&mut self.scheduler, direction);
                 let client = &self.nodes[sender];
-                Input::Accepted { connection, certified_hub: client.is_hub().then(|| client.name.clone()) }
+                Input::Accepted {
+                    connection,
+                    certified_hub: client.is_hub().then(|| client.name.clone()),
+                }
             }
             (Packet::Close, None) => return Ok(()),
             (Packet::Connect, _) | (_, None) => {
-                self.network.send_packet(&mut self.scheduler, direction.reverse(), Packet::Close);
+                self.network
+                    .send_packet(&mut self.scheduler, direction.reverse(), Packet::Close);
                 return Ok(());
             }
             (Packet::Accept, Some(connection)) => Input::Connected { connection },
             (Packet::Close, Some(connection)) => {
                 self.network.remove_socket(receiver, connection);
-                Input::Disconnected { connection, reason: "closed by the other side".to_owned() }
+                Input::Disconnected {
+                    connection,
+                    reason: "closed by the other side".to_owned(),
+                }
             }
             (Packet::Frame(body), Some(connection)) => {
                 let mut frames = Vec::new();
@@ -316,9 +434,15 @@ impl Simulation<'_> {
                 let inbounds = self.run_with_disk_errors(receiver, |simulation| {
                     Inbound::verify_frames(simulation.get_process(receiver).machine.store(), frames)
                 });
-                inbounds
-                    .into_iter()
-                    .for_each(|inbound| self.queue_input(receiver, Input::Received { connection, inbound }));
+                inbounds.into_iter().for_each(|inbound| {
+                    self.queue_input(
+                        receiver,
+                        Input::Received {
+                            connection,
+                            inbound,
+                        },
+                    )
+                });
                 return Ok(());
             }
         };
@@ -331,16 +455,29 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    fn trace_frame(&self, sender: NodeIndex, receiver: NodeIndex, direction: Direction, body: &Bytes) {
-        let Some(Ok(message)) = self.is_tracing.then(|| Message::decode(body)) else { return };
+    fn trace_frame(
+        &self,
+        sender: NodeIndex,
+        receiver: NodeIndex,
+        direction: Direction,
+        body: &Bytes,
+    ) {
+        let Some(Ok(message)) = self.is_tracing.then(|| Message::decode(body)) else {
+            return;
+        };
         let mut text = format!("{message:?}");
         if let Some(bytes) = message.get_records() {
             let records = weir_format::parse_records(bytes.clone()).unwrap_or_default();
-            let summary: Vec<_> =
-                records.iter().map(|record| (record.kind, record.id, record.base())).collect();
+            let summary: Vec<_> = records
+                .iter()
+                .map(|record| (record.kind, record.id, record.base()))
+                .collect();
             text = text.replace(&format!("{bytes:?}"), &format!("{summary:?}"));
         }
         let (sender, receiver) = (&self.nodes[sender].name, &self.nodes[receiver].name);
-        self.trace(format_args!("{receiver} <- {sender} #{} {text}", direction.connection_number));
+        self.trace(format_args!(
+            "{receiver} <- {sender} #{} {text}",
+            direction.connection_number
+        ));
     }
 }

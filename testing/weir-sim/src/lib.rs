@@ -17,5 +17,5 @@ mod simulation;
 mod workload;
 
 pub use report::{Check, Report, Statistics, Violation};
-pub use scenario::{CrashPoint, ScenarioProfile, Scenario, list_crash_scenarios};
+pub use scenario::{CrashPoint, Scenario, ScenarioProfile, list_crash_scenarios};
 pub use simulation::run_scenario;

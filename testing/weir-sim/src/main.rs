@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use clap::{Parser, ValueEnum};
 use rayon::prelude::*;
-use weir_sim::{ScenarioProfile, Report, Scenario, Statistics, list_crash_scenarios, run_scenario};
+use weir_sim::{Report, Scenario, ScenarioProfile, Statistics, list_crash_scenarios, run_scenario};
 
 /// Runs weir's store and replication code over a simulated network and disk, and checks P1 to P5.
 #[derive(Parser)]
@@ -56,7 +56,9 @@ impl Summary {
         self.statistics.merge(&report.statistics);
         match report.violation {
             Some(_) => self.failures.push((replay_arguments, report)),
-            None => self.convergence_times.push((report.convergence_time, replay_arguments)),
+            None => self
+                .convergence_times
+                .push((report.convergence_time, replay_arguments)),
         }
         self
     }
@@ -72,31 +74,53 @@ impl Summary {
     fn print(&mut self) {
         let mut counts = BTreeMap::new();
         for (replay_arguments, report) in &self.failures {
-            let violation = report.violation.as_ref().expect("a failure has a violation");
+            let violation = report
+                .violation
+                .as_ref()
+                .expect("a failure has a violation");
             *counts.entry(violation.check).or_insert(0) += 1;
-            println!("replay {replay_arguments}: at {:.3?}: {violation}", report.end_time);
+            println!(
+                "replay {replay_arguments}: at {:.3?}: {violation}",
+                report.end_time
+            );
         }
-        self.statistics.0.iter().for_each(|(name, count)| println!("{count:>12} {name}"));
+        self.statistics
+            .0
+            .iter()
+            .for_each(|(name, count)| println!("{count:>12} {name}"));
         self.convergence_times.sort();
         if let Some(last_index) = self.convergence_times.len().checked_sub(1) {
             let percentiles = [500, 990, 999, 1000].map(|permille| {
-                let (time, replay_arguments) = &self.convergence_times[last_index * permille / 1000];
-                format!("p{} {time:.2?} (replay {replay_arguments})", permille as f64 / 10.0)
+                let (time, replay_arguments) =
+                    &self.convergence_times[last_index * permille / 1000];
+                format!(
+                    "p{} {time:.2?} (replay {replay_arguments})",
+                    permille as f64 / 10.0
+                )
             });
             println!("virtual time to converge: {}", percentiles.join(", "));
         }
-        println!("{} runs, {} violations {counts:?}", self.run_count, self.failures.len());
+        println!(
+            "{} runs, {} violations {counts:?}",
+            self.run_count,
+            self.failures.len()
+        );
     }
 }
 
 fn summarize_runs(scenarios: impl ParallelIterator<Item = (String, Scenario)>) -> Summary {
-    let reports =
-        scenarios.map(|(replay_arguments, scenario)| (replay_arguments, run_scenario(&scenario, false)));
-    reports.fold(Summary::default, Summary::add_report).reduce(Summary::default, Summary::merge)
+    let reports = scenarios
+        .map(|(replay_arguments, scenario)| (replay_arguments, run_scenario(&scenario, false)));
+    reports
+        .fold(Summary::default, Summary::add_report)
+        .reduce(Summary::default, Summary::merge)
 }
 
 fn format_replay_arguments(seed: u64, profile: ScenarioProfile) -> String {
-    match profile.to_possible_value().filter(|_| profile != ScenarioProfile::All) {
+    match profile
+        .to_possible_value()
+        .filter(|_| profile != ScenarioProfile::All)
+    {
         Some(value) => format!("{seed} --profile {}", value.get_name()),
         None => seed.to_string(),
     }
@@ -105,20 +129,32 @@ fn format_replay_arguments(seed: u64, profile: ScenarioProfile) -> String {
 fn main() -> ExitCode {
     let start = Instant::now();
     let mut summary = match Command::parse() {
-        Command::Run { first_seed, count, profile } => {
+        Command::Run {
+            first_seed,
+            count,
+            profile,
+        } => {
             let seeds = (first_seed..first_seed.saturating_add(count)).into_par_iter();
-            summarize_runs(
-                seeds.map(|seed| {
-                    (format_replay_arguments(seed, profile), Scenario::from_profile_seed(seed, profile))
-                }),
-            )
+            summarize_runs(seeds.map(|seed| {
+                (
+                    format_replay_arguments(seed, profile),
+                    Scenario::from_profile_seed(seed, profile),
+                )
+            }))
         }
         Command::Crashes { first_seed, count } => {
             let seeds = (first_seed..first_seed.saturating_add(count)).into_par_iter();
-            let scenarios = seeds.flat_map(|seed| list_crash_scenarios(seed).into_par_iter().enumerate());
-            summarize_runs(scenarios.map(|(index, run)| (format!("{} --crash-index {index}", run.seed), run)))
+            let scenarios =
+                seeds.flat_map(|seed| list_crash_scenarios(seed).into_par_iter().enumerate());
+            summarize_runs(
+                scenarios.map(|(index, run)| (format!("{} --crash-index {index}", run.seed), run)),
+            )
         }
-        Command::Replay { seed, crash_index, profile } => {
+        Command::Replay {
+            seed,
+            crash_index,
+            profile,
+        } => {
             let scenario = match crash_index {
                 Some(index) => list_crash_scenarios(seed).into_iter().nth(index),
                 None => Some(Scenario::from_profile_seed(seed, profile)),

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use rand::Rng;
 use weir_store::disk::MemoryDisk;
-use weir_sync::{AdminChange, AdminKey, DRAINING_GENERATION, HubAddress, NodeState, REVOKED_GENERATION};
+use weir_sync::{
+    AdminChange, AdminKey, DRAINING_GENERATION, HubAddress, NodeState, REVOKED_GENERATION,
+};
 
 use crate::node::{Node, NodeIndex, Role};
 use crate::report::CheckResult;
@@ -25,7 +27,10 @@ pub enum MembershipChange {
 }
 
 pub fn make_hub_address(node_index: NodeIndex) -> HubAddress {
-    HubAddress { name: format!("hub-{node_index}"), address: node_index.to_string() }
+    HubAddress {
+        name: format!("hub-{node_index}"),
+        address: node_index.to_string(),
+    }
 }
 
 impl Simulation<'_> {
@@ -35,7 +40,9 @@ impl Simulation<'_> {
         // Removing a hub while another lacks data would give up a second copy.
         self.detect_repairs();
         if self.membership_change.is_some()
-            || !self.select_nodes(|node| node.is_hub() && node.is_degraded).is_empty()
+            || !self
+                .select_nodes(|node| node.is_hub() && node.is_degraded)
+                .is_empty()
         {
             return;
         }
@@ -46,7 +53,10 @@ impl Simulation<'_> {
             let name = self.nodes[node_index].name.clone();
             (
                 MembershipChange::Remove(node_index),
-                AdminChange::RemoveHub { name, generation: DRAINING_GENERATION },
+                AdminChange::RemoveHub {
+                    name,
+                    generation: DRAINING_GENERATION,
+                },
             )
         } else {
             self.statistics.count("hub additions");
@@ -54,9 +64,18 @@ impl Simulation<'_> {
             hubs.push(node_index);
             let (hub, disk_seed) = (make_hub_address(node_index), self.scheduler.random.random());
             let configured_hubs = hubs.into_iter().map(make_hub_address).collect();
-            self.nodes.push(Node::new(hub.name.clone(), Role::Hub, configured_hubs, disk_seed));
-            self.scheduler.schedule_within(Duration::from_millis(300), Event::Start(node_index));
-            (MembershipChange::Add(node_index), AdminChange::AddHub { hub, generation: 1 })
+            self.nodes.push(Node::new(
+                hub.name.clone(),
+                Role::Hub,
+                configured_hubs,
+                disk_seed,
+            ));
+            self.scheduler
+                .schedule_within(Duration::from_millis(300), Event::Start(node_index));
+            (
+                MembershipChange::Add(node_index),
+                AdminChange::AddHub { hub, generation: 1 },
+            )
         };
         self.trace(format_args!("membership change {change:?}"));
         self.membership_change = Some(change);
@@ -64,8 +83,12 @@ impl Simulation<'_> {
     }
 
     fn publish_change(&mut self, change: &AdminChange) {
-        let artifact = ADMIN_KEY.sign_change(change).and_then(|record| record.decode(&[]));
-        let reference = self.model.add_artifact(artifact.expect("the admin record is valid"));
+        let artifact = ADMIN_KEY
+            .sign_change(change)
+            .and_then(|record| record.decode(&[]));
+        let reference = self
+            .model
+            .add_artifact(artifact.expect("the admin record is valid"));
         self.schedule_client_push(vec![reference], Duration::ZERO);
     }
 
@@ -81,7 +104,10 @@ impl Simulation<'_> {
                 self.membership_change = None;
                 let name = self.nodes[index].name.clone();
                 self.retire_node(index);
-                self.publish_change(&AdminChange::RemoveHub { name, generation: REVOKED_GENERATION });
+                self.publish_change(&AdminChange::RemoveHub {
+                    name,
+                    generation: REVOKED_GENERATION,
+                });
                 // An acknowledgement that is on its way to a client may still name this hub.
                 self.nodes[index].repair_time = Some(self.scheduler.now);
                 self.nodes[index].disk = MemoryDisk::new(0);
@@ -90,8 +116,14 @@ impl Simulation<'_> {
             _ => return Ok(()),
         }
         // The operator's last step updates the configuration files, which a node with an empty disk relies on.
-        let hubs: Vec<_> = self.select_nodes(Node::is_hub).into_iter().map(make_hub_address).collect();
-        self.nodes.iter_mut().for_each(|node| node.configured_hubs.clone_from(&hubs));
+        let hubs: Vec<_> = self
+            .select_nodes(Node::is_hub)
+            .into_iter()
+            .map(make_hub_address)
+            .collect();
+        self.nodes
+            .iter_mut()
+            .for_each(|node| node.configured_hubs.clone_from(&hubs));
         Ok(())
     }
 
@@ -105,11 +137,16 @@ impl Simulation<'_> {
                 && !machine.shared().get_membership().is_member(&removed.name);
             is_ready.then(|| machine.store().get_vector())
         };
-        let others = self.select_nodes(Node::is_hub).into_iter().filter(|&index| index != node_index);
+        let others = self
+            .select_nodes(Node::is_hub)
+            .into_iter()
+            .filter(|&index| index != node_index);
         let vectors: Vec<_> = others.map(get_vector).collect();
         removed.get_state() == Some(NodeState::Removed)
             || self.scenario.seed.is_multiple_of(2)
-                && vectors.iter().all(|vector| vector.is_some() && *vector == vectors[0])
+                && vectors
+                    .iter()
+                    .all(|vector| vector.is_some() && *vector == vectors[0])
     }
 
     pub fn retire_node(&mut self, node_index: NodeIndex) {

@@ -38,7 +38,9 @@ impl Model {
     }
 
     pub fn get_manifest(&self, id: Id) -> &Manifest {
-        let Artifact::Manifest(manifest) = self.get_artifact(Reference::manifest(id)) else { unreachable!() };
+        let Artifact::Manifest(manifest) = self.get_artifact(Reference::manifest(id)) else {
+            unreachable!()
+        };
         manifest
     }
 
@@ -58,11 +60,16 @@ impl Model {
     }
 
     /// Returns the references of `owner`, less the parents for which `is_exempt(owner, parent)` holds.
-    pub fn list_needed(&self, owner: Reference, is_exempt: impl Fn(Id, Id) -> bool) -> Vec<Reference> {
+    pub fn list_needed(
+        &self,
+        owner: Reference,
+        is_exempt: impl Fn(Id, Id) -> bool,
+    ) -> Vec<Reference> {
         let artifact = self.get_artifact(owner);
         let is_needed = |reference: &Reference| match (artifact, reference.kind) {
             (Artifact::Manifest(manifest), Kind::Manifest) => {
-                manifest.header().baseline == Some(reference.id) || !is_exempt(owner.id, reference.id)
+                manifest.header().baseline == Some(reference.id)
+                    || !is_exempt(owner.id, reference.id)
             }
             _ => true,
         };
@@ -76,7 +83,11 @@ impl Model {
         is_exempt: impl Fn(Id, Id) -> bool,
     ) -> BTreeMap<Reference, BTreeSet<Reference>> {
         let mut missing_sets: BTreeMap<Reference, BTreeSet<Reference>> = BTreeMap::new();
-        for &owner in self.creation_order.iter().filter(|&&owner| is_present(owner)) {
+        for &owner in self
+            .creation_order
+            .iter()
+            .filter(|&&owner| is_present(owner))
+        {
             let mut missing = BTreeSet::new();
             for needed in self.list_needed(owner, &is_exempt) {
                 match missing_sets.get(&needed) {
@@ -92,8 +103,8 @@ impl Model {
     /// Returns the manifests that a full replica of the artifacts that are `is_present` shows.
     pub fn compute_visible(&self, is_present: impl Fn(Reference) -> bool) -> BTreeSet<Id> {
         let missing_sets = self.compute_missing(is_present, |_, _| false).into_iter();
-        let closed =
-            missing_sets.filter(|(owner, missing)| owner.kind == Kind::Manifest && missing.is_empty());
+        let closed = missing_sets
+            .filter(|(owner, missing)| owner.kind == Kind::Manifest && missing.is_empty());
         closed.map(|(owner, _)| owner.id).collect()
     }
 

@@ -19,7 +19,10 @@ pub struct Direction {
 
 impl Direction {
     pub fn reverse(self) -> Self {
-        Self { is_from_client: !self.is_from_client, ..self }
+        Self {
+            is_from_client: !self.is_from_client,
+            ..self
+        }
     }
 }
 
@@ -70,7 +73,10 @@ pub struct Network {
 
 impl Network {
     pub fn new(max_latency: Duration) -> Self {
-        Self { max_latency, ..Self::default() }
+        Self {
+            max_latency,
+            ..Self::default()
+        }
     }
 
     pub fn connect(
@@ -80,7 +86,10 @@ impl Network {
         id: ConnectionId,
         server: NodeIndex,
     ) {
-        let direction = Direction { connection_number: self.sockets.len() as u64 / 2, is_from_client: true };
+        let direction = Direction {
+            connection_number: self.sockets.len() as u64 / 2,
+            is_from_client: true,
+        };
         for (sender, receiver) in [(server, client), (client, server)] {
             let (partial_frame, packets) = Default::default();
             self.sockets.push(Socket {
@@ -105,30 +114,49 @@ impl Network {
     }
 
     /// Sends `bytes`, which may end within a frame.
-    pub fn send(&mut self, scheduler: &mut Scheduler, node: NodeIndex, id: ConnectionId, mut bytes: Bytes) {
-        let Some(&direction) = self.open_sockets.get(&(node, id)) else { return };
+    pub fn send(
+        &mut self,
+        scheduler: &mut Scheduler,
+        node: NodeIndex,
+        id: ConnectionId,
+        mut bytes: Bytes,
+    ) {
+        let Some(&direction) = self.open_sockets.get(&(node, id)) else {
+            return;
+        };
         let partial_frame = std::mem::take(&mut self.get_socket(direction).partial_frame);
         if !partial_frame.is_empty() {
             bytes = [&partial_frame[..], &bytes].concat().into();
         }
         while let Some(&header) = bytes.first_chunk() {
-            let body_length = parse_frame_header(header, usize::MAX).expect("a node sent an invalid header");
+            let body_length =
+                parse_frame_header(header, usize::MAX).expect("a node sent an invalid header");
             if bytes.len() < FRAME_HEADER_BYTES + body_length {
                 break;
             }
-            let body = bytes.split_to(FRAME_HEADER_BYTES + body_length).slice(FRAME_HEADER_BYTES..);
+            let body = bytes
+                .split_to(FRAME_HEADER_BYTES + body_length)
+                .slice(FRAME_HEADER_BYTES..);
             self.send_packet(scheduler, direction, Packet::Frame(body));
         }
         self.get_socket(direction).partial_frame = bytes.to_vec();
     }
 
     pub fn send_packet(&mut self, scheduler: &mut Scheduler, direction: Direction, packet: Packet) {
-        let &mut Socket { sender, receiver, .. } = self.get_socket(direction);
-        let slowdowns = [sender, receiver].into_iter().filter_map(|node| self.slow_nodes.get(&node));
-        let extra_latency: Duration =
-            slowdowns.filter(|slow| slow.1 > scheduler.now).map(|slow| slow.0).sum();
+        let &mut Socket {
+            sender, receiver, ..
+        } = self.get_socket(direction);
+        let slowdowns = [sender, receiver]
+            .into_iter()
+            .filter_map(|node| self.slow_nodes.get(&node));
+        let extra_latency: Duration = slowdowns
+            .filter(|slow| slow.1 > scheduler.now)
+            .map(|slow| slow.0)
+            .sum();
         let arrival_time = scheduler.now + extra_latency + scheduler.draw_delay(self.max_latency);
-        self.get_socket(direction).packets.push_back((arrival_time, packet));
+        self.get_socket(direction)
+            .packets
+            .push_back((arrival_time, packet));
         self.schedule_next_packet(scheduler, direction);
     }
 
@@ -141,8 +169,16 @@ impl Network {
 
     /// Closes a socket and loses a random suffix of what it has sent. If `is_silent`, the other
     /// side learns of it only when it next sends.
-    pub fn abort(&mut self, scheduler: &mut Scheduler, node: NodeIndex, id: ConnectionId, is_silent: bool) {
-        let Some(direction) = self.remove_socket(node, id) else { return };
+    pub fn abort(
+        &mut self,
+        scheduler: &mut Scheduler,
+        node: NodeIndex,
+        id: ConnectionId,
+        is_silent: bool,
+    ) {
+        let Some(direction) = self.remove_socket(node, id) else {
+            return;
+        };
         let packets = &mut self.get_socket(direction).packets;
         packets.truncate(scheduler.random.random_range(0..=packets.len()));
         if !is_silent {
@@ -158,7 +194,11 @@ impl Network {
     }
 
     pub fn list_connections(&self, node: NodeIndex) -> Vec<ConnectionId> {
-        self.open_sockets.keys().filter(|key| key.0 == node).map(|key| key.1).collect()
+        self.open_sockets
+            .keys()
+            .filter(|key| key.0 == node)
+            .map(|key| key.1)
+            .collect()
     }
 
     /// Returns the packet that is due in `direction`, unless its link is blocked or its receiver
@@ -172,7 +212,10 @@ impl Network {
         let socket = self.get_socket(direction);
         socket.is_scheduled = false;
         let (sender, receiver) = (socket.sender, socket.receiver);
-        let is_blocked = self.blocked_links.get(&(sender, receiver)).is_some_and(|&end| end > scheduler.now);
+        let is_blocked = self
+            .blocked_links
+            .get(&(sender, receiver))
+            .is_some_and(|&end| end > scheduler.now);
         if is_blocked || !is_responsive(receiver) {
             self.get_socket(direction).is_scheduled = true;
             self.stalled.push(direction);
@@ -184,13 +227,20 @@ impl Network {
             let is_due = |(time, packet): &mut (Time, Packet)| {
                 *time <= scheduler.now && matches!(packet, Packet::Frame(_))
             };
-            while let Some((_, Packet::Frame(body))) = self.get_socket(direction).packets.pop_front_if(is_due)
+            while let Some((_, Packet::Frame(body))) =
+                self.get_socket(direction).packets.pop_front_if(is_due)
             {
                 later_frames.push(body);
             }
         }
         self.schedule_next_packet(scheduler, direction);
-        Some(Delivery { sender, receiver, id: self.get_socket(direction.reverse()).id, packet, later_frames })
+        Some(Delivery {
+            sender,
+            receiver,
+            id: self.get_socket(direction.reverse()).id,
+            packet,
+            later_frames,
+        })
     }
 
     /// Retransmits on every stalled direction.
@@ -217,7 +267,8 @@ impl Network {
     }
 
     fn get_socket(&mut self, direction: Direction) -> &mut Socket {
-        &mut self.sockets[direction.connection_number as usize * 2 + usize::from(direction.is_from_client)]
+        &mut self.sockets
+            [direction.connection_number as usize * 2 + usize::from(direction.is_from_client)]
     }
 
     fn open_socket(&mut self, direction: Direction, id: ConnectionId) {
@@ -231,7 +282,10 @@ impl Network {
         let socket = self.get_socket(direction);
         if let (false, Some((arrival_time, _))) = (socket.is_scheduled, socket.packets.front()) {
             socket.is_scheduled = true;
-            scheduler.schedule(arrival_time.saturating_sub(scheduler.now), Event::Packet(direction));
+            scheduler.schedule(
+                arrival_time.saturating_sub(scheduler.now),
+                Event::Packet(direction),
+            );
         }
     }
 }

@@ -71,7 +71,10 @@ pub struct DurablePosition {
 
 impl DurablePosition {
     pub fn of_store(store: &Store) -> Self {
-        Self { vector: store.get_vector(), log_position: store.get_status().durable_position }
+        Self {
+            vector: store.get_vector(),
+            log_position: store.get_status().durable_position,
+        }
     }
 
     pub fn is_behind(&self, other: &Self) -> bool {
@@ -151,21 +154,30 @@ impl Node {
 
     /// Whether the machine takes packets. One without a process does, and refuses them.
     pub fn is_responsive(&self) -> bool {
-        self.has_power && self.process.as_ref().is_none_or(|process| process.paused_events.is_none())
+        self.has_power
+            && self
+                .process
+                .as_ref()
+                .is_none_or(|process| process.paused_events.is_none())
     }
 
     /// Returns the store of the running process.
     pub fn get_store(&self) -> Option<Store> {
-        self.process.as_ref().map(|process| process.machine.store().clone())
+        self.process
+            .as_ref()
+            .map(|process| process.machine.store().clone())
     }
 
     pub fn get_state(&self) -> Option<NodeState> {
-        self.process.as_ref().map(|process| process.machine.shared().get_state())
+        self.process
+            .as_ref()
+            .map(|process| process.machine.shared().get_state())
     }
 
     /// Returns the store, if the node would answer a query from it.
     pub fn get_answering_store(&self) -> Option<Store> {
-        self.get_store().filter(|_| self.get_state() != Some(NodeState::Recovering))
+        self.get_store()
+            .filter(|_| self.get_state() != Some(NodeState::Recovering))
     }
 
     /// Whether a start without the index would report a lost frame, because the node has not replaced it yet.
@@ -183,7 +195,10 @@ impl Node {
         self.recover_synced_state().is_ok_and(|(writer, report)| {
             let position = DurablePosition::of_store(writer.store());
             report.lost_entry_count > 0
-                || self.recorded_position.as_ref().is_some_and(|recorded| position.is_behind(&recorded.1))
+                || self
+                    .recorded_position
+                    .as_ref()
+                    .is_some_and(|recorded| position.is_behind(&recorded.1))
         })
     }
 
@@ -194,7 +209,10 @@ impl Node {
 
     /// Like [`Node::recover_synced_store`], with the writer and the report of that recovery.
     pub fn recover_synced_state(&self) -> CheckResult<(StoreWriter, RecoveryReport)> {
-        match StoreWriter::open(Arc::new(self.disk.snapshot(0)), StoreOptions::for_simulation()) {
+        match StoreWriter::open(
+            Arc::new(self.disk.snapshot(0)),
+            StoreOptions::for_simulation(),
+        ) {
             Ok(result) => Ok(result),
             Err(error) => Err(Violation {
                 check: Check::Fault,

@@ -59,7 +59,10 @@ impl Statistics {
 
     /// Adds every count of `other`.
     pub fn merge(&mut self, other: &Self) {
-        other.0.iter().for_each(|(name, count)| *self.0.entry(name).or_default() += count);
+        other
+            .0
+            .iter()
+            .for_each(|(name, count)| *self.0.entry(name).or_default() += count);
     }
 }
 

@@ -76,8 +76,16 @@ impl Scenario {
     pub fn from_seed(seed: u64) -> Self {
         let random = &mut ChaCha8Rng::seed_from_u64(!seed);
         let is_large = random.random_ratio(1, 200);
-        let hub_count = if is_large { 12 } else { choose(random, &[2, 3, 3, 3, 3, 4, 5]) };
-        let leaf_count = if is_large { 16 } else { random.random_range(1..=4) };
+        let hub_count = if is_large {
+            12
+        } else {
+            choose(random, &[2, 3, 3, 3, 3, 4, 5])
+        };
+        let leaf_count = if is_large {
+            16
+        } else {
+            random.random_range(1..=4)
+        };
         let mut leaves = vec![LeafKind::Full];
         leaves.extend((1..leaf_count).map(|_| draw_leaf_kind(random)));
         let mut fault_kinds = FaultKind::ALL.to_vec();
@@ -86,10 +94,17 @@ impl Scenario {
         let membership_change_count = choose(random, &[0, 0, 0, 0, 0, 1, 3]);
         // Reconciliation by id is needed only after a loss of data. Elsewhere it would hide faults of the streams.
         let may_lose_data = membership_change_count > 0
-            || fault_kinds
-                .iter()
-                .any(|kind| matches!(kind, FaultKind::LostFrame | FaultKind::OldDisk | FaultKind::EmptyDisk));
-        let digest_seconds = if may_lose_data { 5 } else { choose(random, &[5, 3600, 3600]) };
+            || fault_kinds.iter().any(|kind| {
+                matches!(
+                    kind,
+                    FaultKind::LostFrame | FaultKind::OldDisk | FaultKind::EmptyDisk
+                )
+            });
+        let digest_seconds = if may_lose_data {
+            5
+        } else {
+            choose(random, &[5, 3600, 3600])
+        };
         Self {
             seed,
             crash_point: None,
@@ -102,7 +117,9 @@ impl Scenario {
             fault_count: choose(random, &[2, 5, 10, 20]),
             membership_change_count,
             may_lose_data,
-            has_dead_hub: hub_count > 2 && membership_change_count == 0 && random.random_ratio(1, 6),
+            has_dead_hub: hub_count > 2
+                && membership_change_count == 0
+                && random.random_ratio(1, 6),
             max_network_latency: Duration::from_millis(choose(random, &[1, 5, 40])),
             max_disk_latency: Duration::from_millis(choose(random, &[1, 10, 60])),
             store_options: StoreOptions {
@@ -133,16 +150,21 @@ impl Scenario {
             ScenarioProfile::All => return scenario,
             ScenarioProfile::Scoped => {
                 scenario.leaves.truncate(1);
-                scenario.leaves.extend((0..3).map(|_| draw_scoped_leaf(random)));
+                scenario
+                    .leaves
+                    .extend((0..3).map(|_| draw_scoped_leaf(random)));
                 scenario.commit_count += 8;
             }
             ScenarioProfile::DataLoss => {
                 use FaultKind::{BitFlip, EmptyDisk, LostFrame, OldDisk};
                 scenario.hub_count = choose(random, &[2, 2, 3]);
                 scenario.leaves.truncate(2);
-                scenario.has_dead_hub = scenario.hub_count > 2 && scenario.membership_change_count == 0;
+                scenario.has_dead_hub =
+                    scenario.hub_count > 2 && scenario.membership_change_count == 0;
                 scenario.fault_kinds.retain(|_| random.random());
-                scenario.fault_kinds.extend([BitFlip, BitFlip, LostFrame, LostFrame, OldDisk, EmptyDisk]);
+                scenario
+                    .fault_kinds
+                    .extend([BitFlip, BitFlip, LostFrame, LostFrame, OldDisk, EmptyDisk]);
                 scenario.duration = scenario.duration.max(Duration::from_millis(1500));
             }
             ScenarioProfile::PairLoss => {
@@ -155,9 +177,9 @@ impl Scenario {
                 use FaultKind::{Crash, Isolation, OldDisk, OldMachine, Partition, Pause};
                 scenario.leaves.truncate(1);
                 scenario.fault_kinds.retain(|_| random.random_ratio(1, 4));
-                scenario
-                    .fault_kinds
-                    .extend([OldMachine, OldMachine, OldDisk, Isolation, Isolation, Partition, Crash, Pause]);
+                scenario.fault_kinds.extend([
+                    OldMachine, OldMachine, OldDisk, Isolation, Isolation, Partition, Crash, Pause,
+                ]);
                 scenario.duration = scenario.duration.max(Duration::from_secs(4));
             }
         }
@@ -165,8 +187,14 @@ impl Scenario {
             (scenario.may_lose_data, scenario.tuning.digest_interval) =
                 (true, Tuning::default().digest_interval);
         }
-        scenario.fault_count =
-            choose(random, if profile == ScenarioProfile::PairLoss { &[2, 4, 8] } else { &[10, 20, 40] });
+        scenario.fault_count = choose(
+            random,
+            if profile == ScenarioProfile::PairLoss {
+                &[2, 4, 8]
+            } else {
+                &[10, 20, 40]
+            },
+        );
         scenario
     }
 
@@ -192,10 +220,18 @@ impl Scenario {
 pub fn list_crash_scenarios(seed: u64) -> Vec<Scenario> {
     let storm = Scenario::make_short_storm(seed);
     let mut scenarios = vec![storm.clone()];
-    for (node_index, total_count) in run_scenario(&storm, false).mutation_counts.into_iter().enumerate() {
+    for (node_index, total_count) in run_scenario(&storm, false)
+        .mutation_counts
+        .into_iter()
+        .enumerate()
+    {
         for mutation_count in 0..total_count {
             scenarios.extend([false, true].map(|is_power_loss| Scenario {
-                crash_point: Some(CrashPoint { node_index, mutation_count, is_power_loss }),
+                crash_point: Some(CrashPoint {
+                    node_index,
+                    mutation_count,
+                    is_power_loss,
+                }),
                 ..storm.clone()
             }));
         }
@@ -212,10 +248,24 @@ fn draw_leaf_kind(random: &mut ChaCha8Rng) -> LeafKind {
 }
 
 fn draw_scoped_leaf(random: &mut ChaCha8Rng) -> LeafKind {
-    let (branches, depth) =
-        choose(random, &[(&[][..], Some(1)), (&[], Some(3)), (&["main"], None), (&["topic-*"], Some(2))]);
-    let branches = branches.iter().map(|&branch: &&str| branch.to_owned()).collect();
-    LeafKind::Scoped(Scope { branches, depth, revisions: Vec::new() })
+    let (branches, depth) = choose(
+        random,
+        &[
+            (&[][..], Some(1)),
+            (&[], Some(3)),
+            (&["main"], None),
+            (&["topic-*"], Some(2)),
+        ],
+    );
+    let branches = branches
+        .iter()
+        .map(|&branch: &&str| branch.to_owned())
+        .collect();
+    LeafKind::Scoped(Scope {
+        branches,
+        depth,
+        revisions: Vec::new(),
+    })
 }
 
 /// Returns a random item of `items`, which must not be empty.

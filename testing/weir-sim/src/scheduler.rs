@@ -56,7 +56,8 @@ impl Scheduler {
 
     pub fn schedule(&mut self, delay: Duration, event: Event) {
         self.inserted_count += 1;
-        self.events.insert((self.now + delay, self.inserted_count), event);
+        self.events
+            .insert((self.now + delay, self.inserted_count), event);
     }
 
     /// Schedules `event` at a uniformly random time within `max_delay`.
@@ -73,7 +74,10 @@ impl Scheduler {
 
     /// Advances to the next event and returns it, or advances to `deadline` if that comes first.
     pub fn pop_until(&mut self, deadline: Time) -> Option<Event> {
-        let entry = self.events.first_entry().filter(|entry| entry.key().0 <= deadline);
+        let entry = self
+            .events
+            .first_entry()
+            .filter(|entry| entry.key().0 <= deadline);
         self.now = entry.as_ref().map_or(deadline, |entry| entry.key().0);
         entry.map(|entry| entry.remove())
     }

@@ -44,17 +44,33 @@ pub struct Simulation<'a> {
 pub fn run_scenario(scenario: &Scenario, is_tracing: bool) -> Report {
     let mut simulation = Simulation::new(scenario, is_tracing);
     let result = catch_unwind(AssertUnwindSafe(|| simulation.run())).unwrap_or_else(|payload| {
-        let text = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref().copied());
-        Err(Violation { check: Check::Fault, message: format!("panic: {}", text.unwrap_or("no message")) })
+        let text = payload
+            .downcast_ref::<String>()
+            .map(String::as_str)
+            .or(payload.downcast_ref().copied());
+        Err(Violation {
+            check: Check::Fault,
+            message: format!("panic: {}", text.unwrap_or("no message")),
+        })
     });
-    simulation.statistics.0.insert("events", simulation.event_count);
-    simulation.statistics.0.insert("manifests", simulation.model.list_manifests().count() as u64);
+    simulation
+        .statistics
+        .0
+        .insert("events", simulation.event_count);
+    simulation.statistics.0.insert(
+        "manifests",
+        simulation.model.list_manifests().count() as u64,
+    );
     Report {
         violation: result.err(),
         trace_hash: simulation.trace_hasher.finish(),
         end_time: simulation.scheduler.now,
         convergence_time: simulation.scheduler.now.saturating_sub(scenario.duration),
-        mutation_counts: simulation.nodes.iter().map(|node| node.disk.get_mutation_count()).collect(),
+        mutation_counts: simulation
+            .nodes
+            .iter()
+            .map(|node| node.disk.get_mutation_count())
+            .collect(),
         statistics: simulation.statistics,
     }
 }
@@ -65,8 +81,10 @@ impl<'a> Simulation<'a> {
         let hubs: Vec<_> = (0..scenario.hub_count).map(make_hub_address).collect();
         let hub_roles = hubs.iter().map(|hub| (hub.name.clone(), Role::Hub));
         let leaves = scenario.leaves.iter().zip(hubs.len()..);
-        let leaf_roles = leaves.map(|(kind, index)| (format!("leaf-{index}"), Role::Leaf(kind.clone())));
-        let make_node = |(name, role)| Node::new(name, role, hubs.clone(), scheduler.random.random());
+        let leaf_roles =
+            leaves.map(|(kind, index)| (format!("leaf-{index}"), Role::Leaf(kind.clone())));
+        let make_node =
+            |(name, role)| Node::new(name, role, hubs.clone(), scheduler.random.random());
         Self {
             scenario,
             nodes: hub_roles.chain(leaf_roles).map(make_node).collect(),
@@ -86,19 +104,22 @@ impl<'a> Simulation<'a> {
 
     fn run(&mut self) -> CheckResult {
         for node_index in 0..self.nodes.len() {
-            self.scheduler.schedule_within(Duration::from_millis(5), Event::Start(node_index));
+            self.scheduler
+                .schedule_within(Duration::from_millis(5), Event::Start(node_index));
         }
         self.schedule_workload();
         self.schedule_faults();
         for _ in 0..8 {
-            self.scheduler.schedule_within(self.scenario.duration, Event::Audit);
+            self.scheduler
+                .schedule_within(self.scenario.duration, Event::Audit);
         }
         self.run_until(self.scenario.duration)?;
 
         self.end_faults()?;
         let deadline = self.scheduler.now + CONVERGENCE_TIMEOUT;
         loop {
-            let interval = (self.scheduler.now - self.scenario.duration) / 4 + Duration::from_millis(50);
+            let interval =
+                (self.scheduler.now - self.scenario.duration) / 4 + Duration::from_millis(50);
             self.run_until(deadline.min(self.scheduler.now + interval))?;
             self.advance_membership_change()?;
             match self.check_convergence() {
@@ -112,9 +133,17 @@ impl<'a> Simulation<'a> {
     fn run_until(&mut self, deadline: Time) -> CheckResult {
         while let Some(event) = self.scheduler.pop_until(deadline) {
             self.event_count += 1;
-            require!(self.event_count < MAX_EVENT_COUNT, Fault, "the nodes are in a loop, now at {event:?}");
+            require!(
+                self.event_count < MAX_EVENT_COUNT,
+                Fault,
+                "the nodes are in a loop, now at {event:?}"
+            );
             match event {
-                Event::Process { node_index, process_number, event } => {
+                Event::Process {
+                    node_index,
+                    process_number,
+                    event,
+                } => {
                     if self.nodes[node_index].process_number == process_number {
                         self.handle_process_event(node_index, event)?;
                     }

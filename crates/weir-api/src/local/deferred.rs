@@ -8,7 +8,8 @@ use weir_store::gate::{Deferred, MissingResolver};
 use super::cursor::{decode_id_cursor, encode_cursor};
 use super::{LocalQueries, RECORD_BYTES, fill_page};
 use crate::{
-    ApiError, ApiResult, DeferredPage, DeferredQuery, DeferredRecord, ErrorCode, MissingRecord, PageRequest,
+    ApiError, ApiResult, DeferredPage, DeferredQuery, DeferredRecord, ErrorCode, MissingRecord,
+    PageRequest,
 };
 
 impl LocalQueries {
@@ -52,16 +53,30 @@ impl LocalQueries {
     ) -> ApiResult<DeferredPage> {
         let limit = page.get_limit()?;
         if let Some(id) = &query.id {
-            let deferred = self.find_deferred(&[self.resolve_id(id)?])?.into_iter().flatten().collect();
-            return Ok(DeferredPage { deferred, next_cursor: None });
+            let deferred = self
+                .find_deferred(&[self.resolve_id(id)?])?
+                .into_iter()
+                .flatten()
+                .collect();
+            return Ok(DeferredPage {
+                deferred,
+                next_cursor: None,
+            });
         }
         let after_id = page.cursor.as_deref().map(decode_id_cursor).transpose()?;
         let candidates = self.store.list_deferred_manifests(after_id, limit + 1);
         let mut resolver = self.create_resolver();
-        let records = candidates.iter().map(|deferred| Ok(self.describe_deferred(deferred, &mut resolver)));
+        let records = candidates
+            .iter()
+            .map(|deferred| Ok(self.describe_deferred(deferred, &mut resolver)));
         let deferred = fill_page(records, limit, count_record_bytes)?;
-        let last = deferred.last().filter(|_| deferred.len() < candidates.len());
-        Ok(DeferredPage { next_cursor: last.map(|last| encode_cursor(&last.id.0)), deferred })
+        let last = deferred
+            .last()
+            .filter(|_| deferred.len() < candidates.len());
+        Ok(DeferredPage {
+            next_cursor: last.map(|last| encode_cursor(&last.id.0)),
+            deferred,
+        })
     }
 
     fn create_resolver(&self) -> MissingResolver<'_, Store> {
@@ -81,16 +96,23 @@ impl LocalQueries {
             if artifact.referenced_by != previous_owner {
                 previous_owner = artifact.referenced_by;
                 let owner_attempts = self.shared_state.get_attempts(previous_owner);
-                attempts = std::cmp::max_by_key(owner_attempts, attempts, |attempts| attempts.attempt_count);
+                attempts = std::cmp::max_by_key(owner_attempts, attempts, |attempts| {
+                    attempts.attempt_count
+                });
             }
             let path = artifact.path.map(|path| escape_path(&path).into_owned());
-            missing.push(MissingRecord { id: artifact.reference.id, kind: artifact.reference.kind, path });
+            missing.push(MissingRecord {
+                id: artifact.reference.id,
+                kind: artifact.reference.kind,
+                path,
+            });
         }
         let now_seconds = Timestamp::now().as_second().max(0).cast_unsigned();
         DeferredRecord {
             id: deferred.reference.id,
             missing,
-            pushed_by: Some(deferred.arrival.sender.to_string()).filter(|sender| !sender.is_empty()),
+            pushed_by: Some(deferred.arrival.sender.to_string())
+                .filter(|sender| !sender.is_empty()),
             age_seconds: now_seconds.saturating_sub(deferred.arrival.time_seconds),
             attempt_count: attempts.attempt_count,
             asked: attempts.asked.to_vec(),
@@ -99,7 +121,10 @@ impl LocalQueries {
 }
 
 fn count_record_bytes(record: &DeferredRecord) -> usize {
-    let paths = record.missing.iter().filter_map(|missing| missing.path.as_ref());
+    let paths = record
+        .missing
+        .iter()
+        .filter_map(|missing| missing.path.as_ref());
     record.missing.len() * RECORD_BYTES + paths.map(String::len).sum::<usize>()
 }
 
@@ -107,13 +132,27 @@ fn create_deferred_error(DeferredRecord { id, missing, .. }: DeferredRecord) -> 
     let reason = match missing.first() {
         None => "it is still being linked".to_owned(),
         Some(first) => {
-            let path = first.path.as_ref().map(|path| format!(" for {path:?}")).unwrap_or_default();
+            let path = first
+                .path
+                .as_ref()
+                .map(|path| format!(" for {path:?}"))
+                .unwrap_or_default();
             let rest = (missing.len() > 1).then(|| format!(", and {} more", missing.len() - 1));
-            format!("it lacks {} {}{path}{}", first.kind, first.id, rest.unwrap_or_default())
+            format!(
+                "it lacks {} {}{path}{}",
+                first.kind,
+                first.id,
+                rest.unwrap_or_default()
+            )
         }
     };
-    ApiError::new(ErrorCode::NotVisible, format!("manifest {id:.12} is not visible yet: {reason}"))
-        .with_hint(format!("run `weir wait {id}` to wait for it, or `weir deferred {id:.12}` for details"))
-        .with_detail("id", id)
-        .with_detail("missing", missing)
+    ApiError::new(
+        ErrorCode::NotVisible,
+        format!("manifest {id:.12} is not visible yet: {reason}"),
+    )
+    .with_hint(format!(
+        "run `weir wait {id}` to wait for it, or `weir deferred {id:.12}` for details"
+    ))
+    .with_detail("id", id)
+    .with_detail("missing", missing)
 }

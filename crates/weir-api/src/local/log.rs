@@ -34,7 +34,10 @@ impl TimelinePosition {
 
 impl From<&ManifestInfo> for TimelinePosition {
     fn from(info: &ManifestInfo) -> Self {
-        Self { ordinal: info.ordinal, checksum: info.timeline_checksum }
+        Self {
+            ordinal: info.ordinal,
+            checksum: info.timeline_checksum,
+        }
     }
 }
 
@@ -49,9 +52,15 @@ impl FromStr for TimelinePosition {
 
     fn from_str(cursor: &str) -> ApiResult<Self> {
         let parse_fields = |(ordinal, checksum): (&str, &str)| {
-            Some(Self { ordinal: ordinal.parse().ok()?, checksum: u64::from_str_radix(checksum, 16).ok()? })
+            Some(Self {
+                ordinal: ordinal.parse().ok()?,
+                checksum: u64::from_str_radix(checksum, 16).ok()?,
+            })
         };
-        cursor.split_once('-').and_then(parse_fields).ok_or_else(|| create_malformed_cursor_error(cursor))
+        cursor
+            .split_once('-')
+            .and_then(parse_fields)
+            .ok_or_else(|| create_malformed_cursor_error(cursor))
     }
 }
 
@@ -73,12 +82,17 @@ impl LocalQueries {
             actual if actual == position => Ok(()),
             actual if actual.ordinal < position.ordinal => Err(ApiError::new(
                 ErrorCode::Unavailable,
-                format!("the cursor {position} is ahead of this node's {} manifests", actual.ordinal),
+                format!(
+                    "the cursor {position} is ahead of this node's {} manifests",
+                    actual.ordinal
+                ),
             )
             .with_hint("retry, or use the hub that issued the cursor")),
             _ => Err(ApiError::new(
                 ErrorCode::InvalidCursor,
-                format!("the cursor {position} belongs to a timeline in another order than this node's"),
+                format!(
+                    "the cursor {position} belongs to a timeline in another order than this node's"
+                ),
             )
             .with_hint("use the hub that issued the cursor, or start again")),
         }
@@ -91,19 +105,29 @@ impl LocalQueries {
         limit: usize,
     ) -> ApiResult<Vec<(TimelinePosition, ManifestRecord)>> {
         let infos = self.store.list_timeline_after(position.ordinal, limit)?;
-        let events = infos.iter().map(|info| Ok((info.into(), self.describe_manifest(info.id)?)));
+        let events = infos
+            .iter()
+            .map(|info| Ok((info.into(), self.describe_manifest(info.id)?)));
         fill_page(events, limit, |(_, record)| count_record_bytes(record))
     }
 
     /// Returns the position after `ordinal` manifests, or after all of them if there are fewer.
     fn get_timeline_position(&self, ordinal: u64) -> ApiResult<TimelinePosition> {
-        let infos = self.store.list_timeline_before(ordinal.saturating_add(1), 1)?;
-        Ok(infos.first().map(TimelinePosition::from).unwrap_or_default())
+        let infos = self
+            .store
+            .list_timeline_before(ordinal.saturating_add(1), 1)?;
+        Ok(infos
+            .first()
+            .map(TimelinePosition::from)
+            .unwrap_or_default())
     }
 
     pub(super) fn read_log_page(&self, query: &LogQuery, page: &PageRequest) -> ApiResult<LogPage> {
-        let paths: Vec<Vec<u8>> =
-            query.path.iter().map(|path| unescape_path(path.trim_end_matches('/')).into_owned()).collect();
+        let paths: Vec<Vec<u8>> = query
+            .path
+            .iter()
+            .map(|path| unescape_path(path.trim_end_matches('/')).into_owned())
+            .collect();
         paths.iter().try_for_each(|path| validate_path(path))?;
         let (limit, cursor) = (page.get_limit()?, page.cursor.as_deref());
         match query.start {
@@ -121,20 +145,31 @@ impl LocalQueries {
     ) -> ApiResult<LogPage> {
         let position = cursor.map_or_else(|| self.get_timeline_end(), str::parse)?;
         self.check_timeline_position(position)?;
-        let scan_count = if paths.is_empty() { limit } else { PATH_SCAN_COUNT };
-        let infos = self.store.list_timeline_before(position.ordinal + 1, scan_count)?;
+        let scan_count = if paths.is_empty() {
+            limit
+        } else {
+            PATH_SCAN_COUNT
+        };
+        let infos = self
+            .store
+            .list_timeline_before(position.ordinal + 1, scan_count)?;
         let mut remaining_count = position.ordinal;
         let records = infos.iter().filter_map(|info| {
             remaining_count = info.ordinal - 1;
             let describe_if_selected = || {
                 let is_selected = paths.is_empty() || self.history.changes_paths(info.id, paths)?;
-                is_selected.then(|| self.describe_manifest(info.id)).transpose()
+                is_selected
+                    .then(|| self.describe_manifest(info.id))
+                    .transpose()
             };
             describe_if_selected().transpose()
         });
         let manifests = fill_page(records, limit, count_record_bytes)?;
         let next_position = self.get_timeline_position(remaining_count)?;
-        Ok(LogPage { manifests, next_cursor: (remaining_count > 0).then(|| next_position.to_string()) })
+        Ok(LogPage {
+            manifests,
+            next_cursor: (remaining_count > 0).then(|| next_position.to_string()),
+        })
     }
 
     fn read_ancestry_page(
@@ -146,27 +181,43 @@ impl LocalQueries {
     ) -> ApiResult<LogPage> {
         self.require_visible(start)?;
         let mut cursor = match cursor {
-            None => AncestryCursor { skip_count: 0, heads: vec![start] },
+            None => AncestryCursor {
+                skip_count: 0,
+                heads: vec![start],
+            },
             Some(cursor) => AncestryCursor::decode(cursor)?,
         };
         let mut log = self.history.iterate_path_log(&cursor.heads, paths)?;
-        log.by_ref().take(cursor.skip_count as usize).try_for_each(|manifest| manifest.map(drop))?;
+        log.by_ref()
+            .take(cursor.skip_count as usize)
+            .try_for_each(|manifest| manifest.map(drop))?;
         let records = log.by_ref().map(|manifest| Ok(create_record(&manifest?)));
         let manifests = fill_page(records, limit, count_record_bytes)?;
 
         let pending_ids = log.list_pending();
         if pending_ids.is_empty() {
-            return Ok(LogPage { manifests, next_cursor: None });
+            return Ok(LogPage {
+                manifests,
+                next_cursor: None,
+            });
         }
-        let has_complete_history =
-            self.store.get_manifest_info(start)?.is_some_and(|info| info.has_complete_history);
+        let has_complete_history = self
+            .store
+            .get_manifest_info(start)?
+            .is_some_and(|info| info.has_complete_history);
         // A walk from the pending ids repeats nothing only if generations are exact.
         if pending_ids.len() <= MAX_CURSOR_ID_COUNT && has_complete_history {
-            cursor = AncestryCursor { skip_count: 0, heads: pending_ids };
+            cursor = AncestryCursor {
+                skip_count: 0,
+                heads: pending_ids,
+            };
         } else {
             cursor.skip_count += manifests.len() as u64;
         }
-        Ok(LogPage { manifests, next_cursor: Some(cursor.encode()) })
+        Ok(LogPage {
+            manifests,
+            next_cursor: Some(cursor.encode()),
+        })
     }
 }
 
@@ -179,11 +230,21 @@ struct AncestryCursor {
 impl AncestryCursor {
     fn encode(&self) -> String {
         let head_bytes = self.heads.iter().flat_map(|id| id.0);
-        encode_cursor(&self.skip_count.to_le_bytes().into_iter().chain(head_bytes).collect::<Vec<u8>>())
+        encode_cursor(
+            &self
+                .skip_count
+                .to_le_bytes()
+                .into_iter()
+                .chain(head_bytes)
+                .collect::<Vec<u8>>(),
+        )
     }
 
     fn decode(cursor: &str) -> ApiResult<Self> {
-        match decode_cursor(cursor)?.split_first_chunk().map(|(count, ids)| (count, ids.as_chunks())) {
+        match decode_cursor(cursor)?
+            .split_first_chunk()
+            .map(|(count, ids)| (count, ids.as_chunks()))
+        {
             Some((skip_count, (heads @ [_, ..], []))) => Ok(Self {
                 skip_count: u64::from_le_bytes(*skip_count),
                 heads: heads.iter().copied().map(Id).collect(),

@@ -36,7 +36,11 @@ pub struct LocalQueries {
 impl LocalQueries {
     /// `history` reads `store`. `shared_state` supplies the fetch attempts of deferred manifests.
     pub fn new(store: Store, history: History, shared_state: SharedState) -> Self {
-        Self { store, history, shared_state }
+        Self {
+            store,
+            history,
+            shared_state,
+        }
     }
 
     /// The store.
@@ -63,9 +67,13 @@ impl LocalQueries {
     /// Returns the file at `path` in the tree of a visible manifest.
     pub fn find_file(&self, manifest_id: Id, path: &[u8]) -> ApiResult<FileState> {
         self.load_tree(manifest_id)?.find_file(path).ok_or_else(|| {
-            let message = format!("manifest {manifest_id:.12} has no file {:?}", escape_path(path));
-            ApiError::new(ErrorCode::NotFound, message)
-                .with_hint(format!("run `weir files {manifest_id:.12}` to list its files"))
+            let message = format!(
+                "manifest {manifest_id:.12} has no file {:?}",
+                escape_path(path)
+            );
+            ApiError::new(ErrorCode::NotFound, message).with_hint(format!(
+                "run `weir files {manifest_id:.12}` to list its files"
+            ))
         })
     }
 }
@@ -83,9 +91,14 @@ impl Queries for LocalQueries {
         let limit = page.get_limit()?;
         let after = page.cursor.as_deref().map(decode_id_cursor).transpose()?;
         if let Some(id) = after {
-            self.require_visible(id).map_err(|error| error.with_context("cannot resume at the cursor"))?;
+            self.require_visible(id)
+                .map_err(|error| error.with_context("cannot resume at the cursor"))?;
         }
-        let head_query = HeadQuery { branch: query.branch.as_deref(), open_only: query.open, after };
+        let head_query = HeadQuery {
+            branch: query.branch.as_deref(),
+            open_only: query.open,
+            after,
+        };
         let mut heads = self.store.list_heads(head_query, limit + 1)?;
         let next_cursor = (heads.len() > limit).then(|| encode_cursor(&heads[limit - 1].id.0));
         heads.truncate(limit);
@@ -94,17 +107,30 @@ impl Queries for LocalQueries {
             branch: head.branch,
             closed: head.closed,
         });
-        Ok(HeadsPage { leaves: leaves.collect(), next_cursor })
+        Ok(HeadsPage {
+            leaves: leaves.collect(),
+            next_cursor,
+        })
     }
 
     fn list_files(&self, manifest_id: Id, page: &PageRequest) -> ApiResult<FilesPage> {
         let limit = page.get_limit()?;
-        let start_path = page.cursor.as_deref().map(decode_cursor).transpose()?.unwrap_or_default();
+        let start_path = page
+            .cursor
+            .as_deref()
+            .map(decode_cursor)
+            .transpose()?
+            .unwrap_or_default();
         let tree = self.load_tree(manifest_id)?;
         let mut remaining = tree.iterate_files_from(&start_path);
-        let records = remaining.by_ref().map(|(path, file)| Ok(FileRecord::new(path, file)));
+        let records = remaining
+            .by_ref()
+            .map(|(path, file)| Ok(FileRecord::new(path, file)));
         let files = fill_page(records, limit, |file| file.path.len())?;
-        Ok(FilesPage { files, next_cursor: remaining.next().map(|(path, _)| encode_cursor(path)) })
+        Ok(FilesPage {
+            files,
+            next_cursor: remaining.next().map(|(path, _)| encode_cursor(path)),
+        })
     }
 
     fn list_deferred(&self, query: &DeferredQuery, page: &PageRequest) -> ApiResult<DeferredPage> {
@@ -112,7 +138,8 @@ impl Queries for LocalQueries {
     }
 
     fn write_file(&self, manifest_id: Id, path: &[u8], output: &mut dyn Write) -> ApiResult<()> {
-        self.history.copy_content(self.find_file(manifest_id, path)?.content, output)?;
+        self.history
+            .copy_content(self.find_file(manifest_id, path)?.content, output)?;
         Ok(())
     }
 }

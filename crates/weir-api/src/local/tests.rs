@@ -7,7 +7,9 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use weir_format::limits::MAX_MESSAGE_BYTES;
-use weir_format::{Artifact, Entry, Kind, Manifest, ManifestHeader, Mode, Origin, Record, Reference};
+use weir_format::{
+    Artifact, Entry, Kind, Manifest, ManifestHeader, Mode, Origin, Record, Reference,
+};
 use weir_store::disk::MemoryDisk;
 use weir_store::{Arrival, StoreOptions, StoreWriter};
 
@@ -22,9 +24,14 @@ struct Node {
 impl Node {
     /// Starts with the empty blob, which every file of [`build_manifest`] has as its content.
     fn new() -> Self {
-        let (writer, _) = StoreWriter::open(Arc::new(MemoryDisk::new(0)), StoreOptions::for_leaf()).unwrap();
+        let (writer, _) =
+            StoreWriter::open(Arc::new(MemoryDisk::new(0)), StoreOptions::for_leaf()).unwrap();
         let store = writer.store().clone();
-        let queries = LocalQueries::new(store.clone(), History::new(Arc::new(store)), SharedState::default());
+        let queries = LocalQueries::new(
+            store.clone(),
+            History::new(Arc::new(store)),
+            SharedState::default(),
+        );
         let mut node = Self { writer, queries };
         node.add_records(&[Record::from_content(Kind::Blob, "").unwrap()]);
         node
@@ -32,7 +39,9 @@ impl Node {
 
     fn add_records(&mut self, records: &[Record]) {
         let records = self.writer.store().verify_records(records).unwrap();
-        self.writer.append(Origin::LOCAL, 0, records, Arrival::default()).unwrap();
+        self.writer
+            .append(Origin::LOCAL, 0, records, Arrival::default())
+            .unwrap();
         self.writer.flush().unwrap();
     }
 
@@ -44,15 +53,26 @@ impl Node {
 
     fn list_log_ids(&self, query: &LogQuery, page_size: usize) -> Vec<Id> {
         let records = read_in_pages(page_size, |page| self.queries.list_manifests(query, page));
-        records.iter().map(|record: &ManifestRecord| record.id).collect()
+        records
+            .iter()
+            .map(|record: &ManifestRecord| record.id)
+            .collect()
     }
 }
 
-fn read_in_pages<P: Page>(page_size: usize, list: impl Fn(&PageRequest) -> ApiResult<P>) -> Vec<P::Record> {
+fn read_in_pages<P: Page>(
+    page_size: usize,
+    list: impl Fn(&PageRequest) -> ApiResult<P>,
+) -> Vec<P::Record> {
     let (mut records, mut cursor) = (Vec::new(), None);
     loop {
         let page_records;
-        (page_records, cursor) = list(&PageRequest { limit: Some(page_size), cursor }).unwrap().into_parts();
+        (page_records, cursor) = list(&PageRequest {
+            limit: Some(page_size),
+            cursor,
+        })
+        .unwrap()
+        .into_parts();
         records.extend(page_records);
         if cursor.is_none() {
             return records;
@@ -62,12 +82,28 @@ fn read_in_pages<P: Page>(page_size: usize, list: impl Fn(&PageRequest) -> ApiRe
 
 fn create_header(branch: &str, parents: &[Id], time_microseconds: i64) -> ManifestHeader {
     let (branch, baseline) = (branch.to_owned(), parents.first().copied());
-    ManifestHeader { parents: parents.to_vec(), baseline, branch, time_microseconds, ..Default::default() }
+    ManifestHeader {
+        parents: parents.to_vec(),
+        baseline,
+        branch,
+        time_microseconds,
+        ..Default::default()
+    }
 }
 
 fn build_manifest(header: &ManifestHeader, path: &str, mode: Mode) -> Manifest {
-    let file = FileState { mode, content: Reference::blob(Id::compute(Kind::Blob, b"")) };
-    Manifest::build(header, [Entry { path: path.as_bytes(), file: Some(file) }]).unwrap()
+    let file = FileState {
+        mode,
+        content: Reference::blob(Id::compute(Kind::Blob, b"")),
+    };
+    Manifest::build(
+        header,
+        [Entry {
+            path: path.as_bytes(),
+            file: Some(file),
+        }],
+    )
+    .unwrap()
 }
 
 fn build_empty_manifest(branch: &str, parents: &[Id], time_microseconds: i64) -> Manifest {
@@ -79,10 +115,22 @@ fn generate_history(random: &mut ChaCha8Rng) -> Vec<Manifest> {
     let mut manifests = Vec::new();
     for index in 0..=150 {
         let ids: Vec<Id> = manifests.iter().map(Manifest::id).collect();
-        let parent_count = if index == 150 { 80 } else { random.random_range(1..=2) };
+        let parent_count = if index == 150 {
+            80
+        } else {
+            random.random_range(1..=2)
+        };
         let parents: Vec<Id> = ids.choose_multiple(random, parent_count).copied().collect();
-        let header = create_header(["main", "topic"][index % 2], &parents, random.random_range(0..1 << 40));
-        let path = format!("{}/{}", random.random_range(0..3), random.random_range(0..3));
+        let header = create_header(
+            ["main", "topic"][index % 2],
+            &parents,
+            random.random_range(0..1 << 40),
+        );
+        let path = format!(
+            "{}/{}",
+            random.random_range(0..3),
+            random.random_range(0..3)
+        );
         manifests.push(build_manifest(
             &header,
             &path,
@@ -98,25 +146,42 @@ fn every_page_size_gives_the_same_list() {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut manifests = generate_history(&mut random);
         let tip = manifests.last().unwrap().id();
-        let tip_path = String::from_utf8(manifests[150].get_entry(0).unwrap().path.to_vec()).unwrap();
+        let tip_path =
+            String::from_utf8(manifests[150].get_entry(0).unwrap().path.to_vec()).unwrap();
         manifests.shuffle(&mut random);
         let mut node = Node::new();
         node.add_manifests(&manifests);
 
         let timeline = node.list_log_ids(&LogQuery::default(), 1000);
-        assert_eq!(BTreeSet::from_iter(timeline.clone()), manifests.iter().map(Manifest::id).collect());
-        for (start, path) in
-            [(None, None), (Some(tip), None), (None, Some("1/")), (Some(tip), Some(&*tip_path))]
-        {
-            let query = LogQuery { start, path: path.map(str::to_owned) };
+        assert_eq!(
+            BTreeSet::from_iter(timeline.clone()),
+            manifests.iter().map(Manifest::id).collect()
+        );
+        for (start, path) in [
+            (None, None),
+            (Some(tip), None),
+            (None, Some("1/")),
+            (Some(tip), Some(&*tip_path)),
+        ] {
+            let query = LogQuery {
+                start,
+                path: path.map(str::to_owned),
+            };
             let expected = node.list_log_ids(&query, 1000);
             assert!(!expected.is_empty());
             for page_size in [1, 7] {
-                assert_eq!(node.list_log_ids(&query, page_size), expected, "seed {seed}, {query:?}");
+                assert_eq!(
+                    node.list_log_ids(&query, page_size),
+                    expected,
+                    "seed {seed}, {query:?}"
+                );
             }
         }
-        let list_heads =
-            |size| read_in_pages(size, |page| node.queries.list_heads(&Default::default(), page));
+        let list_heads = |size| {
+            read_in_pages(size, |page| {
+                node.queries.list_heads(&Default::default(), page)
+            })
+        };
         assert_eq!(list_heads(3), list_heads(1000));
         let list_files = |size| read_in_pages(size, |page| node.queries.list_files(tip, page));
         assert_eq!(list_files(1), list_files(1000));
@@ -125,14 +190,33 @@ fn every_page_size_gives_the_same_list() {
 
 #[test]
 fn arrivals_between_pages_do_not_shift_the_timeline() {
-    let manifests: Vec<_> = (0..5).map(|time| build_empty_manifest("main", &[], time)).collect();
+    let manifests: Vec<_> = (0..5)
+        .map(|time| build_empty_manifest("main", &[], time))
+        .collect();
     let mut node = Node::new();
     node.add_manifests(&manifests[..3]);
-    let mut page = PageRequest { limit: Some(2), cursor: None };
-    page.cursor = node.queries.list_manifests(&LogQuery::default(), &page).unwrap().next_cursor;
+    let mut page = PageRequest {
+        limit: Some(2),
+        cursor: None,
+    };
+    page.cursor = node
+        .queries
+        .list_manifests(&LogQuery::default(), &page)
+        .unwrap()
+        .next_cursor;
     node.add_manifests(&manifests[3..]);
-    let last_page = node.queries.list_manifests(&LogQuery::default(), &page).unwrap();
-    assert_eq!(last_page.manifests.iter().map(|record| record.id).collect::<Vec<_>>(), [manifests[0].id()]);
+    let last_page = node
+        .queries
+        .list_manifests(&LogQuery::default(), &page)
+        .unwrap();
+    assert_eq!(
+        last_page
+            .manifests
+            .iter()
+            .map(|record| record.id)
+            .collect::<Vec<_>>(),
+        [manifests[0].id()]
+    );
     assert_eq!(last_page.next_cursor, None);
 }
 
@@ -141,11 +225,19 @@ fn a_position_is_valid_on_another_node_only_after_the_same_set() {
     let [a, b, c] = [0, 1, 2].map(|time| build_empty_manifest("main", &[], time));
     let mut issuer = Node::new();
     issuer.add_manifests([&a, &b]);
-    let position = issuer.queries.get_timeline_end().unwrap().to_string().parse().unwrap();
+    let position = issuer
+        .queries
+        .get_timeline_end()
+        .unwrap()
+        .to_string()
+        .parse()
+        .unwrap();
     let check_position = |manifests: &[&Manifest]| {
         let mut node = Node::new();
         node.add_manifests(manifests.iter().copied());
-        node.queries.check_timeline_position(position).map_err(|error| error.code)
+        node.queries
+            .check_timeline_position(position)
+            .map_err(|error| error.code)
     };
     assert_eq!(check_position(&[&b, &a, &c]), Ok(()));
     // The second manifest is the same, but resuming after it would skip `c`.
@@ -155,13 +247,23 @@ fn a_position_is_valid_on_another_node_only_after_the_same_set() {
 
 #[test]
 fn large_messages_shorten_a_page() {
-    let header = ManifestHeader { message: "m".repeat(MAX_MESSAGE_BYTES), ..create_header("main", &[], 0) };
-    let manifests: Vec<_> =
-        (0..20).map(|index| build_manifest(&header, &index.to_string(), Mode::File)).collect();
+    let header = ManifestHeader {
+        message: "m".repeat(MAX_MESSAGE_BYTES),
+        ..create_header("main", &[], 0)
+    };
+    let manifests: Vec<_> = (0..20)
+        .map(|index| build_manifest(&header, &index.to_string(), Mode::File))
+        .collect();
     let mut node = Node::new();
     node.add_manifests(&manifests);
-    let first_page = node.queries.list_manifests(&LogQuery::default(), &PageRequest::default()).unwrap();
-    assert_eq!(first_page.manifests.len(), MAX_PAGE_BYTES / MAX_MESSAGE_BYTES);
+    let first_page = node
+        .queries
+        .list_manifests(&LogQuery::default(), &PageRequest::default())
+        .unwrap();
+    assert_eq!(
+        first_page.manifests.len(),
+        MAX_PAGE_BYTES / MAX_MESSAGE_BYTES
+    );
     assert_eq!(node.list_log_ids(&LogQuery::default(), 1000).len(), 20);
 }
 
@@ -169,40 +271,96 @@ fn large_messages_shorten_a_page() {
 fn a_branch_resolves_to_its_newest_open_head() {
     let [older, newer] = [1, 2].map(|time| build_empty_manifest("main", &[], time));
     let close_head = |parent: &Manifest, time| {
-        Manifest::build(&ManifestHeader { closed: true, ..create_header("main", &[parent.id()], time) }, [])
-            .unwrap()
+        Manifest::build(
+            &ManifestHeader {
+                closed: true,
+                ..create_header("main", &[parent.id()], time)
+            },
+            [],
+        )
+        .unwrap()
     };
     let mut node = Node::new();
     let mut add_and_resolve = |manifest: &Manifest| {
         node.add_manifests([manifest]);
         node.queries.resolve_revision("main").unwrap()
     };
-    assert_eq!(add_and_resolve(&newer), Revision { id: newer.id(), head_count: None });
-    assert_eq!(add_and_resolve(&older), Revision { id: newer.id(), head_count: Some(2) });
-    assert_eq!(add_and_resolve(&close_head(&newer, 3)), Revision { id: older.id(), head_count: None });
-    assert_eq!(add_and_resolve(&close_head(&older, 4)).id, close_head(&older, 4).id());
+    assert_eq!(
+        add_and_resolve(&newer),
+        Revision {
+            id: newer.id(),
+            head_count: None
+        }
+    );
+    assert_eq!(
+        add_and_resolve(&older),
+        Revision {
+            id: newer.id(),
+            head_count: Some(2)
+        }
+    );
+    assert_eq!(
+        add_and_resolve(&close_head(&newer, 3)),
+        Revision {
+            id: older.id(),
+            head_count: None
+        }
+    );
+    assert_eq!(
+        add_and_resolve(&close_head(&older, 4)).id,
+        close_head(&older, 4).id()
+    );
 }
 
 #[test]
 fn a_prefix_counts_deferred_manifests_too() {
     let absent_parent = Id([9; 32]);
-    let visible: Vec<_> = (0..600).map(|time| build_empty_manifest("main", &[], time)).collect();
+    let visible: Vec<_> = (0..600)
+        .map(|time| build_empty_manifest("main", &[], time))
+        .collect();
     let (visible, deferred) = (0..)
         .map(|time| build_empty_manifest("main", &[absent_parent], time))
         .find_map(|deferred| {
-            Some((visible.iter().find(|m| m.id().0[..2] == deferred.id().0[..2])?, deferred))
+            Some((
+                visible
+                    .iter()
+                    .find(|m| m.id().0[..2] == deferred.id().0[..2])?,
+                deferred,
+            ))
         })
         .unwrap();
     let mut node = Node::new();
     node.add_manifests([visible, &deferred]);
-    let resolve = |text: String| node.queries.resolve_revision(&text).map(|revision| revision.id);
+    let resolve = |text: String| {
+        node.queries
+            .resolve_revision(&text)
+            .map(|revision| revision.id)
+    };
 
-    assert_eq!(resolve(format!("{:.12}", visible.id()).to_uppercase()), Ok(visible.id()));
-    assert_eq!(resolve(format!("{:.4}", visible.id())).unwrap_err().code, ErrorCode::AmbiguousRevision);
-    assert_eq!(resolve(format!("{:.3}", visible.id())).unwrap_err().code, ErrorCode::NotFound);
-    assert_eq!(resolve(absent_parent.to_string()).unwrap_err().code, ErrorCode::UnknownId);
-    assert_eq!(resolve("no-such-branch".to_owned()).unwrap_err().code, ErrorCode::NotFound);
+    assert_eq!(
+        resolve(format!("{:.12}", visible.id()).to_uppercase()),
+        Ok(visible.id())
+    );
+    assert_eq!(
+        resolve(format!("{:.4}", visible.id())).unwrap_err().code,
+        ErrorCode::AmbiguousRevision
+    );
+    assert_eq!(
+        resolve(format!("{:.3}", visible.id())).unwrap_err().code,
+        ErrorCode::NotFound
+    );
+    assert_eq!(
+        resolve(absent_parent.to_string()).unwrap_err().code,
+        ErrorCode::UnknownId
+    );
+    assert_eq!(
+        resolve("no-such-branch".to_owned()).unwrap_err().code,
+        ErrorCode::NotFound
+    );
     let error = resolve(format!("{:.12}", deferred.id())).unwrap_err();
     assert_eq!((error.code, error.retryable), (ErrorCode::NotVisible, true));
-    assert!(error.message.contains(&absent_parent.to_string()), "{error}");
+    assert!(
+        error.message.contains(&absent_parent.to_string()),
+        "{error}"
+    );
 }

@@ -63,7 +63,13 @@ impl<'a> Entry<'a> {
                 ));
             }
         };
-        let content = Reference { kind, id: reader.read_id("entry id")? };
-        Ok(Self { path, file: Some(FileState { mode, content }) })
+        let content = Reference {
+            kind,
+            id: reader.read_id("entry id")?,
+        };
+        Ok(Self {
+            path,
+            file: Some(FileState { mode, content }),
+        })
     }
 }

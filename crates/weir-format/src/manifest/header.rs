@@ -62,32 +62,57 @@ impl ManifestHeader {
         reader.read_preamble(Kind::Manifest, PREAMBLE)?;
         let closed = match reader.read_byte("manifest flags")? {
             flags @ 0..=1 => flags == 1,
-            flags => return Err(FormatError::malformed("manifest flags", format!("unknown value {flags}"))),
+            flags => {
+                return Err(FormatError::malformed(
+                    "manifest flags",
+                    format!("unknown value {flags}"),
+                ));
+            }
         };
         let parents = read_parents(reader)?;
         let baseline = read_baseline(reader, &parents)?;
-        let branch = reader.read_text("branch name length", MAX_BRANCH_BYTES)?.to_owned();
+        let branch = reader
+            .read_text("branch name length", MAX_BRANCH_BYTES)?
+            .to_owned();
         validate_branch(&branch)?;
-        let author = reader.read_text("author length", MAX_AUTHOR_BYTES)?.to_owned();
+        let author = reader
+            .read_text("author length", MAX_AUTHOR_BYTES)?
+            .to_owned();
         let time_microseconds = reader.read_signed("time")?;
         if !(MIN_TIME_MICROSECONDS..=MAX_TIME_MICROSECONDS).contains(&time_microseconds) {
             let reason = format!("{time_microseconds} microseconds is outside the years 1 to 9998");
             return Err(FormatError::malformed("time", reason));
         }
-        let message = reader.read_text("message length", MAX_MESSAGE_BYTES)?.to_owned();
+        let message = reader
+            .read_text("message length", MAX_MESSAGE_BYTES)?
+            .to_owned();
         let extensions = read_extensions(reader)?;
-        Ok(Self { parents, baseline, closed, branch, author, time_microseconds, message, extensions })
+        Ok(Self {
+            parents,
+            baseline,
+            closed,
+            branch,
+            author,
+            time_microseconds,
+            message,
+            extensions,
+        })
     }
 }
 
 fn read_parents(reader: &mut Reader<'_>) -> Result<Vec<Id>, FormatError> {
     let parent_count = reader.read_count("parent count", MAX_PARENT_COUNT)?;
-    let parents = (0..parent_count).map(|_| reader.read_id("parent")).collect::<Result<Vec<_>, _>>()?;
+    let parents = (0..parent_count)
+        .map(|_| reader.read_id("parent"))
+        .collect::<Result<Vec<_>, _>>()?;
     let mut seen_parents = BTreeSet::new();
     if parent_count > 1
         && let Some(parent) = parents.iter().find(|&parent| !seen_parents.insert(parent))
     {
-        return Err(FormatError::malformed("parents", format!("{parent} is listed twice")));
+        return Err(FormatError::malformed(
+            "parents",
+            format!("{parent} is listed twice"),
+        ));
     }
     Ok(parents)
 }
@@ -104,7 +129,10 @@ fn read_baseline(reader: &mut Reader<'_>, parents: &[Id]) -> Result<Option<Id>, 
         },
         selector => match parents.get((selector - 2) as usize) {
             Some(&parent) => Ok(Some(parent)),
-            None => Err(FormatError::malformed("baseline", format!("there is no parent {}", selector - 2))),
+            None => Err(FormatError::malformed(
+                "baseline",
+                format!("there is no parent {}", selector - 2),
+            )),
         },
     }
 }

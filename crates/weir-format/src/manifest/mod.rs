@@ -38,8 +38,12 @@ impl Manifest {
     ) -> Result<Self, FormatError> {
         let mut entries: Vec<Entry<'a>> = entries.into_iter().collect();
         entries.sort_unstable_by_key(|entry| entry.path);
-        let mut bytes =
-            Vec::with_capacity(256 + entries.iter().map(|entry| entry.path.len() + 35).sum::<usize>());
+        let mut bytes = Vec::with_capacity(
+            256 + entries
+                .iter()
+                .map(|entry| entry.path.len() + 35)
+                .sum::<usize>(),
+        );
         header.write_to(&mut bytes);
         write_varint(&mut bytes, entries.len() as u64);
         entries.iter().for_each(|entry| entry.write_to(&mut bytes));
@@ -62,7 +66,12 @@ impl Manifest {
         }
         reader.finish("manifest")?;
         let id = Id::compute(Kind::Manifest, &bytes);
-        Ok(Self(Arc::new(ParsedManifest { id, header, bytes, entry_offsets })))
+        Ok(Self(Arc::new(ParsedManifest {
+            id,
+            header,
+            bytes,
+            entry_offsets,
+        })))
     }
 
     /// The manifest's id.
@@ -87,11 +96,16 @@ impl Manifest {
 
     /// Returns the entry at `index` in path order.
     pub fn get_entry(&self, index: usize) -> Option<Entry<'_>> {
-        self.0.entry_offsets.get(index).map(|&offset| self.read_entry(offset))
+        self.0
+            .entry_offsets
+            .get(index)
+            .map(|&offset| self.read_entry(offset))
     }
 
     /// The entries in path order.
-    pub fn entries(&self) -> impl ExactSizeIterator<Item = Entry<'_>> + DoubleEndedIterator + Clone {
+    pub fn entries(
+        &self,
+    ) -> impl ExactSizeIterator<Item = Entry<'_>> + DoubleEndedIterator + Clone {
         self.iterate_entries_from(0)
     }
 
@@ -100,25 +114,36 @@ impl Manifest {
         &self,
         index: usize,
     ) -> impl ExactSizeIterator<Item = Entry<'_>> + DoubleEndedIterator + Clone {
-        self.0.entry_offsets[index..].iter().map(|&offset| self.read_entry(offset))
+        self.0.entry_offsets[index..]
+            .iter()
+            .map(|&offset| self.read_entry(offset))
     }
 
     /// Returns the index of the first entry whose path is not less than `path`.
     pub fn find_lower_bound(&self, path: &[u8]) -> usize {
-        self.0.entry_offsets.partition_point(|&offset| self.read_path(offset) < path)
+        self.0
+            .entry_offsets
+            .partition_point(|&offset| self.read_path(offset) < path)
     }
 
     /// Returns this manifest's own entry for `path`. The baseline is not consulted.
     pub fn find_entry(&self, path: &[u8]) -> Option<Entry<'_>> {
-        self.get_entry(self.find_lower_bound(path)).filter(|entry| entry.path == path)
+        self.get_entry(self.find_lower_bound(path))
+            .filter(|entry| entry.path == path)
     }
 
     /// Everything that must be closed before this manifest is visible: the parents, the baseline unless it is a
     /// parent, then the entries' content in path order. Content may repeat.
     pub fn references(&self) -> impl Iterator<Item = Reference> + Clone + '_ {
-        let ManifestHeader { parents, baseline, .. } = self.header();
+        let ManifestHeader {
+            parents, baseline, ..
+        } = self.header();
         let baseline = baseline.filter(|baseline| !parents.contains(baseline));
-        let manifests = parents.iter().copied().chain(baseline).map(Reference::manifest);
+        let manifests = parents
+            .iter()
+            .copied()
+            .chain(baseline)
+            .map(Reference::manifest);
         manifests.chain(self.entries().filter_map(|entry| Some(entry.file?.content)))
     }
 
@@ -148,7 +173,12 @@ impl Eq for Manifest {}
 
 impl fmt::Debug for Manifest {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Manifest({:?}, {} entries)", self.id(), self.entry_count())
+        write!(
+            formatter,
+            "Manifest({:?}, {} entries)",
+            self.id(),
+            self.entry_count()
+        )
     }
 }
 
@@ -164,14 +194,29 @@ struct EntryOrder<'a> {
 impl<'a> EntryOrder<'a> {
     fn check_entry(&mut self, Entry { path, file }: Entry<'a>) -> Result<(), FormatError> {
         if path <= self.previous_path {
-            let reason = if path == self.previous_path { "it is listed twice" } else { "it is out of order" };
+            let reason = if path == self.previous_path {
+                "it is listed twice"
+            } else {
+                "it is out of order"
+            };
             return Err(make_path_error(path, reason));
         }
         self.previous_path = path;
         if file.is_some() {
-            while self.prefix_paths.pop_if(|prefix| !path.starts_with(prefix)).is_some() {}
-            if self.prefix_paths.last().is_some_and(|prefix| path[prefix.len()] == b'/') {
-                return Err(make_path_error(path, "the manifest also sets one of its directories as a file"));
+            while self
+                .prefix_paths
+                .pop_if(|prefix| !path.starts_with(prefix))
+                .is_some()
+            {}
+            if self
+                .prefix_paths
+                .last()
+                .is_some_and(|prefix| path[prefix.len()] == b'/')
+            {
+                return Err(make_path_error(
+                    path,
+                    "the manifest also sets one of its directories as a file",
+                ));
             }
             self.prefix_paths.push(path);
         }

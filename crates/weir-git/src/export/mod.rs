@@ -35,11 +35,19 @@ pub struct ExportedRef {
 impl Bridge<'_> {
     /// Writes the heads of `branches`, or of all branches if that is empty, and their history as a fast-import stream.
     /// The stream carries no signatures, since git before 2.51 cannot read them.
-    pub fn export_stream(&self, branches: &[String], output: &mut dyn Write) -> Result<ExportReport> {
+    pub fn export_stream(
+        &self,
+        branches: &[String],
+        output: &mut dyn Write,
+    ) -> Result<ExportReport> {
         let (refs, mut warnings) = refs::choose_refs(self, branches)?;
         let plan = ExportPlan::build(self.history, &refs, |_| None)?;
         let commits = StreamWriter::new(self, &plan, output).write_stream(&refs)?;
         warnings.extend(commits.iter().filter_map(|commit| commit.loss.clone()));
-        Ok(ExportReport { commit_count: commits.len(), refs, warnings })
+        Ok(ExportReport {
+            commit_count: commits.len(),
+            refs,
+            warnings,
+        })
     }
 }

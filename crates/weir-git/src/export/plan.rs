@@ -26,8 +26,11 @@ impl ExportPlan {
         find_existing: impl Fn(&Manifest) -> Option<String>,
     ) -> Result<Self> {
         let (mut plan, mut seen_ids) = (Self::default(), HashSet::new());
-        let mut stack: Vec<(Id, Option<Vec<Id>>)> =
-            refs.iter().rev().map(|exported| (exported.id, None)).collect();
+        let mut stack: Vec<(Id, Option<Vec<Id>>)> = refs
+            .iter()
+            .rev()
+            .map(|exported| (exported.id, None))
+            .collect();
         while let Some((id, parents)) = stack.pop() {
             if let Some(parents) = parents {
                 plan.new_commits.push((id, parents));

@@ -7,8 +7,15 @@ use crate::commit::skip_ref_manifests;
 use crate::{Bridge, GitError, Result, Warning, WarningKind};
 
 /// A branch's newest open head becomes the git branch. Every other head gets a ref under `refs/weir/`.
-pub fn choose_refs(bridge: &Bridge<'_>, branches: &[String]) -> Result<(Vec<ExportedRef>, Vec<Warning>)> {
-    let mut heads = if branches.is_empty() { bridge.list_heads(None, false)? } else { Vec::new() };
+pub fn choose_refs(
+    bridge: &Bridge<'_>,
+    branches: &[String],
+) -> Result<(Vec<ExportedRef>, Vec<Warning>)> {
+    let mut heads = if branches.is_empty() {
+        bridge.list_heads(None, false)?
+    } else {
+        Vec::new()
+    };
     for branch in branches {
         let branch_heads = bridge.list_heads(Some(branch), false)?;
         if branch_heads.is_empty() {
@@ -21,10 +28,16 @@ pub fn choose_refs(bridge: &Bridge<'_>, branches: &[String]) -> Result<(Vec<Expo
     let (mut refs, mut warnings, mut named_branches, mut seen_ids) =
         (Vec::new(), Vec::new(), HashSet::new(), HashSet::new());
     for head in heads.iter().filter(|head| seen_ids.insert(head.id)) {
-        let (branch, id) = (head.branch.as_str(), skip_ref_manifests(bridge.history, head.id)?);
+        let (branch, id) = (
+            head.branch.as_str(),
+            skip_ref_manifests(bridge.history, head.id)?,
+        );
         let rejection_reason = if named_branches.contains(branch) {
             Some("it has a newer open head")
-        } else if branch.match_indices('/').any(|(end, _)| named_branches.contains(&branch[..end])) {
+        } else if branch
+            .match_indices('/')
+            .any(|(end, _)| named_branches.contains(&branch[..end]))
+        {
             Some("git cannot hold it beside a branch that its name starts with")
         } else {
             (!is_valid_ref_name(branch)).then_some("git does not allow its name")
@@ -54,10 +67,13 @@ pub fn choose_refs(bridge: &Bridge<'_>, branches: &[String]) -> Result<(Vec<Expo
 /// Applies the rules of `git check-ref-format` that a weir branch name does not already follow.
 fn is_valid_ref_name(branch: &str) -> bool {
     // git appends `.lock` to the last component, and a file name has at most 255 bytes.
-    let is_valid_component =
-        |name: &str| (1..=250).contains(&name.len()) && !name.starts_with('.') && !name.ends_with(".lock");
+    let is_valid_component = |name: &str| {
+        (1..=250).contains(&name.len()) && !name.starts_with('.') && !name.ends_with(".lock")
+    };
     branch.split('/').all(is_valid_component)
         && !branch.contains(['~', '^', ':', '?', '*', '[', '\\'])
-        && !["..", "@{"].iter().any(|sequence| branch.contains(sequence))
+        && !["..", "@{"]
+            .iter()
+            .any(|sequence| branch.contains(sequence))
         && !branch.ends_with('.')
 }

@@ -28,16 +28,30 @@ impl Bridge<'_> {
         let repository = GitRepository(path);
         fs::create_dir_all(path)?;
         if fs::read_dir(path)?.next().is_none() {
-            let names = refs.iter().filter_map(|exported| exported.ref_name.strip_prefix("refs/heads/"));
-            let default_branch =
-                names.min_by_key(|name| (*name != "main", *name != "master")).unwrap_or("main");
-            repository
-                .run(&["init", "--quiet", "--bare", &format!("--initial-branch={default_branch}")], b"")?;
+            let names = refs
+                .iter()
+                .filter_map(|exported| exported.ref_name.strip_prefix("refs/heads/"));
+            let default_branch = names
+                .min_by_key(|name| (*name != "main", *name != "master"))
+                .unwrap_or("main");
+            repository.run(
+                &[
+                    "init",
+                    "--quiet",
+                    "--bare",
+                    &format!("--initial-branch={default_branch}"),
+                ],
+                b"",
+            )?;
         }
         let plan = self.plan_export(&repository, &refs)?;
         let scratch_directory = tempfile::tempdir()?;
         let marks_path = scratch_directory.path().join("marks");
-        let arguments = ["fast-import", "--quiet", &format!("--export-marks={}", marks_path.display())];
+        let arguments = [
+            "fast-import",
+            "--quiet",
+            &format!("--export-marks={}", marks_path.display()),
+        ];
         let commits = repository.interact(&arguments, |mut input, _output| {
             StreamWriter::new(self, &plan, &mut input).write_stream(&[])
         })?;
@@ -51,20 +65,44 @@ impl Bridge<'_> {
             scratch_directory.path(),
             &mut git_ids,
         )?);
-        append_to_id_map(&repository, commits.iter().map(|commit| (commit.id, &*git_ids[&commit.id])))?;
-        update_refs(&repository, refs.iter().map(|exported| (&*exported.ref_name, &*git_ids[&exported.id])))?;
-        Ok(ExportReport { commit_count: commits.len(), refs, warnings })
+        append_to_id_map(
+            &repository,
+            commits
+                .iter()
+                .map(|commit| (commit.id, &*git_ids[&commit.id])),
+        )?;
+        update_refs(
+            &repository,
+            refs.iter()
+                .map(|exported| (&*exported.ref_name, &*git_ids[&exported.id])),
+        )?;
+        Ok(ExportReport {
+            commit_count: commits.len(),
+            refs,
+            warnings,
+        })
     }
 
     /// A commit counts as present only if a ref reaches it, since git may have pruned the objects of any other.
-    fn plan_export(&self, repository: &GitRepository<'_>, refs: &[ExportedRef]) -> Result<ExportPlan> {
+    fn plan_export(
+        &self,
+        repository: &GitRepository<'_>,
+        refs: &[ExportedRef],
+    ) -> Result<ExportPlan> {
         let exported_ids = read_id_map(repository)?;
         let listing = repository.run(&["rev-list", "--all"], b"")?;
         let reachable_ids: HashSet<&[u8]> = ByteSlice::lines(&listing[..]).collect();
         ExportPlan::build(self.history, refs, |manifest| {
-            let original_id = manifest.header().extensions.get(ID_EXTENSION).map(Vec::as_slice);
-            let mut candidates =
-                exported_ids.get(&manifest.id()).map(String::as_bytes).into_iter().chain(original_id);
+            let original_id = manifest
+                .header()
+                .extensions
+                .get(ID_EXTENSION)
+                .map(Vec::as_slice);
+            let mut candidates = exported_ids
+                .get(&manifest.id())
+                .map(String::as_bytes)
+                .into_iter()
+                .chain(original_id);
             candidates
                 .find(|git_id| reachable_ids.contains(git_id))
                 .map(|git_id| git_id.to_str_lossy().into())
@@ -81,21 +119,33 @@ impl Bridge<'_> {
         scratch_directory: &Path,
         git_ids: &mut HashMap<Id, String>,
     ) -> Result<Vec<Warning>> {
-        let ids_by_mark: HashMap<usize, &str> =
-            (marks.lines().filter_map(|line| line.strip_prefix(':')?.split_once(' ')))
-                .filter_map(|(mark, git_id)| Some((mark.parse().ok()?, git_id)))
-                .collect();
-        let id_lines =
-            commits.iter().map(|commit| format!("{}\n", ids_by_mark.get(&commit.mark).unwrap_or(&"")));
+        let ids_by_mark: HashMap<usize, &str> = (marks
+            .lines()
+            .filter_map(|line| line.strip_prefix(':')?.split_once(' ')))
+        .filter_map(|(mark, git_id)| Some((mark.parse().ok()?, git_id)))
+        .collect();
+        let id_lines = commits
+            .iter()
+            .map(|commit| format!("{}\n", ids_by_mark.get(&commit.mark).unwrap_or(&"")));
         let object_path = scratch_directory.join("commit");
         let mut warnings = Vec::new();
         let mut remaining_commits = commits.iter();
-        let arguments = ["hash-object", "-w", "-t", "commit", "--literally", "--no-filters", "--stdin-paths"];
+        let arguments = [
+            "hash-object",
+            "-w",
+            "-t",
+            "commit",
+            "--literally",
+            "--no-filters",
+            "--stdin-paths",
+        ];
         repository.interact(&arguments, |mut input, mut output| {
             repository.read_objects(
                 id_lines.collect::<String>().as_bytes(),
                 |imported_id, imported_object| {
-                    let Some(commit) = remaining_commits.next() else { return Ok(()) };
+                    let Some(commit) = remaining_commits.next() else {
+                        return Ok(());
+                    };
                     let manifest = self.history.read_manifest(commit.id)?;
                     let mut tree_id = get_tree_id(&imported_object);
                     if let Some(trees) = manifest.header().extensions.get(TREES_EXTENSION) {
@@ -105,7 +155,8 @@ impl Bridge<'_> {
                     for parent in list_git_parents(self.history, manifest.header())? {
                         writeln!(object, "parent {}", git_ids[&parent])?;
                     }
-                    let CommitText { headers, message } = CommitText::from_header(manifest.header());
+                    let CommitText { headers, message } =
+                        CommitText::from_header(manifest.header());
                     object.extend([&headers, &b"\n"[..], &message].concat());
                     let mut git_id = imported_id.to_owned();
                     if object != imported_object {

@@ -35,12 +35,21 @@ pub struct StreamWriter<'a> {
 
 impl<'a> StreamWriter<'a> {
     pub fn new(bridge: &'a Bridge<'a>, plan: &'a ExportPlan, output: &'a mut dyn Write) -> Self {
-        Self { bridge, plan, output, marks: HashMap::new(), submodules: SubmoduleCache::default() }
+        Self {
+            bridge,
+            plan,
+            output,
+            marks: HashMap::new(),
+            submodules: SubmoduleCache::default(),
+        }
     }
 
     /// Writes the plan's new commits, and then sets `refs`. Returns the commits, parents first.
     pub fn write_stream(mut self, refs: &[ExportedRef]) -> Result<Vec<WrittenCommit>> {
-        writeln!(self.output, "feature done\nfeature date-format=raw-permissive")?;
+        writeln!(
+            self.output,
+            "feature done\nfeature date-format=raw-permissive"
+        )?;
         let mut commits = Vec::new();
         for (id, parents) in &self.plan.new_commits {
             commits.push(self.write_commit(&self.bridge.history.read_manifest(*id)?, parents)?);
@@ -48,7 +57,11 @@ impl<'a> StreamWriter<'a> {
         }
         writeln!(self.output, "reset {TEMPORARY_REF}\n")?;
         for ExportedRef { ref_name, id } in refs {
-            writeln!(self.output, "reset {ref_name}\nfrom {}\n", self.format_commit_name(*id))?;
+            writeln!(
+                self.output,
+                "reset {ref_name}\nfrom {}\n",
+                self.format_commit_name(*id)
+            )?;
         }
         writeln!(self.output, "done")?;
         self.output.flush()?;
@@ -63,13 +76,22 @@ impl<'a> StreamWriter<'a> {
 
     fn write_commit(&mut self, manifest: &Manifest, parents: &[Id]) -> Result<WrittenCommit> {
         let (id, header) = (manifest.id(), manifest.header());
-        let changes = self.bridge.history.diff(parents.first().copied(), Some(id))?;
-        changes.iter().filter_map(|change| change.new).try_for_each(|file| self.write_blob(file.content))?;
+        let changes = self
+            .bridge
+            .history
+            .diff(parents.first().copied(), Some(id))?;
+        changes
+            .iter()
+            .filter_map(|change| change.new)
+            .try_for_each(|file| self.write_blob(file.content))?;
 
         let text = CommitText::from_header(header);
         let mut carried = CommitText::default();
         for name in ["author", "committer"] {
-            match text.find_header(name).filter(|identity| parse_identity_time(identity).is_some()) {
+            match text
+                .find_header(name)
+                .filter(|identity| parse_identity_time(identity).is_some())
+            {
                 Some(identity) => carried.append_header(name, identity),
                 None => carried.append_header(
                     name,
@@ -87,27 +109,46 @@ impl<'a> StreamWriter<'a> {
         writeln!(self.output, "commit {TEMPORARY_REF}\nmark :{mark}")?;
         self.output.write_all(&carried.headers)?;
         writeln!(self.output, "data {}", text.message.len())?;
-        self.output.write_all(&[&text.message, &b"\n"[..]].concat())?;
+        self.output
+            .write_all(&[&text.message, &b"\n"[..]].concat())?;
         for (index, parent) in parents.iter().enumerate() {
             let command = if index == 0 { "from" } else { "merge" };
-            writeln!(self.output, "{command} {}", self.format_commit_name(*parent))?;
+            writeln!(
+                self.output,
+                "{command} {}",
+                self.format_commit_name(*parent)
+            )?;
         }
 
         // Deletions come first, because `D` also removes a directory that has taken a file's place.
         let mut load_submodules = |&id| self.submodules.load(self.bridge.history, id);
-        let old_submodules = parents.first().map(&mut load_submodules).transpose()?.unwrap_or_default();
+        let old_submodules = parents
+            .first()
+            .map(&mut load_submodules)
+            .transpose()?
+            .unwrap_or_default();
         let submodules = load_submodules(&id)?;
-        let deleted_files = changes.iter().filter(|change| change.new.is_none()).map(|change| &change.path);
-        for path in deleted_files.chain(old_submodules.keys().filter(|path| !submodules.contains_key(*path)))
-        {
+        let deleted_files = changes
+            .iter()
+            .filter(|change| change.new.is_none())
+            .map(|change| &change.path);
+        for path in deleted_files.chain(
+            old_submodules
+                .keys()
+                .filter(|path| !submodules.contains_key(*path)),
+        ) {
             writeln!(self.output, "D {}", quote_path(path))?;
         }
-        for (path, commit) in
-            submodules.iter().filter(|&(path, commit)| old_submodules.get(path) != Some(commit))
+        for (path, commit) in submodules
+            .iter()
+            .filter(|&(path, commit)| old_submodules.get(path) != Some(commit))
         {
             writeln!(self.output, "M 160000 {commit} {}", quote_path(path))?;
         }
-        for (path, file) in changes.iter().filter_map(|change| Some((&change.path, change.new?))) {
+        for (path, file) in changes
+            .iter()
+            .filter_map(|change| Some((&change.path, change.new?)))
+        {
             writeln!(
                 self.output,
                 "M {} :{} {}",
@@ -132,10 +173,13 @@ impl<'a> StreamWriter<'a> {
             return Ok(());
         }
         let (history, mark) = (self.bridge.history, self.assign_mark(content));
-        let blob = (content.kind == Kind::Blob).then(|| history.read_blob(content.id)).transpose()?;
-        let length = blob
-            .as_ref()
-            .map_or_else(|| history.compute_content_length(content), |blob| Ok(blob.len() as u64))?;
+        let blob = (content.kind == Kind::Blob)
+            .then(|| history.read_blob(content.id))
+            .transpose()?;
+        let length = blob.as_ref().map_or_else(
+            || history.compute_content_length(content),
+            |blob| Ok(blob.len() as u64),
+        )?;
         writeln!(self.output, "blob\nmark :{mark}\ndata {length}")?;
         match blob {
             Some(blob) => self.output.write_all(&blob)?,

@@ -63,7 +63,9 @@ impl<'a> BlobWriter<'a> {
     }
 
     pub fn assign_path(&mut self, content: Reference, path: &[u8]) -> Result<()> {
-        let Some(bytes) = self.waiting_blobs.pop(&content.id) else { return Ok(()) };
+        let Some(bytes) = self.waiting_blobs.pop(&content.id) else {
+            return Ok(());
+        };
         self.base_bytes += bytes.len();
         let base = self.bases.put(path.to_vec(), (content.id, bytes.clone()));
         self.base_bytes -= base.as_ref().map_or(0, |(_, base)| base.len());
@@ -77,7 +79,12 @@ impl<'a> BlobWriter<'a> {
 
     fn write_blob(&mut self, id: Id, content: Bytes, base: Option<(Id, Bytes)>) -> Result<()> {
         self.waiting_bytes -= content.len();
-        if !self.written_ids.insert(id) || self.history.repository().contains_artifact(Reference::blob(id))? {
+        if !self.written_ids.insert(id)
+            || self
+                .history
+                .repository()
+                .contains_artifact(Reference::blob(id))?
+        {
             return Ok(());
         }
         let artifact = Artifact::Blob { id, content };

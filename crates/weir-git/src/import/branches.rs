@@ -21,15 +21,28 @@ pub struct BranchPlan {
 
 /// Returns the name of the branch `ref_name`, unless it is another kind of ref.
 pub fn find_branch_name(ref_name: &str) -> Option<&str> {
-    ref_name.strip_prefix("refs/heads/").or((!ref_name.starts_with("refs/")).then_some(ref_name))
+    ref_name
+        .strip_prefix("refs/heads/")
+        .or((!ref_name.starts_with("refs/")).then_some(ref_name))
 }
 
 /// Each branch claims the unclaimed first-parent chain of its tip. Any other commit takes the branch of its newest
 /// child, so that it is no head, or else the name of the ref that the stream made it on.
 pub fn assign_branches(stream: &mut ParsedStream, options: &ImportOptions) -> Result<BranchPlan> {
-    let ParsedStream { commits, refs, warnings } = stream;
-    let has_branch = |name: &str| refs.keys().any(|ref_name| find_branch_name(ref_name) == Some(name));
-    if let Some(name) = options.main_branch.as_deref().filter(|name| !has_branch(name)) {
+    let ParsedStream {
+        commits,
+        refs,
+        warnings,
+    } = stream;
+    let has_branch = |name: &str| {
+        refs.keys()
+            .any(|ref_name| find_branch_name(ref_name) == Some(name))
+    };
+    if let Some(name) = options
+        .main_branch
+        .as_deref()
+        .filter(|name| !has_branch(name))
+    {
         return Err(GitError::UnknownBranch(name.to_owned()));
     }
     let mut to_branch = |ref_name: &str| {
@@ -39,21 +52,35 @@ pub fn assign_branches(stream: &mut ParsedStream, options: &ImportOptions) -> Re
             Some(_) if name == "main" => "git-main".to_owned(),
             _ if validate_branch(name).is_ok() => return name.to_owned(),
             _ => {
-                let printable =
-                    name.replace(|character: char| character == ' ' || character.is_ascii_control(), "_");
+                let printable = name.replace(
+                    |character: char| character == ' ' || character.is_ascii_control(),
+                    "_",
+                );
                 let hash = Id::compute(weir_format::Kind::Blob, name.as_bytes());
-                format!("{}_{hash:.8}", &printable[..printable.floor_char_boundary(MAX_BRANCH_BYTES - 9)])
+                format!(
+                    "{}_{hash:.8}",
+                    &printable[..printable.floor_char_boundary(MAX_BRANCH_BYTES - 9)]
+                )
             }
         };
-        warnings.insert(Warning::new(WarningKind::Branch, name, format!("renamed to {branch}")));
+        warnings.insert(Warning::new(
+            WarningKind::Branch,
+            name,
+            format!("renamed to {branch}"),
+        ));
         branch
     };
-    let branch_refs = refs.iter().filter(|(ref_name, _)| find_branch_name(ref_name).is_some());
-    let tips: BTreeMap<String, Revision> =
-        branch_refs.filter_map(|(ref_name, &target)| Some((to_branch(ref_name), target?))).collect();
+    let branch_refs = refs
+        .iter()
+        .filter(|(ref_name, _)| find_branch_name(ref_name).is_some());
+    let tips: BTreeMap<String, Revision> = branch_refs
+        .filter_map(|(ref_name, &target)| Some((to_branch(ref_name), target?)))
+        .collect();
 
     let mut branches: Vec<Option<String>> = vec![None; commits.len()];
-    let mainline_tips = MAINLINE_BRANCHES.into_iter().filter_map(|name| tips.get_key_value(name));
+    let mainline_tips = MAINLINE_BRANCHES
+        .into_iter()
+        .filter_map(|name| tips.get_key_value(name));
     for (branch, &tip) in mainline_tips.chain(&tips) {
         let mut revision = Some(tip);
         while let Some(Revision::Parsed(index)) = revision
@@ -64,14 +91,19 @@ pub fn assign_branches(stream: &mut ParsedStream, options: &ImportOptions) -> Re
         }
     }
     for (index, commit) in commits.iter().enumerate().rev() {
-        let branch = branches[index].get_or_insert_with(|| to_branch(&commit.ref_name)).clone();
+        let branch = branches[index]
+            .get_or_insert_with(|| to_branch(&commit.ref_name))
+            .clone();
         for &parent in &commit.parents {
             if let Revision::Parsed(parent_index) = parent {
                 branches[parent_index].get_or_insert_with(|| branch.clone());
             }
         }
     }
-    Ok(BranchPlan { commit_branches: branches.into_iter().flatten().collect(), tips })
+    Ok(BranchPlan {
+        commit_branches: branches.into_iter().flatten().collect(),
+        tips,
+    })
 }
 
 /// Gives each branch a head at its visible tip, and closes its older heads that the tip descends from. A head that
@@ -106,10 +138,21 @@ pub fn update_heads(
     let mut branches = Vec::new();
     for (branch, tip) in tips {
         let is_on_branch = history.read_manifest(tip)?.header().branch == branch;
-        let id = if is_on_branch { tip } else { write_ref_manifest(tip, &branch, false)? };
-        for head in bridge.list_heads(Some(&branch), true)?.into_iter().filter(|head| head.id != id) {
+        let id = if is_on_branch {
+            tip
+        } else {
+            write_ref_manifest(tip, &branch, false)?
+        };
+        for head in bridge
+            .list_heads(Some(&branch), true)?
+            .into_iter()
+            .filter(|head| head.id != id)
+        {
             let commit = skip_ref_manifests(history, head.id)?;
-            if history.find_merge_bases(commit, tip).is_ok_and(|bases| bases == [commit]) {
+            if history
+                .find_merge_bases(commit, tip)
+                .is_ok_and(|bases| bases == [commit])
+            {
                 write_ref_manifest(head.id, &branch, true)?;
             }
         }

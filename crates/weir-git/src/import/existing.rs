@@ -32,15 +32,21 @@ impl ExistingCommits {
         bridge: &Bridge<'_>,
         texts: impl Iterator<Item = &'a CommitText>,
     ) -> Result<Self> {
-        let seconds: HashSet<i64> = texts.map(|text| text.get_time_microseconds() / 1_000_000).collect();
-        Self::load(bridge, |time_microseconds| seconds.contains(&(time_microseconds.max(0) / 1_000_000)))
+        let seconds: HashSet<i64> = texts
+            .map(|text| text.get_time_microseconds() / 1_000_000)
+            .collect();
+        Self::load(bridge, |time_microseconds| {
+            seconds.contains(&(time_microseconds.max(0) / 1_000_000))
+        })
     }
 
     fn load(bridge: &Bridge<'_>, is_candidate_time: impl Fn(i64) -> bool) -> Result<Self> {
         let (mut ids, mut ordinal) = (Vec::new(), 0);
         while let page @ [.., last] = &bridge.store.list_timeline_after(ordinal, PAGE_SIZE)?[..] {
             ids.extend(
-                page.iter().filter(|info| is_candidate_time(info.time_microseconds)).map(|info| info.id),
+                page.iter()
+                    .filter(|info| is_candidate_time(info.time_microseconds))
+                    .map(|info| info.id),
             );
             ordinal = last.ordinal;
         }
@@ -54,7 +60,11 @@ impl ExistingCommits {
             }
             existing.has_irregular_trees |= header.extensions.contains_key(TREES_EXTENSION);
             if !header.extensions.contains_key(REF_EXTENSION) {
-                existing.ids_by_text.entry(CommitText::from_header(header)).or_default().push(id);
+                existing
+                    .ids_by_text
+                    .entry(CommitText::from_header(header))
+                    .or_default()
+                    .push(id);
             }
         }
         Ok(existing)

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use weir_format::{Id, Manifest, ManifestHeader, escape_path};
 use weir_history::{HistoryError, Tree};
 
-use super::tree_builder::{TreeBuilder, Snapshot};
 use super::existing::ExistingCommits;
+use super::tree_builder::{Snapshot, TreeBuilder};
 use super::{Commit, ParsedStream, Revision};
 use crate::commit::{ID_EXTENSION, find_submodules, list_git_parents};
 use crate::submodules::SubmoduleCache;
@@ -40,13 +40,20 @@ pub fn build_manifests(
     };
     for (commit, branch) in commits.into_iter().zip(branches) {
         let (line_number, git_id) = (commit.line_number, commit.git_id.clone());
-        builder.add_commit(commit, branch).map_err(|error| match (error, git_id) {
-            (GitError::History(HistoryError::Format(error)), None) => GitError::at_line(line_number, error),
-            (GitError::History(HistoryError::Format(error)), Some(git_id)) => {
-                GitError::Commit { git_id, reason: error.to_string() }
-            }
-            (error, _) => error,
-        })?;
+        builder
+            .add_commit(commit, branch)
+            .map_err(|error| match (error, git_id) {
+                (GitError::History(HistoryError::Format(error)), None) => {
+                    GitError::at_line(line_number, error)
+                }
+                (GitError::History(HistoryError::Format(error)), Some(git_id)) => {
+                    GitError::Commit {
+                        git_id,
+                        reason: error.to_string(),
+                    }
+                }
+                (error, _) => error,
+            })?;
     }
     Ok(builder.built)
 }
@@ -70,9 +77,14 @@ impl Builder<'_> {
                 Revision::Existing(id) => (id, self.load_snapshot(id)?),
             };
             if parents.contains(&id) {
-                let name = commit.git_id.clone().unwrap_or(format!("at line {}", commit.line_number));
-                let message = "a repeated parent is kept once, so the commit is exported with another id";
-                self.warnings.insert(Warning::new(WarningKind::Commit, name, message));
+                let name = commit
+                    .git_id
+                    .clone()
+                    .unwrap_or(format!("at line {}", commit.line_number));
+                let message =
+                    "a repeated parent is kept once, so the commit is exported with another id";
+                self.warnings
+                    .insert(Warning::new(WarningKind::Commit, name, message));
             } else {
                 parents.push(id);
                 parent_snapshots.push(snapshot);
@@ -81,12 +93,21 @@ impl Builder<'_> {
         let base = parent_snapshots.first().cloned().unwrap_or_default();
         let mut tree_builder = TreeBuilder::new(base.clone());
         for (line_number, operation) in commit.operations {
-            tree_builder.apply_operation(operation).map_err(|reason| GitError::at_line(line_number, reason))?;
+            tree_builder
+                .apply_operation(operation)
+                .map_err(|reason| GitError::at_line(line_number, reason))?;
         }
         let Snapshot { tree, submodules } = tree_builder.finish()?;
-        for path in submodules.keys().filter(|path| !base.submodules.contains_key(*path)) {
+        for path in submodules
+            .keys()
+            .filter(|path| !base.submodules.contains_key(*path))
+        {
             let message = "its commit id is kept for export, but checkouts do not have it";
-            self.warnings.insert(Warning::new(WarningKind::Submodule, escape_path(path), message));
+            self.warnings.insert(Warning::new(
+                WarningKind::Submodule,
+                escape_path(path),
+                message,
+            ));
         }
 
         for &id in self.existing.find_by_text(&commit.text) {
@@ -98,21 +119,42 @@ impl Builder<'_> {
                 && stored_tree.diff(&tree).is_empty()
             {
                 self.built.ids.push(id);
-                self.snapshots.push(Snapshot { tree: stored_tree, submodules });
+                self.snapshots.push(Snapshot {
+                    tree: stored_tree,
+                    submodules,
+                });
                 return Ok(());
             }
         }
 
-        let mut header =
-            ManifestHeader { parents, branch: branch.to_owned(), ..commit.text.to_header(&submodules) };
-        header.extensions.extend(commit.git_id.map(|git_id| (ID_EXTENSION.to_owned(), git_id.into())));
-        header.extensions.extend(commit.irregular_trees.map(|trees| (TREES_EXTENSION.to_owned(), trees)));
-        let parent_trees: Vec<Tree> = parent_snapshots.into_iter().map(|snapshot| snapshot.tree).collect();
+        let mut header = ManifestHeader {
+            parents,
+            branch: branch.to_owned(),
+            ..commit.text.to_header(&submodules)
+        };
+        header.extensions.extend(
+            commit
+                .git_id
+                .map(|git_id| (ID_EXTENSION.to_owned(), git_id.into())),
+        );
+        header.extensions.extend(
+            commit
+                .irregular_trees
+                .map(|trees| (TREES_EXTENSION.to_owned(), trees)),
+        );
+        let parent_trees: Vec<Tree> = parent_snapshots
+            .into_iter()
+            .map(|snapshot| snapshot.tree)
+            .collect();
         let manifest = tree.build_manifest(header, &parent_trees)?;
-        let tree =
-            parent_trees.iter().chain([&Tree::default()]).find_map(|parent| parent.derive_tree(&manifest));
-        self.snapshots
-            .push(Snapshot { tree: tree.expect("the baseline is in a parent's chain"), submodules });
+        let tree = parent_trees
+            .iter()
+            .chain([&Tree::default()])
+            .find_map(|parent| parent.derive_tree(&manifest));
+        self.snapshots.push(Snapshot {
+            tree: tree.expect("the baseline is in a parent's chain"),
+            submodules,
+        });
         self.built.ids.push(manifest.id());
         if self.new_ids.insert(manifest.id()) {
             self.built.new_manifests.push(manifest);
@@ -122,6 +164,9 @@ impl Builder<'_> {
 
     fn load_snapshot(&mut self, id: Id) -> Result<Snapshot> {
         let history = self.bridge.history;
-        Ok(Snapshot { tree: history.load_tree(id)?, submodules: self.submodules.load(history, id)? })
+        Ok(Snapshot {
+            tree: history.load_tree(id)?,
+            submodules: self.submodules.load(history, id)?,
+        })
     }
 }

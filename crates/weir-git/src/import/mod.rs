@@ -3,11 +3,11 @@
 
 mod blobs;
 mod branches;
-mod tree_builder;
 mod existing;
 mod manifests;
 mod parser;
 mod repository;
+mod tree_builder;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::BufRead;
@@ -85,7 +85,11 @@ enum Item {
 enum Operation {
     Set(Vec<u8>, Item),
     Delete(Vec<u8>),
-    Copy { source: Vec<u8>, target: Vec<u8>, is_rename: bool },
+    Copy {
+        source: Vec<u8>,
+        target: Vec<u8>,
+        is_rename: bool,
+    },
     DeleteAll,
 }
 
@@ -112,26 +116,35 @@ impl Bridge<'_> {
     ) -> Result<ImportReport> {
         let plan = branches::assign_branches(&mut stream, options)?;
         let built = manifests::build_manifests(self, &mut stream, &plan.commit_branches, existing)?;
-        built.new_manifests.iter().try_for_each(|manifest| sink.write_manifest(manifest))?;
+        built
+            .new_manifests
+            .iter()
+            .try_for_each(|manifest| sink.write_manifest(manifest))?;
         sink.flush()?;
 
         let get_id = |revision| match revision {
             Revision::Parsed(index) => built.ids[index],
             Revision::Existing(id) => id,
         };
-        let tips: BTreeMap<String, Id> =
-            plan.tips.into_iter().map(|(branch, tip)| (branch, get_id(tip))).collect();
+        let tips: BTreeMap<String, Id> = plan
+            .tips
+            .into_iter()
+            .map(|(branch, tip)| (branch, get_id(tip)))
+            .collect();
         let branches = branches::update_heads(self, tips, sink)?;
         for (ref_name, target) in stream.refs {
             if let Some(tag) = ref_name.strip_prefix("refs/tags/") {
-                let target =
-                    target.map_or("no commit".to_owned(), |target| format!("manifest {}", get_id(target)));
+                let target = target.map_or("no commit".to_owned(), |target| {
+                    format!("manifest {}", get_id(target))
+                });
                 stream.warnings.insert(Warning::new(
                     WarningKind::Tag,
                     tag,
                     format!("not kept; it names {target}"),
                 ));
-            } else if branches::find_branch_name(&ref_name).is_none() && !ref_name.starts_with("refs/weir/") {
+            } else if branches::find_branch_name(&ref_name).is_none()
+                && !ref_name.starts_with("refs/weir/")
+            {
                 stream.warnings.insert(Warning::new(
                     WarningKind::Ref,
                     ref_name,

@@ -61,7 +61,9 @@ impl<'a> Parser<'a> {
     pub fn parse_stream(mut self) -> Result<ParsedStream> {
         match (self.parse_commands(), self.current_git_id) {
             (Ok(()), _) => Ok(self.stream),
-            (Err(GitError::Stream { reason, .. }), Some(git_id)) => Err(GitError::Commit { git_id, reason }),
+            (Err(GitError::Stream { reason, .. }), Some(git_id)) => {
+                Err(GitError::Commit { git_id, reason })
+            }
             (Err(error), _) => Err(error),
         }
     }
@@ -74,30 +76,47 @@ impl<'a> Parser<'a> {
                 (b"" | b"checkpoint" | b"progress" | b"option", _) => {}
                 (b"done", _) => return Ok(()),
                 (b"feature", b"done") => needs_done = true,
-                (b"feature", b"date-format=raw" | b"date-format=raw-permissive" | b"force" | b"notes") => {}
+                (
+                    b"feature",
+                    b"date-format=raw" | b"date-format=raw-permissive" | b"force" | b"notes",
+                ) => {}
                 (b"blob", _) => self.parse_blob()?,
                 (b"commit", _) => self.parse_commit(decode_ref_name(argument))?,
                 (b"tag", _) => self.parse_tag(&decode_ref_name(argument))?,
                 (b"reset", _) => self.parse_reset(decode_ref_name(argument))?,
                 (b"alias", _) => {
-                    let (mark, target) = (self.parse_optional_mark()?, self.reader.read_required("to ")?);
+                    let (mark, target) = (
+                        self.parse_optional_mark()?,
+                        self.reader.read_required("to ")?,
+                    );
                     let object = self.resolve_object(&target)?;
                     self.marks.extend(mark.map(|mark| (mark, object)));
                 }
                 _ => {
                     let line = line[..line.len().min(80)].as_bstr();
-                    return Err(self.reader.make_error(format!("the command {line:?} is not supported")));
+                    return Err(self
+                        .reader
+                        .make_error(format!("the command {line:?} is not supported")));
                 }
             }
         }
-        if needs_done { Err(self.reader.make_error("the stream is cut off before `done`")) } else { Ok(()) }
+        if needs_done {
+            Err(self
+                .reader
+                .make_error("the stream is cut off before `done`"))
+        } else {
+            Ok(())
+        }
     }
 
     fn parse_blob(&mut self) -> Result<()> {
         let mark = self.parse_optional_mark()?;
         self.reader.read_prefixed("original-oid ")?;
-        let content = self.reader.stream_data(|source, length| self.blobs.read_file(source, length))?;
-        self.marks.extend(mark.map(|mark| (mark, Object::File(content))));
+        let content = self
+            .reader
+            .stream_data(|source, length| self.blobs.read_file(source, length))?;
+        self.marks
+            .extend(mark.map(|mark| (mark, Object::File(content))));
         Ok(())
     }
 
@@ -111,9 +130,12 @@ impl<'a> Parser<'a> {
         };
         self.reader.read_prefixed("original-oid ")?;
         self.reader.read_prefixed("tagger ")?;
-        self.reader.stream_data(|source, _| Ok(std::io::copy(source, &mut std::io::sink())?))?;
+        self.reader
+            .stream_data(|source, _| Ok(std::io::copy(source, &mut std::io::sink())?))?;
         self.marks.extend(mark.map(|mark| (mark, target)));
-        self.stream.refs.insert(format!("refs/tags/{name}"), target.to_revision());
+        self.stream
+            .refs
+            .insert(format!("refs/tags/{name}"), target.to_revision());
         Ok(())
     }
 
@@ -129,27 +151,41 @@ impl<'a> Parser<'a> {
         let line_number = self.reader.get_line_number();
         let mark = self.parse_optional_mark()?;
         let claimed_id = self.reader.read_prefixed("original-oid ")?;
-        self.current_git_id = claimed_id.filter(|_| self.is_internal).map(|id| id.to_str_lossy().into());
+        self.current_git_id = claimed_id
+            .filter(|_| self.is_internal)
+            .map(|id| id.to_str_lossy().into());
         let text = self.parse_commit_text()?;
         let first_parent = match self.parse_from()? {
             Some(object) => object,
-            None => self.stream.refs.get(&ref_name).copied().flatten().map(Object::Commit),
+            None => self
+                .stream
+                .refs
+                .get(&ref_name)
+                .copied()
+                .flatten()
+                .map(Object::Commit),
         };
         let mut parents = Vec::from_iter(first_parent);
         while let Some(name) = self.reader.read_prefixed("merge ")? {
             parents.push(self.resolve_object(&name)?);
         }
         // Without a first parent, the tree starts empty even if there are other parents.
-        let mut operations =
-            Vec::from_iter(first_parent.is_none().then_some((line_number, Operation::DeleteAll)));
+        let mut operations = Vec::from_iter(
+            first_parent
+                .is_none()
+                .then_some((line_number, Operation::DeleteAll)),
+        );
         while self.parse_operation(&mut operations)? {}
 
         let object = if ref_name.starts_with("refs/notes/") {
             Object::Skipped
         } else {
-            let parents = parents.into_iter().map(Object::to_revision).collect::<Option<_>>();
-            let parents =
-                parents.ok_or_else(|| GitError::at_line(line_number, "a parent is not a commit"))?;
+            let parents = parents
+                .into_iter()
+                .map(Object::to_revision)
+                .collect::<Option<_>>();
+            let parents = parents
+                .ok_or_else(|| GitError::at_line(line_number, "a parent is not a commit"))?;
             let (git_id, ref_name) = (self.current_git_id.clone(), ref_name.clone());
             self.stream.commits.push(Commit {
                 line_number,
@@ -170,10 +206,15 @@ impl<'a> Parser<'a> {
     }
 
     fn parse_commit_text(&mut self) -> Result<CommitText> {
-        let author =
-            self.reader.read_prefixed("author ")?.map(|author| self.check_identity(author)).transpose()?;
-        let committer =
-            self.reader.read_required("committer ").and_then(|committer| self.check_identity(committer))?;
+        let author = self
+            .reader
+            .read_prefixed("author ")?
+            .map(|author| self.check_identity(author))
+            .transpose()?;
+        let committer = self
+            .reader
+            .read_required("committer ")
+            .and_then(|committer| self.check_identity(committer))?;
         let mut text = CommitText::default();
         text.append_header("author", author.as_ref().unwrap_or(&committer));
         text.append_header("committer", &committer);
@@ -182,7 +223,11 @@ impl<'a> Parser<'a> {
             if let Some(encoding) = self.reader.read_prefixed("encoding ")? {
                 text.append_header("encoding", &encoding);
             } else if let Some(algorithm) = self.reader.read_prefixed("gpgsig ")? {
-                let name = if algorithm.starts_with(b"sha256") { "gpgsig-sha256" } else { "gpgsig" };
+                let name = if algorithm.starts_with(b"sha256") {
+                    "gpgsig-sha256"
+                } else {
+                    "gpgsig"
+                };
                 signatures.append_header(name, &self.reader.read_data(MAX_EXTENSION_VALUE_BYTES)?);
             } else {
                 text.headers.extend(signatures.headers);
@@ -200,9 +245,10 @@ impl<'a> Parser<'a> {
         if self.is_internal || parse_identity_time(&identity).is_some() {
             return Ok(identity);
         }
-        Err(self
-            .reader
-            .make_error(format!("expected `NAME <EMAIL> SECONDS ZONE`, found {:?}", identity.as_bstr())))
+        Err(self.reader.make_error(format!(
+            "expected `NAME <EMAIL> SECONDS ZONE`, found {:?}",
+            identity.as_bstr()
+        )))
     }
 
     /// Parses the next line if it is a file command, and returns whether it was.
@@ -213,10 +259,18 @@ impl<'a> Parser<'a> {
             Operation::Delete(self.check_syntax(parse_path(&text))?)
         } else if let Some(text) = self.reader.read_prefixed("C ")? {
             let (source, target) = self.check_syntax(parse_path_pair(&text))?;
-            Operation::Copy { source, target, is_rename: false }
+            Operation::Copy {
+                source,
+                target,
+                is_rename: false,
+            }
         } else if let Some(text) = self.reader.read_prefixed("R ")? {
             let (source, target) = self.check_syntax(parse_path_pair(&text))?;
-            Operation::Copy { source, target, is_rename: true }
+            Operation::Copy {
+                source,
+                target,
+                is_rename: true,
+            }
         } else if self.reader.read_prefixed("deleteall")?.is_some() {
             Operation::DeleteAll
         } else if let Some(text) = self.reader.read_prefixed("N ")? {
@@ -236,22 +290,33 @@ impl<'a> Parser<'a> {
         let [mode, source, path] = text.splitn_str(3, " ").collect::<Vec<_>>()[..] else {
             return Err(self.reader.make_error("expected `M MODE DATA PATH`"));
         };
-        let (mode, path) = (self.check_syntax(parse_mode(mode))?, self.check_syntax(parse_path(path))?);
+        let (mode, path) = (
+            self.check_syntax(parse_mode(mode))?,
+            self.check_syntax(parse_path(path))?,
+        );
         validate_path(&path).map_err(|error| self.reader.make_error(error))?;
-        let content = match (mode, parse_mark(source).and_then(|mark| self.marks.get(&mark))) {
+        let content = match (
+            mode,
+            parse_mark(source).and_then(|mark| self.marks.get(&mark)),
+        ) {
             (EntryMode::Submodule, _) if is_git_id(source) => {
-                return Ok(Operation::Set(path, Item::Submodule(source.to_str_lossy().to_lowercase())));
+                return Ok(Operation::Set(
+                    path,
+                    Item::Submodule(source.to_str_lossy().to_lowercase()),
+                ));
             }
             (EntryMode::File(mode), Some(&Object::File(content))) => FileState { mode, content },
             (EntryMode::File(mode), _) if source == b"inline" => {
-                let content =
-                    self.reader.stream_data(|source, length| self.blobs.read_file(source, length))?;
+                let content = self
+                    .reader
+                    .stream_data(|source, length| self.blobs.read_file(source, length))?;
                 FileState { mode, content }
             }
             _ => {
-                return Err(self
-                    .reader
-                    .make_error(format!("{:?} is not a blob of this stream", source.as_bstr())));
+                return Err(self.reader.make_error(format!(
+                    "{:?} is not a blob of this stream",
+                    source.as_bstr()
+                )));
             }
         };
         self.blobs.assign_path(content.content, &path)?;
@@ -259,15 +324,25 @@ impl<'a> Parser<'a> {
     }
 
     fn parse_optional_mark(&mut self) -> Result<Option<u64>> {
-        let Some(text) = self.reader.read_prefixed("mark ")? else { return Ok(None) };
-        parse_mark(&text).map(Some).ok_or_else(|| self.reader.make_error("expected `mark :NUMBER`"))
+        let Some(text) = self.reader.read_prefixed("mark ")? else {
+            return Ok(None);
+        };
+        parse_mark(&text)
+            .map(Some)
+            .ok_or_else(|| self.reader.make_error("expected `mark :NUMBER`"))
     }
 
     /// Parses an optional `from` line. The null id gives `Some(None)`.
     fn parse_from(&mut self) -> Result<Option<Option<Object>>> {
-        let Some(name) = self.reader.read_prefixed("from ")? else { return Ok(None) };
+        let Some(name) = self.reader.read_prefixed("from ")? else {
+            return Ok(None);
+        };
         let is_null = is_git_id(&name) && name.iter().all(|&digit| digit == b'0');
-        Ok(Some(if is_null { None } else { Some(self.resolve_object(&name)?) }))
+        Ok(Some(if is_null {
+            None
+        } else {
+            Some(self.resolve_object(&name)?)
+        }))
     }
 
     /// Resolves a mark, a ref of the stream, the id of a commit imported earlier, or a branch of the repository.
@@ -281,17 +356,28 @@ impl<'a> Parser<'a> {
             if self.existing.is_none() {
                 self.existing = Some(ExistingCommits::load_all(&self.bridge)?);
             }
-            let id = self.existing.as_ref().and_then(|existing| existing.find_by_git_id(&text));
+            let id = self
+                .existing
+                .as_ref()
+                .and_then(|existing| existing.find_by_git_id(&text));
             id.map(|id| Object::Commit(Revision::Existing(id)))
         } else if let Some(branch) = text.trim_end_matches("^0").strip_prefix("refs/heads/") {
-            let head = self.bridge.list_heads(Some(branch), true)?.into_iter().next();
-            let id = head.map(|head| skip_ref_manifests(self.bridge.history, head.id)).transpose()?;
+            let head = self
+                .bridge
+                .list_heads(Some(branch), true)?
+                .into_iter()
+                .next();
+            let id = head
+                .map(|head| skip_ref_manifests(self.bridge.history, head.id))
+                .transpose()?;
             id.map(|id| Object::Commit(Revision::Existing(id)))
         } else {
             None
         };
         object.ok_or_else(|| {
-            self.reader.make_error(format!("{text:?} names nothing in this stream or repository"))
+            self.reader.make_error(format!(
+                "{text:?} names nothing in this stream or repository"
+            ))
         })
     }
 
@@ -302,7 +388,11 @@ impl<'a> Parser<'a> {
 
 impl Object {
     fn to_revision(self) -> Option<Revision> {
-        if let Self::Commit(revision) = self { Some(revision) } else { None }
+        if let Self::Commit(revision) = self {
+            Some(revision)
+        } else {
+            None
+        }
     }
 }
 

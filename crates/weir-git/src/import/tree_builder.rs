@@ -29,7 +29,11 @@ pub struct TreeBuilder {
 
 impl TreeBuilder {
     pub fn new(base: Snapshot) -> Self {
-        Self { old_submodules: base.submodules.clone(), base, files: BTreeMap::new() }
+        Self {
+            old_submodules: base.submodules.clone(),
+            base,
+            files: BTreeMap::new(),
+        }
     }
 
     pub fn apply_operation(&mut self, operation: Operation) -> Result<(), String> {
@@ -40,18 +44,30 @@ impl TreeBuilder {
             Operation::Delete(path) if self.was_replaced(&path) => {}
             Operation::Delete(path) => self.remove_items(&path),
             Operation::DeleteAll => *self = Self::default(),
-            Operation::Copy { source, target, is_rename } => {
+            Operation::Copy {
+                source,
+                target,
+                is_rename,
+            } => {
                 let items = self.list_items(&source);
                 if items.is_empty() {
-                    return Err(format!("the path {:?} is not in the tree", escape_path(&source)));
+                    return Err(format!(
+                        "the path {:?} is not in the tree",
+                        escape_path(&source)
+                    ));
                 }
                 if is_rename {
                     self.remove_items(&source);
                 }
                 self.remove_items(&target);
                 for (path, item) in items {
-                    let relative_path = path[source.len()..].trim_start_with(|character| character == '/');
-                    let separator = if target.is_empty() || relative_path.is_empty() { "" } else { "/" };
+                    let relative_path =
+                        path[source.len()..].trim_start_with(|character| character == '/');
+                    let separator = if target.is_empty() || relative_path.is_empty() {
+                        ""
+                    } else {
+                        "/"
+                    };
                     let path = [&target, separator.as_bytes(), relative_path].concat();
                     validate_path(&path).map_err(|error| error.to_string())?;
                     self.set_item(path, item);
@@ -63,7 +79,10 @@ impl TreeBuilder {
 
     pub fn finish(self) -> Result<Snapshot, HistoryError> {
         let entries = self.files.iter().map(|(path, &file)| Entry { path, file });
-        Ok(Snapshot { tree: self.base.tree.apply_changes(entries)?, submodules: self.base.submodules })
+        Ok(Snapshot {
+            tree: self.base.tree.apply_changes(entries)?,
+            submodules: self.base.submodules,
+        })
     }
 
     /// Returns whether the base has an item at `path` that an earlier operation removed.
@@ -73,8 +92,12 @@ impl TreeBuilder {
     }
 
     fn find_item(&self, path: &[u8]) -> Option<Item> {
-        let file = self.files.get(path).map_or_else(|| self.base.tree.find_file(path), |&file| file);
-        file.map(Item::File).or_else(|| self.base.submodules.get(path).cloned().map(Item::Submodule))
+        let file = self
+            .files
+            .get(path)
+            .map_or_else(|| self.base.tree.find_file(path), |&file| file);
+        file.map(Item::File)
+            .or_else(|| self.base.submodules.get(path).cloned().map(Item::Submodule))
     }
 
     /// Returns the item at `path`, or else those below it. The empty path is the root.
@@ -82,13 +105,28 @@ impl TreeBuilder {
         if let Some(item) = self.find_item(path) {
             return vec![(path.to_vec(), item)];
         }
-        let prefix = if path.is_empty() { Vec::new() } else { [path, b"/"].concat() };
-        let kept_files =
-            self.base.tree.iterate_files_from(&prefix).take_while(|(path, _)| path.starts_with(&prefix));
+        let prefix = if path.is_empty() {
+            Vec::new()
+        } else {
+            [path, b"/"].concat()
+        };
+        let kept_files = self
+            .base
+            .tree
+            .iterate_files_from(&prefix)
+            .take_while(|(path, _)| path.starts_with(&prefix));
         let kept_files = kept_files.filter(|(path, _)| !self.files.contains_key(*path));
-        let new_files = self.files.range(prefix.clone()..).take_while(|(path, _)| path.starts_with(&prefix));
-        let files = kept_files.chain(new_files.filter_map(|(path, &file)| Some((path.as_slice(), file?))));
-        let submodules = self.base.submodules.iter().filter(|(path, _)| path.starts_with(&prefix));
+        let new_files = self
+            .files
+            .range(prefix.clone()..)
+            .take_while(|(path, _)| path.starts_with(&prefix));
+        let files =
+            kept_files.chain(new_files.filter_map(|(path, &file)| Some((path.as_slice(), file?))));
+        let submodules = self
+            .base
+            .submodules
+            .iter()
+            .filter(|(path, _)| path.starts_with(&prefix));
         (files.map(|(path, file)| (path.to_vec(), Item::File(file))))
             .chain(submodules.map(|(path, commit)| (path.clone(), Item::Submodule(commit.clone()))))
             .collect()
@@ -107,12 +145,15 @@ impl TreeBuilder {
         if self.find_item(&path).is_some() {
             self.remove_items(&path);
         } else {
-            let ancestor = iterate_ancestors(&path).find(|ancestor| self.find_item(ancestor).is_some());
+            let ancestor =
+                iterate_ancestors(&path).find(|ancestor| self.find_item(ancestor).is_some());
             self.remove_items(ancestor.unwrap_or(&path));
         }
         match item {
             Item::File(file) => drop(self.files.insert(path, Some(file))),
-            Item::Submodule(commit) => drop(Rc::make_mut(&mut self.base.submodules).insert(path, commit)),
+            Item::Submodule(commit) => {
+                drop(Rc::make_mut(&mut self.base.submodules).insert(path, commit))
+            }
         }
     }
 }

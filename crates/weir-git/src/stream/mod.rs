@@ -20,7 +20,12 @@ pub fn parse_mode(text: &[u8]) -> Result<EntryMode, String> {
         b"100755" | b"755" => EntryMode::File(Mode::Executable),
         b"120000" => EntryMode::File(Mode::Symlink),
         b"160000" => EntryMode::Submodule,
-        _ => return Err(format!("the file mode {:?} is not supported", text.as_bstr())),
+        _ => {
+            return Err(format!(
+                "the file mode {:?} is not supported",
+                text.as_bstr()
+            ));
+        }
     })
 }
 
@@ -31,9 +36,15 @@ pub fn parse_mark(text: &[u8]) -> Option<u64> {
 
 /// Parses a path that may be in C-style quotes, and that is the whole of `text`.
 pub fn parse_path(text: &[u8]) -> Result<Vec<u8>, String> {
-    match text.strip_prefix(b"\"").map_or(Ok((text.to_vec(), &[][..])), unquote_path)? {
+    match text
+        .strip_prefix(b"\"")
+        .map_or(Ok((text.to_vec(), &[][..])), unquote_path)?
+    {
         (path, []) => Ok(path),
-        _ => Err(format!("text follows the quoted path in {:?}", text.as_bstr())),
+        _ => Err(format!(
+            "text follows the quoted path in {:?}",
+            text.as_bstr()
+        )),
     }
 }
 
@@ -46,8 +57,9 @@ pub fn parse_path_pair(text: &[u8]) -> Result<(Vec<u8>, Vec<u8>), String> {
             (source.to_vec(), rest)
         }
     };
-    let target =
-        rest.strip_prefix(b" ").ok_or_else(|| format!("expected two paths in {:?}", text.as_bstr()))?;
+    let target = rest
+        .strip_prefix(b" ")
+        .ok_or_else(|| format!("expected two paths in {:?}", text.as_bstr()))?;
     Ok((source, parse_path(target)?))
 }
 
@@ -57,13 +69,20 @@ fn unquote_path(mut text: &[u8]) -> Result<(Vec<u8>, &[u8]), String> {
     loop {
         let (byte, rest) = match text {
             [b'"', rest @ ..] => return Ok((path, rest)),
-            [b'\\', high @ b'0'..=b'3', middle @ b'0'..=b'7', low @ b'0'..=b'7', rest @ ..] => {
-                ((high & 3) << 6 | (middle & 7) << 3 | low & 7, rest)
-            }
+            [
+                b'\\',
+                high @ b'0'..=b'3',
+                middle @ b'0'..=b'7',
+                low @ b'0'..=b'7',
+                rest @ ..,
+            ] => ((high & 3) << 6 | (middle & 7) << 3 | low & 7, rest),
             [b'\\', escape, rest @ ..] => match b"abtnvfr\"\\".find_byte(*escape) {
                 Some(index) => (b"\x07\x08\t\n\x0b\x0c\r\"\\"[index], rest),
                 None => {
-                    return Err(format!("a quoted path has the unknown escape \\{}", escape.escape_ascii()));
+                    return Err(format!(
+                        "a quoted path has the unknown escape \\{}",
+                        escape.escape_ascii()
+                    ));
                 }
             },
             [byte, rest @ ..] => (*byte, rest),

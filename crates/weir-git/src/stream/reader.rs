@@ -19,7 +19,12 @@ pub struct StreamReader<'a> {
 
 impl<'a> StreamReader<'a> {
     pub fn new(input: &'a mut dyn BufRead) -> Self {
-        Self { input, line_feed_count: 0, line_number: 0, next_line: None }
+        Self {
+            input,
+            line_feed_count: 0,
+            line_number: 0,
+            next_line: None,
+        }
     }
 
     pub fn get_line_number(&self) -> u64 {
@@ -39,27 +44,36 @@ impl<'a> StreamReader<'a> {
     /// Consumes the next line if it starts with `prefix`, and returns the rest of it.
     pub fn read_prefixed(&mut self, prefix: &str) -> Result<Option<Vec<u8>>> {
         while self.next_line.is_none() {
-            let Some(line) = self.read_raw_line(MAX_GIT_STREAM_LINE_BYTES)? else { return Ok(None) };
+            let Some(line) = self.read_raw_line(MAX_GIT_STREAM_LINE_BYTES)? else {
+                return Ok(None);
+            };
             self.next_line = (!line.starts_with(b"#")).then_some((line, self.line_feed_count));
         }
-        Ok(self.next_line.take_if(|(line, _)| line.starts_with(prefix.as_bytes())).map(
-            |(mut line, number)| {
+        Ok(self
+            .next_line
+            .take_if(|(line, _)| line.starts_with(prefix.as_bytes()))
+            .map(|(mut line, number)| {
                 self.line_number = number;
                 line.drain(..prefix.len());
                 line
-            },
-        ))
+            }))
     }
 
     /// As [`StreamReader::read_prefixed`], for a line that must be there.
     pub fn read_required(&mut self, prefix: &str) -> Result<Vec<u8>> {
-        self.read_prefixed(prefix)?.ok_or_else(|| match &self.next_line {
-            Some((line, number)) => {
-                let found = line[..line.len().min(80)].as_bstr();
-                GitError::at_line(*number, format!("expected `{}`, found {found:?}", prefix.trim()))
-            }
-            None => self.make_error(format!("the stream is cut off before `{}`", prefix.trim())),
-        })
+        self.read_prefixed(prefix)?
+            .ok_or_else(|| match &self.next_line {
+                Some((line, number)) => {
+                    let found = line[..line.len().min(80)].as_bstr();
+                    GitError::at_line(
+                        *number,
+                        format!("expected `{}`, found {found:?}", prefix.trim()),
+                    )
+                }
+                None => {
+                    self.make_error(format!("the stream is cut off before `{}`", prefix.trim()))
+                }
+            })
     }
 
     /// Reads a `data` command of at most `max_bytes`.
@@ -70,22 +84,32 @@ impl<'a> StreamReader<'a> {
                 reader.read_exact(&mut data)?;
                 Ok(Ok(data))
             }
-            _ => Ok(Err(format!("the data has {length} bytes, over the limit of {max_bytes}"))),
+            _ => Ok(Err(format!(
+                "the data has {length} bytes, over the limit of {max_bytes}"
+            ))),
         })?
         .map_err(|reason| self.make_error(reason))
     }
 
     /// Passes the content and the length of a `data` command to `consume`, which must read all of it.
-    pub fn stream_data<T>(&mut self, consume: impl FnOnce(&mut dyn Read, u64) -> Result<T>) -> Result<T> {
+    pub fn stream_data<T>(
+        &mut self,
+        consume: impl FnOnce(&mut dyn Read, u64) -> Result<T>,
+    ) -> Result<T> {
         let argument = self.read_required("data ")?;
         let result = if let Some(delimiter) = argument.strip_prefix(b"<<") {
             let data = self.read_delimited(delimiter)?;
             consume(&mut data.as_slice(), data.len() as u64)
         } else {
             let length = argument.to_str().ok().and_then(|text| text.parse().ok());
-            let length =
-                length.ok_or_else(|| self.make_error(format!("{:?} is not a length", argument.as_bstr())))?;
-            let mut data = DataReader { stream: self, remaining_bytes: length, is_cut_off: false };
+            let length = length.ok_or_else(|| {
+                self.make_error(format!("{:?} is not a length", argument.as_bstr()))
+            })?;
+            let mut data = DataReader {
+                stream: self,
+                remaining_bytes: length,
+                is_cut_off: false,
+            };
             let result = consume(&mut data, length);
             if data.is_cut_off {
                 let read_bytes = length - data.remaining_bytes;
@@ -108,7 +132,9 @@ impl<'a> StreamReader<'a> {
             match self.read_raw_line(MAX_BLOB_BYTES)? {
                 Some(line) if line == delimiter => return Ok(data),
                 Some(line) => data.extend(line.iter().chain(b"\n")),
-                None => return Err(self.make_error("the stream is cut off before the data's delimiter")),
+                None => {
+                    return Err(self.make_error("the stream is cut off before the data's delimiter"));
+                }
             }
         }
         Err(self.make_error(format!(
@@ -118,14 +144,18 @@ impl<'a> StreamReader<'a> {
 
     fn read_raw_line(&mut self, max_bytes: usize) -> Result<Option<Vec<u8>>> {
         let mut line = Vec::new();
-        (&mut *self.input).take(max_bytes as u64 + 1).read_until(b'\n', &mut line)?;
+        (&mut *self.input)
+            .take(max_bytes as u64 + 1)
+            .read_until(b'\n', &mut line)?;
         let reason = match line.pop() {
             None => return Ok(None),
             Some(b'\n') => {
                 self.line_feed_count += 1;
                 return Ok(Some(line));
             }
-            Some(_) if line.len() == max_bytes => format!("the line is over the limit of {max_bytes} bytes"),
+            Some(_) if line.len() == max_bytes => {
+                format!("the line is over the limit of {max_bytes} bytes")
+            }
             Some(_) => "the stream is cut off within this line".to_owned(),
         };
         Err(GitError::at_line(self.line_feed_count + 1, reason))
@@ -141,7 +171,9 @@ struct DataReader<'a, 'b> {
 
 impl Read for DataReader<'_, '_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let length = (&mut *self.stream.input).take(self.remaining_bytes).read(buffer)?;
+        let length = (&mut *self.stream.input)
+            .take(self.remaining_bytes)
+            .read(buffer)?;
         if length == 0 && self.remaining_bytes > 0 && !buffer.is_empty() {
             self.is_cut_off = true;
             return Err(io::ErrorKind::UnexpectedEof.into());

@@ -12,24 +12,48 @@ fn get_refusal(leaf: &Leaf, stream: impl AsRef<[u8]>) -> (u64, String) {
     let error = leaf.import_stream(stream).unwrap_err();
     leaf.sink.flush().unwrap();
     assert_eq!(leaf.store.get_visible_count(), 0);
-    let GitError::Stream { line_number, reason } = error else { panic!("{error}") };
+    let GitError::Stream {
+        line_number,
+        reason,
+    } = error
+    else {
+        panic!("{error}")
+    };
     (line_number, reason)
 }
 
 #[test]
 fn a_cut_import_shows_nothing_the_next_finishes_and_the_last_changes_nothing() {
-    let stream: String = (1..=100).map(|number| format_commit("main", number, "")).collect();
+    let stream: String = (1..=100)
+        .map(|number| format_commit("main", number, ""))
+        .collect();
     let leaf = Leaf::new();
-    let (line_number, reason) = get_refusal(&leaf, &stream[..stream.find("000000000000060").unwrap() + 5]);
+    let (line_number, reason) = get_refusal(
+        &leaf,
+        &stream[..stream.find("000000000000060").unwrap() + 5],
+    );
     assert_eq!(
         (line_number, reason.as_str()),
-        (59 * 10 + 8, "the stream is cut off after 5 of 16 bytes of data")
+        (
+            59 * 10 + 8,
+            "the stream is cut off after 5 of 16 bytes of data"
+        )
     );
     assert_eq!(leaf.import_stream(&stream).unwrap().imported_count, 100);
-    assert_eq!(leaf.export_stream().0.list_branches(), Git::from_stream(&stream).list_branches());
+    assert_eq!(
+        leaf.export_stream().0.list_branches(),
+        Git::from_stream(&stream).list_branches()
+    );
     let status = leaf.store.get_status();
     let report = leaf.import_stream(&stream).unwrap();
-    assert_eq!((report.imported_count, report.existing_count, leaf.store.get_status()), (0, 100, status));
+    assert_eq!(
+        (
+            report.imported_count,
+            report.existing_count,
+            leaf.store.get_status()
+        ),
+        (0, 100, status)
+    );
 }
 
 #[test]
@@ -54,7 +78,11 @@ fn unusual_metadata_is_kept_or_listed() {
     let leaf = Leaf::new();
     let report = leaf.import_stream(stream).unwrap();
     assert_eq!(
-        report.warnings.iter().map(|warning| (warning.kind, &*warning.name)).collect::<Vec<_>>(),
+        report
+            .warnings
+            .iter()
+            .map(|warning| (warning.kind, &*warning.name))
+            .collect::<Vec<_>>(),
         [(WarningKind::Tag, "undated")]
     );
     let manifest = leaf.history.read_manifest(report.branches[0].id).unwrap();
@@ -64,7 +92,10 @@ fn unusual_metadata_is_kept_or_listed() {
     );
 
     let (exported, _) = leaf.export_repository();
-    let first_commit = &stream[..stream.windows(4).position(|window| window == b"tag ").unwrap()];
+    let first_commit = &stream[..stream
+        .windows(4)
+        .position(|window| window == b"tag ")
+        .unwrap()];
     assert_eq!(
         exported.run(&["rev-parse", "main"], ""),
         Git::from_stream(first_commit).run(&["rev-parse", "main"], "")
@@ -80,8 +111,16 @@ fn unusual_metadata_is_kept_or_listed() {
 fn what_cannot_be_kept_is_refused_with_its_line() {
     let commit = "commit refs/heads/main\ncommitter A <a> 2 +0000\ndata 0\n";
     let cases = [
-        ("commit refs/heads/main\ncommitter A <a>\ndata 0\n".to_owned(), 2, "SECONDS ZONE"),
-        ("commit refs/heads/main\ndata 0\n".to_owned(), 2, "expected `committer`"),
+        (
+            "commit refs/heads/main\ncommitter A <a>\ndata 0\n".to_owned(),
+            2,
+            "SECONDS ZONE",
+        ),
+        (
+            "commit refs/heads/main\ndata 0\n".to_owned(),
+            2,
+            "expected `committer`",
+        ),
         (
             "commit refs/heads/main\ncommitter A <a> 2 +0000\ndata 99999999999\n".to_owned(),
             3,
@@ -92,8 +131,16 @@ fn what_cannot_be_kept_is_refused_with_its_line() {
         (format!("{commit}from :99\n"), 4, "names nothing"),
         (format!("{commit}M 644 :99 path\n"), 4, "not a blob"),
         (format!("{commit}M 040000 :1 path\n"), 4, "mode"),
-        (format!("{commit}M 644 inline a/../b\ndata 0\n"), 4, "invalid path"),
-        (format!("{commit}M 644 inline .weir/config\ndata 0\n"), 4, "invalid path"),
+        (
+            format!("{commit}M 644 inline a/../b\ndata 0\n"),
+            4,
+            "invalid path",
+        ),
+        (
+            format!("{commit}M 644 inline .weir/config\ndata 0\n"),
+            4,
+            "invalid path",
+        ),
         (format!("{commit}C file1 .git/config\n"), 4, "invalid path"),
         (format!("{commit}R absent other\n"), 4, "not in the tree"),
         (format!("{commit}D \"unclosed\n"), 4, "closing quote"),
@@ -111,8 +158,7 @@ fn what_cannot_be_kept_is_refused_with_its_line() {
 
 #[test]
 fn a_corrupted_stream_is_imported_or_refused_whole() {
-    let operations =
-        "from :1\nC file1 \"a\\142/c\"\nR ab d\nD d/c\nM 160000 0123456789012345678901234567890123456789 s\n";
+    let operations = "from :1\nC file1 \"a\\142/c\"\nR ab d\nD d/c\nM 160000 0123456789012345678901234567890123456789 s\n";
     let valid = format_commit("main", 1, "")
         + &format_commit("side", 2, operations)
         + "tag t\nfrom :2\ndata 0\nreset refs/heads/r\nfrom :1\n";

@@ -7,11 +7,17 @@ use weir_history::RecordSink;
 use crate::support::{Git, Leaf, format_commit};
 
 fn list_names(warnings: &[Warning]) -> Vec<(WarningKind, &str)> {
-    warnings.iter().map(|warning| (warning.kind, warning.name.as_str())).collect()
+    warnings
+        .iter()
+        .map(|warning| (warning.kind, warning.name.as_str()))
+        .collect()
 }
 
 fn commit_file(leaf: &Leaf, branch: &str, parents: &[Id], path: &str) -> Id {
-    let content = leaf.history.write_file(path.as_bytes(), None, &leaf.sink).unwrap();
+    let content = leaf
+        .history
+        .write_file(path.as_bytes(), None, &leaf.sink)
+        .unwrap();
     let header = ManifestHeader {
         parents: parents.to_vec(),
         branch: branch.to_owned(),
@@ -20,8 +26,17 @@ fn commit_file(leaf: &Leaf, branch: &str, parents: &[Id], path: &str) -> Id {
         message: format!("Add {path}"),
         ..ManifestHeader::default()
     };
-    let entry = Entry { path: path.as_bytes(), file: Some(FileState { mode: Mode::File, content }) };
-    let manifest = leaf.history.build_manifest(header, parents.first().copied(), [entry]).unwrap();
+    let entry = Entry {
+        path: path.as_bytes(),
+        file: Some(FileState {
+            mode: Mode::File,
+            content,
+        }),
+    };
+    let manifest = leaf
+        .history
+        .build_manifest(header, parents.first().copied(), [entry])
+        .unwrap();
     leaf.sink.write_manifest(&manifest).unwrap();
     leaf.sink.flush().unwrap();
     manifest.id()
@@ -37,9 +52,21 @@ fn signed_and_malformed_commits_keep_their_ids_in_a_repository() {
         "author no address\ncommitter A <a> 3 +051800\n".to_owned(),
     ];
     let [signed_id, malformed_id] = headers.map(|headers| {
-        let object =
-            format!("tree {tree}\nparent {}\n{headers}\nMessage\n", git.run(&["rev-parse", "main"], ""));
-        let id = git.run(&["hash-object", "-w", "-t", "commit", "--literally", "--stdin"], object);
+        let object = format!(
+            "tree {tree}\nparent {}\n{headers}\nMessage\n",
+            git.run(&["rev-parse", "main"], "")
+        );
+        let id = git.run(
+            &[
+                "hash-object",
+                "-w",
+                "-t",
+                "commit",
+                "--literally",
+                "--stdin",
+            ],
+            object,
+        );
         git.run(&["update-ref", "refs/heads/main", &id], "");
         id
     });
@@ -47,46 +74,77 @@ fn signed_and_malformed_commits_keep_their_ids_in_a_repository() {
     let leaf = Leaf::new();
     assert_eq!(leaf.import_repository(&git).warnings, []);
     let (exported, report) = leaf.export_repository();
-    assert_eq!((exported.list_branches(), report.warnings), (git.list_branches(), vec![]));
+    assert_eq!(
+        (exported.list_branches(), report.warnings),
+        (git.list_branches(), vec![])
+    );
     let (exported, report) = leaf.export_stream();
     assert_eq!(
         list_names(&report.warnings),
-        [(WarningKind::Signature, &*signed_id), (WarningKind::Commit, &*malformed_id)]
+        [
+            (WarningKind::Signature, &*signed_id),
+            (WarningKind::Commit, &*malformed_id)
+        ]
     );
-    assert_eq!(exported.run(&["rev-parse", "main^{tree}"], ""), git.run(&["rev-parse", "main^{tree}"], ""));
+    assert_eq!(
+        exported.run(&["rev-parse", "main^{tree}"], ""),
+        git.run(&["rev-parse", "main^{tree}"], "")
+    );
 }
 
 #[test]
 fn irregular_tree_objects_keep_their_ids_in_a_repository() {
     let (git, leaf) = (Git::from_stream(format_commit("main", 1, "")), Leaf::new());
     let write_tree = |entries: &[(&str, &str)]| {
-        let to_bytes =
-            |id: &str| (0..20).map(|index| u8::from_str_radix(&id[2 * index..][..2], 16).unwrap()).collect();
+        let to_bytes = |id: &str| {
+            (0..20)
+                .map(|index| u8::from_str_radix(&id[2 * index..][..2], 16).unwrap())
+                .collect()
+        };
         let object: Vec<u8> = entries
             .iter()
             .flat_map(|(label, id)| [format!("{label}\0").into_bytes(), to_bytes(id)])
             .flatten()
             .collect();
-        git.run(&["hash-object", "-w", "-t", "tree", "--literally", "--stdin"], object)
+        git.run(
+            &["hash-object", "-w", "-t", "tree", "--literally", "--stdin"],
+            object,
+        )
     };
-    let [blob, regular] = ["main:file1", "main^{tree}"].map(|name| git.run(&["rev-parse", name], ""));
+    let [blob, regular] =
+        ["main:file1", "main^{tree}"].map(|name| git.run(&["rev-parse", name], ""));
     let irregular_trees = [
         write_tree(&[("040000 padded", &regular)]),
         write_tree(&[("100664 group-writable", &blob)]),
         write_tree(&[("40000 empty", &write_tree(&[])), ("100644 file", &blob)]),
     ];
     // The second commit of each keeps a directory that the previous import saw.
-    for (irregular, name) in
-        irregular_trees.iter().flat_map(|tree| [(tree, "40000 first"), (tree, "40000 second")])
+    for (irregular, name) in irregular_trees
+        .iter()
+        .flat_map(|tree| [(tree, "40000 first"), (tree, "40000 second")])
     {
         let root = write_tree(&[(name, &write_tree(&[("40000 inner", irregular)]))]);
-        let id = git
-            .run(&["-c", "user.name=A", "-c", "user.email=a", "commit-tree", &root, "-p", "main"], "Message");
+        let id = git.run(
+            &[
+                "-c",
+                "user.name=A",
+                "-c",
+                "user.email=a",
+                "commit-tree",
+                &root,
+                "-p",
+                "main",
+            ],
+            "Message",
+        );
         git.run(&["update-ref", "refs/heads/main", &id], "");
         leaf.import_repository(&git);
     }
     let (exported, report) = leaf.export_repository();
-    assert_eq!((exported.list_branches(), report.warnings), (git.list_branches(), vec![]));
+    assert_eq!(
+        (exported.list_branches(), report.warnings),
+        (git.list_branches(), vec![])
+    );
     assert_eq!(leaf.export_stream().1.warnings.len(), 6);
 }
 
@@ -95,21 +153,35 @@ fn later_imports_add_only_new_commits_however_refs_move() {
     for uses_stream in [false, true] {
         let (git, leaf) = (Git::from_stream(""), Leaf::new());
         let steps = [
-            (format_commit("main", 1, "") + &format_commit("feature", 2, "from :1\n"), 2),
-            (format_commit("feature", 3, "from refs/heads/feature^0\n"), 1),
-            ("reset refs/heads/main\nfrom refs/heads/feature^0\n".to_owned(), 0),
+            (
+                format_commit("main", 1, "") + &format_commit("feature", 2, "from :1\n"),
+                2,
+            ),
+            (
+                format_commit("feature", 3, "from refs/heads/feature^0\n"),
+                1,
+            ),
+            (
+                "reset refs/heads/main\nfrom refs/heads/feature^0\n".to_owned(),
+                0,
+            ),
             (format_commit("main", 4, "from refs/heads/main^0\n"), 1),
             (String::new(), 0),
         ];
         for (stream, imported_count) in steps {
             git.import_stream(stream);
             let report = match uses_stream {
-                true => leaf.import_stream(git.run(&["fast-export", "--all"], "") + "\n").unwrap(),
+                true => leaf
+                    .import_stream(git.run(&["fast-export", "--all"], "") + "\n")
+                    .unwrap(),
                 false => leaf.import_repository(&git),
             };
             assert_eq!(report.imported_count, imported_count);
             assert_eq!(leaf.list_open_branches(), ["feature", "main"]);
-            assert_eq!(leaf.export_stream().0.run(&["for-each-ref"], ""), git.list_branches());
+            assert_eq!(
+                leaf.export_stream().0.run(&["for-each-ref"], ""),
+                git.list_branches()
+            );
         }
     }
 }
@@ -130,25 +202,45 @@ fn tags_notes_other_refs_and_submodules_are_listed_by_name() {
         (WarningKind::Ref, "refs/remotes/origin/x"),
         (WarningKind::Submodule, "vendor/library"),
     ];
-    let (leaf, options) = (Leaf::new(), ImportOptions { main_branch: Some("master".to_owned()) });
-    let report = leaf.get_bridge().import_repository(git.0.path(), &options, &leaf.sink).unwrap();
+    let (leaf, options) = (
+        Leaf::new(),
+        ImportOptions {
+            main_branch: Some("master".to_owned()),
+        },
+    );
+    let report = leaf
+        .get_bridge()
+        .import_repository(git.0.path(), &options, &leaf.sink)
+        .unwrap();
     assert_eq!(list_names(&report.warnings), expected);
     assert_eq!(leaf.list_open_branches(), ["main", "tags/only"]);
-    let report = Leaf::new().import_stream(git.run(&["fast-export", "--all"], "") + "\n").unwrap();
+    let report = Leaf::new()
+        .import_stream(git.run(&["fast-export", "--all"], "") + "\n")
+        .unwrap();
     assert_eq!(list_names(&report.warnings), expected);
 
     git.import_stream(format_commit("master", 3, "from refs/heads/master^0\n"));
-    let report = leaf.get_bridge().import_repository(git.0.path(), &options, &leaf.sink).unwrap();
+    let report = leaf
+        .get_bridge()
+        .import_repository(git.0.path(), &options, &leaf.sink)
+        .unwrap();
     assert_eq!((report.imported_count, report.existing_count), (1, 2));
-    assert_eq!(leaf.export_stream().0.run(&["rev-parse", "main"], ""), git.run(&["rev-parse", "master"], ""));
+    assert_eq!(
+        leaf.export_stream().0.run(&["rev-parse", "main"], ""),
+        git.run(&["rev-parse", "master"], "")
+    );
 }
 
 #[test]
 fn work_goes_from_weir_to_git_and_back_without_duplicates() {
     let leaf = Leaf::new();
     let root = commit_file(&leaf, "main", &[], "root");
-    for (branch, path) in [("main", "first"), ("main", "second"), ("main/below", "third"), ("a..b", "fourth")]
-    {
+    for (branch, path) in [
+        ("main", "first"),
+        ("main", "second"),
+        ("main/below", "third"),
+        ("a..b", "fourth"),
+    ] {
         commit_file(&leaf, branch, &[root], path);
     }
     let (git, report) = leaf.export_repository();
@@ -167,8 +259,14 @@ fn work_goes_from_weir_to_git_and_back_without_duplicates() {
     assert_eq!(other_leaf.list_open_branches().len(), 4);
 
     git.import_stream(format_commit("main", 1, "from refs/heads/main^0\n"));
-    let error = leaf.get_bridge().export_repository(&[], git.0.path()).unwrap_err();
-    assert!(matches!(error, GitError::Process { .. }), "an export must not discard git's commit: {error}");
+    let error = leaf
+        .get_bridge()
+        .export_repository(&[], git.0.path())
+        .unwrap_err();
+    assert!(
+        matches!(error, GitError::Process { .. }),
+        "an export must not discard git's commit: {error}"
+    );
     let report = leaf.import_repository(&git);
     assert_eq!((report.imported_count, report.existing_count), (1, 5));
     assert_eq!(leaf.list_open_branches().len(), 4);
@@ -178,7 +276,9 @@ fn work_goes_from_weir_to_git_and_back_without_duplicates() {
 fn a_directory_that_is_no_repository_is_refused_even_inside_one() {
     let (git, leaf) = (Git::from_stream(format_commit("main", 1, "")), Leaf::new());
     for path in ["hooks", "absent"].map(|name| git.0.path().join(name)) {
-        let result = leaf.get_bridge().import_repository(&path, &ImportOptions::default(), &leaf.sink);
+        let result =
+            leaf.get_bridge()
+                .import_repository(&path, &ImportOptions::default(), &leaf.sink);
         assert!(matches!(result, Err(GitError::Process { .. })));
     }
 }
@@ -187,9 +287,16 @@ fn a_directory_that_is_no_repository_is_refused_even_inside_one() {
 fn a_later_export_writes_only_new_commits_and_gives_the_ids_of_a_full_one() {
     let submodule = format!("M 160000 {:040} vendor/library\n", 1);
     let (leaf, git) = (Leaf::new(), Git(tempfile::tempdir().unwrap()));
-    let mut tip = leaf.import_stream(format_commit("main", 1, &submodule)).unwrap().branches[0].id;
+    let mut tip = leaf
+        .import_stream(format_commit("main", 1, &submodule))
+        .unwrap()
+        .branches[0]
+        .id;
     let export = |expected_count: usize| {
-        let report = leaf.get_bridge().export_repository(&[], git.0.path()).unwrap();
+        let report = leaf
+            .get_bridge()
+            .export_repository(&[], git.0.path())
+            .unwrap();
         assert_eq!(report.commit_count, expected_count);
         assert_eq!(git.list_branches(), leaf.export_stream().0.list_branches());
         git.run(&["fsck", "--strict"], "");

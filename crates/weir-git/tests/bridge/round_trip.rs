@@ -12,13 +12,25 @@ use weir_history::quote_path;
 use crate::support::{Git, Leaf, format_commit};
 
 const NAMES: [&[u8]; 5] = [b"a", b"a.b", b"with space", b"\"quote\\\n", b"latin\xe9"];
-const IDENTITIES: [&[u8]; 4] =
-    [b"A U Thor <a@example.com>", b"<nameless>", b"Ren\xe9 <>", b"  spaced  <a b>"];
-const MESSAGES: [&[u8]; 5] =
-    [b"", b"no line feed", b"Subject\n\nBody\n\n\n", b"caf\xe9\n", b"\ncommit refs/heads/x\n"];
+const IDENTITIES: [&[u8]; 4] = [
+    b"A U Thor <a@example.com>",
+    b"<nameless>",
+    b"Ren\xe9 <>",
+    b"  spaced  <a b>",
+];
+const MESSAGES: [&[u8]; 5] = [
+    b"",
+    b"no line feed",
+    b"Subject\n\nBody\n\n\n",
+    b"caf\xe9\n",
+    b"\ncommit refs/heads/x\n",
+];
 
 fn generate_path(random: &mut impl Rng) -> Vec<u8> {
-    (0..random.random_range(1..=3)).map(|_| *NAMES.choose(random).unwrap()).collect::<Vec<_>>().join(&b'/')
+    (0..random.random_range(1..=3))
+        .map(|_| *NAMES.choose(random).unwrap())
+        .collect::<Vec<_>>()
+        .join(&b'/')
 }
 
 fn write_data(stream: &mut Vec<u8>, data: &[u8]) -> io::Result<()> {
@@ -39,21 +51,31 @@ fn write_operations(stream: &mut Vec<u8>, random: &mut impl Rng) -> io::Result<(
                 writeln!(
                     stream,
                     "M {} inline {quoted}",
-                    ["100644", "644", "100755", "120000"].choose(random).unwrap()
+                    ["100644", "644", "100755", "120000"]
+                        .choose(random)
+                        .unwrap()
                 )?;
                 write_data(
                     stream,
-                    format!("{}{}", "line\n".repeat(random.random_range(0..80)), choice % 3).as_bytes(),
+                    format!(
+                        "{}{}",
+                        "line\n".repeat(random.random_range(0..80)),
+                        choice % 3
+                    )
+                    .as_bytes(),
                 )?;
                 // The source is the file that was just set, or one of its directories.
-                let ends = (0..=path.len()).filter(|&end| path.get(end).is_none_or(|&byte| byte == b'/'));
+                let ends =
+                    (0..=path.len()).filter(|&end| path.get(end).is_none_or(|&byte| byte == b'/'));
                 let source = quote_path(&path[..ends.choose(random).unwrap()]);
                 if choice > 31 {
                     writeln!(
                         stream,
                         "{} \"{}\" {other_path}",
                         ["C", "R"][choice % 2],
-                        source.strip_prefix('"').map_or(&*source, |text| &text[..text.len() - 1])
+                        source
+                            .strip_prefix('"')
+                            .map_or(&*source, |text| &text[..text.len() - 1])
                     )?;
                 }
             }
@@ -65,7 +87,9 @@ fn write_operations(stream: &mut Vec<u8>, random: &mut impl Rng) -> io::Result<(
 fn generate_stream(random: &mut impl Rng) -> io::Result<Vec<u8>> {
     let mut stream = b"feature done\n# a comment\n".to_vec();
     for mark in 1..=120 {
-        let branch = ["main", "main", "side", "team/feature"].choose(random).unwrap();
+        let branch = ["main", "main", "side", "team/feature"]
+            .choose(random)
+            .unwrap();
         if random.random_bool(0.02) {
             writeln!(stream, "reset refs/heads/{branch}\nprogress a new root")?;
         }
@@ -85,7 +109,12 @@ fn generate_stream(random: &mut impl Rng) -> io::Result<Vec<u8>> {
         write_data(&mut stream, MESSAGES.choose(random).unwrap())?;
         if mark > 3 && random.random_bool(0.3) {
             // Parents with equal metadata could be one commit, so the merged one is far from the first.
-            writeln!(stream, "from :{}\nmerge :{}", mark - 1, random.random_range(1..mark / 2))?;
+            writeln!(
+                stream,
+                "from :{}\nmerge :{}",
+                mark - 1,
+                random.random_range(1..mark / 2)
+            )?;
         }
         write_operations(&mut stream, random)?;
     }
@@ -97,19 +126,32 @@ fn generate_stream(random: &mut impl Rng) -> io::Result<Vec<u8>> {
 fn streams_and_repositories_keep_their_commit_ids() {
     for seed in 0..12 {
         let stream = generate_stream(&mut ChaCha8Rng::seed_from_u64(seed)).unwrap();
-        let (original, from_stream, from_repository) = (Git::from_stream(&stream), Leaf::new(), Leaf::new());
+        let (original, from_stream, from_repository) =
+            (Git::from_stream(&stream), Leaf::new(), Leaf::new());
         let report = from_stream.import_stream(&stream).unwrap();
         // Commits that the stream abandons are further heads in weir, so the export has more.
-        let exported_ids = from_stream.export_stream().0.run(&["rev-list", "--all"], "");
+        let exported_ids = from_stream
+            .export_stream()
+            .0
+            .run(&["rev-list", "--all"], "");
         let exported_ids: BTreeSet<&str> = exported_ids.lines().collect();
         assert!(
-            original.run(&["rev-list", "--all"], "").lines().all(|id| exported_ids.contains(id)),
+            original
+                .run(&["rev-list", "--all"], "")
+                .lines()
+                .all(|id| exported_ids.contains(id)),
             "seed {seed}"
         );
-        assert_eq!(Leaf::new().import_stream(&stream).unwrap().branches, report.branches);
+        assert_eq!(
+            Leaf::new().import_stream(&stream).unwrap().branches,
+            report.branches
+        );
 
         from_repository.import_repository(&original);
-        assert_eq!(from_repository.list_open_branches(), ["main", "old", "side", "team/feature"]);
+        assert_eq!(
+            from_repository.list_open_branches(),
+            ["main", "old", "side", "team/feature"]
+        );
         assert_eq!(
             from_repository.export_stream().0.list_branches(),
             original.list_branches(),
@@ -126,10 +168,12 @@ fn streams_and_repositories_keep_their_commit_ids() {
 #[test]
 fn a_file_that_becomes_a_directory_survives_the_command_order_of_git_fast_export() {
     let git = Git::from_stream(
-        format_commit("main", 1, "") + &format_commit("main", 2, "M 644 inline file1/below\ndata 0\n"),
+        format_commit("main", 1, "")
+            + &format_commit("main", 2, "M 644 inline file1/below\ndata 0\n"),
     );
     let leaf = Leaf::new();
-    leaf.import_stream(git.run(&["fast-export", "--all"], "") + "\n").unwrap();
+    leaf.import_stream(git.run(&["fast-export", "--all"], "") + "\n")
+        .unwrap();
     assert_eq!(leaf.export_stream().0.list_branches(), git.list_branches());
 }
 
@@ -141,7 +185,15 @@ fn a_file_of_several_chunks_keeps_its_id() {
     ChaCha8Rng::seed_from_u64(0).fill(content.as_mut_slice());
     write_data(&mut stream, &content).unwrap();
     let leaf = Leaf::new();
-    assert!(leaf.import_stream(&stream[..stream.len() - 100]).unwrap_err().to_string().contains("cut off"));
+    assert!(
+        leaf.import_stream(&stream[..stream.len() - 100])
+            .unwrap_err()
+            .to_string()
+            .contains("cut off")
+    );
     leaf.import_stream(&stream).unwrap();
-    assert_eq!(leaf.export_stream().0.list_branches(), Git::from_stream(&stream).list_branches());
+    assert_eq!(
+        leaf.export_stream().0.list_branches(),
+        Git::from_stream(&stream).list_branches()
+    );
 }

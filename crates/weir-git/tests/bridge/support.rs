@@ -18,21 +18,33 @@ pub struct Leaf {
 
 impl Leaf {
     pub fn new() -> Self {
-        let (writer, _) = StoreWriter::open(Arc::new(MemoryDisk::new(0)), StoreOptions::for_leaf()).unwrap();
+        let (writer, _) =
+            StoreWriter::open(Arc::new(MemoryDisk::new(0)), StoreOptions::for_leaf()).unwrap();
         let store = writer.store().clone();
-        Self { history: History::new(Arc::new(store.clone())), store, sink: StoreSink::new(writer) }
+        Self {
+            history: History::new(Arc::new(store.clone())),
+            store,
+            sink: StoreSink::new(writer),
+        }
     }
 
     pub fn get_bridge(&self) -> Bridge<'_> {
-        Bridge { store: &self.store, history: &self.history, report_progress: &|_| Ok(()) }
+        Bridge {
+            store: &self.store,
+            history: &self.history,
+            report_progress: &|_| Ok(()),
+        }
     }
 
     pub fn import_stream(&self, stream: impl AsRef<[u8]>) -> Result<ImportReport> {
-        self.get_bridge().import_stream(&mut stream.as_ref(), &ImportOptions::default(), &self.sink)
+        self.get_bridge()
+            .import_stream(&mut stream.as_ref(), &ImportOptions::default(), &self.sink)
     }
 
     pub fn import_repository(&self, git: &Git) -> ImportReport {
-        self.get_bridge().import_repository(git.0.path(), &ImportOptions::default(), &self.sink).unwrap()
+        self.get_bridge()
+            .import_repository(git.0.path(), &ImportOptions::default(), &self.sink)
+            .unwrap()
     }
 
     /// Exports a stream into a new git repository.
@@ -44,14 +56,25 @@ impl Leaf {
 
     pub fn export_repository(&self) -> (Git, ExportReport) {
         let git = Git(tempfile::tempdir().unwrap());
-        let report = self.get_bridge().export_repository(&[], git.0.path()).unwrap();
+        let report = self
+            .get_bridge()
+            .export_repository(&[], git.0.path())
+            .unwrap();
         (git, report)
     }
 
     /// Returns the branch of each open head.
     pub fn list_open_branches(&self) -> Vec<String> {
-        let heads =
-            self.store.list_heads(HeadQuery { open_only: true, ..HeadQuery::default() }, 100).unwrap();
+        let heads = self
+            .store
+            .list_heads(
+                HeadQuery {
+                    open_only: true,
+                    ..HeadQuery::default()
+                },
+                100,
+            )
+            .unwrap();
         heads.into_iter().map(|head| head.branch).collect()
     }
 }
@@ -67,7 +90,15 @@ impl Git {
     }
 
     pub fn import_stream(&self, stream: impl AsRef<[u8]>) {
-        self.run(&["fast-import", "--quiet", "--force", "--date-format=raw-permissive"], stream);
+        self.run(
+            &[
+                "fast-import",
+                "--quiet",
+                "--force",
+                "--date-format=raw-permissive",
+            ],
+            stream,
+        );
     }
 
     /// Returns a line with the id and the name of each branch.
@@ -79,7 +110,10 @@ impl Git {
         let mut child = Command::new("git")
             .args(arguments)
             .current_dir(self.0.path())
-            .envs([("GIT_CONFIG_GLOBAL", "/dev/null"), ("GIT_CONFIG_NOSYSTEM", "1")])
+            .envs([
+                ("GIT_CONFIG_GLOBAL", "/dev/null"),
+                ("GIT_CONFIG_NOSYSTEM", "1"),
+            ])
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .stderr(Stdio::piped())
@@ -87,9 +121,15 @@ impl Git {
             .expect("git is installed");
         let written = child.stdin.take().unwrap().write_all(input.as_ref());
         let output = child.wait_with_output().unwrap();
-        assert!(output.status.success(), "git {arguments:?}: {}", String::from_utf8_lossy(&output.stderr));
+        assert!(
+            output.status.success(),
+            "git {arguments:?}: {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
         written.unwrap();
-        String::from_utf8_lossy(&output.stdout).trim_end().to_owned()
+        String::from_utf8_lossy(&output.stdout)
+            .trim_end()
+            .to_owned()
     }
 }
 

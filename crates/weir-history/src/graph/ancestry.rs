@@ -42,7 +42,11 @@ struct Vertex {
 
 impl<'a> Ancestry<'a> {
     pub fn new(history: &'a History) -> Self {
-        Self { history, indexes: HashMap::default(), vertices: Vec::new() }
+        Self {
+            history,
+            indexes: HashMap::default(),
+            vertices: Vec::new(),
+        }
     }
 
     /// Returns those of `heads` that are not ancestors of another, sorted.
@@ -59,16 +63,25 @@ impl<'a> Ancestry<'a> {
         heads.dedup();
         let indexes = self.load_heads(&heads)?;
         let min_generation = match self.has_exact_generations(&indexes) {
-            true => indexes.iter().map(|&index| self.get_generation(index)).min().unwrap_or(0),
+            true => indexes
+                .iter()
+                .map(|&index| self.get_generation(index))
+                .min()
+                .unwrap_or(0),
             false => 0,
         };
         // Each vertex has the set of heads that reach it. One that all heads reach cannot lead to a head.
-        let count_heads = |bits: &[u64]| bits.iter().map(|word| word.count_ones() as usize).sum::<usize>();
+        let count_heads = |bits: &[u64]| {
+            bits.iter()
+                .map(|word| word.count_ones() as usize)
+                .sum::<usize>()
+        };
         let word_count = heads.len().div_ceil(64);
         let mut reaching_heads: HashMap<usize, Vec<u64>> = HashMap::default();
         let mut queue = WalkQueue::default();
         for (position, &index) in indexes.iter().enumerate() {
-            reaching_heads.entry(index).or_insert(vec![0; word_count])[position / 64] |= 1 << (position % 64);
+            reaching_heads.entry(index).or_insert(vec![0; word_count])[position / 64] |=
+                1 << (position % 64);
             queue.push(index, self.get_generation(index), [heads.len() > 1]);
         }
         while queue.active_counts[0] > 0
@@ -77,26 +90,52 @@ impl<'a> Ancestry<'a> {
         {
             let bits = reaching_heads[&index].clone();
             for parent in self.load_parents(index)? {
-                let parent_bits = reaching_heads.entry(parent).or_insert_with(|| vec![0; word_count]);
-                if parent_bits.iter().zip(&bits).any(|(parent_word, word)| word & !parent_word != 0) {
-                    parent_bits.iter_mut().zip(&bits).for_each(|(parent_word, word)| *parent_word |= word);
-                    queue.push(parent, self.get_generation(parent), [count_heads(parent_bits) < heads.len()]);
+                let parent_bits = reaching_heads
+                    .entry(parent)
+                    .or_insert_with(|| vec![0; word_count]);
+                if parent_bits
+                    .iter()
+                    .zip(&bits)
+                    .any(|(parent_word, word)| word & !parent_word != 0)
+                {
+                    parent_bits
+                        .iter_mut()
+                        .zip(&bits)
+                        .for_each(|(parent_word, word)| *parent_word |= word);
+                    queue.push(
+                        parent,
+                        self.get_generation(parent),
+                        [count_heads(parent_bits) < heads.len()],
+                    );
                 }
             }
         }
-        let independent = indexes.iter().filter(|index| count_heads(&reaching_heads[index]) == 1);
+        let independent = indexes
+            .iter()
+            .filter(|index| count_heads(&reaching_heads[index]) == 1);
         let independent: Vec<Id> = independent.map(|&index| self.vertices[index].id).collect();
-        let partly_reached = reaching_heads.iter().filter(|(_, bits)| count_heads(bits) < heads.len());
-        let absent =
-            partly_reached.map(|(&index, _)| &self.vertices[index]).filter(|vertex| vertex.node.is_none());
-        let missing = absent.filter(|_| independent.len() > 1).map(|vertex| vertex.id).collect();
+        let partly_reached = reaching_heads
+            .iter()
+            .filter(|(_, bits)| count_heads(bits) < heads.len());
+        let absent = partly_reached
+            .map(|(&index, _)| &self.vertices[index])
+            .filter(|vertex| vertex.node.is_none());
+        let missing = absent
+            .filter(|_| independent.len() > 1)
+            .map(|vertex| vertex.id)
+            .collect();
         Ok((independent, missing))
     }
 
     /// Returns the best common ancestors of two sets of heads, sorted. No head may be an ancestor of another.
     pub fn find_merge_bases(&mut self, left: &[Id], right: &[Id]) -> Result<Vec<Id>> {
-        let sides = [(self.load_heads(left)?, LEFT), (self.load_heads(right)?, RIGHT)];
-        let is_exact = sides.iter().all(|(indexes, _)| self.has_exact_generations(indexes));
+        let sides = [
+            (self.load_heads(left)?, LEFT),
+            (self.load_heads(right)?, RIGHT),
+        ];
+        let is_exact = sides
+            .iter()
+            .all(|(indexes, _)| self.has_exact_generations(indexes));
         let get_activity = |marks: u8| [LEFT, RIGHT].map(|side| marks & (side | STALE) == side);
         let mut marks: HashMap<usize, u8> = HashMap::default();
         let mut queue = WalkQueue::default();
@@ -110,7 +149,11 @@ impl<'a> Ancestry<'a> {
         loop {
             // In exact order, a new base needs an active vertex of each side. That spares the walk down an old
             // branch that one side has merged.
-            let active_side_count = queue.active_counts.iter().filter(|&&count| count > 0).count();
+            let active_side_count = queue
+                .active_counts
+                .iter()
+                .filter(|&&count| count > 0)
+                .count();
             if active_side_count < 1 + usize::from(is_exact) {
                 break;
             }
@@ -124,15 +167,27 @@ impl<'a> Ancestry<'a> {
                 let parent_marks = marks.entry(parent).or_default();
                 if inherited & !*parent_marks != 0 {
                     *parent_marks |= inherited;
-                    queue.push(parent, self.get_generation(parent), get_activity(*parent_marks));
+                    queue.push(
+                        parent,
+                        self.get_generation(parent),
+                        get_activity(*parent_marks),
+                    );
                 }
             }
         }
         // An absent vertex that is not known to precede a base could be, or lead to, a better one.
         let (mut bases, mut missing) = (Vec::new(), Vec::new());
-        for index in candidates.into_iter().filter(|index| marks[index] & STALE == 0) {
+        for index in candidates
+            .into_iter()
+            .filter(|index| marks[index] & STALE == 0)
+        {
             let Vertex { id, node, .. } = &self.vertices[index];
-            if node.is_some() { &mut bases } else { &mut missing }.push(*id);
+            if node.is_some() {
+                &mut bases
+            } else {
+                &mut missing
+            }
+            .push(*id);
         }
         if missing.is_empty() && !is_exact {
             (bases, missing) = self.reduce_heads(&bases)?;
@@ -149,7 +204,11 @@ impl<'a> Ancestry<'a> {
     fn load_heads(&mut self, heads: &[Id]) -> Result<Vec<usize>> {
         let load_head = |&id: &Id| {
             let index = self.load_vertex(id)?;
-            self.vertices[index].node.as_ref().map(|_| index).ok_or(HistoryError::NotVisible(id))
+            self.vertices[index]
+                .node
+                .as_ref()
+                .map(|_| index)
+                .ok_or(HistoryError::NotVisible(id))
         };
         heads.iter().map(load_head).collect()
     }
@@ -160,7 +219,11 @@ impl<'a> Ancestry<'a> {
         }
         let node = self.history.repository().get_graph_node(id)?;
         self.indexes.insert(id, self.vertices.len());
-        self.vertices.push(Vertex { id, node, parent_indexes: None });
+        self.vertices.push(Vertex {
+            id,
+            node,
+            parent_indexes: None,
+        });
         Ok(self.vertices.len() - 1)
     }
 
@@ -169,20 +232,35 @@ impl<'a> Ancestry<'a> {
         if let Some(parent_indexes) = &vertex.parent_indexes {
             return Ok(parent_indexes.clone());
         }
-        let parents = vertex.node.as_ref().map(|node| node.parents.clone()).unwrap_or_default();
-        let parent_indexes =
-            parents.into_iter().map(|id| self.load_vertex(id)).collect::<Result<Vec<_>>>()?;
-        Ok(self.vertices[index].parent_indexes.insert(parent_indexes).clone())
+        let parents = vertex
+            .node
+            .as_ref()
+            .map(|node| node.parents.clone())
+            .unwrap_or_default();
+        let parent_indexes = parents
+            .into_iter()
+            .map(|id| self.load_vertex(id))
+            .collect::<Result<Vec<_>>>()?;
+        Ok(self.vertices[index]
+            .parent_indexes
+            .insert(parent_indexes)
+            .clone())
     }
 
     fn get_generation(&self, index: usize) -> u64 {
-        self.vertices[index].node.as_ref().map_or(0, |node| node.generation)
+        self.vertices[index]
+            .node
+            .as_ref()
+            .map_or(0, |node| node.generation)
     }
 
     fn has_exact_generations(&self, indexes: &[usize]) -> bool {
-        indexes
-            .iter()
-            .all(|&index| self.vertices[index].node.as_ref().is_some_and(|node| node.has_complete_history))
+        indexes.iter().all(|&index| {
+            self.vertices[index]
+                .node
+                .as_ref()
+                .is_some_and(|node| node.has_complete_history)
+        })
     }
 }
 
@@ -195,7 +273,11 @@ struct WalkQueue<const N: usize> {
 
 impl<const N: usize> Default for WalkQueue<N> {
     fn default() -> Self {
-        Self { heap: BinaryHeap::new(), activities: HashMap::default(), active_counts: [0; N] }
+        Self {
+            heap: BinaryHeap::new(),
+            activities: HashMap::default(),
+            active_counts: [0; N],
+        }
     }
 }
 

@@ -25,8 +25,12 @@ impl History {
     /// As in `git log -- PATH`, a merge that takes the paths unchanged from one parent is left out, and only that
     /// parent is followed.
     pub fn iterate_path_log(&self, heads: &[Id], paths: Vec<Vec<u8>>) -> Result<Log> {
-        let mut log =
-            Log { history: self.clone(), paths, queue: BinaryHeap::new(), seen_ids: HashSet::new() };
+        let mut log = Log {
+            history: self.clone(),
+            paths,
+            queue: BinaryHeap::new(),
+            seen_ids: HashSet::new(),
+        };
         for &head in heads {
             self.get_visible_node(head)?;
             log.enqueue(head)?;
@@ -45,7 +49,10 @@ enum PathEffect {
 impl History {
     /// Returns whether the manifest `id` differs from each of its parents in one of `paths`.
     pub fn changes_paths(&self, id: Id, paths: &[Vec<u8>]) -> Result<bool> {
-        Ok(matches!(self.find_path_effect(&self.read_manifest(id)?, paths)?, PathEffect::Changed))
+        Ok(matches!(
+            self.find_path_effect(&self.read_manifest(id)?, paths)?,
+            PathEffect::Changed
+        ))
     }
 
     fn find_path_effect(&self, manifest: &Manifest, paths: &[Vec<u8>]) -> Result<PathEffect> {
@@ -67,15 +74,24 @@ impl History {
         }
         let is_empty_root =
             manifest.header().parents.is_empty() && !has_changes(&Tree::default(), &tree, paths);
-        Ok(if is_empty_root { PathEffect::Inherited(None) } else { PathEffect::Changed })
+        Ok(if is_empty_root {
+            PathEffect::Inherited(None)
+        } else {
+            PathEffect::Changed
+        })
     }
 }
 
 fn has_changes(old: &Tree, new: &Tree, paths: &[Vec<u8>]) -> bool {
-    paths.iter().any(|path| match [old, new].map(|tree| tree.iterate_directory(path).next().is_some()) {
-        [false, false] => old.find_file(path) != new.find_file(path),
-        [true, true] => old.diff(new).iter().any(|change| is_within(&change.path, path)),
-        _ => true,
+    paths.iter().any(|path| {
+        match [old, new].map(|tree| tree.iterate_directory(path).next().is_some()) {
+            [false, false] => old.find_file(path) != new.find_file(path),
+            [true, true] => old
+                .diff(new)
+                .iter()
+                .any(|change| is_within(&change.path, path)),
+            _ => true,
+        }
     })
 }
 
@@ -89,7 +105,8 @@ impl Log {
         if self.seen_ids.insert(id)
             && let Some(node) = self.history.repository().get_graph_node(id)?
         {
-            self.queue.push((node.generation, node.time_microseconds, id));
+            self.queue
+                .push((node.generation, node.time_microseconds, id));
         }
         Ok(())
     }
@@ -102,7 +119,11 @@ impl Log {
                     ancestor.map_or(Ok(()), |ancestor| self.enqueue(ancestor))?
                 }
                 PathEffect::Changed => {
-                    manifest.header().parents.iter().try_for_each(|&parent| self.enqueue(parent))?;
+                    manifest
+                        .header()
+                        .parents
+                        .iter()
+                        .try_for_each(|&parent| self.enqueue(parent))?;
                     return Ok(Some(manifest));
                 }
             }

@@ -24,7 +24,11 @@ impl History {
         let mut round_count = 0;
         'rounds: while heads.len() > 1 && round_count < MAX_ROUND_COUNT {
             for id in std::mem::take(&mut level) {
-                if self.repository().get_graph_node(id)?.is_none_or(|node| node.parents.len() < 2) {
+                if self
+                    .repository()
+                    .get_graph_node(id)?
+                    .is_none_or(|node| node.parents.len() < 2)
+                {
                     break 'rounds;
                 }
                 let manifest = self.read_manifest(id)?;
@@ -35,6 +39,8 @@ impl History {
             }
             round_count += 1;
         }
-        Ok(round_count.checked_sub(2).map_or(Duration::ZERO, |exponent| INITIAL_DELAY * (1 << exponent)))
+        Ok(round_count
+            .checked_sub(2)
+            .map_or(Duration::ZERO, |exponent| INITIAL_DELAY * (1 << exponent)))
     }
 }

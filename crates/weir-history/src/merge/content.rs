@@ -71,7 +71,9 @@ impl<'a> ContentMerger<'a> {
         }
         let bytes = self.history.read_content(content, MAX_TEXT_MERGE_BYTES)?;
         let (contents, byte_count) = &mut *self.input_cache.lock();
-        if let Some(bytes) = bytes.as_ref().filter(|bytes| *byte_count + bytes.len() <= MAX_INPUT_CACHE_BYTES)
+        if let Some(bytes) = bytes
+            .as_ref()
+            .filter(|bytes| *byte_count + bytes.len() <= MAX_INPUT_CACHE_BYTES)
         {
             *byte_count += bytes.len();
             contents.insert(content, bytes.clone());
@@ -88,11 +90,14 @@ impl<'a> ContentMerger<'a> {
     /// Runs the line merges that [`ContentMerger::merge_content`] will be asked for, in parallel.
     pub fn merge_contents(&mut self, mut jobs: Vec<ContentInputs>) -> Result<()> {
         jobs.retain(|inputs| !self.outputs.contains_key(inputs));
-        let results =
-            map_on_threads(&jobs, choose_thread_count(jobs.len()), |&inputs| self.compute_merge(inputs))?;
+        let results = map_on_threads(&jobs, choose_thread_count(jobs.len()), |&inputs| {
+            self.compute_merge(inputs)
+        })?;
         for (inputs, result) in jobs.into_iter().zip(results) {
-            self.outputs.insert(inputs, result.as_ref().map(|(output, _)| *output));
-            self.merged_contents.extend(result.map(|(output, merged)| (output.content, merged)));
+            self.outputs
+                .insert(inputs, result.as_ref().map(|(output, _)| *output));
+            self.merged_contents
+                .extend(result.map(|(output, merged)| (output.content, merged)));
         }
         Ok(())
     }
@@ -103,18 +108,30 @@ impl<'a> ContentMerger<'a> {
         contents: impl Iterator<Item = Reference>,
         sink: &dyn RecordSink,
     ) -> Result<()> {
-        let jobs: Vec<_> =
-            contents.filter_map(|content| self.merged_contents.get_key_value(&content)).collect();
+        let jobs: Vec<_> = contents
+            .filter_map(|content| self.merged_contents.get_key_value(&content))
+            .collect();
         map_on_threads(
             &jobs,
             choose_thread_count(jobs.len()),
             |&(content, MergedContent { bytes, delta_base })| {
                 if [content.kind, delta_base.kind] != [Kind::Blob; 2] {
-                    return self.history.write_content(bytes.clone(), Some(*delta_base), sink).map(drop);
+                    return self
+                        .history
+                        .write_content(bytes.clone(), Some(*delta_base), sink)
+                        .map(drop);
                 }
-                let artifact = Artifact::Blob { id: content.id, content: bytes.clone() };
-                let read_base = |id| Ok(self.read_stored_content(Reference::blob(id))?.unwrap_or_default());
-                self.history.write_artifact(&artifact, Some(delta_base.id), read_base, sink)
+                let artifact = Artifact::Blob {
+                    id: content.id,
+                    content: bytes.clone(),
+                };
+                let read_base = |id| {
+                    Ok(self
+                        .read_stored_content(Reference::blob(id))?
+                        .unwrap_or_default())
+                };
+                self.history
+                    .write_artifact(&artifact, Some(delta_base.id), read_base, sink)
             },
         )?;
         Ok(())
@@ -122,7 +139,11 @@ impl<'a> ContentMerger<'a> {
 
     fn compute_merge(
         &self,
-        ContentInputs { base, is_base_unknown, sides }: ContentInputs,
+        ContentInputs {
+            base,
+            is_base_unknown,
+            sides,
+        }: ContentInputs,
     ) -> Result<Option<(ContentOutput, MergedContent)>> {
         let mut texts = [const { Bytes::new() }; 3];
         for (text, content) in texts.iter_mut().zip([base, Some(sides[0]), Some(sides[1])]) {
@@ -132,10 +153,17 @@ impl<'a> ContentMerger<'a> {
             }
         }
         let side_texts = [&*texts[1], &*texts[2]];
-        let merged =
-            if is_base_unknown { mask_differences(side_texts) } else { merge_text(&texts[0], side_texts) };
-        let closer_side = sides[usize::from(merged.changed_line_counts[1] > merged.changed_line_counts[0])];
-        let delta_base = self.merged_contents.get(&closer_side).map_or(closer_side, |side| side.delta_base);
+        let merged = if is_base_unknown {
+            mask_differences(side_texts)
+        } else {
+            merge_text(&texts[0], side_texts)
+        };
+        let closer_side =
+            sides[usize::from(merged.changed_line_counts[1] > merged.changed_line_counts[0])];
+        let delta_base = self
+            .merged_contents
+            .get(&closer_side)
+            .map_or(closer_side, |side| side.delta_base);
         let output = ContentOutput {
             content: match merged.content.len() {
                 ..=MAX_BLOB_BYTES => Reference::blob(Id::compute(Kind::Blob, &merged.content)),
@@ -143,10 +171,18 @@ impl<'a> ContentMerger<'a> {
             },
             has_conflicts: merged.has_conflicts,
         };
-        Ok(Some((output, MergedContent { bytes: merged.content.into(), delta_base })))
+        Ok(Some((
+            output,
+            MergedContent {
+                bytes: merged.content.into(),
+                delta_base,
+            },
+        )))
     }
 }
 
 fn choose_thread_count(file_count: usize) -> usize {
-    (file_count / MIN_FILES_PER_THREAD).min(MAX_MERGE_THREAD_COUNT).min(get_core_count())
+    (file_count / MIN_FILES_PER_THREAD)
+        .min(MAX_MERGE_THREAD_COUNT)
+        .min(get_core_count())
 }

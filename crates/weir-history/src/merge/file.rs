@@ -17,17 +17,26 @@ pub(super) struct MergedEntry {
 
 impl From<Option<FileState>> for MergedEntry {
     fn from(file: Option<FileState>) -> Self {
-        Self { file, conflict: None }
+        Self {
+            file,
+            conflict: None,
+        }
     }
 }
 
 impl MergedEntry {
     /// A base that was not computed. Any difference between the sides conflicts.
-    pub const UNKNOWN: Self = Self { file: None, conflict: Some(ConflictKind::Content) };
+    pub const UNKNOWN: Self = Self {
+        file: None,
+        conflict: Some(ConflictKind::Content),
+    };
 
     /// Keeps the conflict of `other`, an input of this value, unless this value has its own.
     pub fn inherit_conflict(self, other: Self) -> Self {
-        Self { conflict: self.conflict.or(other.conflict), ..self }
+        Self {
+            conflict: self.conflict.or(other.conflict),
+            ..self
+        }
     }
 }
 
@@ -42,7 +51,10 @@ pub(super) fn merge_values(
         _ if left == base => return Ok(right),
         _ if right == base => return Ok(left),
         (Some(left), Some(right)) => merge_files(base, [left, right], merge_content)?,
-        (left, right) => MergedEntry { file: left.or(right), conflict: Some(ConflictKind::EditDelete) },
+        (left, right) => MergedEntry {
+            file: left.or(right),
+            conflict: Some(ConflictKind::EditDelete),
+        },
     };
     Ok(merged.inherit_conflict(left).inherit_conflict(right))
 }
@@ -54,14 +66,24 @@ fn merge_files(
 ) -> Result<MergedEntry> {
     let is_symlink = left.mode == Mode::Symlink;
     if is_symlink != (right.mode == Mode::Symlink) {
-        return Ok(MergedEntry { file: Some(left), conflict: Some(ConflictKind::Mode) });
+        return Ok(MergedEntry {
+            file: Some(left),
+            conflict: Some(ConflictKind::Mode),
+        });
     }
     // A base of another type, or one that stands for two unmerged values, says nothing about either side.
-    let base_file = base.file.filter(|file| (file.mode == Mode::Symlink) == is_symlink);
+    let base_file = base
+        .file
+        .filter(|file| (file.mode == Mode::Symlink) == is_symlink);
     let base_file = base_file.filter(|_| base.conflict != Some(ConflictKind::Mode));
     let mode = merge_scalars(base_file.map(|file| file.mode), [left.mode, right.mode]);
-    let is_base_merged = !matches!(base.conflict, Some(ConflictKind::Symlink | ConflictKind::Binary));
-    let base_content = base_file.filter(|_| is_base_merged).map(|file| file.content);
+    let is_base_merged = !matches!(
+        base.conflict,
+        Some(ConflictKind::Symlink | ConflictKind::Binary)
+    );
+    let base_content = base_file
+        .filter(|_| is_base_merged)
+        .map(|file| file.content);
     let inputs = ContentInputs {
         base: base_content,
         is_base_unknown: base == MergedEntry::UNKNOWN,
@@ -72,17 +94,34 @@ fn merge_files(
         None if is_symlink => (left.content, Some(ConflictKind::Symlink)),
         None => match merge_content(inputs)? {
             None => (left.content, Some(ConflictKind::Binary)),
-            Some(ContentOutput { content, has_conflicts }) => {
-                let kind = if base.file.is_some() { ConflictKind::Content } else { ConflictKind::AddAdd };
+            Some(ContentOutput {
+                content,
+                has_conflicts,
+            }) => {
+                let kind = if base.file.is_some() {
+                    ConflictKind::Content
+                } else {
+                    ConflictKind::AddAdd
+                };
                 (content, has_conflicts.then_some(kind))
             }
         },
     };
-    let file = FileState { mode: mode.unwrap_or(left.mode), content };
-    Ok(MergedEntry { file: Some(file), conflict: conflict.or(mode.is_none().then_some(ConflictKind::Mode)) })
+    let file = FileState {
+        mode: mode.unwrap_or(left.mode),
+        content,
+    };
+    Ok(MergedEntry {
+        file: Some(file),
+        conflict: conflict.or(mode.is_none().then_some(ConflictKind::Mode)),
+    })
 }
 
 /// Returns the merged value, unless both sides changed it differently.
 fn merge_scalars<T: PartialEq + Copy>(base: Option<T>, [left, right]: [T; 2]) -> Option<T> {
-    if left == right || base == Some(right) { Some(left) } else { (base == Some(left)).then_some(right) }
+    if left == right || base == Some(right) {
+        Some(left)
+    } else {
+        (base == Some(left)).then_some(right)
+    }
 }

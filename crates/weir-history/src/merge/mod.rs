@@ -57,9 +57,15 @@ impl History {
     ///
     /// Fails with `HistoryMissing` if a scoped leaf lacks history that could change the result.
     pub fn merge(&self, request: MergeRequest<'_>, sink: &dyn RecordSink) -> Result<Merge> {
-        let MergeRequest { ours, others, keep_all_parents } = request;
+        let MergeRequest {
+            ours,
+            others,
+            keep_all_parents,
+        } = request;
         let mut merger = Merger::new(self);
-        let heads = merger.ancestry.find_independent_heads(&[&[ours], others].concat())?;
+        let heads = merger
+            .ancestry
+            .find_independent_heads(&[&[ours], others].concat())?;
         let tree = merge_heads(&mut merger, ours, &heads)?;
         merger.write_contents(&tree, sink)?;
 
@@ -68,11 +74,19 @@ impl History {
             parents.extend(others);
         } else if !parents.contains(&ours) {
             let branch = self.read_manifest(ours)?.header().branch.clone();
-            if self.read_manifests(&parents)?.iter().all(|parent| parent.header().branch != branch) {
+            if self
+                .read_manifests(&parents)?
+                .iter()
+                .all(|parent| parent.header().branch != branch)
+            {
                 parents.insert(ours);
             }
         }
-        Ok(Merge { ours, parents: parents.into_iter().collect(), tree })
+        Ok(Merge {
+            ours,
+            parents: parents.into_iter().collect(),
+            tree,
+        })
     }
 
     /// Builds the deterministic manifest of a clean `merge` on `branch`, and stores nothing. If the merge has one
@@ -80,14 +94,19 @@ impl History {
     pub fn build_merge_manifest(&self, merge: &Merge, branch: &str) -> Result<Manifest> {
         let parents = self.read_manifests(&merge.parents)?;
         let headers = parents.iter().map(Manifest::header);
-        let mut other_branches: BTreeSet<&str> =
-            headers.clone().map(|header| header.branch.as_str()).collect();
+        let mut other_branches: BTreeSet<&str> = headers
+            .clone()
+            .map(|header| header.branch.as_str())
+            .collect();
         other_branches.remove(branch);
         let message = match (other_branches.len(), parents.as_slice()) {
             (0, [parent]) => return Ok(parent.clone()),
             (0, _) => format!("Merge {} heads of {branch}", parents.len()),
             (1..=MAX_NAMED_BRANCH_COUNT, _) => {
-                format!("Merge {} into {branch}", Vec::from_iter(other_branches).join(", "))
+                format!(
+                    "Merge {} into {branch}",
+                    Vec::from_iter(other_branches).join(", ")
+                )
             }
             (branch_count, _) => format!("Merge {branch_count} branches into {branch}"),
         };
@@ -95,11 +114,18 @@ impl History {
             parents: merge.parents.clone(),
             branch: branch.to_owned(),
             author: MERGE_AUTHOR.to_owned(),
-            time_microseconds: headers.map(|header| header.time_microseconds).max().unwrap_or(0),
+            time_microseconds: headers
+                .map(|header| header.time_microseconds)
+                .max()
+                .unwrap_or(0),
             message,
             ..ManifestHeader::default()
         };
-        self.build_manifest(header, Some(merge.ours), merge.tree.changes.iter().map(Change::to_entry))
+        self.build_manifest(
+            header,
+            Some(merge.ours),
+            merge.tree.changes.iter().map(Change::to_entry),
+        )
     }
 
     /// Undoes, in the tree of `ours`, the changes that `target` made to its parent.
@@ -108,13 +134,22 @@ impl History {
     /// fails with `AmbiguousRevert` unless some of its parents, but not all, are on its own branch.
     pub fn revert(&self, ours: Id, target: Id, sink: &dyn RecordSink) -> Result<TreeMerge> {
         let manifest = self.read_manifest(target)?;
-        let parents = self.read_manifests(&manifest.header().parents).map_err(|error| match error {
-            HistoryError::NotVisible(parent) => HistoryError::HistoryMissing { missing: vec![parent] },
-            error => error,
-        })?;
-        let is_mainline =
-            |parent: &&Manifest| parents.len() == 1 || parent.header().branch == manifest.header().branch;
-        let mainline: Vec<Id> = parents.iter().filter(is_mainline).map(Manifest::id).collect();
+        let parents =
+            self.read_manifests(&manifest.header().parents)
+                .map_err(|error| match error {
+                    HistoryError::NotVisible(parent) => HistoryError::HistoryMissing {
+                        missing: vec![parent],
+                    },
+                    error => error,
+                })?;
+        let is_mainline = |parent: &&Manifest| {
+            parents.len() == 1 || parent.header().branch == manifest.header().branch
+        };
+        let mainline: Vec<Id> = parents
+            .iter()
+            .filter(is_mainline)
+            .map(Manifest::id)
+            .collect();
         if parents.len() > 1 && [0, parents.len()].contains(&mainline.len()) {
             return Err(HistoryError::AmbiguousRevert(target));
         }
@@ -152,5 +187,7 @@ fn merge_heads(merger: &mut Merger<'_>, ours: Id, heads: &[Id]) -> Result<TreeMe
     let their_node = merger.load_node(&their_heads)?;
     let root = merger.join_nodes([ours_node, their_node], None);
     let tree = merger.evaluate_changes(ours_node, root)?;
-    Ok(sorted_merge.filter(|_| tree.conflicts.is_empty()).unwrap_or(tree))
+    Ok(sorted_merge
+        .filter(|_| tree.conflicts.is_empty())
+        .unwrap_or(tree))
 }

@@ -12,13 +12,23 @@ use crate::{Change, RecordSink, Result, Tree};
 
 impl Merger<'_> {
     /// Evaluates `root` at every path where it can differ from the real tree `ours`.
-    pub(super) fn evaluate_changes(&mut self, ours: NodeIndex, root: NodeIndex) -> Result<TreeMerge> {
-        let mut builder = MergeOutputBuilder { ours: self.get_tree(ours).clone(), changes: BTreeMap::new() };
+    pub(super) fn evaluate_changes(
+        &mut self,
+        ours: NodeIndex,
+        root: NodeIndex,
+    ) -> Result<TreeMerge> {
+        let mut builder = MergeOutputBuilder {
+            ours: self.get_tree(ours).clone(),
+            changes: BTreeMap::new(),
+        };
         let paths = self.list_changeable_paths(ours, root);
         self.prepare_contents(root, paths.iter())?;
         let mut conflicts = BTreeMap::new();
         for path in paths.iter() {
-            let (old, value) = (self.resolve_path(ours, path)?.file, self.resolve_path(root, path)?);
+            let (old, value) = (
+                self.resolve_path(ours, path)?.file,
+                self.resolve_path(root, path)?,
+            );
             if old != value.file {
                 builder.changes.insert(path.to_vec(), (old, value.file));
             }
@@ -28,16 +38,27 @@ impl Merger<'_> {
             builder.rename_conflicting_file(&path);
             conflicts.insert(path, ConflictKind::FileDirectory);
         }
-        let changes = builder.changes.into_iter().map(|(path, (old, new))| Change { path, old, new });
+        let changes = builder
+            .changes
+            .into_iter()
+            .map(|(path, (old, new))| Change { path, old, new });
         Ok(TreeMerge {
             changes: changes.filter(|change| change.old != change.new).collect(),
-            conflicts: conflicts.into_iter().map(|(path, kind)| Conflict { path, kind }).collect(),
+            conflicts: conflicts
+                .into_iter()
+                .map(|(path, kind)| Conflict { path, kind })
+                .collect(),
         })
     }
 
     /// Sends the content that the merge created for `tree` to `sink`.
     pub(super) fn write_contents(&self, tree: &TreeMerge, sink: &dyn RecordSink) -> Result<()> {
-        self.contents.write_contents(tree.changes.iter().filter_map(|change| Some(change.new?.content)), sink)
+        self.contents.write_contents(
+            tree.changes
+                .iter()
+                .filter_map(|change| Some(change.new?.content)),
+            sink,
+        )
     }
 }
 
@@ -50,23 +71,36 @@ struct MergeOutputBuilder {
 
 impl MergeOutputBuilder {
     fn find_file(&self, path: &[u8]) -> Option<FileState> {
-        self.changes.get(path).map_or_else(|| self.ours.find_file(path), |&(_, new)| new)
+        self.changes
+            .get(path)
+            .map_or_else(|| self.ours.find_file(path), |&(_, new)| new)
     }
 
     fn is_directory(&self, path: &[u8]) -> bool {
         let prefix = [path, b"/"].concat();
-        let mut changes =
-            self.changes.range(prefix.clone()..).take_while(|(path, _)| path.starts_with(&prefix));
+        let mut changes = self
+            .changes
+            .range(prefix.clone()..)
+            .take_while(|(path, _)| path.starts_with(&prefix));
         changes.any(|(_, (_, new))| new.is_some())
-            || self.ours.iterate_directory(path).any(|(path, _)| !self.changes.contains_key(path))
+            || self
+                .ours
+                .iterate_directory(path)
+                .any(|(path, _)| !self.changes.contains_key(path))
     }
 
     /// Returns the files whose paths are also directories. `ours` has none, so each involves an added path.
     fn find_blocking_files(&self) -> BTreeSet<Vec<u8>> {
-        let added_paths =
-            self.changes.iter().filter(|(_, (old, _))| old.is_none()).map(|(path, _)| path.as_slice());
-        let directories: BTreeSet<&[u8]> = added_paths.clone().flat_map(iterate_ancestors).collect();
-        let blocked_directories = directories.into_iter().filter(|path| self.find_file(path).is_some());
+        let added_paths = self
+            .changes
+            .iter()
+            .filter(|(_, (old, _))| old.is_none())
+            .map(|(path, _)| path.as_slice());
+        let directories: BTreeSet<&[u8]> =
+            added_paths.clone().flat_map(iterate_ancestors).collect();
+        let blocked_directories = directories
+            .into_iter()
+            .filter(|path| self.find_file(path).is_some());
         blocked_directories
             .chain(added_paths.filter(|path| self.is_directory(path)))
             .map(<[u8]>::to_vec)
@@ -77,12 +111,22 @@ impl MergeOutputBuilder {
     fn rename_conflicting_file(&mut self, path: &[u8]) {
         let name_start = split_path(path).0.len();
         let make_path = |number: u64| {
-            let suffix = if number == 1 { "~conflict".to_owned() } else { format!("~conflict{number}") };
-            [&path[..path.len().min(name_start + MAX_PATH_COMPONENT_BYTES - suffix.len())], suffix.as_bytes()]
-                .concat()
+            let suffix = if number == 1 {
+                "~conflict".to_owned()
+            } else {
+                format!("~conflict{number}")
+            };
+            [
+                &path[..path
+                    .len()
+                    .min(name_start + MAX_PATH_COMPONENT_BYTES - suffix.len())],
+                suffix.as_bytes(),
+            ]
+            .concat()
         };
-        let mut free_paths =
-            (1..).map(make_path).filter(|path| self.find_file(path).is_none() && !self.is_directory(path));
+        let mut free_paths = (1..)
+            .map(make_path)
+            .filter(|path| self.find_file(path).is_none() && !self.is_directory(path));
         let new_path = free_paths.next().expect("the numbers do not end");
         for (path, new) in [(new_path, self.find_file(path)), (path.to_vec(), None)] {
             let old = self.ours.find_file(&path);

@@ -41,28 +41,35 @@ impl Merger<'_> {
         base: NodeIndex,
         [left, right]: [NodeIndex; 2],
     ) -> Result<HashMap<Path, RenameEffect>> {
-        let renames =
-            [self.find_side_renames(base, left, right)?, self.find_side_renames(base, right, left)?];
+        let renames = [
+            self.find_side_renames(base, left, right)?,
+            self.find_side_renames(base, right, left)?,
+        ];
         let mut effects = HashMap::default();
-        for (side_renames, other_renames, other) in
-            [(&renames[0], &renames[1], right), (&renames[1], &renames[0], left)]
-        {
+        for (side_renames, other_renames, other) in [
+            (&renames[0], &renames[1], right),
+            (&renames[1], &renames[0], left),
+        ] {
             for (source, target) in side_renames {
                 let effect = match other_renames.get(source) {
-                    Some(other_target) if other_target == target => {
-                        RenameEffect::Target { source: source.clone() }
-                    }
+                    Some(other_target) if other_target == target => RenameEffect::Target {
+                        source: source.clone(),
+                    },
                     Some(_) => RenameEffect::Conflict(ConflictKind::RenameRename),
                     // The other side has its own file at the target. Both paths then merge without the rename.
                     None if self.contains_path(other, target)? => continue,
                     None if let Some(file) = self.resolve_path(other, source)?.file => {
                         let is_symlink = |file: FileState| file.mode == Mode::Symlink;
                         // A file of another type is a replacement, not an edit that could follow the rename.
-                        if self.resolve_path(base, source)?.file.map(is_symlink) != Some(is_symlink(file)) {
+                        if self.resolve_path(base, source)?.file.map(is_symlink)
+                            != Some(is_symlink(file))
+                        {
                             continue;
                         }
                         effects.insert(source.clone(), RenameEffect::Source);
-                        RenameEffect::Target { source: source.clone() }
+                        RenameEffect::Target {
+                            source: source.clone(),
+                        }
                     }
                     None => RenameEffect::Conflict(ConflictKind::RenameDelete),
                 };
@@ -96,20 +103,35 @@ impl Merger<'_> {
         let mut targets = BTreeMap::new();
         for path in &paths {
             if !self.contains_path(base, path)? {
-                targets.extend(self.resolve_path(side, path)?.file.map(|file| (path.clone(), file)));
+                targets.extend(
+                    self.resolve_path(side, path)?
+                        .file
+                        .map(|file| (path.clone(), file)),
+                );
             }
         }
         // Unchanged sources take part in the exact matches, so that a changed one cannot take their targets.
-        let mut pairing = Pairing { sources, targets, renames: BTreeMap::new() };
+        let mut pairing = Pairing {
+            sources,
+            targets,
+            renames: BTreeMap::new(),
+        };
         pairing.match_equal_files(true);
         pairing.match_equal_files(false);
-        let is_comparable = |file: &FileState| file.mode != Mode::Symlink && file.content.kind == Kind::Blob;
-        pairing.sources.retain(|path, file| changed_sources.contains(path) && is_comparable(file));
+        let is_comparable =
+            |file: &FileState| file.mode != Mode::Symlink && file.content.kind == Kind::Blob;
+        pairing
+            .sources
+            .retain(|path, file| changed_sources.contains(path) && is_comparable(file));
         pairing.targets.retain(|_, file| is_comparable(file));
         pairing.match_similar_files(|content| {
-            Ok(Signature::new(&self.contents.read_content(content)?.unwrap_or_default()))
+            Ok(Signature::new(
+                &self.contents.read_content(content)?.unwrap_or_default(),
+            ))
         })?;
-        pairing.renames.retain(|source, _| changed_sources.contains(source));
+        pairing
+            .renames
+            .retain(|source, _| changed_sources.contains(source));
         Ok(pairing.renames)
     }
 }
@@ -132,20 +154,38 @@ impl Pairing {
     fn match_equal_files(&mut self, needs_equal_name: bool) {
         let empty_content = Reference::blob(Id::compute(Kind::Blob, b""));
         let get_key = |path: &[u8], file: &FileState| {
-            (file.content, file.mode == Mode::Symlink, needs_equal_name.then(|| get_file_name(path).to_vec()))
+            (
+                file.content,
+                file.mode == Mode::Symlink,
+                needs_equal_name.then(|| get_file_name(path).to_vec()),
+            )
         };
         let mut targets_by_key: HashMap<_, Vec<Path>> = HashMap::default();
-        for (path, file) in self.targets.iter().rev().filter(|(_, file)| file.content != empty_content) {
-            targets_by_key.entry(get_key(path, file)).or_default().push(path.clone());
+        for (path, file) in self
+            .targets
+            .iter()
+            .rev()
+            .filter(|(_, file)| file.content != empty_content)
+        {
+            targets_by_key
+                .entry(get_key(path, file))
+                .or_default()
+                .push(path.clone());
         }
         for (source, file) in self.sources.clone() {
-            if let Some(target) = targets_by_key.get_mut(&get_key(&source, &file)).and_then(Vec::pop) {
+            if let Some(target) = targets_by_key
+                .get_mut(&get_key(&source, &file))
+                .and_then(Vec::pop)
+            {
                 self.add_rename(&source, &target);
             }
         }
     }
 
-    fn match_similar_files(&mut self, read_signature: impl Fn(Reference) -> Result<Signature>) -> Result<()> {
+    fn match_similar_files(
+        &mut self,
+        read_signature: impl Fn(Reference) -> Result<Signature>,
+    ) -> Result<()> {
         let compares_all_pairs = self.sources.len() * self.targets.len() <= MAX_RENAME_PAIR_COUNT;
         let get_group = |path: &[u8]| (!compares_all_pairs).then(|| get_file_name(path).to_vec());
         let mut source_groups: HashMap<_, Vec<(Path, Signature)>> = HashMap::default();
@@ -157,18 +197,27 @@ impl Pairing {
         }
         let mut pairs = Vec::new();
         for (target, file) in &self.targets {
-            let Some(group) = source_groups.get(&get_group(target)) else { continue };
+            let Some(group) = source_groups.get(&get_group(target)) else {
+                continue;
+            };
             let target_signature = read_signature(file.content)?;
             for (source, signature) in group {
                 let similarity = signature.compute_similarity(&target_signature);
                 if similarity >= MIN_SIMILARITY_PER_MILLION {
                     let has_other_name = get_file_name(source) != get_file_name(target);
-                    pairs.push((Reverse(similarity), has_other_name, source.clone(), target.clone()));
+                    pairs.push((
+                        Reverse(similarity),
+                        has_other_name,
+                        source.clone(),
+                        target.clone(),
+                    ));
                 }
             }
         }
         pairs.sort_unstable();
-        pairs.iter().for_each(|(_, _, source, target)| self.add_rename(source, target));
+        pairs
+            .iter()
+            .for_each(|(_, _, source, target)| self.add_rename(source, target));
         Ok(())
     }
 }
@@ -188,9 +237,15 @@ impl Signature {
     fn new(content: &[u8]) -> Self {
         let lines = content.split_inclusive(|&byte| byte == b'\n');
         let hash_span = |span: &[u8]| (FixedState::default().hash_one(span), span.len());
-        let mut spans: Vec<_> = lines.flat_map(|line| line.chunks(MAX_SPAN_BYTES)).map(hash_span).collect();
+        let mut spans: Vec<_> = lines
+            .flat_map(|line| line.chunks(MAX_SPAN_BYTES))
+            .map(hash_span)
+            .collect();
         spans.sort_unstable();
-        Self { length: content.len(), spans }
+        Self {
+            length: content.len(),
+            spans,
+        }
     }
 
     /// Returns the shared bytes per million bytes of the larger file, or 0 if the sizes alone rule out a rename.
@@ -201,7 +256,9 @@ impl Signature {
             return 0;
         }
         let (mut index, mut other_index, mut shared_length) = (0, 0, 0);
-        while let (Some(span), Some(other_span)) = (self.spans.get(index), other.spans.get(other_index)) {
+        while let (Some(span), Some(other_span)) =
+            (self.spans.get(index), other.spans.get(other_index))
+        {
             let order = span.cmp(other_span);
             shared_length += if order == Ordering::Equal { span.1 } else { 0 };
             index += usize::from(order.is_le());

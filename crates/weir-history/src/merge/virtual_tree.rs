@@ -84,12 +84,23 @@ impl<'a> Merger<'a> {
             return Ok(index);
         }
         let index = if heads.len() <= 1 {
-            let (tree, first_head) = (self.history.load_tree(heads.first().copied())?, self.nodes.len());
-            self.nodes.push(Node { heads: heads.to_vec(), first_head, tree, ..Node::default() });
+            let (tree, first_head) = (
+                self.history.load_tree(heads.first().copied())?,
+                self.nodes.len(),
+            );
+            self.nodes.push(Node {
+                heads: heads.to_vec(),
+                first_head,
+                tree,
+                ..Node::default()
+            });
             first_head
         } else {
             let (left, right) = heads.split_at(heads.len() / 2);
-            let sides = [self.load_node_within(left, budget)?, self.load_node_within(right, budget)?];
+            let sides = [
+                self.load_node_within(left, budget)?,
+                self.load_node_within(right, budget)?,
+            ];
             let index = self.join_nodes(sides, None);
             self.nodes[index].budget = budget;
             index
@@ -132,13 +143,17 @@ impl<'a> Merger<'a> {
                 let path = Rc::<[u8]>::from(path);
                 // The diff has already looked these files up.
                 for (index, file) in first_heads.into_iter().zip([old, new]) {
-                    nodes[index].values.insert(path.clone(), MergedEntry::from(file));
+                    nodes[index]
+                        .values
+                        .insert(path.clone(), MergedEntry::from(file));
                 }
                 path
             };
             changes.into_iter().map(record_change).collect()
         });
-        let inner_paths = indexes.iter().flat_map(|&index| nodes[index].differing_paths.iter());
+        let inner_paths = indexes
+            .iter()
+            .flat_map(|&index| nodes[index].differing_paths.iter());
         paths.iter().chain(inner_paths).cloned().collect()
     }
 
@@ -195,9 +210,12 @@ impl<'a> Merger<'a> {
         paths: impl Iterator<Item = &'p Rc<[u8]>>,
     ) -> Result<()> {
         let node = &self.nodes[index];
-        let Some(sides) = node.sides else { return Ok(()) };
-        let is_pending =
-            |path: &&Rc<[u8]>| !node.values.contains_key(*path) && node.differing_paths.contains(*path);
+        let Some(sides) = node.sides else {
+            return Ok(());
+        };
+        let is_pending = |path: &&Rc<[u8]>| {
+            !node.values.contains_key(*path) && node.differing_paths.contains(*path)
+        };
         let paths: Vec<Rc<[u8]>> = paths.filter(is_pending).cloned().collect();
         if paths.is_empty() {
             return Ok(());
@@ -211,10 +229,15 @@ impl<'a> Merger<'a> {
         sides: [NodeIndex; 2],
         paths: Vec<Rc<[u8]>>,
     ) -> Result<()> {
-        sides.into_iter().try_for_each(|side| self.prepare_contents(side, paths.iter()))?;
+        sides
+            .into_iter()
+            .try_for_each(|side| self.prepare_contents(side, paths.iter()))?;
         let (mut differing_paths, mut side_values) = (Vec::new(), Vec::new());
         for path in &paths {
-            let values = [self.resolve_path(sides[0], path)?, self.resolve_path(sides[1], path)?];
+            let values = [
+                self.resolve_path(sides[0], path)?,
+                self.resolve_path(sides[1], path)?,
+            ];
             if values[0].file != values[1].file {
                 differing_paths.push(path.clone());
                 side_values.push(values);
@@ -222,10 +245,13 @@ impl<'a> Merger<'a> {
         }
         let has_base = self.nodes[index].budget > 0 && !differing_paths.is_empty();
         let base = has_base.then(|| self.load_base(index, sides)).transpose()?;
-        base.into_iter().try_for_each(|base| self.prepare_contents(base, differing_paths.iter()))?;
+        base.into_iter()
+            .try_for_each(|base| self.prepare_contents(base, differing_paths.iter()))?;
         let mut jobs = Vec::new();
         for (path, values) in differing_paths.iter().zip(side_values) {
-            let base_value = base.map_or(Ok(MergedEntry::UNKNOWN), |base| self.resolve_path(base, path))?;
+            let base_value = base.map_or(Ok(MergedEntry::UNKNOWN), |base| {
+                self.resolve_path(base, path)
+            })?;
             merge_values(base_value, values, |inputs| {
                 jobs.push(inputs);
                 Ok(None)
@@ -233,7 +259,9 @@ impl<'a> Merger<'a> {
         }
         self.contents.merge_contents(jobs)?;
         // The results mark the paths as done, for the other nodes that share this one.
-        paths.iter().try_for_each(|path| self.resolve_path(index, path).map(drop))
+        paths
+            .iter()
+            .try_for_each(|path| self.resolve_path(index, path).map(drop))
     }
 
     fn merge_values(&mut self, base: MergedEntry, sides: [MergedEntry; 2]) -> Result<MergedEntry> {
@@ -241,11 +269,21 @@ impl<'a> Merger<'a> {
     }
 
     fn find_differing_sides(&self, index: NodeIndex, path: &Rc<[u8]>) -> Option<[NodeIndex; 2]> {
-        self.nodes[index].sides.filter(|_| self.nodes[index].differing_paths.contains(path))
+        self.nodes[index]
+            .sides
+            .filter(|_| self.nodes[index].differing_paths.contains(path))
     }
 
-    fn merge_path(&mut self, index: NodeIndex, sides: [NodeIndex; 2], path: &Rc<[u8]>) -> Result<MergedEntry> {
-        let (left, right) = (self.resolve_path(sides[0], path)?, self.resolve_path(sides[1], path)?);
+    fn merge_path(
+        &mut self,
+        index: NodeIndex,
+        sides: [NodeIndex; 2],
+        path: &Rc<[u8]>,
+    ) -> Result<MergedEntry> {
+        let (left, right) = (
+            self.resolve_path(sides[0], path)?,
+            self.resolve_path(sides[1], path)?,
+        );
         if left.file == right.file {
             return Ok(left.inherit_conflict(right));
         }
@@ -254,19 +292,29 @@ impl<'a> Merger<'a> {
         }
         let base_index = self.load_base(index, sides)?;
         let base = self.resolve_path(base_index, path)?;
-        let is_edit_delete = (left.file.is_none() || right.file.is_none()) && left != base && right != base;
+        let is_edit_delete =
+            (left.file.is_none() || right.file.is_none()) && left != base && right != base;
         if base.file.is_some() && !is_edit_delete {
             return self.merge_values(base, [left, right]);
         }
         if self.nodes[index].renames.is_none() {
             self.nodes[index].renames = Some(self.detect_renames(base_index, sides)?);
         }
-        match self.nodes[index].renames.as_ref().and_then(|renames| renames.get(path)).cloned() {
+        match self.nodes[index]
+            .renames
+            .as_ref()
+            .and_then(|renames| renames.get(path))
+            .cloned()
+        {
             None => self.merge_values(base, [left, right]),
             Some(RenameEffect::Source) => Ok(MergedEntry::from(None)),
             Some(RenameEffect::Target { source }) => {
                 let mut values = [left, right];
-                for (value, side) in values.iter_mut().zip(sides).filter(|(value, _)| value.file.is_none()) {
+                for (value, side) in values
+                    .iter_mut()
+                    .zip(sides)
+                    .filter(|(value, _)| value.file.is_none())
+                {
                     *value = self.resolve_path(side, &source)?;
                 }
                 let base = self.resolve_path(base_index, &source)?;
@@ -274,7 +322,10 @@ impl<'a> Merger<'a> {
             }
             Some(RenameEffect::Conflict(kind)) => {
                 let value = self.merge_values(base, [left, right])?;
-                Ok(MergedEntry { conflict: value.conflict.or(Some(kind)), ..value })
+                Ok(MergedEntry {
+                    conflict: value.conflict.or(Some(kind)),
+                    ..value
+                })
             }
         }
     }
@@ -283,7 +334,9 @@ impl<'a> Merger<'a> {
         if let Some(base) = self.nodes[index].base {
             return Ok(base);
         }
-        let bases = self.ancestry.find_merge_bases(&self.nodes[left].heads, &self.nodes[right].heads)?;
+        let bases = self
+            .ancestry
+            .find_merge_bases(&self.nodes[left].heads, &self.nodes[right].heads)?;
         let cost = bases.len().saturating_sub(1).next_power_of_two().ilog2();
         let base = self.load_node_within(&bases, self.nodes[index].budget.saturating_sub(cost))?;
         Ok(*self.nodes[index].base.insert(base))

@@ -20,7 +20,10 @@ pub struct Change {
 impl Change {
     /// Returns the manifest entry that makes this change.
     pub fn to_entry(&self) -> Entry<'_> {
-        Entry { path: &self.path, file: self.new }
+        Entry {
+            path: &self.path,
+            file: self.new,
+        }
     }
 }
 
@@ -29,16 +32,19 @@ impl Tree {
     ///
     /// The cost is proportional to the entries above the newest link that both chains share.
     pub fn diff(&self, new: &Tree) -> Vec<Change> {
-        self.diff_within(new, usize::MAX).expect("no diff is longer than the limit")
+        self.diff_within(new, usize::MAX)
+            .expect("no diff is longer than the limit")
     }
 
     /// As [`Tree::diff`], but gives up as soon as there are more than `max_count` changes.
     pub(crate) fn diff_within(&self, new: &Tree, max_count: usize) -> Option<Vec<Change>> {
         let pairs = self.layers.iter().rev().zip(new.layers.iter().rev());
-        let shared_count =
-            pairs.take_while(|(old_layer, new_layer)| old_layer.id() == new_layer.id()).count();
-        let [mut old_entries, mut new_entries] = [self, new]
-            .map(|tree| Overlay::new(&tree.layers[..tree.layers.len() - shared_count], b"").peekable());
+        let shared_count = pairs
+            .take_while(|(old_layer, new_layer)| old_layer.id() == new_layer.id())
+            .count();
+        let [mut old_entries, mut new_entries] = [self, new].map(|tree| {
+            Overlay::new(&tree.layers[..tree.layers.len() - shared_count], b"").peekable()
+        });
         let mut changes = Vec::new();
         let mut replaced_paths = ReplacedPaths::default();
         while changes.len() <= max_count {
@@ -62,7 +68,11 @@ impl Tree {
                 replaced_paths.collect(new, 1, path);
             }
             if old_file != new_file {
-                changes.push(Change { path: path.to_vec(), old: old_file, new: new_file });
+                changes.push(Change {
+                    path: path.to_vec(),
+                    old: old_file,
+                    new: new_file,
+                });
             }
         }
         if !replaced_paths.paths.is_empty() {
@@ -92,7 +102,9 @@ impl<'a> ReplacedPaths<'a> {
         let checked_path = std::mem::replace(&mut self.checked_paths[side_index], set_path);
         let is_checked = |ancestor: &[u8]| checked_path.starts_with(&set_path[..=ancestor.len()]);
         let ancestors = iterate_ancestors(set_path).filter(|ancestor| !is_checked(ancestor));
-        self.paths.extend(ancestors.filter(|ancestor| tree.find_file(ancestor).is_some()));
-        self.paths.extend(tree.iterate_directory(set_path).map(|(path, _)| path));
+        self.paths
+            .extend(ancestors.filter(|ancestor| tree.find_file(ancestor).is_some()));
+        self.paths
+            .extend(tree.iterate_directory(set_path).map(|(path, _)| path));
     }
 }

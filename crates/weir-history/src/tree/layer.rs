@@ -32,7 +32,10 @@ struct Indexes {
 
 impl From<Manifest> for Layer {
     fn from(manifest: Manifest) -> Self {
-        Self { manifest, indexes: Arc::default() }
+        Self {
+            manifest,
+            indexes: Arc::default(),
+        }
     }
 }
 
@@ -47,7 +50,10 @@ impl Deref for Layer {
 impl Layer {
     /// Returns false only if the layer has no entry at, above or below the path of `keys`.
     pub(super) fn may_touch(&self, keys: &PathKeys) -> bool {
-        let words = self.indexes.filter.get_or_init(|| build_filter(&self.manifest));
+        let words = self
+            .indexes
+            .filter
+            .get_or_init(|| build_filter(&self.manifest));
         keys.0.iter().any(|&key| {
             let (index, mask) = locate_key(key, words.len());
             words[index] & mask == mask
@@ -56,10 +62,18 @@ impl Layer {
 
     /// Returns the entry at exactly `path`, whose keys are `keys`.
     pub(super) fn look_up_entry(&self, path: &[u8], keys: &PathKeys) -> Option<Entry<'_>> {
-        let Indexes { table, search_count, .. } = &*self.indexes;
+        let Indexes {
+            table,
+            search_count,
+            ..
+        } = &*self.indexes;
         let is_due = table.get().is_some()
-            || search_count.fetch_add(1, Ordering::Relaxed) > self.entry_count() / ENTRIES_PER_SEARCH;
-        let Some(slots) = is_due.then(|| table.get_or_init(|| build_table(self)).as_ref()).flatten() else {
+            || search_count.fetch_add(1, Ordering::Relaxed)
+                > self.entry_count() / ENTRIES_PER_SEARCH;
+        let Some(slots) = is_due
+            .then(|| table.get_or_init(|| build_table(self)).as_ref())
+            .flatten()
+        else {
             return self.find_entry(path);
         };
         let key = keys.0[keys.0.len() - 2];
@@ -96,7 +110,8 @@ fn build_filter(manifest: &Manifest) -> Box<[u64]> {
         }
         previous_path = entry.path;
     }
-    let mut words = vec![0; (keys.len() * FILTER_BITS_PER_KEY / 64).next_power_of_two()].into_boxed_slice();
+    let mut words =
+        vec![0; (keys.len() * FILTER_BITS_PER_KEY / 64).next_power_of_two()].into_boxed_slice();
     for key in keys {
         let (index, mask) = locate_key(key, words.len());
         words[index] |= mask;
@@ -115,18 +130,24 @@ fn build_table(manifest: &Manifest) -> Option<Box<[u64]>> {
 }
 
 fn iterate_slot_indexes(key: u64, slot_count: usize) -> impl Iterator<Item = usize> {
-    (0..MAX_PROBE_COUNT).map(move |distance| (key as usize).wrapping_add(distance) & (slot_count - 1))
+    (0..MAX_PROBE_COUNT)
+        .map(move |distance| (key as usize).wrapping_add(distance) & (slot_count - 1))
 }
 
 /// Yields the length and the hash of each directory of `path`, and then of `path`.
 fn hash_prefixes(path: &[u8]) -> impl Iterator<Item = (usize, u64)> {
-    path.split(|&byte| byte == b'/').scan((0, 0), |(start, hash), name| {
-        *hash = name.chunks(8).fold(*hash, |hash, chunk| {
-            mix_bits(chunk.iter().fold(hash, |word, &byte| word.rotate_left(8) ^ u64::from(byte)))
-        });
-        *start += name.len() + 1;
-        Some((*start - 1, *hash))
-    })
+    path.split(|&byte| byte == b'/')
+        .scan((0, 0), |(start, hash), name| {
+            *hash = name.chunks(8).fold(*hash, |hash, chunk| {
+                mix_bits(
+                    chunk
+                        .iter()
+                        .fold(hash, |word, &byte| word.rotate_left(8) ^ u64::from(byte)),
+                )
+            });
+            *start += name.len() + 1;
+            Some((*start - 1, *hash))
+        })
 }
 
 fn to_directory_key(key: u64) -> u64 {
@@ -139,5 +160,8 @@ fn mix_bits(value: u64) -> u64 {
 }
 
 fn locate_key(key: u64, word_count: usize) -> (usize, u64) {
-    ((key >> 12) as usize & (word_count - 1), 1 << (key & 63) | 1 << (key >> 6 & 63))
+    (
+        (key >> 12) as usize & (word_count - 1),
+        1 << (key & 63) | 1 << (key >> 6 & 63),
+    )
 }

@@ -23,18 +23,28 @@ pub struct Tree {
 
 impl Tree {
     pub(crate) fn from_layers(layers: Vec<Layer>) -> Self {
-        Self { layers: layers.into() }
+        Self {
+            layers: layers.into(),
+        }
     }
 
     /// Returns the tree of `manifest`, which need not be stored. Its baseline must be a link of this tree's chain,
     /// or absent; otherwise the result is `None`.
     pub fn derive_tree(&self, manifest: &Manifest) -> Option<Self> {
         let baseline_index = match manifest.header().baseline {
-            Some(baseline) => self.layers.iter().position(|layer| layer.id() == baseline)?,
+            Some(baseline) => self
+                .layers
+                .iter()
+                .position(|layer| layer.id() == baseline)?,
             None => self.layers.len(),
         };
         let kept_layers = self.layers[baseline_index..].iter().cloned();
-        Some(Self { layers: [Layer::from(manifest.clone())].into_iter().chain(kept_layers).collect() })
+        Some(Self {
+            layers: [Layer::from(manifest.clone())]
+                .into_iter()
+                .chain(kept_layers)
+                .collect(),
+        })
     }
 
     /// The id of the tree's manifest, or `None` for the empty tree.
@@ -57,7 +67,9 @@ impl Tree {
             }
             let index = layer.find_lower_bound(path);
             match layer.get_entry(index) {
-                Some(entry) if entry.path.starts_with(path) && sets_descendant(layer, path) => return None,
+                Some(entry) if entry.path.starts_with(path) && sets_descendant(layer, path) => {
+                    return None;
+                }
                 _ if sets_ancestor(layer, path, index) => return None,
                 _ => {}
             }
@@ -79,7 +91,10 @@ impl Tree {
     }
 
     /// Iterates over the files at any depth below `directory`, which has no trailing slash.
-    pub fn iterate_directory(&self, directory: &[u8]) -> impl Iterator<Item = (&[u8], FileState)> + use<'_> {
+    pub fn iterate_directory(
+        &self,
+        directory: &[u8],
+    ) -> impl Iterator<Item = (&[u8], FileState)> + use<'_> {
         let prefix = [directory, b"/"].concat();
         let keys = PathKeys::new(directory);
         let has_entries = self.layers.iter().any(|layer| {
@@ -95,21 +110,33 @@ impl Tree {
 /// Returns whether the entries of `layer` can change the file or the directory at `path`.
 pub(crate) fn touches_path(layer: &Manifest, path: &[u8]) -> bool {
     layer.find_entry(path).is_some()
-        || iterate_below(layer, &[path, b"/"].concat()).next().is_some()
+        || iterate_below(layer, &[path, b"/"].concat())
+            .next()
+            .is_some()
         || sets_ancestor(layer, path, layer.find_lower_bound(path))
 }
 
 /// Returns whether `layer` sets a directory of `path` as a file. `index` is the lower bound of `path` in `layer`.
 fn sets_ancestor(layer: &Manifest, path: &[u8], index: usize) -> bool {
     // Every entry between an ancestor and `path` starts with the ancestor, so the preceding entry rules most out.
-    index.checked_sub(1).and_then(|index| layer.get_entry(index)).is_some_and(|previous| {
-        let shared_length = previous.path.iter().zip(path).take_while(|(left, right)| left == right).count();
-        iterate_ancestors(&path[..=shared_length]).any(|ancestor| sets_path(layer, ancestor))
-    })
+    index
+        .checked_sub(1)
+        .and_then(|index| layer.get_entry(index))
+        .is_some_and(|previous| {
+            let shared_length = previous
+                .path
+                .iter()
+                .zip(path)
+                .take_while(|(left, right)| left == right)
+                .count();
+            iterate_ancestors(&path[..=shared_length]).any(|ancestor| sets_path(layer, ancestor))
+        })
 }
 
 fn sets_path(layer: &Manifest, path: &[u8]) -> bool {
-    layer.find_entry(path).is_some_and(|entry| entry.file.is_some())
+    layer
+        .find_entry(path)
+        .is_some_and(|entry| entry.file.is_some())
 }
 
 fn sets_descendant(layer: &Manifest, path: &[u8]) -> bool {

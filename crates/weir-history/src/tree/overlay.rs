@@ -40,32 +40,57 @@ struct Cursor<'a> {
 impl<'a> Cursor<'a> {
     fn open(layers: &'a [Layer], layer_index: usize, entry_index: usize) -> Option<Reverse<Self>> {
         let entry = layers[layer_index].get_entry(entry_index)?;
-        Some(Reverse(Self { path: entry.path, layer_index, entry_index, file: entry.file }))
+        Some(Reverse(Self {
+            path: entry.path,
+            layer_index,
+            entry_index,
+            file: entry.file,
+        }))
     }
 }
 
 impl<'a> Overlay<'a> {
     pub fn new(layers: &'a [Layer], start_path: &[u8]) -> Self {
         let cursors = (0..layers.len())
-            .filter_map(|index| Cursor::open(layers, index, layers[index].find_lower_bound(start_path)))
+            .filter_map(|index| {
+                Cursor::open(layers, index, layers[index].find_lower_bound(start_path))
+            })
             .collect();
         // A file before `start_path` can replace a directory after it only if the next byte is at most `/`.
         let set_prefixes = (1..start_path.len())
             .filter(|&length| start_path[length] <= b'/')
             .filter_map(|length| {
-                Some((length, layers.iter().position(|layer| sets_path(layer, &start_path[..length]))?))
+                Some((
+                    length,
+                    layers
+                        .iter()
+                        .position(|layer| sets_path(layer, &start_path[..length]))?,
+                ))
             })
             .collect();
-        Self { layers, cursors, set_prefixes, previous_path: start_path.to_vec() }
+        Self {
+            layers,
+            cursors,
+            set_prefixes,
+            previous_path: start_path.to_vec(),
+        }
     }
 
     /// Returns whether a layer newer than `layer_index` sets a file above or below `path`.
     fn is_replaced(&self, path: &[u8], layer_index: usize) -> bool {
         let may_precede_descendants = |Reverse(cursor): &Reverse<Cursor<'_>>| {
-            cursor.path.strip_prefix(path).is_some_and(|rest| rest[0] <= b'/')
+            cursor
+                .path
+                .strip_prefix(path)
+                .is_some_and(|rest| rest[0] <= b'/')
         };
-        let mut newer_cursors = self.cursors.iter().filter(|cursor| cursor.0.layer_index < layer_index);
-        self.set_prefixes.iter().any(|&(length, index)| index < layer_index && path[length] == b'/')
+        let mut newer_cursors = self
+            .cursors
+            .iter()
+            .filter(|cursor| cursor.0.layer_index < layer_index);
+        self.set_prefixes
+            .iter()
+            .any(|&(length, index)| index < layer_index && path[length] == b'/')
             || self.cursors.peek().is_some_and(may_precede_descendants)
                 && newer_cursors.any(|cursor| {
                     may_precede_descendants(cursor)
@@ -78,7 +103,12 @@ impl<'a> Iterator for Overlay<'a> {
     type Item = OverlayEntry<'a>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let Cursor { path, layer_index, file, .. } = self.cursors.peek()?.0;
+        let Cursor {
+            path,
+            layer_index,
+            file,
+            ..
+        } = self.cursors.peek()?.0;
         let mut newest_setting_layer = None;
         while let Some(mut top) = self.cursors.peek_mut()
             && top.0.path == path
@@ -100,6 +130,10 @@ impl<'a> Iterator for Overlay<'a> {
             self.set_prefixes.push((path.len(), setting_layer));
             path.clone_into(&mut self.previous_path);
         }
-        Some(OverlayEntry { path, file, was_set: newest_setting_layer.is_some() })
+        Some(OverlayEntry {
+            path,
+            file,
+            was_set: newest_setting_layer.is_some(),
+        })
     }
 }

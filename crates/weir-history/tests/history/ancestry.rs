@@ -16,11 +16,19 @@ type Ancestors = BTreeMap<Id, BTreeSet<Id>>;
 fn generate_graph(fixture: &Fixture, random: &mut impl Rng) -> (Vec<Id>, Ancestors) {
     let (mut ids, mut ancestors) = (Vec::<Id>::new(), Ancestors::new());
     for _ in 0..60 {
-        let parent_count = *[0, 1, 1, 1, 1, 1, 1, 1, 2, 2, 2, 2, 2, 2, 2, 2, 3].choose(random).unwrap();
-        let parents: Vec<Id> =
-            ids[ids.len().saturating_sub(8)..].choose_multiple(random, parent_count).copied().collect();
+        let parent_count = *[0, 1, 1, 1, 1, 1, 1, 1, 2, 2, 2, 2, 2, 2, 2, 2, 3]
+            .choose(random)
+            .unwrap();
+        let parents: Vec<Id> = ids[ids.len().saturating_sub(8)..]
+            .choose_multiple(random, parent_count)
+            .copied()
+            .collect();
         let id = fixture.commit(&parents, &[]);
-        let inherited = parents.iter().flat_map(|parent| ancestors[parent].clone()).chain([id]).collect();
+        let inherited = parents
+            .iter()
+            .flat_map(|parent| ancestors[parent].clone())
+            .chain([id])
+            .collect();
         ancestors.insert(id, inherited);
         ids.push(id);
     }
@@ -30,7 +38,10 @@ fn generate_graph(fixture: &Fixture, random: &mut impl Rng) -> (Vec<Id>, Ancesto
 fn select_independent(ancestors: &Ancestors, ids: &BTreeSet<Id>) -> Vec<Id> {
     ids.iter()
         .copied()
-        .filter(|id| !ids.iter().any(|other| other != id && ancestors[other].contains(id)))
+        .filter(|id| {
+            !ids.iter()
+                .any(|other| other != id && ancestors[other].contains(id))
+        })
         .collect()
 }
 
@@ -41,14 +52,22 @@ fn merge_bases_and_parents_match_the_model() {
         let (ids, ancestors) = generate_graph(&fixture, random);
         for _ in 0..40 {
             let heads: Vec<Id> = ids.choose_multiple(random, 5).copied().collect();
-            let expected = select_independent(&ancestors, &(&ancestors[&heads[0]] & &ancestors[&heads[1]]));
+            let expected =
+                select_independent(&ancestors, &(&ancestors[&heads[0]] & &ancestors[&heads[1]]));
             assert_eq!(
-                fixture.history.find_merge_bases(heads[0], heads[1]).unwrap(),
+                fixture
+                    .history
+                    .find_merge_bases(heads[0], heads[1])
+                    .unwrap(),
                 expected,
                 "seed {seed}"
             );
             let expected = select_independent(&ancestors, &heads.iter().copied().collect());
-            assert_eq!(fixture.merge(heads[0], &heads[1..]).parents, expected, "seed {seed}");
+            assert_eq!(
+                fixture.merge(heads[0], &heads[1..]).parents,
+                expected,
+                "seed {seed}"
+            );
         }
     }
 }
@@ -60,7 +79,8 @@ fn a_scoped_leaf_finds_the_true_bases_or_names_history_that_leads_to_them() {
         let (fixture, random) = (Fixture::new(), &mut make_random(seed));
         let (ids, ancestors) = generate_graph(&fixture, random);
         let heads: Vec<Id> = ids[50..].choose_multiple(random, 2).copied().collect();
-        let expected = select_independent(&ancestors, &(&ancestors[&heads[0]] & &ancestors[&heads[1]]));
+        let expected =
+            select_independent(&ancestors, &(&ancestors[&heads[0]] & &ancestors[&heads[1]]));
         // Manifests that become visible out of order have misleading generations.
         let mut scope = ids[random.random_range(0..50)..].to_vec();
         scope.retain(|id| heads.contains(id) || random.random_bool(0.97));
@@ -78,9 +98,16 @@ fn a_scoped_leaf_finds_the_true_bases_or_names_history_that_leads_to_them() {
             }
         };
         assert_eq!(bases, expected, "seed {seed}");
-        *if scope.len() == initial_size { &mut immediate_count } else { &mut fetching_count } += 1;
+        *if scope.len() == initial_size {
+            &mut immediate_count
+        } else {
+            &mut fetching_count
+        } += 1;
     }
-    assert!(immediate_count > 200 && fetching_count > 200, "{immediate_count} and {fetching_count}");
+    assert!(
+        immediate_count > 200 && fetching_count > 200,
+        "{immediate_count} and {fetching_count}"
+    );
 }
 
 #[test]
@@ -89,22 +116,37 @@ fn a_merge_beyond_the_horizon_fails_instead_of_using_an_empty_base() {
     let root = fixture.commit(&[], &[("file", fixture.write_text("base\n"))]);
     let [ours, theirs] =
         [None, fixture.write_text("base\n")].map(|file| fixture.commit(&[root], &[("file", file)]));
-    let history = History::new(Arc::new(fixture.repository.create_scoped_copy(&[ours, theirs])));
+    let history = History::new(Arc::new(
+        fixture.repository.create_scoped_copy(&[ours, theirs]),
+    ));
     let result = history.find_merge_bases(ours, theirs);
     assert!(matches!(result, Err(HistoryError::HistoryMissing { missing }) if missing == [root]));
 
     // The leaf holds the baseline `root`, which is a common ancestor, but not the later one.
     let base = fixture.commit(&[root], &[("file", fixture.write_text("changed\n"))]);
     let heads = ["ours", "theirs"].map(|name| {
-        let manifest =
-            weir_format::ManifestHeader { baseline: Some(root), ..fixture.make_header(name, &[base]) };
-        let entry = weir_format::Entry { path: name.as_bytes(), file: fixture.write_text(name) };
+        let manifest = weir_format::ManifestHeader {
+            baseline: Some(root),
+            ..fixture.make_header(name, &[base])
+        };
+        let entry = weir_format::Entry {
+            path: name.as_bytes(),
+            file: fixture.write_text(name),
+        };
         let manifest = weir_format::Manifest::build(&manifest, [entry]).unwrap();
         weir_history::RecordSink::write_manifest(&*fixture.repository, &manifest).unwrap();
         manifest.id()
     });
-    let history = History::new(Arc::new(fixture.repository.create_scoped_copy(&[root, heads[0], heads[1]])));
-    let request = MergeRequest { ours: heads[0], others: &heads[1..], keep_all_parents: false };
+    let history = History::new(Arc::new(
+        fixture
+            .repository
+            .create_scoped_copy(&[root, heads[0], heads[1]]),
+    ));
+    let request = MergeRequest {
+        ours: heads[0],
+        others: &heads[1..],
+        keep_all_parents: false,
+    };
     let result = history.merge(request, &*fixture.repository);
     assert!(matches!(result, Err(HistoryError::HistoryMissing { missing }) if missing == [base]));
 }

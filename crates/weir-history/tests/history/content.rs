@@ -14,22 +14,39 @@ fn generate_bytes(length: usize) -> Vec<u8> {
 }
 
 fn write_and_read_back(fixture: &Fixture, bytes: &[u8], previous: Option<Reference>) -> Reference {
-    let content = fixture.history.write_file(bytes, previous, &*fixture.repository).unwrap();
+    let content = fixture
+        .history
+        .write_file(bytes, previous, &*fixture.repository)
+        .unwrap();
     let mut output = Vec::new();
-    assert_eq!(fixture.history.copy_content(content, &mut output).unwrap(), bytes.len() as u64);
+    assert_eq!(
+        fixture.history.copy_content(content, &mut output).unwrap(),
+        bytes.len() as u64
+    );
     assert!(output == bytes);
     assert_eq!(hash_file(bytes).unwrap(), content);
-    assert_eq!(fixture.history.write_content(output.into(), None, &*fixture.repository).unwrap(), content);
+    assert_eq!(
+        fixture
+            .history
+            .write_content(output.into(), None, &*fixture.repository)
+            .unwrap(),
+        content
+    );
     content
 }
 
 #[test]
 fn only_a_file_over_the_blob_limit_is_a_chunk_list() {
     let fixture = Fixture::new();
-    for (length, kind) in
-        [(0, Kind::Blob), (MAX_BLOB_BYTES, Kind::Blob), (MAX_BLOB_BYTES + 1, Kind::ChunkList)]
-    {
-        assert_eq!(write_and_read_back(&fixture, &generate_bytes(length), None).kind, kind);
+    for (length, kind) in [
+        (0, Kind::Blob),
+        (MAX_BLOB_BYTES, Kind::Blob),
+        (MAX_BLOB_BYTES + 1, Kind::ChunkList),
+    ] {
+        assert_eq!(
+            write_and_read_back(&fixture, &generate_bytes(length), None).kind,
+            kind
+        );
     }
 }
 

@@ -13,7 +13,9 @@ use weir_history::{Conflict, ConflictKind, get_git_mode};
 use crate::support::{Files, Fixture, make_random, run_git, set_file};
 
 const STEP_COUNT: usize = 16;
-const PATHS: [&str; 14] = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "x/k", "x/l", "x/m", "j/n"];
+const PATHS: [&str; 14] = [
+    "a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "x/k", "x/l", "x/m", "j/n",
+];
 
 /// One merge, and what weir made of it.
 struct Case {
@@ -38,7 +40,10 @@ fn generate_lines(random: &mut impl Rng, count: usize) -> Vec<String> {
 fn generate_file(fixture: &Fixture, random: &mut impl Rng) -> FileState {
     match random.random_range(0..12) {
         0 => fixture.write_file(Mode::Symlink, random.random::<u32>().to_string()),
-        1 => fixture.write_file(Mode::File, format!("\0{}", generate_lines(random, 10).concat())),
+        1 => fixture.write_file(
+            Mode::File,
+            format!("\0{}", generate_lines(random, 10).concat()),
+        ),
         _ => fixture.write_file(Mode::File, generate_lines(random, 40).concat()),
     }
 }
@@ -47,8 +52,15 @@ fn edit_file(fixture: &Fixture, random: &mut impl Rng, file: FileState) -> FileS
     if file.mode == Mode::Symlink {
         return fixture.write_file(Mode::Symlink, random.random::<u32>().to_string());
     }
-    let mut lines: Vec<String> = fixture.read_text(file).split_inclusive('\n').map(str::to_owned).collect();
-    let (start, inserted_count) = (random.random_range(1..=lines.len()), random.random_range(0..3));
+    let mut lines: Vec<String> = fixture
+        .read_text(file)
+        .split_inclusive('\n')
+        .map(str::to_owned)
+        .collect();
+    let (start, inserted_count) = (
+        random.random_range(1..=lines.len()),
+        random.random_range(0..3),
+    );
     lines.splice(
         start..lines.len().min(start + random.random_range(0..3)),
         generate_lines(random, inserted_count),
@@ -67,11 +79,19 @@ fn change_files(fixture: &Fixture, random: &mut impl Rng, files: &mut Files) {
         5..9 => drop(files.remove(&path)),
         9..17 => {
             files.remove(&path);
-            let file = if random.random() { edit_file(fixture, random, file) } else { file };
+            let file = if random.random() {
+                edit_file(fixture, random, file)
+            } else {
+                file
+            };
             set_file(files, new_path, file);
         }
         17..21 if file.mode != Mode::Symlink => {
-            let mode = if file.mode == Mode::File { Mode::Executable } else { Mode::File };
+            let mode = if file.mode == Mode::File {
+                Mode::Executable
+            } else {
+                Mode::File
+            };
             files.insert(path, FileState { mode, ..file });
         }
         _ => drop(files.insert(path, edit_file(fixture, random, file))),
@@ -106,19 +126,29 @@ fn generate_history(fixture: &Fixture, seed: u64, cases: &mut Vec<Case>) {
         let reversed = fixture.merge(theirs, &[ours]).tree;
         assert_eq!(reversed.conflicts, merge.conflicts, "seed {seed}");
         assert!(
-            !merge.conflicts.is_empty() || fixture.apply_changes(theirs, &reversed.changes) == files,
+            !merge.conflicts.is_empty()
+                || fixture.apply_changes(theirs, &reversed.changes) == files,
             "seed {seed}"
         );
         let result = fixture.commit_files(&[], &files);
         files.retain(|path, _| !path.contains(&b'~'));
         for Conflict { path, .. } in &merge.conflicts {
             files.remove(path);
-            if let Some(&file) = fixture.list_files(*[ours, theirs].choose(random).unwrap()).get(path) {
+            if let Some(&file) = fixture
+                .list_files(*[ours, theirs].choose(random).unwrap())
+                .get(path)
+            {
                 set_file(&mut files, path, file);
             }
         }
         agents[agent].push(fixture.commit_files(&[ours, theirs], &files));
-        cases.push(Case { seed, heads: [ours, theirs], bases, result, conflicts: merge.conflicts });
+        cases.push(Case {
+            seed,
+            heads: [ours, theirs],
+            bases,
+            result,
+            conflicts: merge.conflicts,
+        });
     }
 }
 
@@ -131,9 +161,21 @@ fn write_stream(fixture: &Fixture, marks: &BTreeMap<Id, usize>) -> std::io::Resu
             stream,
             "reset refs/all\ncommit refs/all\nmark :{mark}\ncommitter a <a> {mark} +0000\ndata 0"
         )?;
-        for (index, parent) in fixture.history.read_manifest(id).unwrap().header().parents.iter().enumerate()
+        for (index, parent) in fixture
+            .history
+            .read_manifest(id)
+            .unwrap()
+            .header()
+            .parents
+            .iter()
+            .enumerate()
         {
-            writeln!(stream, "{} :{}", if index == 0 { "from" } else { "merge" }, marks[parent])?;
+            writeln!(
+                stream,
+                "{} :{}",
+                if index == 0 { "from" } else { "merge" },
+                marks[parent]
+            )?;
         }
         writeln!(stream, "deleteall")?;
         for (path, file) in fixture.list_files(id) {
@@ -178,7 +220,9 @@ fn parse_merges(output: &str) -> Vec<GitMerge> {
         let paths = fields.by_ref().take_while(|path| !path.is_empty());
         merge.conflict_paths.extend(paths.map(remove_suffix));
         while let Ok(path_count) = fields.next().unwrap().parse() {
-            merge.message_types.insert(fields.nth(path_count).unwrap().to_owned());
+            merge
+                .message_types
+                .insert(fields.nth(path_count).unwrap().to_owned());
             fields.next();
         }
         merges.push(merge);
@@ -205,14 +249,19 @@ fn classify_outcome(
     differing_paths: &BTreeSet<String>,
 ) -> Option<Outcome> {
     let to_text = |path: &Vec<u8>| path.escape_ascii().to_string();
-    let paths: BTreeSet<String> = case.conflicts.iter().map(|conflict| to_text(&conflict.path)).collect();
+    let paths: BTreeSet<String> = case
+        .conflicts
+        .iter()
+        .map(|conflict| to_text(&conflict.path))
+        .collect();
     // For a file that both sides renamed, git also lists the old path.
     let files = case.heads.map(|head| fixture.list_files(head));
-    let git_paths = &merge.conflict_paths & &files.iter().flat_map(Files::keys).map(to_text).collect();
+    let git_paths =
+        &merge.conflict_paths & &files.iter().flat_map(Files::keys).map(to_text).collect();
     let is_edit_delete = |path: &String| {
-        case.conflicts
-            .iter()
-            .any(|conflict| to_text(&conflict.path) == *path && conflict.kind == ConflictKind::EditDelete)
+        case.conflicts.iter().any(|conflict| {
+            to_text(&conflict.path) == *path && conflict.kind == ConflictKind::EditDelete
+        })
     };
     let extra_paths = &paths - &git_paths;
     let are_other_files_equal = differing_paths.is_subset(&(&paths | &merge.conflict_paths));
@@ -224,22 +273,35 @@ fn classify_outcome(
         Some(Outcome::ConflictInVirtualBase)
     } else {
         let is_collision = !extra_paths.is_empty() && extra_paths.iter().all(is_edit_delete);
-        (is_collision && !merge.is_clean && are_other_files_equal).then_some(Outcome::RenameCollision)
+        (is_collision && !merge.is_clean && are_other_files_equal)
+            .then_some(Outcome::RenameCollision)
     }
 }
 
 fn has_conflicting_bases(fixture: &Fixture, bases: &[Id]) -> bool {
-    let [first, second, ..] = *bases else { return false };
+    let [first, second, ..] = *bases else {
+        return false;
+    };
     !fixture.merge(first, &bases[1..]).tree.conflicts.is_empty()
-        || has_conflicting_bases(fixture, &fixture.history.find_merge_bases(first, second).unwrap())
+        || has_conflicting_bases(
+            fixture,
+            &fixture.history.find_merge_bases(first, second).unwrap(),
+        )
 }
 
 #[test]
 fn merges_agree_with_git_or_differ_for_a_known_reason() {
-    let history_count = std::env::var("WEIR_HISTORY_COUNT").map_or(300, |count| count.parse().unwrap());
-    let (fixture, directory, mut cases) = (Fixture::new(), tempfile::tempdir().unwrap(), Vec::new());
+    let history_count =
+        std::env::var("WEIR_HISTORY_COUNT").map_or(300, |count| count.parse().unwrap());
+    let (fixture, directory, mut cases) =
+        (Fixture::new(), tempfile::tempdir().unwrap(), Vec::new());
     (0..history_count).for_each(|seed| generate_history(&fixture, seed, &mut cases));
-    let marks: BTreeMap<Id, usize> = fixture.repository.list_manifests().into_iter().zip(1..).collect();
+    let marks: BTreeMap<Id, usize> = fixture
+        .repository
+        .list_manifests()
+        .into_iter()
+        .zip(1..)
+        .collect();
     let git = |arguments: &[&str], input: &[u8]| {
         String::from_utf8(run_git(directory.path(), arguments, input)).unwrap()
     };
@@ -249,31 +311,61 @@ fn merges_agree_with_git_or_differ_for_a_known_reason() {
         &write_stream(&fixture, &marks).unwrap(),
     );
     let mark_lines = std::fs::read_to_string(directory.path().join("marks")).unwrap();
-    let commit_ids: Vec<&str> = mark_lines.lines().map(|line| line.split_once(' ').unwrap().1).collect();
+    let commit_ids: Vec<&str> = mark_lines
+        .lines()
+        .map(|line| line.split_once(' ').unwrap().1)
+        .collect();
     let get_commit = |id: Id| commit_ids[marks[&id] - 1];
-    let head_lines: String = cases.iter().map(|case| case.heads.map(get_commit).join(" ") + "\n").collect();
-    let result_lines: String =
-        cases.iter().map(|case| format!("{}^{{tree}}\n", get_commit(case.result))).collect();
-    let trees = git(&["cat-file", "--batch-check=%(objectname)"], result_lines.as_bytes());
-    let arguments =
-        ["-c", "merge.directoryRenames=false", "merge-tree", "--stdin", "--name-only", "--messages"];
+    let head_lines: String = cases
+        .iter()
+        .map(|case| case.heads.map(get_commit).join(" ") + "\n")
+        .collect();
+    let result_lines: String = cases
+        .iter()
+        .map(|case| format!("{}^{{tree}}\n", get_commit(case.result)))
+        .collect();
+    let trees = git(
+        &["cat-file", "--batch-check=%(objectname)"],
+        result_lines.as_bytes(),
+    );
+    let arguments = [
+        "-c",
+        "merge.directoryRenames=false",
+        "merge-tree",
+        "--stdin",
+        "--name-only",
+        "--messages",
+    ];
     let merges = parse_merges(&git(&arguments, head_lines.as_bytes()));
     assert_eq!(merges.len(), cases.len());
     let mut counts: BTreeMap<_, usize> = BTreeMap::new();
-    let tree_pairs: String =
-        merges.iter().zip(trees.lines()).map(|(merge, tree)| format!("{} {tree}\n", merge.tree)).collect();
-    let differences = git(&["diff-tree", "--stdin", "-r", "--name-only"], tree_pairs.as_bytes());
+    let tree_pairs: String = merges
+        .iter()
+        .zip(trees.lines())
+        .map(|(merge, tree)| format!("{} {tree}\n", merge.tree))
+        .collect();
+    let differences = git(
+        &["diff-tree", "--stdin", "-r", "--name-only"],
+        tree_pairs.as_bytes(),
+    );
     let mut difference_lines = differences.lines().peekable();
     for ((case, merge), tree_pair) in cases.iter().zip(&merges).zip(tree_pairs.lines()) {
         assert_eq!(difference_lines.next(), Some(tree_pair));
-        let paths = std::iter::from_fn(|| difference_lines.next_if(|line| line.len() < tree_pair.len()));
+        let paths =
+            std::iter::from_fn(|| difference_lines.next_if(|line| line.len() < tree_pair.len()));
         let outcome = classify_outcome(&fixture, case, merge, &paths.map(remove_suffix).collect());
-        let outcome =
-            outcome.unwrap_or_else(|| panic!("seed {}: {:?} against {merge:?}", case.seed, case.conflicts));
-        *counts.entry((outcome, case.conflicts.is_empty(), merge.is_clean)).or_default() += 1;
+        let outcome = outcome.unwrap_or_else(|| {
+            panic!("seed {}: {:?} against {merge:?}", case.seed, case.conflicts)
+        });
+        *counts
+            .entry((outcome, case.conflicts.is_empty(), merge.is_clean))
+            .or_default() += 1;
     }
     let criss_cross_count = cases.iter().filter(|case| case.bases.len() > 1).count();
-    println!("{} merges, {criss_cross_count} with several bases", cases.len());
+    println!(
+        "{} merges, {criss_cross_count} with several bases",
+        cases.len()
+    );
     for ((outcome, is_clean, is_git_clean), count) in &counts {
         println!("{count:6} {outcome:?} (clean in weir: {is_clean}, in git: {is_git_clean})");
     }

@@ -13,13 +13,25 @@ use weir_history::write_patch;
 
 use crate::support::{Files, Fixture, make_random, run_git, set_file};
 
-const NAMES: [&[u8]; 7] =
-    [b"plain", b"with space", b"tab\tnewline\n", b"\"quoted\\", b"latin\xe9", b"plain/below", b"end "];
+const NAMES: [&[u8]; 7] = [
+    b"plain",
+    b"with space",
+    b"tab\tnewline\n",
+    b"\"quoted\\",
+    b"latin\xe9",
+    b"plain/below",
+    b"end ",
+];
 
 fn generate_file(fixture: &Fixture, random: &mut impl Rng) -> FileState {
-    let mode = *[Mode::File, Mode::File, Mode::Executable].choose(random).unwrap();
+    let mode = *[Mode::File, Mode::File, Mode::Executable]
+        .choose(random)
+        .unwrap();
     match random.random_range(0..10) {
-        0 => fixture.write_file(Mode::Symlink, format!("target {}", random.random_range(0..3))),
+        0 => fixture.write_file(
+            Mode::Symlink,
+            format!("target {}", random.random_range(0..3)),
+        ),
         1 => fixture.write_file(mode, ""),
         2 => fixture.write_file(
             mode,
@@ -29,9 +41,14 @@ fn generate_file(fixture: &Fixture, random: &mut impl Rng) -> FileState {
         ),
         _ => {
             let ending = *["\n", "\n", "\r\n"].choose(random).unwrap();
-            let lines: Vec<String> =
-                (0..40).filter(|_| random.random_bool(0.95)).map(|line| format!("-- {line}")).collect();
-            fixture.write_file(mode, lines.join(ending) + ["", ending].choose(random).unwrap())
+            let lines: Vec<String> = (0..40)
+                .filter(|_| random.random_bool(0.95))
+                .map(|line| format!("-- {line}"))
+                .collect();
+            fixture.write_file(
+                mode,
+                lines.join(ending) + ["", ending].choose(random).unwrap(),
+            )
         }
     }
 }
@@ -47,18 +64,36 @@ fn read_directory(fixture: &Fixture, root: &Path, directory: &Path, files: &mut 
             read_directory(fixture, root, &path, files);
             continue;
         } else if metadata.is_symlink() {
-            fixture.write_file(Mode::Symlink, fs::read_link(&path).unwrap().as_os_str().as_bytes())
+            fixture.write_file(
+                Mode::Symlink,
+                fs::read_link(&path).unwrap().as_os_str().as_bytes(),
+            )
         } else {
-            let mode = if metadata.permissions().mode() & 0o100 == 0 { Mode::File } else { Mode::Executable };
+            let mode = if metadata.permissions().mode() & 0o100 == 0 {
+                Mode::File
+            } else {
+                Mode::Executable
+            };
             fixture.write_file(mode, fs::read(&path).unwrap())
         };
-        files.insert(path.strip_prefix(root).unwrap().as_os_str().as_bytes().to_vec(), file);
+        files.insert(
+            path.strip_prefix(root)
+                .unwrap()
+                .as_os_str()
+                .as_bytes()
+                .to_vec(),
+            file,
+        );
     }
 }
 
 #[test]
 fn git_apply_turns_each_tree_into_the_next() {
-    let (fixture, random, directory) = (Fixture::new(), &mut make_random(1), tempfile::tempdir().unwrap());
+    let (fixture, random, directory) = (
+        Fixture::new(),
+        &mut make_random(1),
+        tempfile::tempdir().unwrap(),
+    );
     run_git(directory.path(), &["init", "--quiet"], b"");
     let (mut files, mut head) = (Files::new(), None);
     for step in 0..200 {
@@ -69,12 +104,26 @@ fn git_apply_turns_each_tree_into_the_next() {
         let next = fixture.commit_files(head.as_slice(), &files);
         let mut patch = Vec::new();
         for change in fixture.history.diff(head, Some(next)).unwrap() {
-            write_patch(&change, &|file| fixture.history.read_blob(file.content.id), &mut patch).unwrap();
+            write_patch(
+                &change,
+                &|file| fixture.history.read_blob(file.content.id),
+                &mut patch,
+            )
+            .unwrap();
         }
-        run_git(directory.path(), &["apply", "--allow-empty", "--whitespace=nowarn"], &patch);
+        run_git(
+            directory.path(),
+            &["apply", "--allow-empty", "--whitespace=nowarn"],
+            &patch,
+        );
         let mut actual = Files::new();
         read_directory(&fixture, directory.path(), directory.path(), &mut actual);
-        assert_eq!(actual, files, "step {step}: {}", String::from_utf8_lossy(&patch));
+        assert_eq!(
+            actual,
+            files,
+            "step {step}: {}",
+            String::from_utf8_lossy(&patch)
+        );
         head = Some(next);
     }
 }

@@ -23,11 +23,18 @@ pub struct Fixture {
 impl Fixture {
     pub fn new() -> Self {
         let (repository, history) = MemoryRepository::create_with_history();
-        Self { repository, history, seconds: Cell::new(0) }
+        Self {
+            repository,
+            history,
+            seconds: Cell::new(0),
+        }
     }
 
     pub fn write_file(&self, mode: Mode, content: impl AsRef<[u8]>) -> FileState {
-        let content = self.history.write_file(content.as_ref(), None, &*self.repository).unwrap();
+        let content = self
+            .history
+            .write_file(content.as_ref(), None, &*self.repository)
+            .unwrap();
         FileState { mode, content }
     }
 
@@ -39,7 +46,12 @@ impl Fixture {
     pub fn make_header(&self, branch: &str, parents: &[Id]) -> ManifestHeader {
         self.seconds.set(self.seconds.get() + 1);
         let (branch, time_microseconds) = (branch.to_owned(), self.seconds.get() * 1_000_000);
-        ManifestHeader { parents: parents.to_vec(), branch, time_microseconds, ..ManifestHeader::default() }
+        ManifestHeader {
+            parents: parents.to_vec(),
+            branch,
+            time_microseconds,
+            ..ManifestHeader::default()
+        }
     }
 
     /// Commits `changes` to the tree of the first parent, on `main`.
@@ -53,13 +65,23 @@ impl Fixture {
         parents: &[Id],
         changes: &[(&str, Option<FileState>)],
     ) -> Id {
-        let entries = changes.iter().map(|&(path, file)| Entry { path: path.as_bytes(), file });
-        self.write_commit(self.make_header(branch, parents), parents.first().copied(), entries)
+        let entries = changes.iter().map(|&(path, file)| Entry {
+            path: path.as_bytes(),
+            file,
+        });
+        self.write_commit(
+            self.make_header(branch, parents),
+            parents.first().copied(),
+            entries,
+        )
     }
 
     /// Commits exactly `files`.
     pub fn commit_files(&self, parents: &[Id], files: &Files) -> Id {
-        let entries = files.iter().map(|(path, &file)| Entry { path, file: Some(file) });
+        let entries = files.iter().map(|(path, &file)| Entry {
+            path,
+            file: Some(file),
+        });
         self.write_commit(self.make_header("main", parents), None, entries)
     }
 
@@ -75,7 +97,16 @@ impl Fixture {
     }
 
     pub fn merge(&self, ours: Id, others: &[Id]) -> Merge {
-        self.history.merge(MergeRequest { ours, others, keep_all_parents: false }, &*self.repository).unwrap()
+        self.history
+            .merge(
+                MergeRequest {
+                    ours,
+                    others,
+                    keep_all_parents: false,
+                },
+                &*self.repository,
+            )
+            .unwrap()
     }
 
     /// Stores the deterministic manifest of a clean merge.
@@ -116,7 +147,8 @@ pub fn make_random(seed: u64) -> ChaCha8Rng {
 
 /// Returns whether `path` is below the directory `ancestor`.
 pub fn is_below(path: &[u8], ancestor: &[u8]) -> bool {
-    path.strip_prefix(ancestor).is_some_and(|rest| rest.starts_with(b"/"))
+    path.strip_prefix(ancestor)
+        .is_some_and(|rest| rest.starts_with(b"/"))
 }
 
 /// Sets `path` as a manifest entry does: it replaces the files above and below it.
@@ -130,7 +162,10 @@ pub fn run_git(directory: &Path, arguments: &[&str], input: &[u8]) -> Vec<u8> {
     let mut child = Command::new("git")
         .args(arguments)
         .current_dir(directory)
-        .envs([("GIT_CONFIG_GLOBAL", "/dev/null"), ("GIT_CONFIG_NOSYSTEM", "1")])
+        .envs([
+            ("GIT_CONFIG_GLOBAL", "/dev/null"),
+            ("GIT_CONFIG_NOSYSTEM", "1"),
+        ])
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())
         .stderr(Stdio::piped())
@@ -141,6 +176,10 @@ pub fn run_git(directory: &Path, arguments: &[&str], input: &[u8]) -> Vec<u8> {
         scope.spawn(move || stdin.write_all(input));
         child.wait_with_output().unwrap()
     });
-    assert!(output.status.success(), "git {arguments:?}: {}", String::from_utf8_lossy(&output.stderr));
+    assert!(
+        output.status.success(),
+        "git {arguments:?}: {}",
+        String::from_utf8_lossy(&output.stderr)
+    );
     output.stdout
 }

@@ -34,11 +34,20 @@ impl Caller {
 }
 
 /// Requires a bearer token, with write access unless the method only reads. Adds the [`Caller`] to the request.
-pub async fn require_token(State(context): State<Context>, mut request: Request, next: Next) -> HttpResult {
-    let secret =
-        get_credentials(request.headers(), "Bearer").ok_or_else(create_missing_token_error)?.to_owned();
+pub async fn require_token(
+    State(context): State<Context>,
+    mut request: Request,
+    next: Next,
+) -> HttpResult {
+    let secret = get_credentials(request.headers(), "Bearer")
+        .ok_or_else(create_missing_token_error)?
+        .to_owned();
     let token = context.authenticate_token(&secret)?;
-    let caller = Caller { name: token.name, secret, access: token.access };
+    let caller = Caller {
+        name: token.name,
+        secret,
+        access: token.access,
+    };
     if !request.method().is_safe() {
         // A hub that is catching up may lack a revocation, so it gives no final answer about a token.
         context.check_caught_up()?;
@@ -52,37 +61,59 @@ pub async fn require_token(State(context): State<Context>, mut request: Request,
 ///
 /// Only the status page accepts Basic credentials. A browser attaches them to cross-site requests too, so they must
 /// never authorize a write or serve a user's file.
-pub async fn require_browser_token(State(context): State<Context>, request: Request, next: Next) -> Response {
+pub async fn require_browser_token(
+    State(context): State<Context>,
+    request: Request,
+    next: Next,
+) -> Response {
     let headers = request.headers();
-    let secret =
-        get_credentials(headers, "Bearer").map(str::to_owned).or_else(|| get_basic_password(headers));
-    match secret.ok_or_else(create_missing_token_error).and_then(|secret| context.authenticate_token(&secret))
+    let secret = get_credentials(headers, "Bearer")
+        .map(str::to_owned)
+        .or_else(|| get_basic_password(headers));
+    match secret
+        .ok_or_else(create_missing_token_error)
+        .and_then(|secret| context.authenticate_token(&secret))
     {
         Ok(_) => next.run(request).await,
         Err(error) => {
-            let challenge = HeaderValue::from_static("Basic realm=\"weir: the password is a token\"");
+            let challenge =
+                HeaderValue::from_static("Basic realm=\"weir: the password is a token\"");
             ([(header::WWW_AUTHENTICATE, challenge)], HttpError(error)).into_response()
         }
     }
 }
 
 /// Refuses the request while the hub must not answer queries (I9).
-pub async fn require_caught_up(State(context): State<Context>, request: Request, next: Next) -> HttpResult {
+pub async fn require_caught_up(
+    State(context): State<Context>,
+    request: Request,
+    next: Next,
+) -> HttpResult {
     context.check_caught_up()?;
     Ok(next.run(request).await)
 }
 
 fn get_credentials<'a>(headers: &'a HeaderMap, expected_scheme: &str) -> Option<&'a str> {
-    let (scheme, credentials) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-    scheme.eq_ignore_ascii_case(expected_scheme).then(|| credentials.trim())
+    let (scheme, credentials) = headers
+        .get(header::AUTHORIZATION)?
+        .to_str()
+        .ok()?
+        .split_once(' ')?;
+    scheme
+        .eq_ignore_ascii_case(expected_scheme)
+        .then(|| credentials.trim())
 }
 
 fn get_basic_password(headers: &HeaderMap) -> Option<String> {
-    let credentials = String::from_utf8(STANDARD.decode(get_credentials(headers, "Basic")?).ok()?).ok()?;
+    let credentials =
+        String::from_utf8(STANDARD.decode(get_credentials(headers, "Basic")?).ok()?).ok()?;
     Some(credentials.split_once(':')?.1.to_owned())
 }
 
 fn create_missing_token_error() -> ApiError {
-    ApiError::new(ErrorCode::Unauthenticated, "the request has no bearer token")
-        .with_hint("send `Authorization: Bearer TOKEN`, with the `token` of client.toml")
+    ApiError::new(
+        ErrorCode::Unauthenticated,
+        "the request has no bearer token",
+    )
+    .with_hint("send `Authorization: Bearer TOKEN`, with the `token` of client.toml")
 }

@@ -30,9 +30,20 @@ pub struct Archive {
 impl Archive {
     /// Starts the archive of a visible manifest.
     pub fn new(queries: &LocalQueries, manifest_id: Id) -> ApiResult<Self> {
-        let time_seconds = queries.describe_manifest(manifest_id)?.time.as_second().max(0).cast_unsigned();
+        let time_seconds = queries
+            .describe_manifest(manifest_id)?
+            .time
+            .as_second()
+            .max(0)
+            .cast_unsigned();
         let (history, tree) = (queries.history().clone(), queries.load_tree(manifest_id)?);
-        Ok(Self { history, tree, time_seconds, next_path: Some(Vec::new()), open_file: None })
+        Ok(Self {
+            history,
+            tree,
+            time_seconds,
+            next_path: Some(Vec::new()),
+            open_file: None,
+        })
     }
 
     fn read_piece(&mut self) -> ApiResult<Option<Bytes>> {
@@ -44,14 +55,17 @@ impl Archive {
             write_padding(&mut piece, *length);
             self.open_file = None;
         }
-        let Some(start_path) = self.next_path.take() else { return Ok(None) };
+        let Some(start_path) = self.next_path.take() else {
+            return Ok(None);
+        };
         piece.reserve(PIECE_BYTES + PIECE_BYTES / 4);
         for (path, file) in self.tree.clone().iterate_files_from(&start_path) {
             if piece.len() >= PIECE_BYTES || self.open_file.is_some() {
                 self.next_path = Some(path.to_vec());
                 return Ok(Some(piece.into()));
             }
-            self.start_file(&mut piece, path, file).map_err(|error| error.with_context(escape_path(path)))?;
+            self.start_file(&mut piece, path, file)
+                .map_err(|error| error.with_context(escape_path(path)))?;
         }
         if self.open_file.is_some() {
             // No valid path sorts after this one, so the next listing writes only the end marker.
@@ -66,7 +80,11 @@ impl Archive {
     fn start_file(&mut self, output: &mut Vec<u8>, path: &[u8], file: FileState) -> ApiResult<()> {
         let mut header = Header::new_gnu();
         header.set_mtime(self.time_seconds);
-        header.set_mode(if file.mode == Mode::File { 0o644 } else { 0o755 });
+        header.set_mode(if file.mode == Mode::File {
+            0o644
+        } else {
+            0o755
+        });
         header.as_old_mut().name = write_name(output, EntryType::GNULongName, path);
         if file.content.kind == Kind::ChunkList {
             let length = self.history.compute_content_length(file.content)?;
@@ -117,7 +135,12 @@ fn write_entry(output: &mut Vec<u8>, header: Header, entry_type: EntryType, cont
     write_padding(output, content.len() as u64);
 }
 
-fn write_header(output: &mut Vec<u8>, mut header: Header, entry_type: EntryType, content_length: u64) {
+fn write_header(
+    output: &mut Vec<u8>,
+    mut header: Header,
+    entry_type: EntryType,
+    content_length: u64,
+) {
     header.set_entry_type(entry_type);
     header.set_size(content_length);
     header.set_uid(0);

@@ -52,8 +52,13 @@ impl Context {
         &self,
         work: impl FnOnce(&LocalQueries) -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
-        let permit =
-            self.0.blocking_threads.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let permit = self
+            .0
+            .blocking_threads
+            .clone()
+            .acquire_owned()
+            .await
+            .expect("the semaphore is never closed");
         let context = self.clone();
         let task = tokio::task::spawn_blocking(move || {
             let _permit = permit;
@@ -67,51 +72,85 @@ impl Context {
         &self,
         query: impl FnOnce(&LocalQueries) -> ApiResult<T> + Send + 'static,
     ) -> HttpResult {
-        Ok(self.run_blocking(|queries| Ok(create_json_response(&query(queries)?))).await?)
+        Ok(self
+            .run_blocking(|queries| Ok(create_json_response(&query(queries)?)))
+            .await?)
     }
 
     /// Waits until `byte_count` more bytes of request bodies may be buffered.
     pub async fn reserve_body_bytes(&self, byte_count: usize) -> ApiResult<OwnedSemaphorePermit> {
-        let reservation = self.0.body_bytes.clone().acquire_many_owned(byte_count as u32);
-        tokio::time::timeout(WRITE_TIMEOUT, reservation).await.ok().and_then(Result::ok).ok_or_else(|| {
-            let message = format!("other uploads hold this hub's {MAX_BUFFERED_BODY_BYTES} bytes of buffers");
-            ApiError::new(ErrorCode::Unavailable, message).with_hint("retry, here or at another hub")
-        })
+        let reservation = self
+            .0
+            .body_bytes
+            .clone()
+            .acquire_many_owned(byte_count as u32);
+        tokio::time::timeout(WRITE_TIMEOUT, reservation)
+            .await
+            .ok()
+            .and_then(Result::ok)
+            .ok_or_else(|| {
+                let message = format!(
+                    "other uploads hold this hub's {MAX_BUFFERED_BODY_BYTES} bytes of buffers"
+                );
+                ApiError::new(ErrorCode::Unavailable, message)
+                    .with_hint("retry, here or at another hub")
+            })
     }
 
     /// Returns the valid token `secret`.
     pub fn authenticate_token(&self, secret: &str) -> ApiResult<Token> {
         // A hub that is catching up may not have the token's record yet, so its refusal must be retryable.
-        self.hub().authenticate_token(secret).or_else(|error| self.check_caught_up().and(Err(error.into())))
+        self.hub()
+            .authenticate_token(secret)
+            .or_else(|error| self.check_caught_up().and(Err(error.into())))
     }
 
     /// Fails while the hub may lack something that it showed or confirmed before (I9), or follows no peers.
     pub fn check_caught_up(&self) -> ApiResult<()> {
         let (code, reason) = match self.hub().shared().get_state() {
-            NodeState::Serving | NodeState::Isolated | NodeState::DiskFull | NodeState::Draining => {
+            NodeState::Serving
+            | NodeState::Isolated
+            | NodeState::DiskFull
+            | NodeState::Draining => {
                 return Ok(());
             }
             NodeState::Recovering => (ErrorCode::Recovering, "is catching up with its peers"),
-            NodeState::Failed => (ErrorCode::Unavailable, "is reopening its store after a failed write"),
+            NodeState::Failed => (
+                ErrorCode::Unavailable,
+                "is reopening its store after a failed write",
+            ),
             NodeState::Removed => (ErrorCode::Unavailable, "has been removed from the cluster"),
         };
         let name = self.hub().name();
-        Err(ApiError::new(code, format!("hub {name} {reason}"))
-            .with_hint(format!("retry, here or at another hub; `weir status --hub {name}` has details")))
+        Err(
+            ApiError::new(code, format!("hub {name} {reason}")).with_hint(format!(
+                "retry, here or at another hub; `weir status --hub {name}` has details"
+            )),
+        )
     }
 
     pub async fn get_status(&self) -> ApiResult<HubStatus> {
-        Ok(HubStatus::new(self.hub().get_status().await?, &self.hub().store().get_status()))
+        Ok(HubStatus::new(
+            self.hub().get_status().await?,
+            &self.hub().store().get_status(),
+        ))
     }
 
     /// Returns when the manifest is visible or `wait_seconds` have passed. The caller's query reports which.
     pub async fn wait_until_visible(&self, id: Id, wait_seconds: Option<f64>) -> ApiResult<()> {
-        let Some(wait_seconds) = wait_seconds else { return Ok(()) };
+        let Some(wait_seconds) = wait_seconds else {
+            return Ok(());
+        };
         if !(0.0..=MAX_WAIT_SECONDS as f64).contains(&wait_seconds) {
-            let message = format!("wait_seconds is {wait_seconds}, and must be from 0 to {MAX_WAIT_SECONDS}");
+            let message =
+                format!("wait_seconds is {wait_seconds}, and must be from 0 to {MAX_WAIT_SECONDS}");
             return Err(create_input_error(message));
         }
-        match self.hub().wait_until_visible(id, Duration::from_secs_f64(wait_seconds)).await {
+        match self
+            .hub()
+            .wait_until_visible(id, Duration::from_secs_f64(wait_seconds))
+            .await
+        {
             Ok(()) | Err(NodeError::Timeout { .. }) => Ok(()),
             Err(error) => Err(error.into()),
         }
@@ -124,20 +163,32 @@ impl Context {
         require_visible: bool,
         sender: &str,
     ) -> ApiResult<Vec<String>> {
-        let records = self.run_blocking(move |queries| Ok(queries.store().verify_records(&records)?)).await?;
-        self.hub().push(records, require_visible, sender, WRITE_TIMEOUT).await.map_err(|error| match error {
-            NodeError::Timeout { .. } | NodeError::Stopped => {
-                ApiError::new(ErrorCode::OutcomeUnknown, format!("the push was not acknowledged: {error}"))
-                    .with_hint("send the same request again, here or at another hub: pushes are idempotent")
-            }
-            error => error.into(),
-        })
+        let records = self
+            .run_blocking(move |queries| Ok(queries.store().verify_records(&records)?))
+            .await?;
+        self.hub()
+            .push(records, require_visible, sender, WRITE_TIMEOUT)
+            .await
+            .map_err(|error| match error {
+                NodeError::Timeout { .. } | NodeError::Stopped => ApiError::new(
+                    ErrorCode::OutcomeUnknown,
+                    format!("the push was not acknowledged: {error}"),
+                )
+                .with_hint(
+                    "send the same request again, here or at another hub: pushes are idempotent",
+                ),
+                error => error.into(),
+            })
     }
 }
 
 /// A task is cancelled when the hub stops, which is retryable. A panic is a bug.
 pub fn convert_join_error(error: JoinError) -> ApiError {
-    let code = if error.is_cancelled() { ErrorCode::Unavailable } else { ErrorCode::Internal };
+    let code = if error.is_cancelled() {
+        ErrorCode::Unavailable
+    } else {
+        ErrorCode::Internal
+    };
     ApiError::new(code, error.to_string())
 }
 
@@ -147,9 +198,15 @@ mod tests {
 
     #[test]
     fn work_that_a_stopping_runtime_cancels_is_retryable() {
-        let build_runtime = || tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let build_runtime = || {
+            tokio::runtime::Builder::new_current_thread()
+                .build()
+                .unwrap()
+        };
         let stopped_runtime = build_runtime().handle().clone();
-        let error = build_runtime().block_on(stopped_runtime.spawn_blocking(|| ())).unwrap_err();
+        let error = build_runtime()
+            .block_on(stopped_runtime.spawn_blocking(|| ()))
+            .unwrap_err();
         assert!(convert_join_error(error).retryable);
     }
 }

@@ -40,16 +40,28 @@ pub async fn stream_events(
     headers: HeaderMap,
 ) -> HttpResult {
     // A reconnecting EventSource repeats its first URL, so the header is the later position.
-    let last_event_id =
-        headers.get("last-event-id").map(|value| String::from_utf8_lossy(value.as_bytes()).into());
+    let last_event_id = headers
+        .get("last-event-id")
+        .map(|value| String::from_utf8_lossy(value.as_bytes()).into());
     let cursor = last_event_id.or(cursor);
     let visible_count = context.hub().subscribe_visible_count();
-    let position =
-        context.run_blocking(move |queries| find_start_position(queries, cursor.as_deref())).await?;
+    let position = context
+        .run_blocking(move |queries| find_start_position(queries, cursor.as_deref()))
+        .await?;
 
     let mut ready_event = Vec::new();
-    write_event(&mut ready_event, "ready", position, &serde_json::json!({"hub": context.hub().name()}));
-    let subscription = Subscription { context, caller, visible_count, position };
+    write_event(
+        &mut ready_event,
+        "ready",
+        position,
+        &serde_json::json!({"hub": context.hub().name()}),
+    );
+    let subscription = Subscription {
+        context,
+        caller,
+        visible_count,
+        position,
+    };
     let events = stream::try_unfold(subscription, async |mut subscription| {
         ApiResult::Ok(Some((subscription.read_events().await?, subscription)))
     });
@@ -57,7 +69,10 @@ pub async fn stream_events(
     Ok(create_response("text/event-stream", body))
 }
 
-fn find_start_position(queries: &LocalQueries, cursor: Option<&str>) -> ApiResult<TimelinePosition> {
+fn find_start_position(
+    queries: &LocalQueries,
+    cursor: Option<&str>,
+) -> ApiResult<TimelinePosition> {
     let position = match cursor {
         None => queries.get_timeline_end()?,
         Some("start") => TimelinePosition::default(),
@@ -78,9 +93,12 @@ impl Subscription {
     /// Waits for the next events, or for the time of a keep-alive comment. An error ends the stream.
     async fn read_events(&mut self) -> ApiResult<Bytes> {
         let position = self.position;
-        let has_events = self.visible_count.wait_for(|&count| count > position.ordinal());
-        let is_idle =
-            !tokio::time::timeout(KEEP_ALIVE_INTERVAL, has_events).await.is_ok_and(|count| count.is_ok());
+        let has_events = self
+            .visible_count
+            .wait_for(|&count| count > position.ordinal());
+        let is_idle = !tokio::time::timeout(KEEP_ALIVE_INTERVAL, has_events)
+            .await
+            .is_ok_and(|count| count.is_ok());
         self.context.authenticate_token(&self.caller.secret)?;
         self.context.check_caught_up()?;
         if is_idle {
@@ -101,7 +119,13 @@ impl Subscription {
 }
 
 /// JSON escapes line breaks, so a user's text cannot end the `data` line.
-fn write_event(output: &mut Vec<u8>, name: &str, position: TimelinePosition, data: &impl Serialize) {
+fn write_event(
+    output: &mut Vec<u8>,
+    name: &str,
+    position: TimelinePosition,
+    data: &impl Serialize,
+) {
     let data = serde_json::to_string(data).expect("records serialize to JSON");
-    write!(output, "event: {name}\nid: {position}\ndata: {data}\n\n").expect("writing to a vector succeeds");
+    write!(output, "event: {name}\nid: {position}\ndata: {data}\n\n")
+        .expect("writing to a vector succeeds");
 }

@@ -40,7 +40,8 @@ const HEADER_TIMEOUT: Duration = Duration::from_secs(60);
 /// is still uploading would lose the error response.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
 /// No response may run a script, load a resource or be framed, whatever a user's text or file holds.
-const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'";
+const CONTENT_SECURITY_POLICY: &str =
+    "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'";
 
 /// Returns the function that serves a hub's HTTPS connections.
 pub fn create_handler() -> HttpHandler {
@@ -49,7 +50,8 @@ pub fn create_handler() -> HttpHandler {
         let mut current = current.lock();
         // Connections share caches and limits, until the hub reopens its store after a failed write.
         current.take_if(|(cached_hub, _)| !std::ptr::eq(cached_hub.store(), hub.store()));
-        let (_, router) = current.get_or_insert_with(|| (hub.clone(), create_router(Context::new(hub))));
+        let (_, router) =
+            current.get_or_insert_with(|| (hub.clone(), create_router(Context::new(hub))));
         Box::pin(serve_connection(router.clone(), stream))
     })
 }
@@ -70,16 +72,25 @@ fn create_router(context: Context) -> Router {
         .route("/v1/deferred", get(reads::list_deferred))
         .route("/v1/events", get(events::stream_events))
         .route_layer(map_request(request::require_plain_body))
-        .route_layer(from_fn_with_state(context.clone(), access::require_caught_up));
+        .route_layer(from_fn_with_state(
+            context.clone(),
+            access::require_caught_up,
+        ));
     let token_routes = repository_routes
         .route("/v1/status", get(monitoring::get_status))
         .route("/v1/membership", get(monitoring::get_membership))
         .route("/metrics", get(monitoring::get_metrics))
-        .route("/v1/openapi.yaml", get(async || create_response("application/yaml", OPENAPI_DOCUMENT)))
+        .route(
+            "/v1/openapi.yaml",
+            get(async || create_response("application/yaml", OPENAPI_DOCUMENT)),
+        )
         .route_layer(from_fn_with_state(context.clone(), access::require_token));
     let browser_routes = Router::new()
         .route("/", get(status_page::get_status_page))
-        .route_layer(from_fn_with_state(context.clone(), access::require_browser_token));
+        .route_layer(from_fn_with_state(
+            context.clone(),
+            access::require_browser_token,
+        ));
     token_routes
         .merge(browser_routes)
         .route("/healthz", get(monitoring::get_health))
@@ -92,15 +103,24 @@ fn create_router(context: Context) -> Router {
 }
 
 fn create_route_error(code: ErrorCode, method: &Method, uri: &Uri) -> HttpError {
-    ApiError::new(code, format!("there is no route {method} {:.200}", uri.path()))
-        .with_hint("GET /v1/openapi.yaml lists the routes")
-        .into()
+    ApiError::new(
+        code,
+        format!("there is no route {method} {:.200}", uri.path()),
+    )
+    .with_hint("GET /v1/openapi.yaml lists the routes")
+    .into()
 }
 
 async fn add_security_headers(mut response: Response) -> Response {
     let headers = response.headers_mut();
-    headers.insert(header::CONTENT_SECURITY_POLICY, HeaderValue::from_static(CONTENT_SECURITY_POLICY));
-    headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    headers.insert(
+        header::CONTENT_SECURITY_POLICY,
+        HeaderValue::from_static(CONTENT_SECURITY_POLICY),
+    );
+    headers.insert(
+        header::X_CONTENT_TYPE_OPTIONS,
+        HeaderValue::from_static("nosniff"),
+    );
     headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
     response
 }

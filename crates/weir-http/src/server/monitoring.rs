@@ -21,13 +21,18 @@ pub async fn get_membership(
     Extension(caller): Extension<Caller>,
 ) -> HttpResult {
     caller.check_write_access()?;
-    Ok(create_json_response(&*context.hub().shared().get_membership()))
+    Ok(create_json_response(
+        &*context.hub().shared().get_membership(),
+    ))
 }
 
 /// `GET /metrics`
 pub async fn get_metrics(State(context): State<Context>) -> HttpResult {
     let metrics = context.hub().render_metrics().await?;
-    Ok(create_response("application/openmetrics-text; version=1.0.0; charset=utf-8", metrics))
+    Ok(create_response(
+        "application/openmetrics-text; version=1.0.0; charset=utf-8",
+        metrics,
+    ))
 }
 
 /// `GET /healthz`: 200 only while the hub acknowledges pushes. It needs no token, so it tells only the state.
@@ -38,5 +43,7 @@ pub async fn get_health(State(context): State<Context>) -> HttpResult {
         NodeState::Recovering => ErrorCode::Recovering,
         _ => ErrorCode::Unavailable,
     };
-    Err(ApiError::new(code, "the hub is not serving").with_detail("state", state).into())
+    Err(ApiError::new(code, "the hub is not serving")
+        .with_detail("state", state)
+        .into())
 }

@@ -80,7 +80,10 @@ pub async fn get_manifest(
     context.wait_until_visible(id, wait_seconds).await?;
     context
         .answer_query(move |queries| {
-            Ok(VisibleManifest { state: "visible", record: queries.describe_manifest(id)? })
+            Ok(VisibleManifest {
+                state: "visible",
+                record: queries.describe_manifest(id)?,
+            })
         })
         .await
 }
@@ -89,10 +92,16 @@ pub async fn get_manifest(
 pub async fn list_files(
     State(context): State<Context>,
     PathId(id): PathId,
-    Parameters(FilesParameters { wait_seconds, limit, cursor }): Parameters<FilesParameters>,
+    Parameters(FilesParameters {
+        wait_seconds,
+        limit,
+        cursor,
+    }): Parameters<FilesParameters>,
 ) -> HttpResult {
     context.wait_until_visible(id, wait_seconds).await?;
-    context.answer_query(move |queries| queries.list_files(id, &PageRequest { limit, cursor })).await
+    context
+        .answer_query(move |queries| queries.list_files(id, &PageRequest { limit, cursor }))
+        .await
 }
 
 /// `GET /v1/manifests/{id}/files/{path}`
@@ -106,7 +115,9 @@ pub async fn get_file(
     context.wait_until_visible(id, wait_seconds).await?;
     let chunks = context
         .run_blocking(move |queries| {
-            Ok(queries.history().read_chunks(queries.find_file(id, &path)?.content)?)
+            Ok(queries
+                .history()
+                .read_chunks(queries.find_file(id, &path)?.content)?)
         })
         .await?;
     create_stream_response(context, BINARY_CONTENT_TYPE, chunks.map(|chunk| Ok(chunk?))).await
@@ -119,7 +130,9 @@ pub async fn get_archive(
     Parameters(WaitParameters { wait_seconds }): Parameters<WaitParameters>,
 ) -> HttpResult {
     context.wait_until_visible(id, wait_seconds).await?;
-    let archive = context.run_blocking(move |queries| Archive::new(queries, id)).await?;
+    let archive = context
+        .run_blocking(move |queries| Archive::new(queries, id))
+        .await?;
     create_stream_response(context, "application/x-tar", archive).await
 }
 
@@ -132,13 +145,17 @@ pub async fn get_blob(
     let chunks = context
         .run_blocking(move |queries| {
             let history = queries.history();
-            let content = match history.repository().read_artifact(Reference::chunk_list(id)) {
+            let content = match history
+                .repository()
+                .read_artifact(Reference::chunk_list(id))
+            {
                 Err(HistoryError::Missing(_)) => Reference::blob(id),
                 result => {
                     // An absent chunk must be an error response, not a truncated body.
                     for chunk in result?.references() {
                         if !history.repository().contains_artifact(chunk)? {
-                            return Err(ApiError::from_unknown(chunk).with_context(Reference::chunk_list(id)));
+                            return Err(ApiError::from_unknown(chunk)
+                                .with_context(Reference::chunk_list(id)));
                         }
                     }
                     Reference::chunk_list(id)
@@ -155,25 +172,41 @@ pub async fn resolve_revision(
     State(context): State<Context>,
     Parameters(RevisionParameters { name }): Parameters<RevisionParameters>,
 ) -> HttpResult {
-    context.answer_query(move |queries| queries.resolve_revision(&name)).await
+    context
+        .answer_query(move |queries| queries.resolve_revision(&name))
+        .await
 }
 
 /// `GET /v1/timeline`
 pub async fn list_timeline(
     State(context): State<Context>,
-    Parameters(TimelineParameters { start, path, limit, cursor }): Parameters<TimelineParameters>,
+    Parameters(TimelineParameters {
+        start,
+        path,
+        limit,
+        cursor,
+    }): Parameters<TimelineParameters>,
 ) -> HttpResult {
     let (query, page) = (LogQuery { start, path }, PageRequest { limit, cursor });
-    context.answer_query(move |queries| queries.list_manifests(&query, &page)).await
+    context
+        .answer_query(move |queries| queries.list_manifests(&query, &page))
+        .await
 }
 
 /// `GET /v1/leaves`
 pub async fn list_heads(
     State(context): State<Context>,
-    Parameters(LeavesParameters { branch, open, limit, cursor }): Parameters<LeavesParameters>,
+    Parameters(LeavesParameters {
+        branch,
+        open,
+        limit,
+        cursor,
+    }): Parameters<LeavesParameters>,
 ) -> HttpResult {
     let (query, page) = (HeadsQuery { branch, open }, PageRequest { limit, cursor });
-    context.answer_query(move |queries| queries.list_heads(&query, &page)).await
+    context
+        .answer_query(move |queries| queries.list_heads(&query, &page))
+        .await
 }
 
 /// `GET /v1/deferred`
@@ -182,14 +215,18 @@ pub async fn list_deferred(
     Parameters(DeferredParameters { id, limit, cursor }): Parameters<DeferredParameters>,
 ) -> HttpResult {
     let (query, page) = (DeferredQuery { id }, PageRequest { limit, cursor });
-    context.answer_query(move |queries| queries.list_deferred(&query, &page)).await
+    context
+        .answer_query(move |queries| queries.list_deferred(&query, &page))
+        .await
 }
 
 /// Returns the `{path}` of `/v1/manifests/{id}/files/{path}`: a path's text form, or bytes that are not UTF-8.
 fn parse_file_path(uri: &Uri) -> ApiResult<Vec<u8>> {
     let bytes = percent_decode_str(uri.path().splitn(6, '/').nth(5).unwrap_or_default()).collect();
-    let path =
-        String::from_utf8(bytes).map_or_else(|error| error.into_bytes(), |text| unescape_path(&text).into());
+    let path = String::from_utf8(bytes).map_or_else(
+        |error| error.into_bytes(),
+        |text| unescape_path(&text).into(),
+    );
     validate_path(&path)?;
     Ok(path)
 }

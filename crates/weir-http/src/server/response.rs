@@ -26,10 +26,13 @@ impl<E: Into<ApiError>> From<E> for HttpError {
 impl IntoResponse for HttpError {
     fn into_response(self) -> Response {
         let Self(mut error) = self;
-        let status =
-            StatusCode::from_u16(error.code.get_http_status()).expect("the table has valid statuses");
+        let status = StatusCode::from_u16(error.code.get_http_status())
+            .expect("the table has valid statuses");
         if status == StatusCode::INTERNAL_SERVER_ERROR {
-            tracing::warn!(code = error.code.as_str(), "an HTTP request failed: {error}");
+            tracing::warn!(
+                code = error.code.as_str(),
+                "an HTTP request failed: {error}"
+            );
         }
         // A deferred manifest is described as `POST /v1/manifests` describes it, beside the error.
         let mut response = create_json_response(&match error.details.remove("missing") {
@@ -40,10 +43,14 @@ impl IntoResponse for HttpError {
         });
         *response.status_mut() = status;
         if error.retryable {
-            response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+            response
+                .headers_mut()
+                .insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
         }
         if error.code == ErrorCode::Unauthenticated {
-            response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+            response
+                .headers_mut()
+                .insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
         response
     }
@@ -66,18 +73,33 @@ pub fn create_json_response(document: &impl Serialize) -> Response {
 ///
 /// An error in the first two pieces is an error response. A later one aborts the connection before the final chunk,
 /// so that a client cannot take a partial body for a whole one.
-pub async fn create_stream_response<I>(context: Context, content_type: &'static str, pieces: I) -> HttpResult
+pub async fn create_stream_response<I>(
+    context: Context,
+    content_type: &'static str,
+    pieces: I,
+) -> HttpResult
 where
     I: Iterator<Item = ApiResult<Bytes>> + Send + 'static,
 {
-    let read_first_pieces =
-        |mut pieces: I| Ok((pieces.by_ref().take(2).collect::<ApiResult<Vec<_>>>()?, pieces));
-    let (mut first_pieces, pieces) = context.run_blocking(move |_| read_first_pieces(pieces)).await?;
+    let read_first_pieces = |mut pieces: I| {
+        Ok((
+            pieces.by_ref().take(2).collect::<ApiResult<Vec<_>>>()?,
+            pieces,
+        ))
+    };
+    let (mut first_pieces, pieces) = context
+        .run_blocking(move |_| read_first_pieces(pieces))
+        .await?;
     if first_pieces.len() < 2 {
-        return Ok(create_response(content_type, first_pieces.pop().unwrap_or_default()));
+        return Ok(create_response(
+            content_type,
+            first_pieces.pop().unwrap_or_default(),
+        ));
     }
     let later_pieces = stream::try_unfold((context, pieces), |(context, mut pieces)| async move {
-        let (piece, pieces) = context.run_blocking(move |_| Ok((pieces.next().transpose()?, pieces))).await?;
+        let (piece, pieces) = context
+            .run_blocking(move |_| Ok((pieces.next().transpose()?, pieces)))
+            .await?;
         ApiResult::Ok(piece.map(|piece| (piece, (context, pieces))))
     });
     let body = Body::from_stream(stream::iter(first_pieces).map(Ok).chain(later_pieces));

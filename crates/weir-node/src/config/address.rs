@@ -13,18 +13,28 @@ use crate::error::NodeError;
 
 /// Splits `HOST:PORT` or `[IPV6]:PORT`. The returned host has no brackets.
 pub fn parse_address(address: &str) -> Result<(&str, u16), NodeError> {
-    let build_error = |reason| NodeError::InvalidArgument(format!("invalid address {address:?}: {reason}"));
-    let (host, port) = address.rsplit_once(':').ok_or_else(|| build_error("expected HOST:PORT"))?;
+    let build_error =
+        |reason| NodeError::InvalidArgument(format!("invalid address {address:?}: {reason}"));
+    let (host, port) = address
+        .rsplit_once(':')
+        .ok_or_else(|| build_error("expected HOST:PORT"))?;
     let port = port.parse().ok().filter(|&port| port != 0);
     let port = port.ok_or_else(|| build_error("the port must be a number from 1 to 65535"))?;
-    match host.strip_prefix('[').and_then(|host| host.strip_suffix(']')) {
+    match host
+        .strip_prefix('[')
+        .and_then(|host| host.strip_suffix(']'))
+    {
         Some(host) if host.parse::<Ipv6Addr>().is_ok() => Ok((host, port)),
-        _ if host.contains(':') => Err(build_error("expected HOST:PORT, or [ADDRESS]:PORT for IPv6")),
-        _ if host.to_ascii_lowercase().ends_with(HUB_IDENTITY_SUFFIX) => {
-            Err(build_error("that domain is reserved for the names in hub certificates"))
-        }
+        _ if host.contains(':') => Err(build_error(
+            "expected HOST:PORT, or [ADDRESS]:PORT for IPv6",
+        )),
+        _ if host.to_ascii_lowercase().ends_with(HUB_IDENTITY_SUFFIX) => Err(build_error(
+            "that domain is reserved for the names in hub certificates",
+        )),
         _ if host.parse::<IpAddr>().is_ok() || DnsName::try_from(host).is_ok() => Ok((host, port)),
-        _ => Err(build_error("the host is neither an IP address nor a DNS name")),
+        _ => Err(build_error(
+            "the host is neither an IP address nor a DNS name",
+        )),
     }
 }
 
@@ -32,7 +42,10 @@ pub fn parse_address(address: &str) -> Result<(&str, u16), NodeError> {
 pub fn validate_hubs(hubs: &[HubAddress]) -> Result<(), NodeError> {
     let fail = |reason| Err(NodeError::InvalidArgument(reason));
     if !(1..=MAX_HUB_COUNT).contains(&hubs.len()) {
-        return fail(format!("expected 1 to {MAX_HUB_COUNT} hubs, and found {}", hubs.len()));
+        return fail(format!(
+            "expected 1 to {MAX_HUB_COUNT} hubs, and found {}",
+            hubs.len()
+        ));
     }
     let (mut names, mut addresses) = (BTreeSet::new(), BTreeSet::new());
     for HubAddress { name, address } in hubs {
@@ -53,16 +66,26 @@ pub fn validate_hubs(hubs: &[HubAddress]) -> Result<(), NodeError> {
 }
 
 /// Returns `members`, with the address from `known_hubs` wherever that lists the same name.
-pub fn keep_known_addresses(members: Vec<HubAddress>, known_hubs: &[HubAddress]) -> Vec<HubAddress> {
-    let find_known =
-        |member: HubAddress| known_hubs.iter().find(|hub| hub.name == member.name).cloned().unwrap_or(member);
+pub fn keep_known_addresses(
+    members: Vec<HubAddress>,
+    known_hubs: &[HubAddress],
+) -> Vec<HubAddress> {
+    let find_known = |member: HubAddress| {
+        known_hubs
+            .iter()
+            .find(|hub| hub.name == member.name)
+            .cloned()
+            .unwrap_or(member)
+    };
     members.into_iter().map(find_known).collect()
 }
 
 /// A hub's name is a DNS label, because it is part of the identity in its certificate.
 fn is_valid_hub_name(name: &str) -> bool {
     (1..=MAX_HUB_NAME_BYTES).contains(&name.len())
-        && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'))
+        && name
+            .bytes()
+            .all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'))
         && name.trim_matches('-') == name
 }
 
@@ -77,5 +100,8 @@ pub(super) fn deserialize_hubs<'de, D: Deserializer<'de>>(
         address: String,
     }
     let hubs = Vec::<Hub>::deserialize(deserializer)?;
-    Ok(hubs.into_iter().map(|Hub { name, address }| HubAddress { name, address }).collect())
+    Ok(hubs
+        .into_iter()
+        .map(|Hub { name, address }| HubAddress { name, address })
+        .collect())
 }

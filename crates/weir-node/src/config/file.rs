@@ -23,12 +23,20 @@ pub(crate) fn load_toml<T: DeserializeOwned>(
     path: &Path,
     validate: impl FnOnce(&mut T) -> Result<(), NodeError>,
 ) -> Result<T, NodeError> {
-    let build_error = |reason: String| NodeError::InvalidConfig { path: path.to_owned(), reason };
+    let build_error = |reason: String| NodeError::InvalidConfig {
+        path: path.to_owned(),
+        reason,
+    };
     let text = read_text(path)?;
     let mut value =
         toml::from_str(&text).map_err(|error| match error.span().filter(|span| span.end > 0) {
             Some(span) => {
-                let line_number = text.bytes().take(span.start).filter(|&byte| byte == b'\n').count() + 1;
+                let line_number = text
+                    .bytes()
+                    .take(span.start)
+                    .filter(|&byte| byte == b'\n')
+                    .count()
+                    + 1;
                 build_error(format!("line {line_number}: {}", error.message()))
             }
             None => build_error(error.message().to_owned()),
@@ -38,9 +46,15 @@ pub(crate) fn load_toml<T: DeserializeOwned>(
 }
 
 /// Writes `value` with mode 0600 below the one-line `comment`.
-pub(crate) fn save_toml<T: Serialize>(path: &Path, comment: &str, value: &T) -> Result<(), NodeError> {
-    let text = toml::to_string(value)
-        .map_err(|error| NodeError::InvalidConfig { path: path.to_owned(), reason: error.to_string() })?;
+pub(crate) fn save_toml<T: Serialize>(
+    path: &Path,
+    comment: &str,
+    value: &T,
+) -> Result<(), NodeError> {
+    let text = toml::to_string(value).map_err(|error| NodeError::InvalidConfig {
+        path: path.to_owned(),
+        reason: error.to_string(),
+    })?;
     write_private_file(path, format!("# {comment}\n{text}").as_bytes())
 }
 
@@ -52,29 +66,49 @@ pub fn update_configured_hubs(path: &Path, members: &[HubAddress]) -> Result<(),
         hubs: Vec<HubAddress>,
     }
     let configured: Configured = load_toml(path, |_| Ok(()))?;
-    let mut document: DocumentMut = read_text(path)?.parse().map_err(|error: toml_edit::TomlError| {
-        NodeError::InvalidConfig { path: path.to_owned(), reason: error.message().to_owned() }
-    })?;
-    let build_table = |hub: HubAddress| Table::from_iter([("name", hub.name), ("address", hub.address)]);
+    let mut document: DocumentMut =
+        read_text(path)?
+            .parse()
+            .map_err(|error: toml_edit::TomlError| NodeError::InvalidConfig {
+                path: path.to_owned(),
+                reason: error.message().to_owned(),
+            })?;
+    let build_table =
+        |hub: HubAddress| Table::from_iter([("name", hub.name), ("address", hub.address)]);
     let hubs = keep_known_addresses(members.to_vec(), &configured.hubs);
     document["hubs"] = Item::ArrayOfTables(hubs.into_iter().map(build_table).collect());
     write_private_file(path, document.to_string().as_bytes())
 }
 
 /// Deserializes text without blank lines and without the whitespace around each line.
-pub(crate) fn deserialize_pem<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+pub(crate) fn deserialize_pem<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<String, D::Error> {
     let text = String::deserialize(deserializer)?;
-    Ok(text.lines().map(str::trim).filter(|line| !line.is_empty()).flat_map(|line| [line, "\n"]).collect())
+    Ok(text
+        .lines()
+        .map(str::trim)
+        .filter(|line| !line.is_empty())
+        .flat_map(|line| [line, "\n"])
+        .collect())
 }
 
 fn read_text(path: &Path) -> Result<String, NodeError> {
-    let build_error = |reason: String| NodeError::InvalidConfig { path: path.to_owned(), reason };
+    let build_error = |reason: String| NodeError::InvalidConfig {
+        path: path.to_owned(),
+        reason,
+    };
     let mut bytes = Vec::new();
     File::open(path)
-        .and_then(|file| file.take(MAX_CONFIG_FILE_BYTES as u64 + 1).read_to_end(&mut bytes))
+        .and_then(|file| {
+            file.take(MAX_CONFIG_FILE_BYTES as u64 + 1)
+                .read_to_end(&mut bytes)
+        })
         .with_operation(|| format!("read {}", path.display()))?;
     if bytes.len() > MAX_CONFIG_FILE_BYTES {
-        return Err(build_error(format!("it is larger than {MAX_CONFIG_FILE_BYTES} bytes")));
+        return Err(build_error(format!(
+            "it is larger than {MAX_CONFIG_FILE_BYTES} bytes"
+        )));
     }
     String::from_utf8(normalize_encoding(&bytes).into_owned())
         .map_err(|_| build_error("it is not UTF-8 or UTF-16 text".into()))

@@ -99,15 +99,22 @@ impl ClientConfig {
 
     /// Writes the file at `path` with mode 0600.
     pub fn save(&self, path: &Path) -> Result<(), NodeError> {
-        save_toml(path, "The configuration of a weir client. The token is a secret.", self)
+        save_toml(
+            path,
+            "The configuration of a weir client. The token is a secret.",
+            self,
+        )
     }
 
     /// Returns the hub called `name`.
     pub fn find_hub(&self, name: &str) -> Result<&HubAddress, NodeError> {
-        self.hubs.iter().find(|hub| hub.name == name).ok_or_else(|| NodeError::UnknownHub {
-            name: name.to_owned(),
-            known_names: self.hubs.iter().map(|hub| hub.name.clone()).collect(),
-        })
+        self.hubs
+            .iter()
+            .find(|hub| hub.name == name)
+            .ok_or_else(|| NodeError::UnknownHub {
+                name: name.to_owned(),
+                known_names: self.hubs.iter().map(|hub| hub.name.clone()).collect(),
+            })
     }
 }
 
@@ -158,22 +165,35 @@ impl HubConfig {
 
     /// Writes the file at `path` with mode 0600.
     pub fn save(&self, path: &Path) -> Result<(), NodeError> {
-        save_toml(path, "The configuration of a weir hub. The private key is a secret.", self)
+        save_toml(
+            path,
+            "The configuration of a weir hub. The private key is a secret.",
+            self,
+        )
     }
 
     /// Returns the certificate and key that prove this hub's identity.
     pub fn get_certified_key(&self) -> CertifiedKey {
-        CertifiedKey { certificate: self.certificate.clone(), private_key: self.private_key.clone() }
+        CertifiedKey {
+            certificate: self.certificate.clone(),
+            private_key: self.private_key.clone(),
+        }
     }
 
     pub(crate) fn validate(&self) -> Result<(), NodeError> {
         let fail = |reason| Err(NodeError::InvalidArgument(reason));
         validate_hubs(&self.hubs)?;
         build_server_config(&self.ca_certificate, &self.get_certified_key())?;
-        let certified_name = parse_hub_name(&parse_pem::<CertificateDer>("certificate", &self.certificate)?);
+        let certified_name = parse_hub_name(&parse_pem::<CertificateDer>(
+            "certificate",
+            &self.certificate,
+        )?);
         if certified_name.as_ref() != Some(&self.name) {
             let certified_name = certified_name.as_deref().unwrap_or("no hub");
-            return fail(format!("`name` is {:?}, but `certificate` identifies {certified_name}", self.name));
+            return fail(format!(
+                "`name` is {:?}, but `certificate` identifies {certified_name}",
+                self.name
+            ));
         }
         if !self.hubs.iter().any(|hub| hub.name == self.name) {
             return fail(format!("`hubs` does not list this hub, {}", self.name));
@@ -214,10 +234,15 @@ impl AdminConfig {
 
     /// Writes the file at `path` with mode 0600.
     pub fn save(&self, path: &Path) -> Result<(), NodeError> {
-        save_toml(path, "The root keys of a weir cluster. Keep this file secret, and keep a copy.", self)
+        save_toml(
+            path,
+            "The root keys of a weir cluster. Keep this file secret, and keep a copy.",
+            self,
+        )
     }
 }
 
 fn get_absolute_parent(path: &Path) -> Result<PathBuf, NodeError> {
-    std::path::absolute(get_parent_directory(path)).with_operation(|| format!("resolve {}", path.display()))
+    std::path::absolute(get_parent_directory(path))
+        .with_operation(|| format!("resolve {}", path.display()))
 }

@@ -50,7 +50,11 @@ pub(super) struct Connection {
 
 impl Connection {
     /// `is_client` means that the other side connected to this node without a hub's certificate.
-    pub fn new(driver: DriverHandle, id: ConnectionId, is_client: bool) -> (Self, ConnectionHandle) {
+    pub fn new(
+        driver: DriverHandle,
+        id: ConnectionId,
+        is_client: bool,
+    ) -> (Self, ConnectionHandle) {
         let (frame_sender, frames) = mpsc::unbounded_channel();
         let (close_sender, close_signal) = oneshot::channel();
         let queued_bytes = Arc::<AtomicUsize>::default();
@@ -59,7 +63,17 @@ impl Connection {
             queued_bytes: queued_bytes.clone(),
             _close_signal: close_sender,
         };
-        (Self { driver, id, is_client, frames, queued_bytes, close_signal }, handle)
+        (
+            Self {
+                driver,
+                id,
+                is_client,
+                frames,
+                queued_bytes,
+                close_signal,
+            },
+            handle,
+        )
     }
 
     pub async fn wait_until_closed(&mut self) {
@@ -67,12 +81,22 @@ impl Connection {
     }
 
     pub fn report_disconnection(&self, reason: impl ToString) {
-        self.driver.send_input(Input::Disconnected { connection: self.id, reason: reason.to_string() });
+        self.driver.send_input(Input::Disconnected {
+            connection: self.id,
+            reason: reason.to_string(),
+        });
     }
 
     /// Moves frames in both directions until either side closes the connection.
     pub async fn run(self, stream: impl AsyncRead + AsyncWrite) {
-        let Self { driver, id, is_client, frames, queued_bytes, close_signal } = self;
+        let Self {
+            driver,
+            id,
+            is_client,
+            frames,
+            queued_bytes,
+            close_signal,
+        } = self;
         let (mut read_half, write_half) = tokio::io::split(stream);
         let mut send = pin!(send_frames(&driver, write_half, frames, &queued_bytes));
         let (error, is_sent) = tokio::select! {
@@ -82,23 +106,35 @@ impl Connection {
             error = receive_frames(&driver, id, is_client, &mut read_half) => (Some(error), false),
         };
         if let Some(error) = error {
-            return driver.send_input(Input::Disconnected { connection: id, reason: error.to_string() });
+            return driver.send_input(Input::Disconnected {
+                connection: id,
+                reason: error.to_string(),
+            });
         }
         // Closing a socket that has unread input sends a reset, which can destroy the last frame (usually
         // the reason for a refusal) before the other side has read it.
         let mut sink = tokio::io::sink();
         let finish_sending = async { is_sent || send.await.is_ok() };
-        let finish = async { tokio::join!(finish_sending, tokio::io::copy(&mut read_half, &mut sink)) };
+        let finish =
+            async { tokio::join!(finish_sending, tokio::io::copy(&mut read_half, &mut sink)) };
         let _ = tokio::time::timeout(CLOSE_TIMEOUT, finish).await;
     }
 }
 
 impl DriverHandle {
     /// Hands an accepted `stream` to the state machine, and returns when the connection has ended.
-    pub async fn serve_connection(&self, stream: impl AsyncRead + AsyncWrite, certified_hub: Option<String>) {
+    pub async fn serve_connection(
+        &self,
+        stream: impl AsyncRead + AsyncWrite,
+        certified_hub: Option<String>,
+    ) {
         let id = self.allocate_inbound_id();
         let (connection, handle) = Connection::new(self.clone(), id, certified_hub.is_none());
-        self.send_event(Event::Accepted { connection: id, certified_hub, handle });
+        self.send_event(Event::Accepted {
+            connection: id,
+            certified_hub,
+            handle,
+        });
         connection.run(stream).await;
     }
 }
@@ -115,7 +151,10 @@ async fn send_frames(
         let start_time = Instant::now();
         write_parts(&mut stream, &parts).await?;
         driver.metrics().observe(Stage::Send, start_time);
-        queued_bytes.fetch_sub(parts.drain(..).map(|part| part.len()).sum(), Ordering::Relaxed);
+        queued_bytes.fetch_sub(
+            parts.drain(..).map(|part| part.len()).sum(),
+            Ordering::Relaxed,
+        );
     }
     stream.shutdown().await
 }

@@ -31,10 +31,15 @@ impl Dialer {
         tokio::spawn(async move {
             match (endpoint, &self.relay_socket) {
                 (Endpoint::Hub(hub), _) => {
-                    connect_and_run(connection, connect_to_hub(self.tls_config.clone(), &hub)).await;
+                    connect_and_run(connection, connect_to_hub(self.tls_config.clone(), &hub))
+                        .await;
                 }
-                (Endpoint::Relay, Some(path)) => connect_and_run(connection, connect_buffered(path)).await,
-                (Endpoint::Relay, None) => connection.report_disconnection("no relay is configured"),
+                (Endpoint::Relay, Some(path)) => {
+                    connect_and_run(connection, connect_buffered(path)).await
+                }
+                (Endpoint::Relay, None) => {
+                    connection.report_disconnection("no relay is configured")
+                }
             }
         });
         handle
@@ -51,7 +56,9 @@ async fn connect_and_run<S: AsyncRead + AsyncWrite>(
     };
     match result {
         Ok(stream) => {
-            connection.driver.send_input(Input::Connected { connection: connection.id });
+            connection.driver.send_input(Input::Connected {
+                connection: connection.id,
+            });
             connection.run(stream).await;
         }
         Err(error) => connection.report_disconnection(error),

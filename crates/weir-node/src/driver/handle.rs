@@ -9,7 +9,9 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use weir_format::limits::MAX_CLIENT_FRAME_MEMORY_BYTES;
 use weir_store::Store;
-use weir_sync::{ConnectionId, HubAddress, Input, Request, Response, SharedState, Status, SyncError};
+use weir_sync::{
+    ConnectionId, HubAddress, Input, Request, Response, SharedState, Status, SyncError,
+};
 
 use super::{Callback, Event, StopReason};
 use crate::error::NodeError;
@@ -33,7 +35,11 @@ struct DriverHandleInner {
 }
 
 impl DriverHandle {
-    pub(super) fn new(store: Store, shared: SharedState, events: mpsc::UnboundedSender<Event>) -> Self {
+    pub(super) fn new(
+        store: Store,
+        shared: SharedState,
+        events: mpsc::UnboundedSender<Event>,
+    ) -> Self {
         Self(Arc::new(DriverHandleInner {
             visible_count: watch::Sender::new(store.get_visible_count()),
             store,
@@ -69,24 +75,35 @@ impl DriverHandle {
 
     pub async fn get_status(&self) -> Result<Status, NodeError> {
         let (sender, receiver) = oneshot::channel();
-        self.send_event(Event::GetStatus(Box::new(|status| drop(sender.send(status)))));
+        self.send_event(Event::GetStatus(Box::new(|status| {
+            drop(sender.send(status))
+        })));
         receiver.await.map_err(|_| NodeError::Stopped)
     }
 
     /// Returns after the state machine has applied everything that was sent to it before.
     pub fn get_status_blocking(&self) -> Result<Status, NodeError> {
         let (sender, receiver) = sync_channel(1);
-        self.send_event(Event::GetStatus(Box::new(move |status| drop(sender.send(status)))));
+        self.send_event(Event::GetStatus(Box::new(move |status| {
+            drop(sender.send(status))
+        })));
         receiver.recv().map_err(|_| NodeError::Stopped)
     }
 
     /// Runs `request` for at most `timeout`. Dropping the future cancels it.
-    pub async fn run_request(&self, request: Request, timeout: Duration) -> Result<Response, NodeError> {
+    pub async fn run_request(
+        &self,
+        request: Request,
+        timeout: Duration,
+    ) -> Result<Response, NodeError> {
         let (sender, receiver) = oneshot::channel();
         let mut guard = self.send_request(request, Box::new(|result| drop(sender.send(result))));
         match tokio::time::timeout(timeout, receiver).await {
             Ok(result) => guard.finish(result.ok()),
-            Err(_) => Err(NodeError::Timeout { timeout, detail: self.get_status().await?.detail }),
+            Err(_) => Err(NodeError::Timeout {
+                timeout,
+                detail: self.get_status().await?.detail,
+            }),
         }
     }
 
@@ -107,14 +124,30 @@ impl DriverHandle {
 
     pub async fn wait_until_stopped(&self) -> StopReason {
         let mut receiver = self.0.stop_reason.subscribe();
-        let reason = receiver.wait_for(Option::is_some).await.ok().and_then(|reason| reason.clone());
+        let reason = receiver
+            .wait_for(Option::is_some)
+            .await
+            .ok()
+            .and_then(|reason| reason.clone());
         reason.expect("the handle keeps the sender, and the value is set")
     }
 
-    fn send_request(&self, request: Request, reply: Callback<Result<Response, SyncError>>) -> RequestGuard {
+    fn send_request(
+        &self,
+        request: Request,
+        reply: Callback<Result<Response, SyncError>>,
+    ) -> RequestGuard {
         let request_id = self.0.next_id.fetch_add(1, Ordering::Relaxed);
-        self.send_event(Event::Request { request_id, request, reply });
-        RequestGuard { handle: self.clone(), request_id, is_finished: false }
+        self.send_event(Event::Request {
+            request_id,
+            request,
+            reply,
+        });
+        RequestGuard {
+            handle: self.clone(),
+            request_id,
+            is_finished: false,
+        }
     }
 
     /// After a stop the event is dropped, which fails its callback's receiver.
@@ -135,7 +168,9 @@ impl DriverHandle {
     }
 
     pub(super) fn publish_visible_count(&self) {
-        self.0.visible_count.send_replace(self.0.store.get_visible_count());
+        self.0
+            .visible_count
+            .send_replace(self.0.store.get_visible_count());
     }
 
     pub(super) fn set_learned_hubs(&self, hubs: Vec<HubAddress>) {
@@ -156,7 +191,10 @@ struct RequestGuard {
 
 impl RequestGuard {
     /// `result` is `None` if the driver dropped the request.
-    fn finish(&mut self, result: Option<Result<Response, SyncError>>) -> Result<Response, NodeError> {
+    fn finish(
+        &mut self,
+        result: Option<Result<Response, SyncError>>,
+    ) -> Result<Response, NodeError> {
         self.is_finished = true;
         Ok(result.ok_or(NodeError::Stopped)??)
     }
@@ -165,7 +203,9 @@ impl RequestGuard {
 impl Drop for RequestGuard {
     fn drop(&mut self) {
         if !self.is_finished {
-            self.handle.send_input(Input::CancelRequest { request_id: self.request_id });
+            self.handle.send_input(Input::CancelRequest {
+                request_id: self.request_id,
+            });
         }
     }
 }

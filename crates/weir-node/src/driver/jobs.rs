@@ -24,15 +24,25 @@ impl JobRunner {
         let thread_handle = handle.clone();
         std::thread::Builder::new()
             .name("weir-flush".into())
-            .spawn(move || receiver.iter().for_each(|job| run_job(&thread_handle, job, Stage::Flush)))
+            .spawn(move || {
+                receiver
+                    .iter()
+                    .for_each(|job| run_job(&thread_handle, job, Stage::Flush))
+            })
             .with_operation(|| "start the flush thread".into())?;
-        Ok(Self { handle, flushes, running_count: 0 })
+        Ok(Self {
+            handle,
+            flushes,
+            running_count: 0,
+        })
     }
 
     pub fn start_job(&mut self, job: Job) {
         self.running_count += 1;
         if job.is_flush() {
-            self.flushes.send(job).expect("the flush thread runs until its sender is dropped");
+            self.flushes
+                .send(job)
+                .expect("the flush thread runs until its sender is dropped");
         } else {
             let handle = self.handle.clone();
             tokio::task::spawn_blocking(move || run_job(&handle, job, Stage::BackgroundJob));

@@ -19,7 +19,9 @@ use std::time::{Instant, SystemTime};
 use bytes::Bytes;
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::{mpsc, watch};
-use weir_sync::{Action, ConnectionId, Input, LogLevel, Request, Response, StateMachine, Status, SyncError};
+use weir_sync::{
+    Action, ConnectionId, Input, LogLevel, Request, Response, StateMachine, Status, SyncError,
+};
 
 pub(crate) use dialer::Dialer;
 pub(crate) use handle::DriverHandle;
@@ -50,9 +52,21 @@ type Callback<T> = Box<dyn FnOnce(T) + Send>;
 
 enum Event {
     Input(Input),
-    Frame { input: Input, verified_time: Instant, permit: ReceivePermit },
-    Accepted { connection: ConnectionId, certified_hub: Option<String>, handle: ConnectionHandle },
-    Request { request_id: u64, request: Request, reply: Callback<Result<Response, SyncError>> },
+    Frame {
+        input: Input,
+        verified_time: Instant,
+        permit: ReceivePermit,
+    },
+    Accepted {
+        connection: ConnectionId,
+        certified_hub: Option<String>,
+        handle: ConnectionHandle,
+    },
+    Request {
+        request_id: u64,
+        request: Request,
+        reply: Callback<Result<Response, SyncError>>,
+    },
     GetStatus(Callback<Status>),
     Stop(StopReason),
 }
@@ -66,7 +80,11 @@ pub(crate) fn start_driver(
     recorded_position: Option<watch::Sender<Bytes>>,
 ) -> Result<DriverHandle, NodeError> {
     let (event_sender, events) = mpsc::unbounded_channel();
-    let handle = DriverHandle::new(machine.store().clone(), machine.shared().clone(), event_sender);
+    let handle = DriverHandle::new(
+        machine.store().clone(),
+        machine.shared().clone(),
+        event_sender,
+    );
     let runtime = Handle::current();
     let driver = Driver {
         runtime: runtime.clone(),
@@ -96,7 +114,9 @@ pub(crate) fn start_driver(
 
 /// Returns the wall clock in seconds since the Unix epoch.
 pub fn get_unix_time() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs())
+    SystemTime::UNIX_EPOCH
+        .elapsed()
+        .map_or(0, |elapsed| elapsed.as_secs())
 }
 
 struct Driver<M> {
@@ -143,10 +163,15 @@ impl<M: StateMachine> Driver<M> {
             if timeout <= self.start_time.elapsed() {
                 // The timer would round this up to the next millisecond.
                 tokio::task::yield_now().await;
-                received.extend(std::iter::from_fn(|| events.try_recv().ok()).take(MAX_EVENTS_PER_POLL));
+                received.extend(
+                    std::iter::from_fn(|| events.try_recv().ok()).take(MAX_EVENTS_PER_POLL),
+                );
                 continue;
             }
-            let deadline = self.start_time.checked_add(timeout).map(tokio::time::Instant::from_std);
+            let deadline = self
+                .start_time
+                .checked_add(timeout)
+                .map(tokio::time::Instant::from_std);
             if let Some(deadline) = deadline.filter(|&deadline| deadline != timer.deadline()) {
                 // `reset` would still wake the thread at the old deadline, doubling an idle leaf's wake-ups.
                 timer.set(tokio::time::sleep_until(deadline));
@@ -170,7 +195,8 @@ impl<M: StateMachine> Driver<M> {
         }
         // A requested stop still polls, so that a checkpoint in progress is completed.
         if !self.has_failed() {
-            self.machine.poll_actions(self.start_time.elapsed(), actions);
+            self.machine
+                .poll_actions(self.start_time.elapsed(), actions);
         }
         let runtime = self.runtime.clone();
         let _runtime_guard = runtime.enter();
@@ -181,33 +207,55 @@ impl<M: StateMachine> Driver<M> {
         for reply in self.status_replies.drain(..) {
             reply(self.machine.get_status(self.start_time.elapsed()));
         }
-        self.handle.metrics().observe(Stage::StateMachine, iteration_start);
+        self.handle
+            .metrics()
+            .observe(Stage::StateMachine, iteration_start);
     }
 
     fn handle_event(&mut self, event: Event) {
         match event {
             Event::Input(input) => {
                 match &input {
-                    Input::Disconnected { connection, .. } => drop(self.connections.remove(connection)),
+                    Input::Disconnected { connection, .. } => {
+                        drop(self.connections.remove(connection))
+                    }
                     Input::CancelRequest { request_id } => drop(self.replies.remove(request_id)),
                     Input::JobFinished(_) => self.jobs.count_finished_job(),
                     _ => {}
                 }
                 self.apply_input(input);
             }
-            Event::Frame { input, verified_time, permit } => {
+            Event::Frame {
+                input,
+                verified_time,
+                permit,
+            } => {
                 self.handle.metrics().observe(Stage::Queue, verified_time);
                 self.permits.push(permit);
                 self.apply_input(input);
             }
-            Event::Accepted { connection, certified_hub, handle } => {
+            Event::Accepted {
+                connection,
+                certified_hub,
+                handle,
+            } => {
                 self.connections.insert(connection, handle);
-                self.apply_input(Input::Accepted { connection, certified_hub });
+                self.apply_input(Input::Accepted {
+                    connection,
+                    certified_hub,
+                });
             }
-            Event::Request { request_id, request, reply } => {
+            Event::Request {
+                request_id,
+                request,
+                reply,
+            } => {
                 if self.stop_reason.is_none() {
                     self.replies.insert(request_id, reply);
-                    self.apply_input(Input::Request { request_id, request });
+                    self.apply_input(Input::Request {
+                        request_id,
+                        request,
+                    });
                 }
             }
             Event::GetStatus(reply) => self.status_replies.push(reply),
@@ -217,15 +265,27 @@ impl<M: StateMachine> Driver<M> {
 
     fn perform_action(&mut self, action: Action) {
         match action {
-            Action::Connect { connection, endpoint } => {
-                let handle = self.dialer.clone().start_connection(&self.handle, connection, endpoint);
+            Action::Connect {
+                connection,
+                endpoint,
+            } => {
+                let handle =
+                    self.dialer
+                        .clone()
+                        .start_connection(&self.handle, connection, endpoint);
                 self.connections.insert(connection, handle);
             }
             Action::Send { connection, frames } => {
-                if self.connections.get(&connection).is_some_and(|handle| !handle.enqueue_frames(frames)) {
+                if self
+                    .connections
+                    .get(&connection)
+                    .is_some_and(|handle| !handle.enqueue_frames(frames))
+                {
                     self.connections.remove(&connection);
-                    let reason = "the other side does not read, and the send queue is full".to_owned();
-                    self.handle.send_input(Input::Disconnected { connection, reason });
+                    let reason =
+                        "the other side does not read, and the send queue is full".to_owned();
+                    self.handle
+                        .send_input(Input::Disconnected { connection, reason });
                 }
             }
             Action::Close { connection } => drop(self.connections.remove(&connection)),
@@ -236,7 +296,8 @@ impl<M: StateMachine> Driver<M> {
                 }
             }
             Action::Visible(ids) => {
-                ids.iter().for_each(|id| tracing::debug!("manifest {id} is visible"));
+                ids.iter()
+                    .for_each(|id| tracing::debug!("manifest {id} is visible"));
                 self.handle.publish_visible_count();
             }
             Action::RecordPosition(position) => {
@@ -267,13 +328,18 @@ impl<M: StateMachine> Driver<M> {
     }
 
     fn has_failed(&self) -> bool {
-        self.stop_reason.as_ref().is_some_and(|reason| *reason != StopReason::Requested)
+        self.stop_reason
+            .as_ref()
+            .is_some_and(|reason| *reason != StopReason::Requested)
     }
 
     fn begin_stop(&mut self, reason: StopReason) {
         if reason == StopReason::Requested {
             // The stop waits for the job that this starts, so the reply is not needed.
-            self.apply_input(Input::Request { request_id: u64::MAX, request: Request::Flush });
+            self.apply_input(Input::Request {
+                request_id: u64::MAX,
+                request: Request::Flush,
+            });
         }
         if !self.has_failed() || reason == StopReason::Panicked {
             self.stop_reason = Some(reason);

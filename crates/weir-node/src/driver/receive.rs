@@ -63,7 +63,10 @@ pub(super) async fn receive_frames(
         FrameError::Io(error) => error,
         FrameError::Oversized(error) => {
             // The state machine tells the sender why, and then closes the connection.
-            driver.send_input(Input::Received { connection, inbound: Inbound::from_error(error) });
+            driver.send_input(Input::Received {
+                connection,
+                inbound: Inbound::from_error(error),
+            });
             std::future::pending().await
         }
     }
@@ -172,11 +175,23 @@ impl<R: AsyncRead + Unpin> Receiver<'_, R> {
         self.driver.metrics().observe(Stage::Verify, start_time);
         let verified_time = Instant::now();
         for inbound in inbounds {
-            let cost_bytes = inbound.frame_bytes().clamp(MIN_FRAME_COST_BYTES, WINDOW_BYTES);
+            let cost_bytes = inbound
+                .frame_bytes()
+                .clamp(MIN_FRAME_COST_BYTES, WINDOW_BYTES);
             let window = acquire_bytes(&self.window, cost_bytes).await;
-            let permit = ReceivePermit { _window: window, _client_memory: client_memory.take() };
-            let input = Input::Received { connection: self.connection, inbound };
-            self.driver.send_event(Event::Frame { input, verified_time, permit });
+            let permit = ReceivePermit {
+                _window: window,
+                _client_memory: client_memory.take(),
+            };
+            let input = Input::Received {
+                connection: self.connection,
+                inbound,
+            };
+            self.driver.send_event(Event::Frame {
+                input,
+                verified_time,
+                permit,
+            });
         }
         self.yield_after_long_run(start_time, verified_time).await;
         Ok(())
@@ -204,29 +219,43 @@ impl<R: AsyncRead + Unpin> Receiver<'_, R> {
             let now = Instant::now();
             if now - *report_time.get_or_insert(now) >= PROGRESS_INTERVAL {
                 report_time = Some(now);
-                self.driver.send_input(Input::Receiving { connection: self.connection });
+                self.driver.send_input(Input::Receiving {
+                    connection: self.connection,
+                });
             }
         }
     }
 
     async fn verify_group(&mut self, group: FrameGroup) -> io::Result<Vec<Inbound>> {
-        let FrameGroup { frames, body_bytes, decoded_bytes } = group;
+        let FrameGroup {
+            frames,
+            body_bytes,
+            decoded_bytes,
+        } = group;
         if body_bytes <= MAX_INLINE_FRAME_BYTES && decoded_bytes <= MAX_INLINE_DECODED_BYTES {
             return Ok(Inbound::verify_frames(self.driver.store(), frames));
         }
         let store = self.driver.store().clone();
-        let mut task = pin!(tokio::task::spawn_blocking(move || Inbound::verify_frames(&store, frames)));
+        let mut task = pin!(tokio::task::spawn_blocking(move || Inbound::verify_frames(
+            &store, frames
+        )));
         loop {
             match tokio::time::timeout(PROGRESS_INTERVAL, &mut task).await {
                 Ok(result) => return Ok(result?),
-                Err(_) => self.driver.send_input(Input::Receiving { connection: self.connection }),
+                Err(_) => self.driver.send_input(Input::Receiving {
+                    connection: self.connection,
+                }),
             }
         }
     }
 }
 
 async fn acquire_bytes(semaphore: &Arc<Semaphore>, byte_count: usize) -> OwnedSemaphorePermit {
-    semaphore.clone().acquire_many_owned(byte_count as u32).await.expect("the semaphore is never closed")
+    semaphore
+        .clone()
+        .acquire_many_owned(byte_count as u32)
+        .await
+        .expect("the semaphore is never closed")
 }
 
 #[cfg(test)]
@@ -249,24 +278,30 @@ mod tests {
         let mut frames = Message::Unsubscribe.encode().to_vec();
         for sequence in 1..=batch_count {
             let base = make_version(sequence - 1);
-            let delta =
-                Record::from_artifact_with_base(&make_version(sequence), base.reference().id, base.content());
+            let delta = Record::from_artifact_with_base(
+                &make_version(sequence),
+                base.reference().id,
+                base.content(),
+            );
             let records = [Record::from_artifact(&base), delta];
             let records = &records[usize::from(sequence > 1)..];
-            Message::Batch(Batch::from_records(Origin(1 << 63), sequence, records)).write_frame(&mut frames);
+            Message::Batch(Batch::from_records(Origin(1 << 63), sequence, records))
+                .write_frame(&mut frames);
         }
         frames
     }
 
     /// Returns a description of each frame that the state machine gets from `bytes`. Nothing is ever staged.
     async fn describe_received_frames(bytes: &[u8]) -> Vec<String> {
-        let (writer, _) = StoreWriter::open(Arc::new(MemoryDisk::new(0)), StoreOptions::for_leaf()).unwrap();
+        let (writer, _) =
+            StoreWriter::open(Arc::new(MemoryDisk::new(0)), StoreOptions::for_leaf()).unwrap();
         let (event_sender, mut events) = mpsc::unbounded_channel();
         let driver = DriverHandle::new(writer.store().clone(), Default::default(), event_sender);
         let (mut sender, stream) = tokio::io::duplex(bytes.len());
         sender.write_all(bytes).await.unwrap();
         drop(sender);
-        let receive = async move { receive_frames(&driver, ConnectionId::Outbound(1), false, stream).await };
+        let receive =
+            async move { receive_frames(&driver, ConnectionId::Outbound(1), false, stream).await };
         let collect = async {
             let mut descriptions = Vec::new();
             while let Some(event) = events.recv().await {
@@ -282,14 +317,21 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn batches_that_arrive_together_find_their_bases_in_each_other_and_precede_a_later_error() {
+    async fn batches_that_arrive_together_find_their_bases_in_each_other_and_precede_a_later_error()
+    {
         for blob_bytes in [1_000, 300_000] {
             let frames = encode_chain(20, blob_bytes);
             let descriptions = describe_received_frames(&frames[..frames.len() - 1]).await;
             assert_eq!(descriptions.len(), 20);
             for (sequence, description) in descriptions.iter().enumerate().skip(1) {
-                assert!(description.contains(&format!("sequence: {sequence},")), "{description:.200}");
-                assert!(!description.contains("MissingBase"), "batch {sequence} was verified alone");
+                assert!(
+                    description.contains(&format!("sequence: {sequence},")),
+                    "{description:.200}"
+                );
+                assert!(
+                    !description.contains("MissingBase"),
+                    "batch {sequence} was verified alone"
+                );
             }
         }
     }
@@ -299,7 +341,12 @@ mod tests {
         let descriptions = describe_received_frames(&encode_chain(20, 1 << 20)).await;
         // The first batch has two blobs.
         let expected_index = MAX_GROUP_DECODED_BYTES >> 20;
-        let actual_index = descriptions.iter().position(|description| description.contains("MissingBase"));
-        assert_eq!((descriptions.len(), actual_index), (21, Some(expected_index)));
+        let actual_index = descriptions
+            .iter()
+            .position(|description| description.contains("MissingBase"));
+        assert_eq!(
+            (descriptions.len(), actual_index),
+            (21, Some(expected_index))
+        );
     }
 }

@@ -13,14 +13,18 @@ pub(super) fn spawn_on_thread<F: Future<Output: Send> + Send + 'static>(
 ) -> Result<impl Future<Output = Option<F::Output>> + use<F>, NodeError> {
     let (mut sender, receiver) = oneshot::channel();
     let run = move || {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build();
-        let output = runtime.expect("a runtime without sockets needs no system resource").block_on(async {
-            tokio::select! {
-                biased;
-                () = sender.closed() => None,
-                output = future => Some(output),
-            }
-        });
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_time()
+            .build();
+        let output = runtime
+            .expect("a runtime without sockets needs no system resource")
+            .block_on(async {
+                tokio::select! {
+                    biased;
+                    () = sender.closed() => None,
+                    output = future => Some(output),
+                }
+            });
         // The receiver is gone if the future was cancelled.
         let _ = sender.send(output);
     };
@@ -37,8 +41,16 @@ mod tests {
 
     #[tokio::test]
     async fn the_result_reports_output_and_panic_and_dropping_it_cancels_the_future() {
-        assert_eq!(spawn_on_thread("output", async { 7 }).unwrap().await, Some(7));
-        assert_eq!(spawn_on_thread("panic", async { panic!("expected") }).unwrap().await, None::<()>);
+        assert_eq!(
+            spawn_on_thread("output", async { 7 }).unwrap().await,
+            Some(7)
+        );
+        assert_eq!(
+            spawn_on_thread("panic", async { panic!("expected") })
+                .unwrap()
+                .await,
+            None::<()>
+        );
         let (sender, receiver) = oneshot::channel::<()>();
         drop(spawn_on_thread("pending", async move {
             let _sender = sender;

@@ -29,7 +29,11 @@ const OVERLOADED_MESSAGE: &str = "the hub is at its limit of client connections"
 /// Listens on `address`, waiting briefly for a killed predecessor to release it.
 pub(super) async fn bind_listener(address: SocketAddr) -> Result<TcpListener, NodeError> {
     let bind = || {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        let socket = if address.is_ipv4() {
+            TcpSocket::new_v4()
+        } else {
+            TcpSocket::new_v6()
+        }?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         socket.listen(MAX_HANDSHAKE_COUNT as u32)
@@ -110,15 +114,20 @@ impl Admission {
     async fn admit_connection(self, socket: TcpStream) -> Option<AdmittedConnection> {
         let start_time = Instant::now();
         let handshake = self.acceptor.accept(prepare_socket(socket).ok()?);
-        let result = tokio::time::timeout(Duration::from_secs(MAX_HANDSHAKE_SECONDS), handshake).await;
+        let result =
+            tokio::time::timeout(Duration::from_secs(MAX_HANDSHAKE_SECONDS), handshake).await;
         let metrics = self.hub.driver.metrics();
         let Ok(Ok(stream)) = result else {
             metrics.failed_handshakes.inc();
             return None;
         };
         metrics.observe(Stage::Handshake, start_time);
-        let certified_hub =
-            stream.get_ref().1.peer_certificates().and_then(<[_]>::first).and_then(parse_hub_name);
+        let certified_hub = stream
+            .get_ref()
+            .1
+            .peer_certificates()
+            .and_then(<[_]>::first)
+            .and_then(parse_hub_name);
         let client_permit = match certified_hub {
             Some(_) => None,
             None => match self.client_permits.try_acquire_owned() {
@@ -130,12 +139,20 @@ impl Admission {
                 }
             },
         };
-        Some(AdmittedConnection { stream, certified_hub, _client_permit: client_permit })
+        Some(AdmittedConnection {
+            stream,
+            certified_hub,
+            _client_permit: client_permit,
+        })
     }
 }
 
 async fn serve_connection(hub: HubHandle, admitted: AdmittedConnection, http_handler: HttpHandler) {
-    let AdmittedConnection { stream, certified_hub, _client_permit } = admitted;
+    let AdmittedConnection {
+        stream,
+        certified_hub,
+        _client_permit,
+    } = admitted;
     if is_wire_protocol(&stream) {
         hub.driver.serve_connection(stream, certified_hub).await;
     } else {

@@ -62,7 +62,10 @@ pub async fn run_hub(
             reopen_delay = REOPEN_DELAYS.0;
         }
         hub = loop {
-            if tokio::time::timeout(reopen_delay, &mut shutdown).await.is_ok() {
+            if tokio::time::timeout(reopen_delay, &mut shutdown)
+                .await
+                .is_ok()
+            {
                 return Ok(());
             }
             reopen_delay = REOPEN_DELAYS.1.min(reopen_delay * 2);
@@ -89,16 +92,24 @@ impl RunningHub {
         let server_config = build_server_config(&config.ca_certificate, &key)?;
         let tls_config = build_client_config(&config.ca_certificate, WIRE_PROTOCOL, Some(&key))?;
         let owned_config = config.clone();
-        let (lock, machine) = tokio::task::spawn_blocking(move || recover_state_machine(owned_config))
-            .await
-            .map_err(|_| NodeError::Stopped)??;
+        let (lock, machine) =
+            tokio::task::spawn_blocking(move || recover_state_machine(owned_config))
+                .await
+                .map_err(|_| NodeError::Stopped)??;
         let start_time = Instant::now();
         // The port opens only after recovery, so that clients fail over at once instead of timing out.
         let listener = listener::bind_listener(config.listen).await?;
         let (position_sender, positions) = watch::channel(Default::default());
-        let dialer = Dialer { tls_config, relay_socket: None };
+        let dialer = Dialer {
+            tls_config,
+            relay_socket: None,
+        };
         let driver = start_driver(machine, start_time, dialer, Some(position_sender))?;
-        let handle = HubHandle { driver, name: config.name.as_str().into(), history: Arc::default() };
+        let handle = HubHandle {
+            driver,
+            name: config.name.as_str().into(),
+            history: Arc::default(),
+        };
         tracing::info!(name = config.name, address = %config.listen, "listening");
 
         let (hub, position_file) = (handle.clone(), config.position_file.clone());
@@ -129,7 +140,11 @@ impl RunningHub {
 fn recover_state_machine(config: HubConfig) -> Result<(std::fs::File, Hub), NodeError> {
     let lock = lock_directory(&config.data_directory, RELEASE_TIMEOUT)?;
     let recorded_position = position::read_position(&config.position_file)?;
-    let (writer, recovery) = open_store(&config.data_directory, &config.repository, StoreOptions::for_hub())?;
+    let (writer, recovery) = open_store(
+        &config.data_directory,
+        &config.repository,
+        StoreOptions::for_hub(),
+    )?;
     let options = HubOptions {
         repository: config.repository,
         name: config.name,
@@ -170,7 +185,11 @@ impl HubHandle {
 
     /// Returns the token whose secret is `secret`, unless it is unknown, revoked or expired.
     pub fn authenticate_token(&self, secret: &str) -> Result<Token, NodeError> {
-        Ok(self.shared().get_membership().authenticate_token(secret, get_unix_time())?.clone())
+        Ok(self
+            .shared()
+            .get_membership()
+            .authenticate_token(secret, get_unix_time())?
+            .clone())
     }
 
     /// Returns the hub's state, peers and counters.
@@ -192,13 +211,23 @@ impl HubHandle {
         sender: &str,
         timeout: Duration,
     ) -> Result<Vec<String>, NodeError> {
-        let request = Request::Push { records, require_visible, sender: sender.to_owned() };
-        self.driver.run_request(request, timeout).await.map(Response::into_hubs)
+        let request = Request::Push {
+            records,
+            require_visible,
+            sender: sender.to_owned(),
+        };
+        self.driver
+            .run_request(request, timeout)
+            .await
+            .map(Response::into_hubs)
     }
 
     /// Returns once the manifest `id` is visible here.
     pub async fn wait_until_visible(&self, id: Id, timeout: Duration) -> Result<(), NodeError> {
-        self.driver.run_request(Request::WaitUntilVisible { id }, timeout).await.map(drop)
+        self.driver
+            .run_request(Request::WaitUntilVisible { id }, timeout)
+            .await
+            .map(drop)
     }
 
     /// Returns a watch of the number of visible manifests, which is the last ordinal of the timeline.
@@ -208,7 +237,11 @@ impl HubHandle {
 
     /// Returns the hub's metrics in the OpenMetrics text format.
     pub async fn render_metrics(&self) -> Result<String, NodeError> {
-        Ok(render_metrics(self.get_status().await?, self.store(), self.driver.metrics()))
+        Ok(render_metrics(
+            self.get_status().await?,
+            self.store(),
+            self.driver.metrics(),
+        ))
     }
 
     /// Returns once the hub has stopped.

@@ -16,9 +16,9 @@ pub(super) fn read_position(path: &Path) -> Result<Option<Bytes>, NodeError> {
     check_writable(path)?;
     match fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        result => {
-            result.map(|bytes| Some(bytes.into())).with_operation(|| format!("read {}", path.display()))
-        }
+        result => result
+            .map(|bytes| Some(bytes.into()))
+            .with_operation(|| format!("read {}", path.display())),
     }
 }
 
@@ -27,7 +27,8 @@ pub(super) async fn write_positions(path: PathBuf, mut positions: watch::Receive
     let mut is_failing = false;
     while positions.changed().await.is_ok() {
         let (path, position) = (path.clone(), positions.borrow_and_update().clone());
-        let result = tokio::task::spawn_blocking(move || write_private_file(&path, &position)).await;
+        let result =
+            tokio::task::spawn_blocking(move || write_private_file(&path, &position)).await;
         let error = result.ok().and_then(Result::err);
         if let Some(error) = error.as_ref().filter(|_| !is_failing) {
             tracing::error!(%error, "cannot record the position; only peers could notice a rollback");

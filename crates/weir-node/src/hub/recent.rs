@@ -47,7 +47,10 @@ impl CounterHistory {
         let Some((sample_time, oldest)) = self.0.lock().front().copied() else {
             return RecentPushes::default();
         };
-        let buckets = current.acknowledgement_histogram.iter().zip(oldest.acknowledgement_histogram);
+        let buckets = current
+            .acknowledgement_histogram
+            .iter()
+            .zip(oldest.acknowledgement_histogram);
         let cumulative_counts: Vec<u64> = buckets
             .scan(0, |total, (current, oldest)| {
                 *total += current.saturating_sub(oldest);
@@ -56,7 +59,8 @@ impl CounterHistory {
             .collect();
         let push_count = cumulative_counts.last().copied().unwrap_or(0);
         let get_percentile = |percent: u64| {
-            let index = cumulative_counts.partition_point(|count| count * 100 < push_count * percent);
+            let index =
+                cumulative_counts.partition_point(|count| count * 100 < push_count * percent);
             (push_count > 0).then(|| get_acknowledgement_bound(index))
         };
         RecentPushes {

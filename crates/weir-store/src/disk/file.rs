@@ -37,8 +37,14 @@ impl FileDisk {
 
     fn open_file(&self, name: &str, create_new: bool) -> io::Result<Arc<dyn DiskFile>> {
         let path = self.directory.join(name);
-        let result = OpenOptions::new().read(true).write(true).create_new(create_new).open(&path);
-        Ok(Arc::new(OpenFile(result.map_err(|error| add_path(error, &path))?)))
+        let result = OpenOptions::new()
+            .read(true)
+            .write(true)
+            .create_new(create_new)
+            .open(&path);
+        Ok(Arc::new(OpenFile(
+            result.map_err(|error| add_path(error, &path))?,
+        )))
     }
 }
 
@@ -61,9 +67,13 @@ impl Disk for FileDisk {
 
     fn list(&self) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
-        for entry in fs::read_dir(&self.directory).map_err(|error| add_path(error, &self.directory))? {
+        for entry in
+            fs::read_dir(&self.directory).map_err(|error| add_path(error, &self.directory))?
+        {
             let entry = entry?;
-            if let (false, Ok(name)) = (entry.file_type()?.is_dir(), entry.file_name().into_string()) {
+            if let (false, Ok(name)) =
+                (entry.file_type()?.is_dir(), entry.file_name().into_string())
+            {
                 names.push(name);
             }
         }

@@ -53,7 +53,11 @@ impl State {
         if self.has_crashed {
             return Err(io::Error::other("injected crash"));
         }
-        let Some(index) = self.pending_failures.iter().position(|failure| failure.0 == operation) else {
+        let Some(index) = self
+            .pending_failures
+            .iter()
+            .position(|failure| failure.0 == operation)
+        else {
             return Ok(());
         };
         if self.pending_failures[index].1 > 0 {
@@ -62,7 +66,12 @@ impl State {
         }
         self.pending_failures.swap_remove(index);
         // Callers distinguish a failure of the medium from a transient lack of resources.
-        Err(if self.random.random() { Errno::IO } else { Errno::NOMEM }.into())
+        Err(if self.random.random() {
+            Errno::IO
+        } else {
+            Errno::NOMEM
+        }
+        .into())
     }
 
     fn get_available_bytes(&self) -> u64 {
@@ -70,7 +79,10 @@ impl State {
     }
 
     fn get_used_bytes(&self) -> u64 {
-        self.directory.values().map(|content| content.lock().get_allocated_bytes()).sum()
+        self.directory
+            .values()
+            .map(|content| content.lock().get_allocated_bytes())
+            .sum()
     }
 
     /// Fails unless `content` can grow to `size_bytes`.
@@ -85,7 +97,8 @@ impl State {
 
     fn find_file(&self, name: &str) -> io::Result<SharedContent> {
         let content = self.directory.get(name).cloned();
-        content.ok_or_else(|| io::Error::new(io::ErrorKind::NotFound, format!("{name}: no such file")))
+        content
+            .ok_or_else(|| io::Error::new(io::ErrorKind::NotFound, format!("{name}: no such file")))
     }
 
     fn record_directory_change(&mut self) {
@@ -117,7 +130,9 @@ impl MemoryDisk {
             pending_failures: Vec::new(),
             capacity_bytes: u64::MAX,
         };
-        Self { state: Arc::new(Mutex::new(state)) }
+        Self {
+            state: Arc::new(Mutex::new(state)),
+        }
     }
 
     /// Models a process crash: open files become invalid, the page cache survives, scheduled
@@ -148,7 +163,11 @@ impl MemoryDisk {
 
     /// Makes every write durable, as the kernel's periodic writeback does.
     pub fn write_back(&self) {
-        self.state.lock().directory.values().for_each(|content| content.lock().sync());
+        self.state
+            .lock()
+            .directory
+            .values()
+            .for_each(|content| content.lock().sync());
     }
 
     /// Returns an independent disk with exactly the synced state of this one: an old disk to
@@ -163,7 +182,10 @@ impl MemoryDisk {
             copy.reserved_bytes = copy.durable_reserved_bytes;
             (name.clone(), Arc::new(Mutex::new(copy)))
         };
-        Self::with_directory(seed, state.directory_history[0].iter().map(copy_file).collect())
+        Self::with_directory(
+            seed,
+            state.directory_history[0].iter().map(copy_file).collect(),
+        )
     }
 
     /// Returns the number of `Write` and `Sync` operations so far.
@@ -191,7 +213,10 @@ impl MemoryDisk {
 
     /// As [`MemoryDisk::fail_next`], after `success_count` such operations have succeeded.
     pub fn fail_after(&self, operation: DiskOperation, success_count: u64) {
-        self.state.lock().pending_failures.push((operation, success_count));
+        self.state
+            .lock()
+            .pending_failures
+            .push((operation, success_count));
     }
 
     /// Returns whether a scheduled error has yet to happen.
@@ -218,7 +243,10 @@ impl MemoryDisk {
     pub fn flip_bit(&self, name: &str, offset: u64, bit_index: u32) -> io::Result<()> {
         let content = self.state.lock().find_file(name)?;
         let mut content = content.lock();
-        *content.cached.get_mut(offset as usize).ok_or(io::ErrorKind::UnexpectedEof)? ^= 1 << bit_index;
+        *content
+            .cached
+            .get_mut(offset as usize)
+            .ok_or(io::ErrorKind::UnexpectedEof)? ^= 1 << bit_index;
         if let Some(byte) = content.durable.get_mut(offset as usize) {
             *byte ^= 1 << bit_index;
         }
@@ -243,7 +271,9 @@ impl Disk for MemoryDisk {
         if state.directory.remove(name).is_some() {
             state.record_directory_change();
         }
-        state.directory.insert(name.to_owned(), SharedContent::default());
+        state
+            .directory
+            .insert(name.to_owned(), SharedContent::default());
         state.record_directory_change();
         drop(state);
         self.open(name)
@@ -252,7 +282,11 @@ impl Disk for MemoryDisk {
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let state = self.state.lock();
         let (content, process_number) = (state.find_file(name)?, state.process_number);
-        Ok(Arc::new(MemoryFile { disk: self.clone(), content, process_number }))
+        Ok(Arc::new(MemoryFile {
+            disk: self.clone(),
+            content,
+            process_number,
+        }))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -299,7 +333,9 @@ impl MemoryFile {
     fn lock_disk(&self) -> io::Result<MutexGuard<'_, State>> {
         let state = self.disk.state.lock();
         if state.process_number != self.process_number {
-            return Err(io::Error::other("the file was opened by a process that has crashed"));
+            return Err(io::Error::other(
+                "the file was opened by a process that has crashed",
+            ));
         }
         Ok(state)
     }

@@ -67,7 +67,11 @@ impl Content {
             1 => random.random_range(old_size.min(new_size)..=old_size.max(new_size)),
             _ => new_size,
         };
-        let sector_count = self.dirty_ranges.iter().map(|range| range.len() / SECTOR_SIZE_BYTES + 1).sum();
+        let sector_count = self
+            .dirty_ranges
+            .iter()
+            .map(|range| range.len() / SECTOR_SIZE_BYTES + 1)
+            .sum();
         match random.random_range(0..4) {
             0 => self.write_back(size_bytes, || false),
             1 => self.write_back(size_bytes, || true),
@@ -100,7 +104,8 @@ impl Content {
             while start < end {
                 let sector_end = (start + 1).next_multiple_of(SECTOR_SIZE_BYTES).min(end);
                 if is_sector_written() {
-                    self.durable[start..sector_end].copy_from_slice(&self.cached[start..sector_end]);
+                    self.durable[start..sector_end]
+                        .copy_from_slice(&self.cached[start..sector_end]);
                 }
                 start = sector_end;
             }

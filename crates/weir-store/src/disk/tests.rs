@@ -13,14 +13,23 @@ fn check_contract(disk: &dyn Disk) {
     let mut buffer = [1; 5];
     file.read_uncached_at(&mut buffer, 0).unwrap();
     assert_eq!(&buffer, b"\0\0abc");
-    assert_eq!(file.read_exact_at(&mut buffer, 1).unwrap_err().kind(), ErrorKind::UnexpectedEof);
+    assert_eq!(
+        file.read_exact_at(&mut buffer, 1).unwrap_err().kind(),
+        ErrorKind::UnexpectedEof
+    );
     file.set_size(4).unwrap();
     let map = file.map(super::Access::Random).unwrap();
 
     disk.rename("b", "a").unwrap();
     assert_eq!(disk.open("b").unwrap_err().kind(), ErrorKind::NotFound);
     assert_eq!(disk.open("a").unwrap().get_size().unwrap(), 4);
-    assert!(disk.create("a").unwrap().map(super::Access::Random).unwrap().is_empty());
+    assert!(
+        disk.create("a")
+            .unwrap()
+            .map(super::Access::Random)
+            .unwrap()
+            .is_empty()
+    );
     assert_eq!(&map[..], b"\0\0ab");
     disk.create("c").unwrap();
     assert_eq!(disk.list().unwrap(), ["a", "c"]);
@@ -86,7 +95,10 @@ fn full_disk_refuses_growth_and_scheduled_crash_stops_everything() {
     let disk = MemoryDisk::new(0);
     let file = create_synced_file(&disk);
     disk.set_capacity(Some(0));
-    assert_eq!(file.write_all_at(&[2; 8], 1532).unwrap_err().kind(), ErrorKind::StorageFull);
+    assert_eq!(
+        file.write_all_at(&[2; 8], 1532).unwrap_err().kind(),
+        ErrorKind::StorageFull
+    );
     disk.crash_after(1);
     file.write_all_at(&[3], 0).unwrap();
     assert!(file.sync_data().is_err() && disk.has_crashed() && disk.create("other").is_err());
@@ -106,5 +118,8 @@ fn only_a_synced_reservation_survives_a_power_loss() {
     disk.set_capacity(Some(0));
     let file = disk.open("log").unwrap();
     file.write_all_at(&[2; 10], 1990).unwrap();
-    assert_eq!(file.write_all_at(&[2], 2000).unwrap_err().kind(), ErrorKind::StorageFull);
+    assert_eq!(
+        file.write_all_at(&[2], 2000).unwrap_err().kind(),
+        ErrorKind::StorageFull
+    );
 }

@@ -30,7 +30,14 @@ pub struct Deferred {
 
 impl Deferred {
     pub(super) fn new(sequence: u64, reference: Reference, arrival: Arrival) -> Self {
-        Self { sequence, reference, arrival, scanned_count: 0, is_scan_complete: false, watched: Vec::new() }
+        Self {
+            sequence,
+            reference,
+            arrival,
+            scanned_count: 0,
+            is_scan_complete: false,
+            watched: Vec::new(),
+        }
     }
 
     /// Returns every direct reference that is needed and not durable, sorted: what to request.
@@ -38,9 +45,15 @@ impl Deferred {
     /// A reference that is durable but deferred has an entry of its own. This loads the artifact
     /// only if its watch window does not hold all its missing references.
     pub fn find_absent(&self, lookup: &impl Lookup) -> Vec<Reference> {
-        let references = if self.is_scan_complete { None } else { lookup.load_references(self.reference) };
+        let references = if self.is_scan_complete {
+            None
+        } else {
+            lookup.load_references(self.reference)
+        };
         let mut absent = match references {
-            Some(references) => references.iterate_needed(self.reference.id, lookup).collect(),
+            Some(references) => references
+                .iterate_needed(self.reference.id, lookup)
+                .collect(),
             None => self.watched.clone(),
         };
         absent.retain(|&reference| !lookup.is_durable(reference));
@@ -70,7 +83,10 @@ impl Deferred {
         let (count, stride) = (references.get_count(), references.get_scan_stride());
         let start = self.scanned_count as usize;
         let mut position = start;
-        while position < count && position - start < lookup_limit && self.watched.len() < WATCH_WINDOW_SIZE {
+        while position < count
+            && position - start < lookup_limit
+            && self.watched.len() < WATCH_WINDOW_SIZE
+        {
             if let Some(reference) =
                 references.get_needed(position * stride % count, self.reference.id, lookup)
                 && !is_complete(reference)
@@ -81,7 +97,8 @@ impl Deferred {
             position += 1;
         }
         self.watched.shrink_to_fit();
-        self.scanned_count = u32::try_from(position).expect("the size limits bound the reference count");
+        self.scanned_count =
+            u32::try_from(position).expect("the size limits bound the reference count");
         self.is_scan_complete = position >= count;
         position - start
     }

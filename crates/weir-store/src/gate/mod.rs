@@ -55,9 +55,15 @@ pub trait Lookup {
 #[derive(Debug)]
 enum Task {
     /// Continues the scan of the deferred artifact `sequence`.
-    Scan { sequence: u64, references: Option<References> },
+    Scan {
+        sequence: u64,
+        references: Option<References>,
+    },
     /// Tells the remaining watchers that `reference` is closed.
-    Notify { reference: Reference, sequences: std::vec::IntoIter<u64> },
+    Notify {
+        reference: Reference,
+        sequences: std::vec::IntoIter<u64>,
+    },
 }
 
 /// The deferred set, and the queued work that promotes its members.
@@ -98,37 +104,54 @@ impl Gate {
     /// Records that a manifest or chunk list has become durable, and defers it until
     /// [`Gate::promote`] returns it. Passing `references` saves loading them.
     pub fn add(&mut self, reference: Reference, arrival: Arrival, references: Option<References>) {
-        assert!(matches!(reference.kind, Kind::Manifest | Kind::ChunkList), "{reference} has no references");
+        assert!(
+            matches!(reference.kind, Kind::Manifest | Kind::ChunkList),
+            "{reference} has no references"
+        );
         if self.is_deferred(reference) {
             return;
         }
         self.last_sequence += 1;
         let sequence = self.last_sequence;
         self.sequences.insert(reference, sequence);
-        self.deferred.insert(sequence, Arc::new(Deferred::new(sequence, reference, arrival)));
+        self.deferred.insert(
+            sequence,
+            Arc::new(Deferred::new(sequence, reference, arrival)),
+        );
         let task = self.make_scan(sequence, references);
         self.arrivals.push_back(task);
     }
 
     /// Scans a deferred artifact from the start, after it was repaired or got a parent exemption.
     pub fn rescan(&mut self, reference: Reference) {
-        let Some(&sequence) = self.sequences.get(&reference) else { return };
+        let Some(&sequence) = self.sequences.get(&reference) else {
+            return;
+        };
         let deferred = Arc::make_mut(self.deferred.get_mut(&sequence).expect("the maps agree"));
         for watched in deferred.reset_scan() {
             self.watchers.remove(watched, sequence);
         }
-        self.arrivals.push_back(Task::Scan { sequence, references: None });
+        self.arrivals.push_back(Task::Scan {
+            sequence,
+            references: None,
+        });
     }
 
     /// Queues the scans that failed because [`Lookup::load_references`] returned `None`.
     pub fn retry_unreadable(&mut self) {
         let sequences = std::mem::take(&mut self.unreadable_sequences);
-        self.tasks.extend(sequences.into_iter().map(|sequence| Task::Scan { sequence, references: None }));
+        self.tasks
+            .extend(sequences.into_iter().map(|sequence| Task::Scan {
+                sequence,
+                references: None,
+            }));
     }
 
     /// Returns the artifacts that [`Gate::retry_unreadable`] would scan.
     pub fn list_unreadable(&self) -> impl Iterator<Item = Reference> {
-        self.unreadable_sequences.iter().map(|sequence| self.deferred[sequence].reference)
+        self.unreadable_sequences
+            .iter()
+            .map(|sequence| self.deferred[sequence].reference)
     }
 
     /// Whether [`Gate::promote`] has queued work.
@@ -141,19 +164,34 @@ impl Gate {
     /// One unit of `work_budget` is about one index lookup. A call exceeds it by at most the
     /// load and scan of one artifact.
     pub fn promote(&mut self, lookup: &impl Lookup, work_budget: usize) -> Vec<Reference> {
-        let mut step = Step { work_budget, closed: Vec::new() };
+        let mut step = Step {
+            work_budget,
+            closed: Vec::new(),
+        };
         while step.work_budget > 0
             && let Some(task) = self.arrivals.pop_front().or_else(|| self.tasks.pop())
         {
             match task {
-                Task::Scan { sequence, references } => {
-                    self.retained_reference_count -= references.as_ref().map_or(0, References::get_count);
+                Task::Scan {
+                    sequence,
+                    references,
+                } => {
+                    self.retained_reference_count -=
+                        references.as_ref().map_or(0, References::get_count);
                     self.scan(lookup, sequence, references, &mut step);
                 }
-                Task::Notify { reference, mut sequences } => {
-                    let sequence = sequences.next().expect("a queued notification has a watcher");
+                Task::Notify {
+                    reference,
+                    mut sequences,
+                } => {
+                    let sequence = sequences
+                        .next()
+                        .expect("a queued notification has a watcher");
                     if sequences.len() > 0 {
-                        self.tasks.push(Task::Notify { reference, sequences });
+                        self.tasks.push(Task::Notify {
+                            reference,
+                            sequences,
+                        });
                     }
                     self.notify(sequence, reference);
                 }
@@ -176,21 +214,37 @@ impl Gate {
 
     /// Returns the entry of a deferred artifact.
     pub fn get_deferred(&self, reference: Reference) -> Option<Arc<Deferred>> {
-        self.sequences.get(&reference).map(|sequence| self.deferred[sequence].clone())
+        self.sequences
+            .get(&reference)
+            .map(|sequence| self.deferred[sequence].clone())
     }
 
     /// Returns up to `limit` entries in order of arrival. Sequence numbers start at 1.
     pub fn list_deferred(&self, after_sequence: u64, limit: usize) -> Vec<Arc<Deferred>> {
-        let entries = self.deferred.range((Bound::Excluded(after_sequence), Bound::Unbounded));
-        entries.take(limit).map(|(_, deferred)| deferred.clone()).collect()
+        let entries = self
+            .deferred
+            .range((Bound::Excluded(after_sequence), Bound::Unbounded));
+        entries
+            .take(limit)
+            .map(|(_, deferred)| deferred.clone())
+            .collect()
     }
 
     /// Returns up to `limit` deferred manifests in order of id, which is the same on every node.
-    pub fn list_deferred_manifests(&self, after_id: Option<Id>, limit: usize) -> Vec<Arc<Deferred>> {
-        let start = after_id.map_or(Bound::Unbounded, |id| Bound::Excluded(Reference::manifest(id)));
+    pub fn list_deferred_manifests(
+        &self,
+        after_id: Option<Id>,
+        limit: usize,
+    ) -> Vec<Arc<Deferred>> {
+        let start = after_id.map_or(Bound::Unbounded, |id| {
+            Bound::Excluded(Reference::manifest(id))
+        });
         let entries = self.sequences.range((start, Bound::Unbounded));
         let manifests = entries.filter(|(reference, _)| reference.kind == Kind::Manifest);
-        manifests.take(limit).map(|(_, sequence)| self.deferred[sequence].clone()).collect()
+        manifests
+            .take(limit)
+            .map(|(_, sequence)| self.deferred[sequence].clone())
+            .collect()
     }
 
     fn make_scan(&mut self, sequence: u64, references: Option<References>) -> Task {
@@ -199,36 +253,59 @@ impl Gate {
                 || references.get_count() <= WATCH_WINDOW_SIZE
         });
         self.retained_reference_count += references.as_ref().map_or(0, References::get_count);
-        Task::Scan { sequence, references }
+        Task::Scan {
+            sequence,
+            references,
+        }
     }
 
     fn queue_notification(&mut self, reference: Reference) {
         if let Some(sequences) = self.watchers.take(reference) {
-            self.tasks.push(Task::Notify { reference, sequences: sequences.into_iter() });
+            self.tasks.push(Task::Notify {
+                reference,
+                sequences: sequences.into_iter(),
+            });
         }
     }
 
     fn notify(&mut self, sequence: u64, reference: Reference) {
-        let Some(deferred) = self.deferred.get_mut(&sequence) else { return };
+        let Some(deferred) = self.deferred.get_mut(&sequence) else {
+            return;
+        };
         let watched = &mut Arc::make_mut(deferred).watched;
         match watched.iter().position(|&watched| watched == reference) {
             Some(index) => {
                 watched.swap_remove(index);
                 if watched.is_empty() {
-                    self.tasks.push(Task::Scan { sequence, references: None });
+                    self.tasks.push(Task::Scan {
+                        sequence,
+                        references: None,
+                    });
                 }
             }
-            None => self.watchers.restore_collision(reference, watched, sequence),
+            None => self
+                .watchers
+                .restore_collision(reference, watched, sequence),
         }
     }
 
-    fn scan(&mut self, lookup: &impl Lookup, sequence: u64, references: Option<References>, step: &mut Step) {
-        let Some(deferred) = self.deferred.get_mut(&sequence).map(Arc::make_mut) else { return };
+    fn scan(
+        &mut self,
+        lookup: &impl Lookup,
+        sequence: u64,
+        references: Option<References>,
+        step: &mut Step,
+    ) {
+        let Some(deferred) = self.deferred.get_mut(&sequence).map(Arc::make_mut) else {
+            return;
+        };
         if deferred.can_scan() {
             let references = references.or_else(|| {
                 let references = lookup.load_references(deferred.reference)?;
                 // A load costs about as much as 8 lookups, plus one for every 4 references.
-                step.work_budget = step.work_budget.saturating_sub(8 + references.get_count() / 4);
+                step.work_budget = step
+                    .work_budget
+                    .saturating_sub(8 + references.get_count() / 4);
                 Some(references)
             });
             let Some(references) = references else {
@@ -243,8 +320,13 @@ impl Gate {
             let old_watched_count = deferred.watched.len();
             // A scan is suspended only if it can keep its references, or each step would load them.
             let can_suspend = self.retained_reference_count < MAX_RETAINED_REFERENCE_COUNT;
-            let lookup_limit = if can_suspend { step.work_budget.max(WATCH_WINDOW_SIZE) } else { usize::MAX };
-            let lookup_count = deferred.advance_scan(&references, lookup, is_complete, lookup_limit);
+            let lookup_limit = if can_suspend {
+                step.work_budget.max(WATCH_WINDOW_SIZE)
+            } else {
+                usize::MAX
+            };
+            let lookup_count =
+                deferred.advance_scan(&references, lookup, is_complete, lookup_limit);
             step.work_budget = step.work_budget.saturating_sub(lookup_count);
             for &watched in &deferred.watched[old_watched_count..] {
                 self.watchers.insert(watched, sequence);

@@ -19,13 +19,23 @@ impl References {
         let header = manifest.header();
         let mut required = Vec::with_capacity(manifest.entry_count() + 1);
         required.extend(header.baseline.map(Reference::manifest));
-        required.extend(manifest.entries().filter_map(|entry| Some(entry.file?.content)));
-        Self { parents: header.parents.clone(), required }
+        required.extend(
+            manifest
+                .entries()
+                .filter_map(|entry| Some(entry.file?.content)),
+        );
+        Self {
+            parents: header.parents.clone(),
+            required,
+        }
     }
 
     /// Collects the references of `chunk_list`.
     pub fn of_chunk_list(chunk_list: &ChunkList) -> Self {
-        Self { parents: Vec::new(), required: chunk_list.chunk_ids().map(Reference::blob).collect() }
+        Self {
+            parents: Vec::new(),
+            required: chunk_list.chunk_ids().map(Reference::blob).collect(),
+        }
     }
 
     pub(super) fn get_count(&self) -> usize {
@@ -33,15 +43,26 @@ impl References {
     }
 
     /// Returns the reference at `index`, or `None` if it is a parent that `owner` is exempt from.
-    pub(super) fn get_needed(&self, index: usize, owner: Id, lookup: &impl Lookup) -> Option<Reference> {
+    pub(super) fn get_needed(
+        &self,
+        index: usize,
+        owner: Id,
+        lookup: &impl Lookup,
+    ) -> Option<Reference> {
         match self.parents.get(index) {
-            Some(&parent) => (!lookup.is_parent_exempt(owner, parent)).then(|| Reference::manifest(parent)),
+            Some(&parent) => {
+                (!lookup.is_parent_exempt(owner, parent)).then(|| Reference::manifest(parent))
+            }
             None => Some(self.required[index - self.parents.len()]),
         }
     }
 
     /// Iterates over the references that `owner` cannot close without.
-    pub(super) fn iterate_needed(&self, owner: Id, lookup: &impl Lookup) -> impl Iterator<Item = Reference> {
+    pub(super) fn iterate_needed(
+        &self,
+        owner: Id,
+        lookup: &impl Lookup,
+    ) -> impl Iterator<Item = Reference> {
         (0..self.get_count()).filter_map(move |index| self.get_needed(index, owner, lookup))
     }
 
@@ -55,7 +76,9 @@ impl References {
         if count <= WATCH_WINDOW_SIZE {
             return 1;
         }
-        (count * 618 / 1000..count).find(|&stride| are_coprime(stride, count)).expect("count - 1 is coprime")
+        (count * 618 / 1000..count)
+            .find(|&stride| are_coprime(stride, count))
+            .expect("count - 1 is coprime")
     }
 }
 

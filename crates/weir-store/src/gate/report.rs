@@ -78,9 +78,14 @@ impl<'a, L: Lookup> MissingResolver<'a, L> {
         while let Some((node_index, parent)) = stack.pop() {
             let node = &self.nodes[node_index];
             for &index in &node.absent_indexes {
-                owners.entry(self.absent[index as usize]).or_insert((node.owner, parent));
+                owners
+                    .entry(self.absent[index as usize])
+                    .or_insert((node.owner, parent));
             }
-            let children = node.child_indexes.iter().filter(|&&index| visited.insert(index));
+            let children = node
+                .child_indexes
+                .iter()
+                .filter(|&&index| visited.insert(index));
             stack.extend(children.map(|&index| (index, Some(node.owner.id))));
         }
 
@@ -93,14 +98,23 @@ impl<'a, L: Lookup> MissingResolver<'a, L> {
             };
             (reference, owner, file_key)
         };
-        let page: Vec<_> = owners.into_iter().take(self.limit).map(add_file_key).collect();
+        let page: Vec<_> = owners
+            .into_iter()
+            .take(self.limit)
+            .map(add_file_key)
+            .collect();
         self.load_paths(page.iter().filter_map(|&(_, _, file_key)| file_key));
-        let missing = page.into_iter().map(|(reference, referenced_by, file_key)| Missing {
-            reference,
-            path: file_key.and_then(|key| self.paths[&key].clone()),
-            referenced_by,
-        });
-        MissingPage { missing: missing.collect(), has_more }
+        let missing = page
+            .into_iter()
+            .map(|(reference, referenced_by, file_key)| Missing {
+                reference,
+                path: file_key.and_then(|key| self.paths[&key].clone()),
+                referenced_by,
+            });
+        MissingPage {
+            missing: missing.collect(),
+            has_more,
+        }
     }
 
     /// Adds a node for each deferred artifact that `root` reaches, and returns the index of its own.
@@ -125,7 +139,9 @@ impl<'a, L: Lookup> MissingResolver<'a, L> {
             None => absent.push(owner),
             Some(references) => {
                 for reference in references.iterate_needed(owner.id, self.lookup) {
-                    if self.absent_indexes.contains_key(&reference) || !self.lookup.is_durable(reference) {
+                    if self.absent_indexes.contains_key(&reference)
+                        || !self.lookup.is_durable(reference)
+                    {
                         absent.push(reference);
                     } else if reference.kind != Kind::Blob && !self.lookup.is_complete(reference) {
                         deferred.push(reference);
@@ -134,8 +150,10 @@ impl<'a, L: Lookup> MissingResolver<'a, L> {
             }
         }
         let after = self.after;
-        let absent_indexes =
-            absent.into_iter().filter(|&reference| Some(reference) > after).map(|reference| {
+        let absent_indexes = absent
+            .into_iter()
+            .filter(|&reference| Some(reference) > after)
+            .map(|reference| {
                 *self.absent_indexes.entry(reference).or_insert_with(|| {
                     self.absent.push(reference);
                     self.absent.len() as u32 - 1
@@ -145,13 +163,24 @@ impl<'a, L: Lookup> MissingResolver<'a, L> {
     }
 
     fn add_node(&mut self, owner: Reference, absent_indexes: Vec<u32>, children: Vec<Reference>) {
-        let mut child_indexes: Vec<_> = children.iter().map(|child| self.node_indexes[child]).collect();
+        let mut child_indexes: Vec<_> = children
+            .iter()
+            .map(|child| self.node_indexes[child])
+            .collect();
         child_indexes.sort_unstable();
         child_indexes.dedup();
         let node_index = match child_indexes[..] {
-            [child] if absent_indexes.is_empty() && self.nodes[child].owner.kind == Kind::Manifest => child,
+            [child]
+                if absent_indexes.is_empty() && self.nodes[child].owner.kind == Kind::Manifest =>
+            {
+                child
+            }
             _ => {
-                self.nodes.push(Node { owner, absent_indexes, child_indexes });
+                self.nodes.push(Node {
+                    owner,
+                    absent_indexes,
+                    child_indexes,
+                });
                 self.nodes.len() - 1
             }
         };
@@ -165,12 +194,21 @@ impl<'a, L: Lookup> MissingResolver<'a, L> {
             new_paths.entry(id).or_default().insert(content, None);
         }
         for (id, mut paths) in new_paths {
-            for entry in self.lookup.load_manifest(id).iter().flat_map(|manifest| manifest.entries()) {
+            for entry in self
+                .lookup
+                .load_manifest(id)
+                .iter()
+                .flat_map(|manifest| manifest.entries())
+            {
                 if let Some(path) = entry.file.and_then(|file| paths.get_mut(&file.content)) {
                     path.get_or_insert_with(|| entry.path.to_vec());
                 }
             }
-            self.paths.extend(paths.into_iter().map(|(content, path)| ((id, content), path)));
+            self.paths.extend(
+                paths
+                    .into_iter()
+                    .map(|(content, path)| ((id, content), path)),
+            );
         }
     }
 }

@@ -54,20 +54,35 @@ impl Gate {
     /// Decodes a snapshot. The caller then adds every artifact that became durable after it.
     pub fn restore(bytes: &[u8]) -> Result<Self, FormatError> {
         let mut reader = Reader::new(bytes);
-        let mut gate = Self { last_sequence: reader.read_varint("last deferred sequence")?, ..Self::new() };
+        let mut gate = Self {
+            last_sequence: reader.read_varint("last deferred sequence")?,
+            ..Self::new()
+        };
         let mut senders = BTreeSet::new();
         let entries = (0..reader.read_count("deferred count", usize::MAX)?)
             .map(|_| read_deferred(&mut reader, &mut senders).map(Arc::new))
             .collect::<Result<Vec<_>, _>>()?;
         for deferred in &entries {
             let sequence = deferred.sequence;
-            deferred.watched.iter().for_each(|&watched| gate.watchers.insert(watched, sequence));
+            deferred
+                .watched
+                .iter()
+                .for_each(|&watched| gate.watchers.insert(watched, sequence));
             if deferred.watched.is_empty() {
-                gate.arrivals.push_back(Task::Scan { sequence, references: None });
+                gate.arrivals.push_back(Task::Scan {
+                    sequence,
+                    references: None,
+                });
             }
         }
-        gate.sequences = entries.iter().map(|deferred| (deferred.reference, deferred.sequence)).collect();
-        gate.deferred = entries.into_iter().map(|deferred| (deferred.sequence, deferred)).collect();
+        gate.sequences = entries
+            .iter()
+            .map(|deferred| (deferred.reference, deferred.sequence))
+            .collect();
+        gate.deferred = entries
+            .into_iter()
+            .map(|deferred| (deferred.sequence, deferred))
+            .collect();
         for reference in read_references(&mut reader, usize::MAX)? {
             gate.queue_notification(reference);
         }
@@ -78,7 +93,9 @@ impl Gate {
 
 fn write_references(output: &mut Vec<u8>, references: &[Reference]) {
     write_varint(output, references.len() as u64);
-    references.iter().for_each(|&reference| write_reference(output, reference));
+    references
+        .iter()
+        .for_each(|&reference| write_reference(output, reference));
 }
 
 fn read_references(reader: &mut Reader<'_>, limit: usize) -> Result<Vec<Reference>, FormatError> {
@@ -90,7 +107,10 @@ fn read_references(reader: &mut Reader<'_>, limit: usize) -> Result<Vec<Referenc
     Ok(references)
 }
 
-fn read_deferred(reader: &mut Reader<'_>, senders: &mut BTreeSet<Arc<str>>) -> Result<Deferred, FormatError> {
+fn read_deferred(
+    reader: &mut Reader<'_>,
+    senders: &mut BTreeSet<Arc<str>>,
+) -> Result<Deferred, FormatError> {
     let sequence = reader.read_varint("deferred sequence")?;
     let reference = reader.read_reference("deferred reference")?;
     let time_seconds = reader.read_varint("arrival time")?;
@@ -104,8 +124,12 @@ fn read_deferred(reader: &mut Reader<'_>, senders: &mut BTreeSet<Arc<str>>) -> R
     Ok(Deferred {
         sequence,
         reference,
-        arrival: Arrival { time_seconds, sender },
-        scanned_count: FormatError::check_limit("scanned count", scanned_count, u32::MAX as usize)? as u32,
+        arrival: Arrival {
+            time_seconds,
+            sender,
+        },
+        scanned_count: FormatError::check_limit("scanned count", scanned_count, u32::MAX as usize)?
+            as u32,
         is_scan_complete: reader.read_byte("scan state")? == 1,
         watched: read_references(reader, WATCH_WINDOW_SIZE)?,
     })

@@ -49,7 +49,11 @@ impl Lookup for TestStore {
 
 impl TestStore {
     fn deliver(&mut self, gate: &mut Gate, artifact: &Artifact) {
-        if self.durable.insert(artifact.reference(), artifact.clone()).is_none() {
+        if self
+            .durable
+            .insert(artifact.reference(), artifact.clone())
+            .is_none()
+        {
             match collect_references(artifact) {
                 None => gate.add_blob(artifact.reference().id),
                 references => gate.add(artifact.reference(), Arrival::default(), references),
@@ -63,7 +67,10 @@ impl TestStore {
         for &reference in &closed {
             for needed in self.list_needed(reference) {
                 let is_blob = needed.kind == Kind::Blob && self.durable.contains_key(&needed);
-                assert!(is_blob || self.closed.contains(&needed), "{reference} closed before {needed}");
+                assert!(
+                    is_blob || self.closed.contains(&needed),
+                    "{reference} closed before {needed}"
+                );
             }
             assert!(self.closed.insert(reference), "{reference} closed twice");
         }
@@ -78,9 +85,13 @@ impl TestStore {
 
     fn list_needed(&self, owner: Reference) -> Vec<Reference> {
         let artifact = &self.durable[&owner];
-        let is_baseline = |id| matches!(artifact, Artifact::Manifest(m) if m.header().baseline == Some(id));
+        let is_baseline =
+            |id| matches!(artifact, Artifact::Manifest(m) if m.header().baseline == Some(id));
         let is_needed = |id| is_baseline(id) || !self.exemptions.contains(&(owner.id, id));
-        artifact.references().filter(|reference| is_needed(reference.id)).collect()
+        artifact
+            .references()
+            .filter(|reference| is_needed(reference.id))
+            .collect()
     }
 
     /// The model: everything absent that is reachable from `root`.
@@ -91,17 +102,36 @@ impl TestStore {
                 stack.extend(self.list_needed(reference));
             }
         }
-        visited.into_iter().filter(|reference| !self.durable.contains_key(reference)).collect()
+        visited
+            .into_iter()
+            .filter(|reference| !self.durable.contains_key(reference))
+            .collect()
     }
 
     fn check_against_model(&self, gate: &Gate, page_size: usize) {
         let mut resolver = MissingResolver::new(self, None, page_size);
-        for &reference in self.durable.keys().filter(|reference| reference.kind != Kind::Blob) {
+        for &reference in self
+            .durable
+            .keys()
+            .filter(|reference| reference.kind != Kind::Blob)
+        {
             let expected = self.compute_missing(reference);
-            assert_eq!(self.closed.contains(&reference), expected.is_empty(), "closure of {reference}");
-            assert_eq!(gate.is_deferred(reference), !expected.is_empty(), "deferral of {reference}");
+            assert_eq!(
+                self.closed.contains(&reference),
+                expected.is_empty(),
+                "closure of {reference}"
+            );
+            assert_eq!(
+                gate.is_deferred(reference),
+                !expected.is_empty(),
+                "deferral of {reference}"
+            );
             let mut page = resolver.resolve(reference);
-            let mut actual: Vec<_> = page.missing.iter().map(|missing| missing.reference).collect();
+            let mut actual: Vec<_> = page
+                .missing
+                .iter()
+                .map(|missing| missing.reference)
+                .collect();
             while page.has_more {
                 page = MissingResolver::new(self, actual.last().copied(), 100).resolve(reference);
                 actual.extend(page.missing.iter().map(|missing| missing.reference));
@@ -110,7 +140,9 @@ impl TestStore {
         }
         for deferred in gate.list_deferred(0, usize::MAX) {
             let needed = BTreeSet::from_iter(self.list_needed(deferred.reference));
-            let expected = needed.into_iter().filter(|reference| !self.durable.contains_key(reference));
+            let expected = needed
+                .into_iter()
+                .filter(|reference| !self.durable.contains_key(reference));
             assert_eq!(deferred.find_absent(self), expected.collect::<Vec<_>>());
         }
     }
@@ -128,13 +160,29 @@ fn make_blob(number: usize) -> Artifact {
     Artifact::parse(Kind::Blob, number.to_string().into()).unwrap()
 }
 
-fn make_manifest(number: usize, parents: &[Id], baseline: Option<Id>, files: &[Reference]) -> Artifact {
+fn make_manifest(
+    number: usize,
+    parents: &[Id],
+    baseline: Option<Id>,
+    files: &[Reference],
+) -> Artifact {
     let (parents, branch, message) = (parents.to_vec(), "main".to_owned(), number.to_string());
-    let header = ManifestHeader { parents, baseline, branch, message, ..Default::default() };
-    let paths: Vec<_> = (0..files.len()).map(|index| format!("file-{index:06}")).collect();
+    let header = ManifestHeader {
+        parents,
+        baseline,
+        branch,
+        message,
+        ..Default::default()
+    };
+    let paths: Vec<_> = (0..files.len())
+        .map(|index| format!("file-{index:06}"))
+        .collect();
     let entries = paths.iter().zip(files).map(|(path, &content)| Entry {
         path: path.as_bytes(),
-        file: Some(FileState { mode: Mode::File, content }),
+        file: Some(FileState {
+            mode: Mode::File,
+            content,
+        }),
     });
     Artifact::Manifest(Manifest::build(&header, entries).unwrap())
 }
@@ -143,17 +191,31 @@ fn generate_history(random: &mut ChaCha8Rng) -> Vec<Artifact> {
     let blob_count = *[5, 30, 3 * WATCH_WINDOW_SIZE].choose(random).unwrap();
     let mut artifacts: Vec<_> = (0..blob_count).map(make_blob).collect();
     for _ in 0..3 {
-        let chunks = artifacts[..blob_count].choose_multiple(random, 3).map(|blob| blob.reference().id);
-        artifacts.push(Artifact::ChunkList(ChunkList::build(&chunks.collect::<Vec<_>>()).unwrap()));
+        let chunks = artifacts[..blob_count]
+            .choose_multiple(random, 3)
+            .map(|blob| blob.reference().id);
+        artifacts.push(Artifact::ChunkList(
+            ChunkList::build(&chunks.collect::<Vec<_>>()).unwrap(),
+        ));
     }
     let contents: Vec<_> = artifacts.iter().map(Artifact::reference).collect();
     let mut ids = Vec::new();
     for number in 0..12 {
         let parent_count = random.random_range(0..3);
         let parents: Vec<_> = ids.choose_multiple(random, parent_count).copied().collect();
-        let baseline = [&parents, &ids, &Vec::new()].choose(random).unwrap().choose(random).copied();
-        let file_count = if random.random_bool(0.2) { blob_count } else { random.random_range(0..4) };
-        let files: Vec<_> = (0..file_count).map(|_| *contents.choose(random).unwrap()).collect();
+        let baseline = [&parents, &ids, &Vec::new()]
+            .choose(random)
+            .unwrap()
+            .choose(random)
+            .copied();
+        let file_count = if random.random_bool(0.2) {
+            blob_count
+        } else {
+            random.random_range(0..4)
+        };
+        let files: Vec<_> = (0..file_count)
+            .map(|_| *contents.choose(random).unwrap())
+            .collect();
         artifacts.push(make_manifest(number, &parents, baseline, &files));
         ids.extend(artifacts.last().map(|manifest| manifest.reference().id));
     }
@@ -165,7 +227,12 @@ fn random_deliveries_match_the_model() {
     for seed in 0..120 {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let mut artifacts = generate_history(random);
-        artifacts.extend(artifacts.choose_multiple(random, 5).cloned().collect::<Vec<_>>());
+        artifacts.extend(
+            artifacts
+                .choose_multiple(random, 5)
+                .cloned()
+                .collect::<Vec<_>>(),
+        );
         artifacts.shuffle(random);
         if seed % 2 == 0 {
             artifacts.sort_by_key(|artifact| artifact.reference().kind == Kind::Blob);
@@ -211,7 +278,10 @@ fn new_push_overtakes_the_promotion_of_a_deep_chain() {
         chain.push(make_manifest(number, &[parent], Some(parent), &[]));
     }
     let (mut store, mut gate) = (TestStore::default(), Gate::new());
-    chain.iter().rev().for_each(|manifest| store.deliver(&mut gate, manifest));
+    chain
+        .iter()
+        .rev()
+        .for_each(|manifest| store.deliver(&mut gate, manifest));
     store.drain(&mut gate);
 
     let mut resolver = MissingResolver::new(&store, None, 10);
@@ -238,7 +308,12 @@ fn new_push_overtakes_the_promotion_of_a_deep_chain() {
 #[test]
 fn large_manifest_is_loaded_a_few_times_in_any_arrival_order() {
     let blobs: Vec<_> = (0..20_000).map(make_blob).collect();
-    let manifest = make_manifest(0, &[], None, &blobs.iter().map(Artifact::reference).collect::<Vec<_>>());
+    let manifest = make_manifest(
+        0,
+        &[],
+        None,
+        &blobs.iter().map(Artifact::reference).collect::<Vec<_>>(),
+    );
     let mut orders = [blobs.clone(), blobs.clone(), blobs.clone(), blobs];
     orders[1].reverse();
     orders[2].shuffle(&mut ChaCha8Rng::seed_from_u64(1));
@@ -250,7 +325,11 @@ fn large_manifest_is_loaded_a_few_times_in_any_arrival_order() {
             store.drain(&mut gate);
         }
         assert!(store.closed.contains(&manifest.reference()));
-        assert!(store.load_count.get() <= 4, "{} loads", store.load_count.get());
+        assert!(
+            store.load_count.get() <= 4,
+            "{} loads",
+            store.load_count.get()
+        );
         assert_eq!(store.lookup_count.get(), blobs.len());
     }
 }
@@ -262,12 +341,19 @@ fn missing_chunk_has_the_path_of_its_file() {
         Artifact::ChunkList(ChunkList::build(&chunks.clone().map(|c| c.reference().id)).unwrap());
     let manifest = make_manifest(0, &[], None, &[chunk_list.reference()]);
     let (mut store, mut gate) = (TestStore::default(), Gate::new());
-    [&manifest, &chunk_list, &chunks[0]].into_iter().for_each(|artifact| store.deliver(&mut gate, artifact));
+    [&manifest, &chunk_list, &chunks[0]]
+        .into_iter()
+        .for_each(|artifact| store.deliver(&mut gate, artifact));
     store.drain(&mut gate);
     let expected = Missing {
         reference: chunks[1].reference(),
         path: Some(b"file-000000".to_vec()),
         referenced_by: chunk_list.reference(),
     };
-    assert_eq!(MissingResolver::new(&store, None, 10).resolve(manifest.reference()).missing, [expected]);
+    assert_eq!(
+        MissingResolver::new(&store, None, 10)
+            .resolve(manifest.reference())
+            .missing,
+        [expected]
+    );
 }

@@ -10,7 +10,10 @@ use weir_format::Reference;
 #[derive(Debug)]
 enum Sequences {
     One(u64),
-    #[expect(clippy::box_collection, reason = "the box keeps a table slot at 24 bytes instead of 32")]
+    #[expect(
+        clippy::box_collection,
+        reason = "the box keeps a table slot at 24 bytes instead of 32"
+    )]
     Many(Box<Vec<u64>>),
 }
 
@@ -52,7 +55,12 @@ impl Watchers {
     }
 
     pub fn remove(&mut self, reference: Reference, sequence: u64) {
-        for other in self.take(reference).into_iter().flatten().filter(|&other| other != sequence) {
+        for other in self
+            .take(reference)
+            .into_iter()
+            .flatten()
+            .filter(|&other| other != sequence)
+        {
             self.insert(reference, other);
         }
     }
@@ -60,7 +68,10 @@ impl Watchers {
     /// Registers `sequence` again if `take(taken)` removed it only because of a hash collision.
     pub fn restore_collision(&mut self, taken: Reference, watched: &[Reference], sequence: u64) {
         let key = self.hasher.hash_one(taken);
-        if watched.iter().any(|reference| self.hasher.hash_one(reference) == key) {
+        if watched
+            .iter()
+            .any(|reference| self.hasher.hash_one(reference) == key)
+        {
             self.insert(taken, sequence);
         }
     }

@@ -38,7 +38,10 @@ impl Default for Memtable {
             _ if table.has_hash_keys() => Entries::Hashed(IndexMap::default()),
             _ => Entries::Ordered(BTreeMap::new()),
         };
-        Self { tables: Table::ALL.map(create_entries), write_count: 0 }
+        Self {
+            tables: Table::ALL.map(create_entries),
+            write_count: 0,
+        }
     }
 }
 
@@ -59,7 +62,9 @@ impl Memtable {
     pub fn get(&self, table: Table, key: &[u8]) -> Option<&Value> {
         match &self.tables[table as usize] {
             Entries::Hashed(map) => map.get(key),
-            Entries::Consecutive(entries) => entries.get(find_index(entries, key)?).map(|(_, value)| value),
+            Entries::Consecutive(entries) => entries
+                .get(find_index(entries, key)?)
+                .map(|(_, value)| value),
             Entries::Ordered(map) => map.get(key),
         }
     }
@@ -120,19 +125,34 @@ impl Memtable {
         match &self.tables[table as usize] {
             Entries::Hashed(map) => {
                 let entries = map.iter().filter(|(key, _)| range.contains(&&key[..]));
-                let mut entries: Vec<_> =
-                    entries.map(|(key, value)| (get_key_prefix(key), key, value)).collect();
+                let mut entries: Vec<_> = entries
+                    .map(|(key, value)| (get_key_prefix(key), key, value))
+                    .collect();
                 entries.sort_unstable();
-                Box::new(entries.into_iter().map(|(_, key, value)| Ok((&key[..], &value[..]))))
+                Box::new(
+                    entries
+                        .into_iter()
+                        .map(|(_, key, value)| Ok((&key[..], &value[..]))),
+                )
             }
             Entries::Consecutive(entries) => {
                 let [start, end] = [range.start, range.end]
                     .map(|bound| entries.partition_point(|(key, _)| &key[..] < bound));
-                Box::new(entries[start..end.max(start)].iter().map(|(key, value)| Ok((&key[..], &value[..]))))
+                Box::new(
+                    entries[start..end.max(start)]
+                        .iter()
+                        .map(|(key, value)| Ok((&key[..], &value[..]))),
+                )
             }
             Entries::Ordered(map) => {
-                let bounds = (Bound::Included(range.start), Bound::Excluded(range.end.max(range.start)));
-                Box::new(map.range::<[u8], _>(bounds).map(|(key, value)| Ok((&key[..], &value[..]))))
+                let bounds = (
+                    Bound::Included(range.start),
+                    Bound::Excluded(range.end.max(range.start)),
+                );
+                Box::new(
+                    map.range::<[u8], _>(bounds)
+                        .map(|(key, value)| Ok((&key[..], &value[..]))),
+                )
             }
         }
     }

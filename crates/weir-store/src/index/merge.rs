@@ -15,9 +15,13 @@ pub(super) struct MergedEntries<'a> {
 impl<'a> MergedEntries<'a> {
     /// Merges `sources`, which are oldest first.
     pub fn new(table: Table, sources: Vec<Source<'a>>) -> Result<Self, IndexDamage> {
-        let sources =
-            sources.into_iter().filter_map(|mut source| Some(source.next()?.map(|entry| (entry, source))));
-        Ok(Self { table, sources: sources.collect::<Result<_, _>>()? })
+        let sources = sources
+            .into_iter()
+            .filter_map(|mut source| Some(source.next()?.map(|entry| (entry, source))));
+        Ok(Self {
+            table,
+            sources: sources.collect::<Result<_, _>>()?,
+        })
     }
 
     /// Advances every source that is at `key`, and returns their number.
@@ -43,7 +47,12 @@ impl<'a> Iterator for MergedEntries<'a> {
     fn next(&mut self) -> Option<Self::Item> {
         loop {
             // `min_by_key` returns the first minimum, which in reverse order is the newest.
-            let entry = self.sources.iter().rev().map(|(entry, _)| *entry).min_by_key(|entry| entry.0)?;
+            let entry = self
+                .sources
+                .iter()
+                .rev()
+                .map(|(entry, _)| *entry)
+                .min_by_key(|entry| entry.0)?;
             match self.skip_key(entry.0) {
                 Ok(write_count) if self.table.has_deletions() && write_count % 2 == 0 => {}
                 result => return Some(result.map(|_| entry)),

@@ -89,7 +89,10 @@ pub(crate) struct IndexDamage {
 
 impl IndexDamage {
     pub fn at_offset(run_number: u64, offset: u64) -> Self {
-        Self { run_number, page_index: offset as usize / page::PAGE_BYTES }
+        Self {
+            run_number,
+            page_index: offset as usize / page::PAGE_BYTES,
+        }
     }
 }
 
@@ -110,18 +113,33 @@ pub(crate) struct Layers {
 impl Layers {
     /// Returns the newest value of `key`, which may be a deletion.
     pub fn get(&self, table: Table, key: &[u8]) -> Result<Option<&[u8]>, IndexDamage> {
-        if let Some(value) = self.frozen.iter().rev().find_map(|memtable| memtable.get(table, key)) {
+        if let Some(value) = self
+            .frozen
+            .iter()
+            .rev()
+            .find_map(|memtable| memtable.get(table, key))
+        {
             return Ok(Some(value));
         }
-        self.runs.iter().rev().find_map(|run| run.get(table, key).transpose()).transpose()
+        self.runs
+            .iter()
+            .rev()
+            .find_map(|run| run.get(table, key).transpose())
+            .transpose()
     }
 
     /// Returns whether each of `keys` has a value. It is faster than a [`Layers::get`] of each, if most have none.
     pub fn contains_keys(&self, table: Table, keys: &[Key]) -> Result<Vec<bool>, IndexDamage> {
-        let is_frozen = |key: &Key| self.frozen.iter().any(|memtable| memtable.get(table, key).is_some());
+        let is_frozen = |key: &Key| {
+            self.frozen
+                .iter()
+                .any(|memtable| memtable.get(table, key).is_some())
+        };
         let mut results: Vec<bool> = keys.iter().map(is_frozen).collect();
         for run in &self.runs {
-            for (keys, results) in keys.chunks(PREFETCH_KEY_COUNT).zip(results.chunks_mut(PREFETCH_KEY_COUNT))
+            for (keys, results) in keys
+                .chunks(PREFETCH_KEY_COUNT)
+                .zip(results.chunks_mut(PREFETCH_KEY_COUNT))
             {
                 run.prefetch_filter(table, keys)?;
                 for (key, is_present) in keys.iter().zip(results) {
@@ -142,7 +160,11 @@ impl Layers {
         mut visit: impl FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<(), IndexDamage> {
         let mut sources = self.open_sources(table, range.clone())?;
-        sources.push(Box::new(newest_entries.iter().map(|(key, value)| Ok((&key[..], &value[..])))));
+        sources.push(Box::new(
+            newest_entries
+                .iter()
+                .map(|(key, value)| Ok((&key[..], &value[..]))),
+        ));
         for entry in MergedEntries::new(table, sources)? {
             let (key, value) = entry?;
             if key >= range.end || !(table.is_deletion(value) || visit(key, value)) {
@@ -162,18 +184,35 @@ impl Layers {
         window.map(<[_]>::to_vec)
     }
 
-    fn open_sources<'a>(&'a self, table: Table, range: Range<&[u8]>) -> Result<Vec<Source<'a>>, IndexDamage> {
+    fn open_sources<'a>(
+        &'a self,
+        table: Table,
+        range: Range<&[u8]>,
+    ) -> Result<Vec<Source<'a>>, IndexDamage> {
         let mut sources: Vec<Source<'a>> = Vec::new();
         for run in &self.runs {
             sources.push(Box::new(run.iterate_from(table, range.start)?));
         }
-        sources.extend(self.frozen.iter().map(|memtable| memtable.iterate_range(table, range.clone())));
+        sources.extend(
+            self.frozen
+                .iter()
+                .map(|memtable| memtable.iterate_range(table, range.clone())),
+        );
         Ok(sources)
     }
 
     /// Returns an upper bound of the number of keys in `table`.
     fn count_entries(&self, table: Table) -> usize {
-        let frozen_count: usize = self.frozen.iter().map(|memtable| memtable.get_entry_count(table)).sum();
-        frozen_count + self.runs.iter().map(|run| run.get_entry_count(table)).sum::<usize>()
+        let frozen_count: usize = self
+            .frozen
+            .iter()
+            .map(|memtable| memtable.get_entry_count(table))
+            .sum();
+        frozen_count
+            + self
+                .runs
+                .iter()
+                .map(|run| run.get_entry_count(table))
+                .sum::<usize>()
     }
 }

@@ -58,8 +58,15 @@ impl<'a> DataPage<'a> {
 
     pub fn get_entry(self, index: usize) -> KeyValue<'a> {
         let data = &self.0[2 + 4 * self.get_entry_count()..];
-        let key_start = if index == 0 { 0 } else { self.read_number(2 * index) };
-        let (key_end, value_end) = (self.read_number(2 * index + 1), self.read_number(2 * index + 2));
+        let key_start = if index == 0 {
+            0
+        } else {
+            self.read_number(2 * index)
+        };
+        let (key_end, value_end) = (
+            self.read_number(2 * index + 1),
+            self.read_number(2 * index + 2),
+        );
         (&data[key_start..key_end], &data[key_end..value_end])
     }
 
@@ -96,14 +103,20 @@ impl DataPageBuilder {
         assert!(self.has_space_for(entry), "an index entry exceeds a page");
         for bytes in [entry.0, entry.1] {
             self.data.extend_from_slice(bytes);
-            self.end_offsets.extend_from_slice(&(self.data.len() as u16).to_le_bytes());
+            self.end_offsets
+                .extend_from_slice(&(self.data.len() as u16).to_le_bytes());
         }
     }
 
     /// Returns the page's payload, and starts a new page.
     pub fn take_payload(&mut self) -> Vec<u8> {
         let entry_count = (self.end_offsets.len() / 4) as u16;
-        let payload = [&entry_count.to_le_bytes()[..], &self.end_offsets, &self.data].concat();
+        let payload = [
+            &entry_count.to_le_bytes()[..],
+            &self.end_offsets,
+            &self.data,
+        ]
+        .concat();
         self.end_offsets.clear();
         self.data.clear();
         payload

@@ -36,13 +36,22 @@ pub(super) struct Section {
 
 impl Section {
     pub fn write_to(&self, output: &mut Vec<u8>) {
-        for number in [self.first_page, self.data_page_count, self.bloom_block_count, self.entry_count] {
+        for number in [
+            self.first_page,
+            self.data_page_count,
+            self.bloom_block_count,
+            self.entry_count,
+        ] {
             write_varint(output, number as u64);
         }
     }
 
     fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
-        let mut read_number = || reader.read_varint("run section").map(|number| number as usize);
+        let mut read_number = || {
+            reader
+                .read_varint("run section")
+                .map(|number| number as usize)
+        };
         Ok(Self {
             first_page: read_number()?,
             data_page_count: read_number()?,
@@ -88,16 +97,29 @@ impl Run {
         let file = disk.open(&Self::format_name(number))?;
         let bytes = file.map(access)?;
         let page_count = (bytes.len() / PAGE_BYTES).max(1);
-        let verified_pages = (0..page_count.div_ceil(64)).map(|_| AtomicU64::new(0)).collect();
-        let mut run = Self { number, file, bytes, verified_pages, sections: Default::default() };
+        let verified_pages = (0..page_count.div_ceil(64))
+            .map(|_| AtomicU64::new(0))
+            .collect();
+        let mut run = Self {
+            number,
+            file,
+            bytes,
+            verified_pages,
+            sections: Default::default(),
+        };
         let footer = run
             .get_page(page_count - 1)
             .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
         let mut reader = Reader::new(footer);
         let mut sections = run.sections;
-        let recorded_page_count = reader.read_varint("run page count").map_err(io::Error::other)?;
+        let recorded_page_count = reader
+            .read_varint("run page count")
+            .map_err(io::Error::other)?;
         if recorded_page_count != page_count as u64 {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "the run is truncated"));
+            return Err(io::Error::new(
+                io::ErrorKind::InvalidData,
+                "the run is truncated",
+            ));
         }
         for section in &mut sections {
             *section = Section::read_from(&mut reader).map_err(io::Error::other)?;
@@ -105,10 +127,11 @@ impl Run {
         run.sections = sections;
         // Every lookup reads fences and filters, which are 3% of a run. Data pages are read on demand.
         for section in &sections {
-            let end_page =
-                section.get_first_bloom_page() + section.bloom_block_count.div_ceil(bloom::BLOCKS_PER_PAGE);
+            let end_page = section.get_first_bloom_page()
+                + section.bloom_block_count.div_ceil(bloom::BLOCKS_PER_PAGE);
             run.file.prefetch(
-                (section.get_first_fence_page() * PAGE_BYTES) as u64..(end_page * PAGE_BYTES) as u64,
+                (section.get_first_fence_page() * PAGE_BYTES) as u64
+                    ..(end_page * PAGE_BYTES) as u64,
             );
         }
         Ok(run)
@@ -131,9 +154,12 @@ impl Run {
     ) -> io::Result<Result<u64, IndexDamage>> {
         let end = (offset + byte_count.next_multiple_of(PAGE_BYTES as u64)).min(self.get_size());
         let mut buffer = vec![0; (end - offset) as usize];
-        disk.open(&Self::format_name(self.number))?.read_uncached_at(&mut buffer, offset)?;
+        disk.open(&Self::format_name(self.number))?
+            .read_uncached_at(&mut buffer, offset)?;
         let mut pages = (offset as usize / PAGE_BYTES..).zip(buffer.chunks_exact(PAGE_BYTES));
-        Ok(pages.try_for_each(|(page_index, page)| self.verify_page(page_index, page)).map(|()| end))
+        Ok(pages
+            .try_for_each(|(page_index, page)| self.verify_page(page_index, page))
+            .map(|()| end))
     }
 
     pub(super) fn get_entry_count(&self, table: Table) -> usize {
@@ -142,7 +168,10 @@ impl Run {
 
     pub(super) fn get(&self, table: Table, key: &[u8]) -> Result<Option<&[u8]>, IndexDamage> {
         let section = &self.sections[table as usize];
-        if self.find_bloom_block(section, key)?.is_some_and(|block| !bloom::may_contain_key(block, key)) {
+        if self
+            .find_bloom_block(section, key)?
+            .is_some_and(|block| !bloom::may_contain_key(block, key))
+        {
             return Ok(None);
         }
         let Some(page_offset) = self.count_pages_through(section, key)?.checked_sub(1) else {
@@ -158,24 +187,36 @@ impl Run {
     pub(super) fn prefetch_filter(&self, table: Table, keys: &[Key]) -> Result<(), IndexDamage> {
         for key in keys {
             std::hint::black_box(
-                self.find_bloom_block(&self.sections[table as usize], key)?.map(|block| block[0]),
+                self.find_bloom_block(&self.sections[table as usize], key)?
+                    .map(|block| block[0]),
             );
         }
         Ok(())
     }
 
     #[inline]
-    fn find_bloom_block(&self, section: &Section, key: &[u8]) -> Result<Option<&[u8]>, IndexDamage> {
+    fn find_bloom_block(
+        &self,
+        section: &Section,
+        key: &[u8],
+    ) -> Result<Option<&[u8]>, IndexDamage> {
         if !section.has_hash_keys() {
             return Ok(None);
         }
         let block_index = bloom::get_block_index(key, section.bloom_block_count);
-        let page = self.get_page(section.get_first_bloom_page() + block_index / bloom::BLOCKS_PER_PAGE)?;
-        Ok(Some(&page[block_index % bloom::BLOCKS_PER_PAGE * bloom::BLOCK_BYTES..]))
+        let page =
+            self.get_page(section.get_first_bloom_page() + block_index / bloom::BLOCKS_PER_PAGE)?;
+        Ok(Some(
+            &page[block_index % bloom::BLOCKS_PER_PAGE * bloom::BLOCK_BYTES..],
+        ))
     }
 
     /// Iterates over the entries of `table` that are not below `start`.
-    pub(super) fn iterate_from(&self, table: Table, start: &[u8]) -> Result<RunEntries<'_>, IndexDamage> {
+    pub(super) fn iterate_from(
+        &self,
+        table: Table,
+        start: &[u8],
+    ) -> Result<RunEntries<'_>, IndexDamage> {
         let section = &self.sections[table as usize];
         let next_page = section.first_page + self.count_pages_through(section, start)?;
         let page = if next_page > section.first_page {
@@ -184,7 +225,12 @@ impl Run {
             DataPage::EMPTY
         };
         let next_pages = next_page..section.get_first_fence_page();
-        Ok(RunEntries { run: self, page, index: page.find_lower_bound(start), next_pages })
+        Ok(RunEntries {
+            run: self,
+            page,
+            index: page.find_lower_bound(start),
+            next_pages,
+        })
     }
 
     /// Returns the number of data pages whose first key is at most `key`.
@@ -195,25 +241,39 @@ impl Run {
             if fence != prefix {
                 return Ok(fence < prefix);
             }
-            Ok(DataPage(self.get_page(section.first_page + page_offset)?).get_entry(0).0 <= key)
+            Ok(DataPage(self.get_page(section.first_page + page_offset)?)
+                .get_entry(0)
+                .0
+                <= key)
         })
     }
 
     /// Returns the prefix of the first key of a data page.
     #[inline]
     fn get_fence(&self, section: &Section, page_offset: usize) -> Result<u64, IndexDamage> {
-        let fences = self.get_page(section.get_first_fence_page() + page_offset / FENCES_PER_PAGE)?;
+        let fences =
+            self.get_page(section.get_first_fence_page() + page_offset / FENCES_PER_PAGE)?;
         Ok(get_key_prefix(&fences[page_offset % FENCES_PER_PAGE * 8..]))
     }
 
     #[inline]
     fn get_page(&self, page_index: usize) -> Result<&[u8], IndexDamage> {
-        let page = self.bytes.get(page_index * PAGE_BYTES..(page_index + 1) * PAGE_BYTES);
-        let damage = IndexDamage { run_number: self.number, page_index };
+        let page = self
+            .bytes
+            .get(page_index * PAGE_BYTES..(page_index + 1) * PAGE_BYTES);
+        let damage = IndexDamage {
+            run_number: self.number,
+            page_index,
+        };
         let page = page.ok_or(damage)?;
-        let (word, bit) = (&self.verified_pages[page_index / 64], 1 << (page_index % 64));
+        let (word, bit) = (
+            &self.verified_pages[page_index / 64],
+            1 << (page_index % 64),
+        );
         if word.load(Ordering::Relaxed) & bit == 0 {
-            self.file.load_page(((page_index + 1) * PAGE_BYTES) as u64).map_err(|_| damage)?;
+            self.file
+                .load_page(((page_index + 1) * PAGE_BYTES) as u64)
+                .map_err(|_| damage)?;
             self.verify_page(page_index, page)?;
             word.fetch_or(bit, Ordering::Relaxed);
         }
@@ -223,13 +283,25 @@ impl Run {
     fn verify_page(&self, page_index: usize, page: &[u8]) -> Result<(), IndexDamage> {
         let (payload, checksum) = page.split_at(PAYLOAD_BYTES);
         let is_valid = compute_checksum(self.number, page_index, payload) == checksum;
-        if is_valid { Ok(()) } else { Err(IndexDamage { run_number: self.number, page_index }) }
+        if is_valid {
+            Ok(())
+        } else {
+            Err(IndexDamage {
+                run_number: self.number,
+                page_index,
+            })
+        }
     }
 }
 
 impl fmt::Debug for Run {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Run({}, {} bytes)", self.number, self.bytes.len())
+        write!(
+            formatter,
+            "Run({}, {} bytes)",
+            self.number,
+            self.bytes.len()
+        )
     }
 }
 

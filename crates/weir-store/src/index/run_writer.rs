@@ -6,7 +6,9 @@ use std::sync::Arc;
 use weir_format::codec::write_varint;
 
 use super::merge::MergedEntries;
-use super::page::{DataPageBuilder, FENCES_PER_PAGE, PAYLOAD_BYTES, compute_checksum, get_key_prefix};
+use super::page::{
+    DataPageBuilder, FENCES_PER_PAGE, PAYLOAD_BYTES, compute_checksum, get_key_prefix,
+};
 use super::run::Section;
 use super::{END_KEY, IndexDamage, Layers, Run, RunError, Table, bloom};
 use crate::StoreError;
@@ -30,9 +32,16 @@ impl From<io::Error> for RunError {
 /// Merges `layers` into the synced run `number`. The caller syncs the directory.
 pub(crate) fn write_run(disk: &dyn Disk, number: u64, layers: &Layers) -> Result<Run, RunError> {
     let name = Run::format_name(number);
-    let writer =
-        RunWriter { file: disk.create(&name)?, number, buffer: Vec::new(), offset: 0, page_count: 0 };
-    let result = writer.write_tables(layers).and_then(|()| Ok(Run::open(disk, number, Access::Random)?));
+    let writer = RunWriter {
+        file: disk.create(&name)?,
+        number,
+        buffer: Vec::new(),
+        offset: 0,
+        page_count: 0,
+    };
+    let result = writer
+        .write_tables(layers)
+        .and_then(|()| Ok(Run::open(disk, number, Access::Random)?));
     if result.is_err() {
         // If the removal fails too, the next open removes the file.
         let _ = disk.remove(&name);
@@ -62,9 +71,16 @@ impl RunWriter {
     }
 
     fn write_table(&mut self, layers: &Layers, table: Table) -> Result<Section, RunError> {
-        let bloom_block_count =
-            if table.has_hash_keys() { bloom::get_block_count(layers.count_entries(table)) } else { 0 };
-        let mut section = Section { first_page: self.page_count, bloom_block_count, ..Section::default() };
+        let bloom_block_count = if table.has_hash_keys() {
+            bloom::get_block_count(layers.count_entries(table))
+        } else {
+            0
+        };
+        let mut section = Section {
+            first_page: self.page_count,
+            bloom_block_count,
+            ..Section::default()
+        };
         let mut filter = vec![0; bloom_block_count * bloom::BLOCK_BYTES];
         let mut fences = Vec::new();
         let mut page = DataPageBuilder::default();

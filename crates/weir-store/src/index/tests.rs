@@ -25,27 +25,56 @@ fn layers_match_a_sorted_map_through_checkpoints_and_merges() {
                 if table.has_deletions() && model.remove(&key).is_some() {
                     memtable.insert(table, key, Value::new());
                 } else {
-                    let value = Value::from_slice(&[if table.has_deletions() { 1 } else { round as u8 }]);
+                    let value = Value::from_slice(&[if table.has_deletions() {
+                        1
+                    } else {
+                        round as u8
+                    }]);
                     model.insert(key.clone(), value.clone());
                     memtable.insert(table, key, value);
                 }
             }
             layers.frozen.push(Arc::new(memtable));
             if random.random_bool(0.8) {
-                let frozen = Layers { frozen: std::mem::take(&mut layers.frozen), runs: Vec::new() };
-                layers.runs.push(Arc::new(write_run(&disk, 2 * round, &frozen).unwrap()));
+                let frozen = Layers {
+                    frozen: std::mem::take(&mut layers.frozen),
+                    runs: Vec::new(),
+                };
+                layers
+                    .runs
+                    .push(Arc::new(write_run(&disk, 2 * round, &frozen).unwrap()));
             }
             if let Some(runs) = layers.select_merge(|_| true) {
-                let start = layers.runs.iter().position(|run| run.number() == runs[0].number()).unwrap();
-                let merged = write_run(&disk, 2 * round + 1, &Layers { runs, frozen: Vec::new() }).unwrap();
-                layers.runs.splice(start..start + MERGE_WIDTH, [Arc::new(merged)]);
+                let start = layers
+                    .runs
+                    .iter()
+                    .position(|run| run.number() == runs[0].number())
+                    .unwrap();
+                let merged = write_run(
+                    &disk,
+                    2 * round + 1,
+                    &Layers {
+                        runs,
+                        frozen: Vec::new(),
+                    },
+                )
+                .unwrap();
+                layers
+                    .runs
+                    .splice(start..start + MERGE_WIDTH, [Arc::new(merged)]);
             }
             for key in (0..3000).step_by(7).map(|number| make_key(table, number)) {
-                let actual = layers.get(table, &key).unwrap().filter(|value| !value.is_empty());
+                let actual = layers
+                    .get(table, &key)
+                    .unwrap()
+                    .filter(|value| !value.is_empty());
                 assert_eq!(actual, model.get(&key).map(|value| &value[..]));
             }
             if !table.has_deletions() {
-                let keys: Vec<_> = (0..3000).step_by(7).map(|number| make_key(table, number)).collect();
+                let keys: Vec<_> = (0..3000)
+                    .step_by(7)
+                    .map(|number| make_key(table, number))
+                    .collect();
                 let expected = keys.iter().map(|key| model.contains_key(key)).collect();
                 assert_eq!(layers.contains_keys(table, &keys), Ok(expected));
             }
@@ -56,8 +85,10 @@ fn layers_match_a_sorted_map_through_checkpoints_and_merges() {
                 true
             };
             layers.scan(table, &start..&[0xff; 33], &[], visit).unwrap();
-            let expected: Vec<_> =
-                model.range(start..).map(|(key, value)| (key.clone(), value.clone())).collect();
+            let expected: Vec<_> = model
+                .range(start..)
+                .map(|(key, value)| (key.clone(), value.clone()))
+                .collect();
             assert_eq!(actual, expected);
         }
         assert!(layers.runs.len() <= 12, "{} runs remain", layers.runs.len());
@@ -68,18 +99,35 @@ fn layers_match_a_sorted_map_through_checkpoints_and_merges() {
 fn a_flipped_bit_in_any_page_is_an_error_and_never_a_wrong_answer() {
     let disk = MemoryDisk::new(0);
     let mut memtable = Memtable::default();
-    let keys: Vec<_> = (0..500).map(|number| make_key(Table::Artifacts, number)).collect();
-    keys.iter().for_each(|key| memtable.insert(Table::Artifacts, key.clone(), Value::from_slice(&key[..4])));
-    let size = write_run(&disk, 1, &Layers { frozen: vec![Arc::new(memtable)], runs: Vec::new() })
-        .unwrap()
-        .get_size();
+    let keys: Vec<_> = (0..500)
+        .map(|number| make_key(Table::Artifacts, number))
+        .collect();
+    keys.iter().for_each(|key| {
+        memtable.insert(Table::Artifacts, key.clone(), Value::from_slice(&key[..4]))
+    });
+    let size = write_run(
+        &disk,
+        1,
+        &Layers {
+            frozen: vec![Arc::new(memtable)],
+            runs: Vec::new(),
+        },
+    )
+    .unwrap()
+    .get_size();
     for offset in (5..size).step_by(1021) {
         disk.flip_bit(&Run::format_name(1), offset, 3).unwrap();
         if let Ok(run) = Run::open(&disk, 1, Access::Random) {
-            let results: Vec<_> = keys.iter().map(|key| run.get(Table::Artifacts, key)).collect();
+            let results: Vec<_> = keys
+                .iter()
+                .map(|key| run.get(Table::Artifacts, key))
+                .collect();
             assert!(results.iter().any(Result::is_err), "offset {offset}");
             for (key, result) in keys.iter().zip(results) {
-                assert!(result.is_err() || result == Ok(Some(&key[..4])), "offset {offset}");
+                assert!(
+                    result.is_err() || result == Ok(Some(&key[..4])),
+                    "offset {offset}"
+                );
             }
         }
         disk.flip_bit(&Run::format_name(1), offset, 3).unwrap();

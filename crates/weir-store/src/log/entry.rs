@@ -20,8 +20,16 @@ const RECORD_COPY_TAG: u8 = 2;
 /// One unit of the log. `Body` is a batch's records: [`Bytes`] in the log, a [`BatchSummary`] in the summary.
 #[derive(Clone, Debug)]
 pub(crate) enum Entry<Body> {
-    Batch { origin: Origin, sequence: u64, arrival: Arrival, body: Body },
-    Metadata { key: String, value: Bytes },
+    Batch {
+        origin: Origin,
+        sequence: u64,
+        arrival: Arrival,
+        body: Body,
+    },
+    Metadata {
+        key: String,
+        value: Bytes,
+    },
     Scope(ScopeRecord),
 }
 
@@ -60,7 +68,12 @@ impl<Body> Entry<Body> {
                 write_bytes(output, key.as_bytes());
                 write_bytes(output, value);
             }
-            Self::Batch { origin, sequence, arrival, body } => {
+            Self::Batch {
+                origin,
+                sequence,
+                arrival,
+                body,
+            } => {
                 output.push(BATCH_TAG);
                 origin.write_to(output);
                 write_varint(output, *sequence);
@@ -93,9 +106,18 @@ impl<Body> Entry<Body> {
                 manifest: reader.read_id("manifest id")?,
                 parent: reader.read_id("parent id")?,
             }),
-            SUPPRESS_HEAD_TAG => Self::Scope(ScopeRecord::SuppressHead(reader.read_id("manifest id")?)),
-            RESTORE_HEAD_TAG => Self::Scope(ScopeRecord::RestoreHead(reader.read_id("manifest id")?)),
-            tag => return Err(FormatError::malformed("entry tag", format!("unknown value {tag}"))),
+            SUPPRESS_HEAD_TAG => {
+                Self::Scope(ScopeRecord::SuppressHead(reader.read_id("manifest id")?))
+            }
+            RESTORE_HEAD_TAG => {
+                Self::Scope(ScopeRecord::RestoreHead(reader.read_id("manifest id")?))
+            }
+            tag => {
+                return Err(FormatError::malformed(
+                    "entry tag",
+                    format!("unknown value {tag}"),
+                ));
+            }
         })
     }
 }
@@ -126,20 +148,30 @@ impl Entry<Bytes> {
 }
 
 /// Derives the summary of the entries in `payload`, which starts at `payload_offset` of its log file.
-pub(super) fn summarize_payload(payload: &Bytes, payload_offset: u32) -> Result<Vec<u8>, FormatError> {
+pub(super) fn summarize_payload(
+    payload: &Bytes,
+    payload_offset: u32,
+) -> Result<Vec<u8>, FormatError> {
     let mut summary = Vec::new();
     let mut reader = Reader::new(payload);
     while !reader.is_empty() {
         let entry = Entry::read_with(&mut reader, |reader| {
             let body = payload.slice_ref(reader.read_bytes("batch body", usize::MAX)?);
-            let offset = payload_offset as usize + payload.len() - reader.get_remaining().len() - body.len();
-            Ok((offset, crc32fast::hash(&body), weir_format::parse_records(body)?))
+            let offset =
+                payload_offset as usize + payload.len() - reader.get_remaining().len() - body.len();
+            Ok((
+                offset,
+                crc32fast::hash(&body),
+                weir_format::parse_records(body)?,
+            ))
         })?;
         entry.write_with(&mut summary, |(offset, checksum, records), output| {
             write_varint(output, *offset as u64);
             output.extend_from_slice(&checksum.to_le_bytes());
             write_varint(output, records.len() as u64);
-            records.iter().for_each(|record| write_record_summary(record, output));
+            records
+                .iter()
+                .for_each(|record| write_record_summary(record, output));
         });
     }
     Ok(summary)
@@ -148,7 +180,11 @@ pub(super) fn summarize_payload(payload: &Bytes, payload_offset: u32) -> Result<
 fn write_record_summary(record: &Record, output: &mut Vec<u8>) {
     write_varint(output, record.get_encoded_length() as u64);
     if record.kind == Kind::Blob {
-        output.push(if record.base().is_some() { DELTA_BLOB_TAG } else { WHOLE_BLOB_TAG });
+        output.push(if record.base().is_some() {
+            DELTA_BLOB_TAG
+        } else {
+            WHOLE_BLOB_TAG
+        });
         output.extend_from_slice(&record.id.0);
     } else {
         output.push(RECORD_COPY_TAG);
@@ -163,15 +199,25 @@ pub(super) fn parse_summary(
     summary_offset: u32,
 ) -> Result<Vec<Entry<BatchSummary>>, FormatError> {
     let read_record = |reader: &mut Reader<'_>, offset: u32| {
-        let extent = Extent { segment, offset, length: reader.read_varint("record length")? as u32 };
+        let extent = Extent {
+            segment,
+            offset,
+            length: reader.read_varint("record length")? as u32,
+        };
         let tag = reader.read_byte("record summary tag")?;
         if tag != RECORD_COPY_TAG {
             let reference = Reference::blob(reader.read_id("blob id")?);
-            return Ok(RecordSummary { reference, is_delta: tag == DELTA_BLOB_TAG, extent, copy: None });
+            return Ok(RecordSummary {
+                reference,
+                is_delta: tag == DELTA_BLOB_TAG,
+                extent,
+                copy: None,
+            });
         }
         let copy_offset = summary_offset + (summary.len() - reader.get_remaining().len()) as u32;
-        let record =
-            Record::read_from(&mut summary.slice_ref(reader.read_slice("record", extent.length as usize)?))?;
+        let record = Record::read_from(
+            &mut summary.slice_ref(reader.read_slice("record", extent.length as usize)?),
+        )?;
         let reference = record.reference();
         Ok::<_, FormatError>(RecordSummary {
             reference,
@@ -181,7 +227,11 @@ pub(super) fn parse_summary(
         })
     };
     let read_body = |reader: &mut Reader<'_>| {
-        let mut extent = Extent { segment, offset: reader.read_varint("batch offset")? as u32, length: 0 };
+        let mut extent = Extent {
+            segment,
+            offset: reader.read_varint("batch offset")? as u32,
+            length: 0,
+        };
         let checksum = u32::from_le_bytes(reader.read_array("batch checksum")?);
         let record_count = reader.read_count("record count", usize::MAX)?;
         let mut records = Vec::with_capacity(record_count);
@@ -190,7 +240,11 @@ pub(super) fn parse_summary(
             extent.length += record.extent.length;
             records.push(record);
         }
-        Ok(BatchSummary { extent, checksum, records })
+        Ok(BatchSummary {
+            extent,
+            checksum,
+            records,
+        })
     };
     let mut reader = Reader::new(summary);
     let mut entries = Vec::new();

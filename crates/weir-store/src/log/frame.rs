@@ -40,7 +40,11 @@ impl LogCursor {
     pub const START: Self = Self::at_segment_start(1, 0);
 
     pub const fn at_segment_start(segment: u32, position: LogPosition) -> Self {
-        Self { segment, offsets: [0, 0], position }
+        Self {
+            segment,
+            offsets: [0, 0],
+            position,
+        }
     }
 
     pub fn get_offset(&self, part: Part) -> u32 {
@@ -57,7 +61,11 @@ impl LogCursor {
     pub fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
         let mut read_number = || reader.read_array("log cursor").map(u32::from_le_bytes);
         let (segment, offsets) = (read_number()?, [read_number()?, read_number()?]);
-        Ok(Self { segment, offsets, position: reader.read_varint("log position")? })
+        Ok(Self {
+            segment,
+            offsets,
+            position: reader.read_varint("log position")?,
+        })
     }
 }
 
@@ -73,14 +81,23 @@ pub(crate) struct FrameHeader {
 impl FrameHeader {
     /// Returns the cursor after the frame.
     pub fn get_end(&self) -> LogCursor {
-        let offsets = Part::ALL.map(|part| self.start.get_offset(part) + self.get_extent(part).length);
-        LogCursor { offsets, position: self.start.position + u64::from(self.entry_count), ..self.start }
+        let offsets =
+            Part::ALL.map(|part| self.start.get_offset(part) + self.get_extent(part).length);
+        LogCursor {
+            offsets,
+            position: self.start.position + u64::from(self.entry_count),
+            ..self.start
+        }
     }
 
     /// Returns where the header and the payload are in `part`.
     pub fn get_extent(&self, part: Part) -> Extent {
         let length = HEADER_BYTES as u32 + self.lengths[part as usize];
-        Extent { segment: self.start.segment, offset: self.start.get_offset(part), length }
+        Extent {
+            segment: self.start.segment,
+            offset: self.start.get_offset(part),
+            length,
+        }
     }
 
     /// Whether `bytes` are this frame's header and payload in `part`.
@@ -111,10 +128,20 @@ impl FrameHeader {
         let bytes = bytes.get(..HEADER_BYTES)?;
         let mut input = &bytes[8..];
         let (position, entry_count) = (input.get_u64_le(), input.get_u32_le());
-        let [offsets, lengths, checksums] = std::array::from_fn(|_| [input.get_u32_le(), input.get_u32_le()]);
-        let header =
-            Self { start: LogCursor { segment, offsets, position }, entry_count, lengths, checksums };
-        (u64::from(header.start.get_offset(part)) == offset && header.encode() == bytes).then_some(header)
+        let [offsets, lengths, checksums] =
+            std::array::from_fn(|_| [input.get_u32_le(), input.get_u32_le()]);
+        let header = Self {
+            start: LogCursor {
+                segment,
+                offsets,
+                position,
+            },
+            entry_count,
+            lengths,
+            checksums,
+        };
+        (u64::from(header.start.get_offset(part)) == offset && header.encode() == bytes)
+            .then_some(header)
     }
 }
 
@@ -128,7 +155,11 @@ pub(crate) struct Frame {
 
 impl Frame {
     /// Encodes `entries` as the frame at `start`. Also returns `bytes`, filled with the frame for the log file.
-    pub(super) fn build(start: LogCursor, entries: &[Entry<Bytes>], mut bytes: Vec<u8>) -> (Self, Vec<u8>) {
+    pub(super) fn build(
+        start: LogCursor,
+        entries: &[Entry<Bytes>],
+        mut bytes: Vec<u8>,
+    ) -> (Self, Vec<u8>) {
         bytes.clear();
         // Doubling would take a buffer past the size up to which it is kept.
         bytes.reserve_exact(HEADER_BYTES + entries.iter().map(Entry::estimate_size).sum::<usize>());
@@ -149,7 +180,10 @@ impl Frame {
     }
 
     /// Derives the summary again from `log_bytes`, which match `header`.
-    pub(super) fn from_log_bytes(header: FrameHeader, log_bytes: &Bytes) -> Result<Self, StoreError> {
+    pub(super) fn from_log_bytes(
+        header: FrameHeader,
+        log_bytes: &Bytes,
+    ) -> Result<Self, StoreError> {
         Ok(Self::from_summary_payload(
             header,
             &summarize(header.start, log_bytes).map_err(make_format_error)?,
@@ -158,26 +192,41 @@ impl Frame {
 
     pub fn parse_entries(&self) -> Result<Vec<Entry<BatchSummary>>, StoreError> {
         let payload_offset = self.header.start.get_offset(Part::Summary) + HEADER_BYTES as u32;
-        parse_summary(&self.summary.slice(HEADER_BYTES..), self.header.start.segment, payload_offset)
-            .map_err(make_format_error)
+        parse_summary(
+            &self.summary.slice(HEADER_BYTES..),
+            self.header.start.segment,
+            payload_offset,
+        )
+        .map_err(make_format_error)
     }
 
     /// Writes the summary to its file, and returns the file. Only a durable frame may have a summary.
     pub fn write_summary(&self, segments: &Segments) -> io::Result<Arc<dyn DiskFile>> {
         let file = segments.open_or_create(self.header.start.segment, Part::Summary)?;
-        file.write_all_at(&self.summary, self.header.start.get_offset(Part::Summary).into())?;
+        file.write_all_at(
+            &self.summary,
+            self.header.start.get_offset(Part::Summary).into(),
+        )?;
         Ok(file)
     }
 
     fn from_summary_payload(header: FrameHeader, payload: &[u8]) -> Self {
-        Self { header, summary: [&header.encode(), payload].concat().into() }
+        Self {
+            header,
+            summary: [&header.encode(), payload].concat().into(),
+        }
     }
 }
 
 fn summarize(start: LogCursor, log_bytes: &Bytes) -> Result<Vec<u8>, FormatError> {
-    summarize_payload(&log_bytes.slice(HEADER_BYTES..), start.get_offset(Part::Log) + HEADER_BYTES as u32)
+    summarize_payload(
+        &log_bytes.slice(HEADER_BYTES..),
+        start.get_offset(Part::Log) + HEADER_BYTES as u32,
+    )
 }
 
 fn make_format_error(error: FormatError) -> StoreError {
-    StoreError::UnsupportedFormat { reason: format!("a log frame has a valid checksum and {error}") }
+    StoreError::UnsupportedFormat {
+        reason: format!("a log frame has a valid checksum and {error}"),
+    }
 }

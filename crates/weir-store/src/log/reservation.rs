@@ -24,8 +24,16 @@ pub(super) struct SummaryReservation {
 impl SummaryReservation {
     /// Counts nothing as reserved: the last process may have ended between a reservation and its fsync.
     pub fn new(segment: u32, used_bytes: u32, options: &StoreOptions) -> Self {
-        let max_step_bytes = options.max_prewritten_bytes.max(options.max_segment_bytes / 64);
-        Self { segment, used_bytes, reserved_bytes: 0, min_step_bytes: max_step_bytes / 16, max_step_bytes }
+        let max_step_bytes = options
+            .max_prewritten_bytes
+            .max(options.max_segment_bytes / 64);
+        Self {
+            segment,
+            used_bytes,
+            reserved_bytes: 0,
+            min_step_bytes: max_step_bytes / 16,
+            max_step_bytes,
+        }
     }
 
     /// If `segment` is a new one, with `reserved_bytes` reserved already, releases the unused space of the last.
@@ -38,10 +46,14 @@ impl SummaryReservation {
         if segment == self.segment {
             return Ok(());
         }
-        let result =
-            segments.open(self.segment, Part::Summary).and_then(|file| file.set_size(self.used_bytes.into()));
+        let result = segments
+            .open(self.segment, Part::Summary)
+            .and_then(|file| file.set_size(self.used_bytes.into()));
         // The scrub restores a file that is gone.
-        if let Some(error) = result.err().filter(|error| error.kind() != io::ErrorKind::NotFound) {
+        if let Some(error) = result
+            .err()
+            .filter(|error| error.kind() != io::ErrorKind::NotFound)
+        {
             return Err(make_write_error(self.segment, error));
         }
         (self.segment, self.used_bytes, self.reserved_bytes) = (segment, 0, reserved_bytes);

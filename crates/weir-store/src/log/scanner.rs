@@ -35,7 +35,13 @@ pub(crate) struct LogScanner<'a, D> {
 
 impl<'a, 'b, D: Deref<Target = dyn Disk + 'b>> LogScanner<'a, D> {
     pub fn new(segments: &'a Segments<D>, cursor: LogCursor) -> Self {
-        Self { segments, segment_numbers: None, cursor, lost_entry_count: 0, torn_tail_bytes: 0 }
+        Self {
+            segments,
+            segment_numbers: None,
+            cursor,
+            lost_entry_count: 0,
+            torn_tail_bytes: 0,
+        }
     }
 
     /// Returns the next frame, or `None` if nothing after the cursor is known to have been durable.
@@ -58,33 +64,56 @@ impl<'a, 'b, D: Deref<Target = dyn Disk + 'b>> LogScanner<'a, D> {
 
     /// Whether a frame was started at the cursor, which proves that the fsync of the one before it returned.
     pub fn has_next_header(&self) -> Result<bool, StoreError> {
-        Ok(self.read_header(self.cursor, Part::Log).map_err(make_read_error)?.is_some())
+        Ok(self
+            .read_header(self.cursor, Part::Log)
+            .map_err(make_read_error)?
+            .is_some())
     }
 
     fn read_frame(&mut self) -> Result<Option<ScannedFrame>, StoreError> {
-        let scanned =
-            if let Some((header, summary)) = self.read_part(Part::Summary).map_err(make_read_error)? {
-                ScannedFrame { frame: Frame { header, summary }, log_bytes: None }
-            } else if let Some((header, log_bytes)) = self.read_part(Part::Log).map_err(make_read_error)? {
-                ScannedFrame { frame: Frame::from_log_bytes(header, &log_bytes)?, log_bytes: Some(log_bytes) }
-            } else {
-                return Ok(None);
-            };
+        let scanned = if let Some((header, summary)) =
+            self.read_part(Part::Summary).map_err(make_read_error)?
+        {
+            ScannedFrame {
+                frame: Frame { header, summary },
+                log_bytes: None,
+            }
+        } else if let Some((header, log_bytes)) =
+            self.read_part(Part::Log).map_err(make_read_error)?
+        {
+            ScannedFrame {
+                frame: Frame::from_log_bytes(header, &log_bytes)?,
+                log_bytes: Some(log_bytes),
+            }
+        } else {
+            return Ok(None);
+        };
         self.cursor = scanned.frame.header.get_end();
         Ok(Some(scanned))
     }
 
     fn read_part(&self, part: Part) -> io::Result<Option<(FrameHeader, Bytes)>> {
-        let Some(header) = self.read_header(self.cursor, part)? else { return Ok(None) };
+        let Some(header) = self.read_header(self.cursor, part)? else {
+            return Ok(None);
+        };
         let bytes = self.read_extent(part, header.get_extent(part))?;
-        Ok(bytes.filter(|bytes| header.matches(part, bytes)).map(|bytes| (header, bytes)))
+        Ok(bytes
+            .filter(|bytes| header.matches(part, bytes))
+            .map(|bytes| (header, bytes)))
     }
 
     fn read_header(&self, cursor: LogCursor, part: Part) -> io::Result<Option<FrameHeader>> {
         let offset = cursor.get_offset(part);
-        let bytes =
-            self.read_extent(part, Extent { segment: cursor.segment, offset, length: HEADER_BYTES as u32 })?;
-        let header = bytes.and_then(|bytes| FrameHeader::parse(&bytes, cursor.segment, part, offset.into()));
+        let bytes = self.read_extent(
+            part,
+            Extent {
+                segment: cursor.segment,
+                offset,
+                length: HEADER_BYTES as u32,
+            },
+        )?;
+        let header =
+            bytes.and_then(|bytes| FrameHeader::parse(&bytes, cursor.segment, part, offset.into()));
         Ok(header.filter(|header| header.start == cursor))
     }
 
@@ -93,7 +122,11 @@ impl<'a, 'b, D: Deref<Target = dyn Disk + 'b>> LogScanner<'a, D> {
     fn read_extent(&self, part: Part, extent: Extent) -> io::Result<Option<Bytes>> {
         match self.segments.read(part, extent) {
             Ok(bytes) => Ok(Some(bytes)),
-            Err(error) if is_absence(&error) || (part == Part::Summary && is_media_error(&error)) => Ok(None),
+            Err(error)
+                if is_absence(&error) || (part == Part::Summary && is_media_error(&error)) =>
+            {
+                Ok(None)
+            }
             Err(error) => Err(error),
         }
     }
@@ -117,7 +150,11 @@ impl<'a, 'b, D: Deref<Target = dyn Disk + 'b>> LogScanner<'a, D> {
 
     /// Returns the start of the segment after that of `cursor`, at the same position.
     fn find_later_start(&self, cursor: LogCursor) -> Option<LogCursor> {
-        let segment = self.segment_numbers.as_ref()?.range(cursor.segment + 1..).next()?;
+        let segment = self
+            .segment_numbers
+            .as_ref()?
+            .range(cursor.segment + 1..)
+            .next()?;
         Some(LogCursor::at_segment_start(*segment, cursor.position))
     }
 
@@ -127,8 +164,15 @@ impl<'a, 'b, D: Deref<Target = dyn Disk + 'b>> LogScanner<'a, D> {
         let mut next_start = Some(self.cursor);
         while let Some(start) = next_start {
             next_start = self.find_later_start(start);
-            let cursors = [self.search_file(start, Part::Log)?, self.search_file(start, Part::Summary)?];
-            if let Some(cursor) = cursors.into_iter().flatten().min_by_key(|cursor| cursor.position) {
+            let cursors = [
+                self.search_file(start, Part::Log)?,
+                self.search_file(start, Part::Summary)?,
+            ];
+            if let Some(cursor) = cursors
+                .into_iter()
+                .flatten()
+                .min_by_key(|cursor| cursor.position)
+            {
                 return Ok(Some(cursor));
             }
         }
@@ -141,13 +185,22 @@ impl<'a, 'b, D: Deref<Target = dyn Disk + 'b>> LogScanner<'a, D> {
         let mut written_end = start_offset;
         for offset in (start_offset..size).step_by(SEARCH_BLOCK_BYTES as usize) {
             let length = (size - offset).min(SEARCH_BLOCK_BYTES + HEADER_BYTES as u64) as u32;
-            let extent = Extent { segment: start.segment, offset: offset as u32, length };
-            let Some(block) = self.read_extent(part, extent)? else { continue };
+            let extent = Extent {
+                segment: start.segment,
+                offset: offset as u32,
+                length,
+            };
+            let Some(block) = self.read_extent(part, extent)? else {
+                continue;
+            };
             if block.iter().fold(0, |bits, byte| bits | byte) == 0 {
                 continue;
             }
-            written_end =
-                offset + block.iter().rposition(|&byte| byte != 0).map_or(0, |index| index as u64 + 1);
+            written_end = offset
+                + block
+                    .iter()
+                    .rposition(|&byte| byte != 0)
+                    .map_or(0, |index| index as u64 + 1);
             let next_cursor = memchr::memmem::find_iter(&block, &MAGIC)
                 .filter_map(|index| {
                     FrameHeader::parse(&block[index..], start.segment, part, offset + index as u64)

@@ -22,12 +22,17 @@ pub(crate) fn is_media_error(error: &io::Error) -> bool {
 
 /// Whether `error` means that the file, or that part of it, does not exist.
 pub(super) fn is_absence(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::NotFound)
+    matches!(
+        error.kind(),
+        io::ErrorKind::UnexpectedEof | io::ErrorKind::NotFound
+    )
 }
 
 /// Returns the error that stops the store after `operation` failed on a file of `segment`.
 pub(super) fn make_failure(operation: &str, segment: u32, error: io::Error) -> StoreError {
-    StoreError::Failed { reason: format!("cannot {operation} log segment {segment}: {error}") }
+    StoreError::Failed {
+        reason: format!("cannot {operation} log segment {segment}: {error}"),
+    }
 }
 
 /// Syncs a summary file. A failure can leave cached pages that count as clean and never reach the device, so those
@@ -38,8 +43,10 @@ pub(crate) fn sync_summary_file(file: &dyn DiskFile) -> io::Result<()> {
         let size_bytes = file.get_size().unwrap_or(0);
         for offset in (0..size_bytes).step_by(BLOCK_BYTES as usize) {
             // The eviction precedes the read, whose result does not matter.
-            let _ =
-                file.read_uncached_at(&mut vec![0; BLOCK_BYTES.min(size_bytes - offset) as usize], offset);
+            let _ = file.read_uncached_at(
+                &mut vec![0; BLOCK_BYTES.min(size_bytes - offset) as usize],
+                offset,
+            );
         }
     })
 }
@@ -73,7 +80,10 @@ impl Part {
     /// Returns the segment that the file `name` is a part of.
     pub fn parse_segment(name: &str) -> Option<u32> {
         let (number, extension) = name.split_once('.')?;
-        Self::ALL.iter().any(|part| part.get_extension() == extension).then(|| number.parse().ok())?
+        Self::ALL
+            .iter()
+            .any(|part| part.get_extension() == extension)
+            .then(|| number.parse().ok())?
     }
 
     fn get_extension(self) -> &'static str {
@@ -86,12 +96,20 @@ impl Part {
 
 impl<'a, D: std::ops::Deref<Target = dyn Disk + 'a>> Segments<D> {
     pub fn new(disk: D) -> Self {
-        Self { disk, cache: RwLock::default() }
+        Self {
+            disk,
+            cache: RwLock::default(),
+        }
     }
 
     /// Returns the segments of which at least one file exists.
     pub fn list(&self) -> io::Result<BTreeSet<u32>> {
-        Ok(self.disk.list()?.iter().filter_map(|name| Part::parse_segment(name)).collect())
+        Ok(self
+            .disk
+            .list()?
+            .iter()
+            .filter_map(|name| Part::parse_segment(name))
+            .collect())
     }
 
     pub fn open(&self, segment: u32, part: Part) -> io::Result<Arc<dyn DiskFile>> {
@@ -132,7 +150,8 @@ impl<'a, D: std::ops::Deref<Target = dyn Disk + 'a>> Segments<D> {
 
     pub fn read(&self, part: Part, extent: Extent) -> io::Result<Bytes> {
         let mut buffer = vec![0; extent.length as usize];
-        self.open(extent.segment, part)?.read_exact_at(&mut buffer, extent.offset.into())?;
+        self.open(extent.segment, part)?
+            .read_exact_at(&mut buffer, extent.offset.into())?;
         Ok(buffer.into())
     }
 
@@ -144,11 +163,15 @@ impl<'a, D: std::ops::Deref<Target = dyn Disk + 'a>> Segments<D> {
         extent: Extent,
     ) -> Result<Record, StoreError> {
         let record = match self.read(part, extent) {
-            Ok(mut bytes) => Record::read_from(&mut bytes).ok().filter(|_| bytes.is_empty()),
+            Ok(mut bytes) => Record::read_from(&mut bytes)
+                .ok()
+                .filter(|_| bytes.is_empty()),
             Err(error) if is_media_error(&error) => None,
             Err(error) => return Err(StoreError::from_io(format!("read {reference}"), &error)),
         };
-        record.filter(|record| record.reference() == reference).ok_or(StoreError::Damaged(reference))
+        record
+            .filter(|record| record.reference() == reference)
+            .ok_or(StoreError::Damaged(reference))
     }
 
     /// Removes the files of a segment that holds no durable frame.

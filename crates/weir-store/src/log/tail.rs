@@ -54,13 +54,18 @@ impl Tail {
         options: &StoreOptions,
     ) -> io::Result<Self> {
         let later_segments = segments.list()?.split_off(&(cursor.segment + 1));
-        later_segments.iter().try_for_each(|&segment| segments.remove(segment))?;
+        later_segments
+            .iter()
+            .try_for_each(|&segment| segments.remove(segment))?;
         if !later_segments.is_empty() {
             segments.disk.sync_directory()?;
         }
         let mut is_created = true;
         for part in Part::ALL {
-            let (size, offset) = (segments.get_size(cursor.segment, part)?, cursor.get_offset(part).into());
+            let (size, offset) = (
+                segments.get_size(cursor.segment, part)?,
+                cursor.get_offset(part).into(),
+            );
             is_created &= size > 0;
             if size > offset && (has_torn_tail || part == Part::Summary) {
                 let file = segments.open(cursor.segment, part)?;
@@ -71,7 +76,8 @@ impl Tail {
                 }
             }
         }
-        let reservation = SummaryReservation::new(cursor.segment, cursor.get_offset(Part::Summary), options);
+        let reservation =
+            SummaryReservation::new(cursor.segment, cursor.get_offset(Part::Summary), options);
         Ok(Self {
             reservation: Arc::new(Mutex::new(reservation)),
             cursor,
@@ -85,7 +91,10 @@ impl Tail {
             flush_count: 0,
             max_prewritten_bytes: options.max_prewritten_bytes,
             max_segment_bytes: options.max_segment_bytes,
-            buffer: Arc::new(FrameBuffer { bytes: Mutex::default(), max_bytes: options.batch_cache_bytes }),
+            buffer: Arc::new(FrameBuffer {
+                bytes: Mutex::default(),
+                max_bytes: options.batch_cache_bytes,
+            }),
         })
     }
 
@@ -97,7 +106,9 @@ impl Tail {
         let is_exhausted = offset as usize + frame_bytes > self.prewritten_bytes as usize;
         let (segment, prewritten_bytes) = match self.spare.take_if(|_| is_exhausted) {
             Some(spare) => spare,
-            None if offset >= self.max_segment_bytes && is_exhausted => (self.allocate_segment(), 0),
+            None if offset >= self.max_segment_bytes && is_exhausted => {
+                (self.allocate_segment(), 0)
+            }
             None => return,
         };
         self.cursor = LogCursor::at_segment_start(segment, self.cursor.position);
@@ -182,18 +193,26 @@ impl FlushJob {
     /// Writes and fsyncs. It blocks, so an event loop runs it on another thread.
     pub fn run(self) -> FlushResult {
         FlushResult(
-            self.write_frame().and_then(|frame| frame.parse_entries().map(|entries| (frame, entries))),
+            self.write_frame()
+                .and_then(|frame| frame.parse_entries().map(|entries| (frame, entries))),
         )
     }
 
     fn write_frame(&self) -> Result<Frame, StoreError> {
         let segment = self.start.segment;
         let make_write_error = |error| make_write_error(segment, error);
-        let (frame, log_bytes) =
-            Frame::build(self.start, &self.entries, std::mem::take(&mut self.buffer.bytes.lock()));
+        let (frame, log_bytes) = Frame::build(
+            self.start,
+            &self.entries,
+            std::mem::take(&mut self.buffer.bytes.lock()),
+        );
         let mut reservation = self.reservation.lock();
         reservation.enter_segment(&self.segments, segment, self.prewritten_bytes)?;
-        let open_file = |part| self.segments.open_or_create(segment, part).map_err(make_write_error);
+        let open_file = |part| {
+            self.segments
+                .open_or_create(segment, part)
+                .map_err(make_write_error)
+        };
         let (log_file, summary_file) = (open_file(Part::Log)?, open_file(Part::Summary)?);
         if !self.is_created {
             let result = self.segments.disk.sync_directory();
@@ -204,8 +223,12 @@ impl FlushJob {
             .write_all_at(&log_bytes, self.start.get_offset(Part::Log).into())
             .map_err(make_write_error)?;
         // The kernel may have dropped the pages of a failed fsync, so even `ENOSPC` is not retried here.
-        log_file.sync_data().map_err(|error| make_failure("fsync", segment, error))?;
-        frame.write_summary(&self.segments).map_err(make_write_error)?;
+        log_file
+            .sync_data()
+            .map_err(|error| make_failure("fsync", segment, error))?;
+        frame
+            .write_summary(&self.segments)
+            .map_err(make_write_error)?;
         if log_bytes.capacity() <= self.buffer.max_bytes {
             *self.buffer.bytes.lock() = log_bytes;
         }
@@ -235,7 +258,10 @@ impl PrewriteJob {
         let file = disk.create(&Part::Log.format_name(self.segment))?;
         for offset in (0..self.size_bytes).step_by(PREWRITE_PIECE_BYTES as usize) {
             let end = (offset + PREWRITE_PIECE_BYTES).min(self.size_bytes);
-            file.write_all_at(&[0; PREWRITE_PIECE_BYTES as usize][..(end - offset) as usize], offset.into())?;
+            file.write_all_at(
+                &[0; PREWRITE_PIECE_BYTES as usize][..(end - offset) as usize],
+                offset.into(),
+            )?;
             if end == self.size_bytes || end.is_multiple_of(PREWRITE_SYNC_BYTES) {
                 file.sync_data()?;
             }

@@ -56,21 +56,31 @@ impl Store {
 
     /// Returns a hash-checked record that is not a delta, for a fetch by id.
     pub fn read_whole_record(&self, reference: Reference) -> Result<Option<Record>, StoreError> {
-        Ok(self.load_artifact(reference)?.map(|loaded| match loaded.depth {
-            0 => loaded.record,
-            _ => Record::from_artifact(&loaded.artifact),
-        }))
+        Ok(self
+            .load_artifact(reference)?
+            .map(|loaded| match loaded.depth {
+                0 => loaded.record,
+                _ => Record::from_artifact(&loaded.artifact),
+            }))
     }
 
     /// Returns the ids of all durable admin artifacts, sorted.
     pub fn list_admin_ids(&self) -> Result<Vec<Id>, StoreError> {
-        self.scan_table(Table::Admins, &[]..END_KEY, usize::MAX, |key, _| Some(parse_reference_key(key).id))
+        self.scan_table(Table::Admins, &[]..END_KEY, usize::MAX, |key, _| {
+            Some(parse_reference_key(key).id)
+        })
     }
 
     /// Returns up to `limit` artifacts that need a whole record from a peer, in order, from after `after`.
     pub fn list_damaged(&self, after: Option<Reference>, limit: usize) -> Vec<Reference> {
         let start = after.map_or(Bound::Unbounded, Bound::Excluded);
-        self.shared.damaged.read().range((start, Bound::Unbounded)).take(limit).copied().collect()
+        self.shared
+            .damaged
+            .read()
+            .range((start, Bound::Unbounded))
+            .take(limit)
+            .copied()
+            .collect()
     }
 
     pub(crate) fn read_manifest(&self, id: Id) -> Result<Option<Manifest>, StoreError> {
@@ -80,8 +90,15 @@ impl Store {
         })
     }
 
-    pub(crate) fn find_location(&self, reference: Reference) -> Result<Option<ArtifactLocation>, StoreError> {
-        self.get_value(Table::Artifacts, &make_reference_key(reference), ArtifactLocation::decode)
+    pub(crate) fn find_location(
+        &self,
+        reference: Reference,
+    ) -> Result<Option<ArtifactLocation>, StoreError> {
+        self.get_value(
+            Table::Artifacts,
+            &make_reference_key(reference),
+            ArtifactLocation::decode,
+        )
     }
 
     /// Returns the unverified record that the store would use for `reference`.
@@ -89,19 +106,27 @@ impl Store {
         // A staged delta never overrides a durable record: its base may be a delta on this very artifact.
         // Nor does a staged manifest or chunk list, or the gate could close it before its repair is durable.
         let staged = self.shared.staged_records.read().get(&reference).cloned();
-        if reference.kind == Kind::Blob && staged.as_ref().is_some_and(|record| record.base().is_none()) {
+        if reference.kind == Kind::Blob
+            && staged
+                .as_ref()
+                .is_some_and(|record| record.base().is_none())
+        {
             return Ok(staged);
         }
         match self.find_location(reference)? {
-            Some(location) => {
-                self.shared.segments.read_record(reference, Part::Log, location.extent).map(Some)
-            }
+            Some(location) => self
+                .shared
+                .segments
+                .read_record(reference, Part::Log, location.extent)
+                .map(Some),
             None => Ok(staged),
         }
     }
 
     fn load_artifact(&self, reference: Reference) -> Result<Option<LoadedArtifact>, StoreError> {
-        let result = self.load_record(reference).and_then(|record| self.reconstruct(record));
+        let result = self
+            .load_record(reference)
+            .and_then(|record| self.reconstruct(record));
         if !matches!(result, Err(StoreError::Damaged(_))) {
             // A blob is readable again when its base was repaired, or the error was transient.
             if result.is_ok()
@@ -114,25 +139,41 @@ impl Store {
         }
         // The second attempt runs under the lock, so that it cannot record damage that a repair has just cleared.
         let mut damaged = self.shared.damaged.write();
-        let result = self.load_record(reference).and_then(|record| self.reconstruct(record));
-        let Err(StoreError::Damaged(damaged_link)) = result else { return result };
+        let result = self
+            .load_record(reference)
+            .and_then(|record| self.reconstruct(record));
+        let Err(StoreError::Damaged(damaged_link)) = result else {
+            return result;
+        };
         // A whole copy of either one makes `reference` readable, and peers may lack the other.
         damaged.extend([damaged_link, reference]);
         drop(damaged);
         match self.find_location(reference)? {
-            Some(ArtifactLocation { extent, copy_offset: Some(offset) }) => self.reconstruct(Some(
-                self.shared.segments.read_record(reference, Part::Summary, Extent { offset, ..extent })?,
-            )),
+            Some(ArtifactLocation {
+                extent,
+                copy_offset: Some(offset),
+            }) => self.reconstruct(Some(self.shared.segments.read_record(
+                reference,
+                Part::Summary,
+                Extent { offset, ..extent },
+            )?)),
             _ => Err(StoreError::Damaged(reference)),
         }
     }
 
     fn reconstruct(&self, record: Option<Record>) -> Result<Option<LoadedArtifact>, StoreError> {
-        let Some(record) = record else { return Ok(None) };
-        let Reconstruction { artifact, depth, .. } =
-            reconstruct_artifact(record.clone(), Some(&self.shared.base_cache), |base| {
-                self.load_record(base)
-            })?;
-        Ok(Some(LoadedArtifact { artifact, record, depth }))
+        let Some(record) = record else {
+            return Ok(None);
+        };
+        let Reconstruction {
+            artifact, depth, ..
+        } = reconstruct_artifact(record.clone(), Some(&self.shared.base_cache), |base| {
+            self.load_record(base)
+        })?;
+        Ok(Some(LoadedArtifact {
+            artifact,
+            record,
+            depth,
+        }))
     }
 }

@@ -30,19 +30,27 @@ pub(crate) struct BatchCache {
 
 impl BatchCache {
     pub fn new(capacity_bytes: usize) -> Self {
-        Self { batches: HashMap::default(), keys: VecDeque::new(), size_bytes: 0, capacity_bytes }
+        Self {
+            batches: HashMap::default(),
+            keys: VecDeque::new(),
+            size_bytes: 0,
+            capacity_bytes,
+        }
     }
 
     pub fn insert(&mut self, position: LogPosition, batch: Batch) {
         self.size_bytes += batch.body.len() + ENTRY_OVERHEAD_BYTES;
         self.keys.push_back((batch.origin, batch.sequence));
-        self.batches.insert((batch.origin, batch.sequence), (position, batch.body));
+        self.batches
+            .insert((batch.origin, batch.sequence), (position, batch.body));
     }
 
     /// Shrinks the cache to its capacity, by removing batches up to `durable_position`.
     pub fn evict(&mut self, durable_position: LogPosition) {
         while self.size_bytes > self.capacity_bytes
-            && let Some(key) = self.keys.pop_front_if(|key| self.batches[key].0 <= durable_position)
+            && let Some(key) = self
+                .keys
+                .pop_front_if(|key| self.batches[key].0 <= durable_position)
             && let Some((_, body)) = self.batches.remove(&key)
         {
             self.size_bytes -= body.len() + ENTRY_OVERHEAD_BYTES;
@@ -54,20 +62,43 @@ impl Store {
     /// Returns a durable or staged batch. A damaged one is rebuilt from its artifacts, once they are repaired.
     /// One that cannot be rebuilt is in [`Store::list_lost_batches`] until it is replaced.
     pub fn read_batch(&self, origin: Origin, sequence: u64) -> Result<Option<Batch>, StoreError> {
-        if let Some((_, body)) = self.shared.batch_cache.read().batches.get(&(origin, sequence)) {
-            return Ok(Some(Batch { origin, sequence, body: body.clone() }));
+        if let Some((_, body)) = self
+            .shared
+            .batch_cache
+            .read()
+            .batches
+            .get(&(origin, sequence))
+        {
+            return Ok(Some(Batch {
+                origin,
+                sequence,
+                body: body.clone(),
+            }));
         }
-        let Some(location) = self.find_batch(origin, sequence)? else { return Ok(None) };
+        let Some(location) = self.find_batch(origin, sequence)? else {
+            return Ok(None);
+        };
         let body = match self.shared.segments.read(Part::Log, location.extent) {
             Ok(body) if crc32fast::hash(&body) == location.checksum => body,
-            Err(error) if !is_media_error(&error) => return Err(StoreError::from_io("read a batch", &error)),
-            _ => self.rebuild_batch(origin, sequence, location).inspect_err(|error| {
-                if matches!(error, StoreError::Damaged(_) | StoreError::UnreadableBatch { .. }) {
-                    self.record_lost_batch(origin, sequence);
-                }
-            })?,
+            Err(error) if !is_media_error(&error) => {
+                return Err(StoreError::from_io("read a batch", &error));
+            }
+            _ => self
+                .rebuild_batch(origin, sequence, location)
+                .inspect_err(|error| {
+                    if matches!(
+                        error,
+                        StoreError::Damaged(_) | StoreError::UnreadableBatch { .. }
+                    ) {
+                        self.record_lost_batch(origin, sequence);
+                    }
+                })?,
         };
-        Ok(Some(Batch { origin, sequence, body }))
+        Ok(Some(Batch {
+            origin,
+            sequence,
+            body,
+        }))
     }
 
     /// Returns where a durable or staged batch is in the log.
@@ -76,14 +107,30 @@ impl Store {
         origin: Origin,
         sequence: u64,
     ) -> Result<Option<LogPosition>, StoreError> {
-        if let Some(&(position, _)) = self.shared.batch_cache.read().batches.get(&(origin, sequence)) {
+        if let Some(&(position, _)) = self
+            .shared
+            .batch_cache
+            .read()
+            .batches
+            .get(&(origin, sequence))
+        {
             return Ok(Some(position));
         }
-        Ok(self.find_batch(origin, sequence)?.map(|location| location.position))
+        Ok(self
+            .find_batch(origin, sequence)?
+            .map(|location| location.position))
     }
 
-    fn find_batch(&self, origin: Origin, sequence: u64) -> Result<Option<BatchLocation>, StoreError> {
-        self.get_value(Table::Batches, &make_batch_key(origin, sequence), BatchLocation::decode)
+    fn find_batch(
+        &self,
+        origin: Origin,
+        sequence: u64,
+    ) -> Result<Option<BatchLocation>, StoreError> {
+        self.get_value(
+            Table::Batches,
+            &make_batch_key(origin, sequence),
+            BatchLocation::decode,
+        )
     }
 
     fn rebuild_batch(
@@ -92,8 +139,10 @@ impl Store {
         sequence: u64,
         location: BatchLocation,
     ) -> Result<Bytes, StoreError> {
-        let body =
-            self.find_record_summaries(location)?.map(|records| self.rebuild_body(&records)).transpose()?;
+        let body = self
+            .find_record_summaries(location)?
+            .map(|records| self.rebuild_body(&records))
+            .transpose()?;
         // Whole records in place of deltas can exceed what a receiver takes.
         body.filter(|body| body.len() <= MAX_FRAME_BYTES - BATCH_HEADER_BYTES)
             .ok_or(StoreError::UnreadableBatch { origin, sequence })
@@ -108,10 +157,14 @@ impl Store {
         let mut scanner = LogScanner::new(&self.shared.segments, start);
         while let Some(scanned) = scanner.read_next()? {
             if scanner.cursor.position >= location.position {
-                return Ok(scanned.frame.parse_entries()?.into_iter().find_map(|entry| match entry {
-                    Entry::Batch { body, .. } if body.extent == location.extent => Some(body.records),
-                    _ => None,
-                }));
+                return Ok(scanned.frame.parse_entries()?.into_iter().find_map(
+                    |entry| match entry {
+                        Entry::Batch { body, .. } if body.extent == location.extent => {
+                            Some(body.records)
+                        }
+                        _ => None,
+                    },
+                ));
             }
         }
         Ok(None)
@@ -125,14 +178,18 @@ impl Store {
                 .segments
                 .read_record(summary.reference, Part::Log, summary.extent)
                 .and_then(|record| {
-                    reconstruct_artifact(record.clone(), None, |base| self.load_record(base)).map(|_| record)
+                    reconstruct_artifact(record.clone(), None, |base| self.load_record(base))
+                        .map(|_| record)
                 });
             original.or_else(|_| {
-                self.read_whole_record(summary.reference)?.ok_or(StoreError::Damaged(summary.reference))
+                self.read_whole_record(summary.reference)?
+                    .ok_or(StoreError::Damaged(summary.reference))
             })
         };
         // Every record is tried before an error is returned, so that all the damage is repaired in one round.
         let results: Vec<_> = summaries.iter().map(load_record).collect();
-        Ok(encode_records(&results.into_iter().collect::<Result<Vec<_>, _>>()?))
+        Ok(encode_records(
+            &results.into_iter().collect::<Result<Vec<_>, _>>()?,
+        ))
     }
 }

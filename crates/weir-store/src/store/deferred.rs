@@ -22,20 +22,31 @@ impl Store {
     }
 
     /// Returns up to `limit` deferred manifests in order of id, which is the same on every node.
-    pub fn list_deferred_manifests(&self, after_id: Option<Id>, limit: usize) -> Vec<Arc<Deferred>> {
-        self.shared.gate.lock().list_deferred_manifests(after_id, limit)
+    pub fn list_deferred_manifests(
+        &self,
+        after_id: Option<Id>,
+        limit: usize,
+    ) -> Vec<Arc<Deferred>> {
+        self.shared
+            .gate
+            .lock()
+            .list_deferred_manifests(after_id, limit)
     }
 
     /// Returns whether `manifest` may be visible without `parent`.
     pub fn has_parent_exemption(&self, manifest: Id, parent: Id) -> Result<bool, StoreError> {
         Ok(self.is_scoped()
-            && self.contains_key(Table::Scope, &ScopeKey::ParentExemption { manifest, parent }.encode())?)
+            && self.contains_key(
+                Table::Scope,
+                &ScopeKey::ParentExemption { manifest, parent }.encode(),
+            )?)
     }
 
     /// Returns an artifact that the gate could not read although it is not damaged.
     pub(crate) fn find_stalled_promotion(&self) -> Option<Reference> {
         let gate = self.shared.gate.lock();
-        gate.list_unreadable().find(|reference| !self.shared.damaged.read().contains(reference))
+        gate.list_unreadable()
+            .find(|reference| !self.shared.damaged.read().contains(reference))
     }
 
     fn is_scoped(&self) -> bool {
@@ -46,11 +57,13 @@ impl Store {
 /// Index damage is answered with `false`. It also fails the store, so the writer publishes nothing that rests on it.
 impl Lookup for Store {
     fn is_durable(&self, reference: Reference) -> bool {
-        self.contains_key(Table::Artifacts, &make_reference_key(reference)).unwrap_or(false)
+        self.contains_key(Table::Artifacts, &make_reference_key(reference))
+            .unwrap_or(false)
     }
 
     fn is_complete(&self, reference: Reference) -> bool {
-        self.contains_key(Table::Complete, &make_reference_key(reference)).unwrap_or(false)
+        self.contains_key(Table::Complete, &make_reference_key(reference))
+            .unwrap_or(false)
     }
 
     fn load_references(&self, reference: Reference) -> Option<References> {

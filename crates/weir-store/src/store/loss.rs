@@ -34,11 +34,16 @@ pub(crate) struct Loss {
 impl Loss {
     /// Adds `range`, and returns how many of its entries were not in `ranges` before.
     fn add_range(&mut self, range: Range<LogPosition>) -> u64 {
-        let overlapping =
-            self.ranges.extract_if(.., |other| other.start <= range.end && range.start <= other.end);
-        let (merged, known_count) = overlapping.fold((range.clone(), 0), |(merged, count), other| {
-            (merged.start.min(other.start)..merged.end.max(other.end), count + other.end - other.start)
+        let overlapping = self.ranges.extract_if(.., |other| {
+            other.start <= range.end && range.start <= other.end
         });
+        let (merged, known_count) =
+            overlapping.fold((range.clone(), 0), |(merged, count), other| {
+                (
+                    merged.start.min(other.start)..merged.end.max(other.end),
+                    count + other.end - other.start,
+                )
+            });
         let new_count = merged.end - merged.start - known_count;
         self.ranges.extend((!merged.is_empty()).then_some(merged));
         self.has_unresolved_range |= new_count > 0;
@@ -57,7 +62,12 @@ impl Store {
     /// Returns up to `limit` batches that need [`crate::StoreWriter::replace_batch`], in order.
     pub fn list_lost_batches(&self, limit: usize) -> Vec<(Origin, u64)> {
         let loss = self.shared.loss.lock();
-        loss.batches.iter().filter(|(_, is_staged)| !**is_staged).map(|(key, _)| *key).take(limit).collect()
+        loss.batches
+            .iter()
+            .filter(|(_, is_staged)| !**is_staged)
+            .map(|(key, _)| *key)
+            .take(limit)
+            .collect()
     }
 
     /// Whether the batch is among [`Store::list_lost_batches`].
@@ -80,15 +90,26 @@ impl Store {
         lost_batches: &BTreeSet<(Origin, u64)>,
     ) -> Result<Vec<Reference>, StoreError> {
         let (mut unreplicated, mut uncarried) = (BTreeSet::new(), BTreeSet::new());
-        let CheckpointState { cursor: end, streams, .. } = self.shared.state.read().checkpoint_state.clone();
+        let CheckpointState {
+            cursor: end,
+            streams,
+            ..
+        } = self.shared.state.read().checkpoint_state.clone();
         let mut visit_frame = |frame: &Frame| -> Result<(), StoreError> {
             let is_published = frame.header.start.position < end.position;
             for entry in frame.parse_entries()? {
-                let Entry::Batch { origin, sequence, .. } = entry else { continue };
+                let Entry::Batch {
+                    origin, sequence, ..
+                } = entry
+                else {
+                    continue;
+                };
                 let references = entry.get_records().iter().map(|record| record.reference);
                 if lost_batches.contains(&(origin, sequence)) {
                     unreplicated.extend(references);
-                } else if origin == Origin::LOCAL || (is_published && sequence > streams.get(origin)) {
+                } else if origin == Origin::LOCAL
+                    || (is_published && sequence > streams.get(origin))
+                {
                     uncarried.extend(references);
                 } else if !uncarried.is_empty() {
                     references.for_each(|reference| _ = uncarried.remove(&reference));
@@ -100,8 +121,12 @@ impl Store {
         let mut scanner = LogScanner::new(&self.shared.segments, LogCursor::START);
         while scanner.cursor.position < end.position {
             let expected = scanner.cursor;
-            let scanned = scanner.read_next()?.filter(|_| scanner.cursor.position <= end.position);
-            let actual = scanned.as_ref().map_or(end, |scanned| scanned.frame.header.start);
+            let scanned = scanner
+                .read_next()?
+                .filter(|_| scanner.cursor.position <= end.position);
+            let actual = scanned
+                .as_ref()
+                .map_or(end, |scanned| scanned.frame.header.start);
             gaps.extend((actual.position > expected.position).then_some(expected..actual));
             let Some(scanned) = scanned else { break };
             visit_frame(&scanned.frame)?;
@@ -120,10 +145,17 @@ impl Store {
     }
 
     /// Returns the artifacts whose records in use are in `gaps`. It scans the whole index.
-    pub(crate) fn list_artifacts_in(&self, gaps: &[Range<LogCursor>]) -> Result<Vec<Reference>, StoreError> {
+    pub(crate) fn list_artifacts_in(
+        &self,
+        gaps: &[Range<LogCursor>],
+    ) -> Result<Vec<Reference>, StoreError> {
         let get_address = |cursor: LogCursor| (cursor.segment, cursor.get_offset(Part::Log));
-        let is_lost = |Extent { segment, offset, .. }| {
-            gaps.iter().any(|gap| (get_address(gap.start)..get_address(gap.end)).contains(&(segment, offset)))
+        let is_lost = |Extent {
+                           segment, offset, ..
+                       }| {
+            gaps.iter().any(|gap| {
+                (get_address(gap.start)..get_address(gap.end)).contains(&(segment, offset))
+            })
         };
         let limit = if gaps.is_empty() { 0 } else { usize::MAX };
         self.scan_table(Table::Artifacts, &[]..END_KEY, limit, |key, value| {
@@ -134,9 +166,13 @@ impl Store {
     /// Records that the entries in `range` are lost, with the batches that the index lists there.
     pub(crate) fn record_lost_entries(&self, range: Range<LogPosition>) -> Result<(), StoreError> {
         let batches = self.scan_table(Table::Batches, &[]..END_KEY, usize::MAX, |key, value| {
-            range.contains(&(BatchLocation::decode(value).position - 1)).then(|| parse_batch_key(key))
+            range
+                .contains(&(BatchLocation::decode(value).position - 1))
+                .then(|| parse_batch_key(key))
         })?;
-        batches.into_iter().for_each(|(origin, sequence)| self.record_lost_batch(origin, sequence));
+        batches
+            .into_iter()
+            .for_each(|(origin, sequence)| self.record_lost_batch(origin, sequence));
         self.shared.loss.lock().add_range(range);
         Ok(())
     }
@@ -144,7 +180,12 @@ impl Store {
     /// No other node has the batches of an origin that is not replicated, so those are not recorded.
     pub(crate) fn record_lost_batch(&self, origin: Origin, sequence: u64) {
         if origin.is_replicated() && sequence <= self.get_durable_sequence(origin) {
-            self.shared.loss.lock().batches.entry((origin, sequence)).or_insert(false);
+            self.shared
+                .loss
+                .lock()
+                .batches
+                .entry((origin, sequence))
+                .or_insert(false);
         }
     }
 
@@ -164,10 +205,12 @@ impl Store {
 
     /// Loads the lost ranges after a replay, and returns how many of their entries no note has settled.
     pub(crate) fn load_loss(&self) -> u64 {
-        let [settled, skipped] =
-            [SETTLED_LOSS_METADATA_KEY, SKIPPED_ENTRIES_METADATA_KEY].map(|key| self.read_ranges(key));
+        let [settled, skipped] = [SETTLED_LOSS_METADATA_KEY, SKIPPED_ENTRIES_METADATA_KEY]
+            .map(|key| self.read_ranges(key));
         let mut loss = self.shared.loss.lock();
-        settled.into_iter().for_each(|range| _ = loss.add_range(range));
+        settled
+            .into_iter()
+            .for_each(|range| _ = loss.add_range(range));
         loss.has_unresolved_range = false;
         skipped.into_iter().map(|range| loss.add_range(range)).sum()
     }

@@ -19,7 +19,9 @@ use weir_format::{Origin, Record, Reference, VersionVector};
 
 use self::batches::BatchCache;
 use self::loss::Loss;
-pub(crate) use self::loss::{SETTLED_LOSS_METADATA_KEY, SKIPPED_ENTRIES_METADATA_KEY, encode_ranges};
+pub(crate) use self::loss::{
+    SETTLED_LOSS_METADATA_KEY, SKIPPED_ENTRIES_METADATA_KEY, encode_ranges,
+};
 use crate::base_cache::BaseCache;
 use crate::checkpoint::{CHECKPOINT_NAME, CheckpointState};
 use crate::gate::Gate;
@@ -62,7 +64,12 @@ pub(crate) struct State {
 }
 
 impl Store {
-    pub(crate) fn new(segments: Arc<Segments>, options: StoreOptions, state: State, gate: Gate) -> Self {
+    pub(crate) fn new(
+        segments: Arc<Segments>,
+        options: StoreOptions,
+        state: State,
+        gate: Gate,
+    ) -> Self {
         let shared = Shared {
             segments,
             gate: Mutex::new(gate),
@@ -76,28 +83,52 @@ impl Store {
             failure: OnceLock::new(),
             options,
         };
-        Self { shared: Arc::new(shared) }
+        Self {
+            shared: Arc::new(shared),
+        }
     }
 
     /// Returns the durable prefix of each replicated origin.
     pub fn get_vector(&self) -> VersionVector {
-        self.shared.state.read().checkpoint_state.streams.iter().filter(|(origin, _)| origin.is_replicated()).collect()
+        self.shared
+            .state
+            .read()
+            .checkpoint_state
+            .streams
+            .iter()
+            .filter(|(origin, _)| origin.is_replicated())
+            .collect()
     }
 
     /// Returns the last durable sequence number of `origin`, which may be [`Origin::OUTBOX`].
     pub fn get_durable_sequence(&self, origin: Origin) -> u64 {
-        self.shared.state.read().checkpoint_state.streams.get(origin)
+        self.shared
+            .state
+            .read()
+            .checkpoint_state
+            .streams
+            .get(origin)
     }
 
     /// Returns the durable value of a note.
     pub fn get_metadata(&self, key: &str) -> Option<Bytes> {
-        self.shared.state.read().checkpoint_state.notes.get(key).cloned()
+        self.shared
+            .state
+            .read()
+            .checkpoint_state
+            .notes
+            .get(key)
+            .cloned()
     }
 
     /// Returns the counters.
     pub fn get_status(&self) -> StoreStatus {
         let damaged_count = self.shared.damaged.read().len() as u64;
-        let State { layers, checkpoint_state, .. } = &*self.shared.state.read();
+        let State {
+            layers,
+            checkpoint_state,
+            ..
+        } = &*self.shared.state.read();
         StoreStatus {
             blob_count: checkpoint_state.blob_count,
             visible_count: checkpoint_state.visible.count,
@@ -129,7 +160,10 @@ impl Store {
             }
             state.layers.clone()
         };
-        Ok(layers.get(table, key).map_err(|damage| self.discard_index(damage))?.map(decode))
+        Ok(layers
+            .get(table, key)
+            .map_err(|damage| self.discard_index(damage))?
+            .map(decode))
     }
 
     pub(crate) fn contains_key(&self, table: Table, key: &[u8]) -> Result<bool, StoreError> {
@@ -151,13 +185,20 @@ impl Store {
         let (newest_entries, layers) = {
             let state = self.shared.state.read();
             let is_counted = |key: &[u8], value: &[u8]| decode(key, value).is_some();
-            (state.memtable.copy_range(table, range.clone(), limit, is_counted), state.layers.clone())
+            (
+                state
+                    .memtable
+                    .copy_range(table, range.clone(), limit, is_counted),
+                state.layers.clone(),
+            )
         };
         let visit = |key: &[u8], value: &[u8]| {
             items.extend(decode(key, value));
             items.len() < limit
         };
-        layers.scan(table, range, &newest_entries, visit).map_err(|damage| self.discard_index(damage))?;
+        layers
+            .scan(table, range, &newest_entries, visit)
+            .map_err(|damage| self.discard_index(damage))?;
         Ok(items)
     }
 
@@ -170,11 +211,17 @@ impl Store {
 
     /// Refuses all later writes. The first reason is kept.
     pub(crate) fn set_failure(&self, reason: String) -> StoreError {
-        StoreError::Failed { reason: self.shared.failure.get_or_init(|| reason).clone() }
+        StoreError::Failed {
+            reason: self.shared.failure.get_or_init(|| reason).clone(),
+        }
     }
 
     pub(crate) fn check_failure(&self) -> Result<(), StoreError> {
-        self.shared.failure.get().map_or(Ok(()), |reason| Err(StoreError::Failed { reason: reason.clone() }))
+        self.shared.failure.get().map_or(Ok(()), |reason| {
+            Err(StoreError::Failed {
+                reason: reason.clone(),
+            })
+        })
     }
 }
 

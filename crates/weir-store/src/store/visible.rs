@@ -7,20 +7,25 @@ use weir_format::{Id, Kind, Reference};
 use super::Store;
 use crate::index::{END_KEY, Key, Table};
 use crate::schema::{
-    decode_head, decode_manifest_info, decode_numbers, make_head_key, make_reference_key, make_timeline_key,
-    parse_reference_key,
+    decode_head, decode_manifest_info, decode_numbers, make_head_key, make_reference_key,
+    make_timeline_key, parse_reference_key,
 };
 use crate::{Head, HeadQuery, ManifestInfo, StoreError};
 
 impl Store {
     /// Returns whether a manifest is visible.
     pub fn is_visible(&self, id: Id) -> Result<bool, StoreError> {
-        self.contains_key(Table::Complete, &make_reference_key(Reference::manifest(id)))
+        self.contains_key(
+            Table::Complete,
+            &make_reference_key(Reference::manifest(id)),
+        )
     }
 
     /// Returns the metadata of a manifest, if it is visible.
     pub fn get_manifest_info(&self, id: Id) -> Result<Option<ManifestInfo>, StoreError> {
-        self.find_timeline_entry(id)?.map(|entry| self.complete_info(entry)).transpose()
+        self.find_timeline_entry(id)?
+            .map(|entry| self.complete_info(entry))
+            .transpose()
     }
 
     /// Returns the number of visible manifests, which is the last ordinal.
@@ -29,13 +34,21 @@ impl Store {
     }
 
     /// Returns up to `limit` manifests with ordinals above `ordinal`, oldest first.
-    pub fn list_timeline_after(&self, ordinal: u64, limit: usize) -> Result<Vec<ManifestInfo>, StoreError> {
+    pub fn list_timeline_after(
+        &self,
+        ordinal: u64,
+        limit: usize,
+    ) -> Result<Vec<ManifestInfo>, StoreError> {
         let start = ordinal.saturating_add(1);
         self.list_timeline(start..start.saturating_add(limit as u64))
     }
 
     /// Returns up to `limit` manifests with ordinals below `ordinal`, newest first. `u64::MAX` starts at the newest.
-    pub fn list_timeline_before(&self, ordinal: u64, limit: usize) -> Result<Vec<ManifestInfo>, StoreError> {
+    pub fn list_timeline_before(
+        &self,
+        ordinal: u64,
+        limit: usize,
+    ) -> Result<Vec<ManifestInfo>, StoreError> {
         let end = ordinal.min(self.get_visible_count() + 1);
         let mut manifests = self.list_timeline(end.saturating_sub(limit as u64)..end)?;
         manifests.reverse();
@@ -46,11 +59,16 @@ impl Store {
     pub fn list_heads(&self, query: HeadQuery<'_>, limit: usize) -> Result<Vec<Head>, StoreError> {
         let append_byte = |key: &[u8], byte| key.iter().copied().chain([byte]).collect::<Key>();
         let (mut start, end) = match query.branch {
-            Some(branch) => (append_byte(branch.as_bytes(), 0), append_byte(branch.as_bytes(), 1)),
+            Some(branch) => (
+                append_byte(branch.as_bytes(), 0),
+                append_byte(branch.as_bytes(), 1),
+            ),
             None => (Key::new(), END_KEY.into()),
         };
         if let Some(after) = query.after {
-            let Some((info, _)) = self.find_timeline_entry(after)? else { return Ok(Vec::new()) };
+            let Some((info, _)) = self.find_timeline_entry(after)? else {
+                return Ok(Vec::new());
+            };
             start = start.max(append_byte(&make_head_key(&info), 0));
         }
         self.scan_table(Table::Heads, &start..&end, limit, |key, value| {
@@ -59,13 +77,22 @@ impl Store {
     }
 
     /// Returns up to `limit` visible manifests whose ids start with the hexadecimal digits `prefix`.
-    pub fn find_visible_by_prefix(&self, prefix: &str, limit: usize) -> Result<Vec<Id>, StoreError> {
-        let (Ok(first), Ok(last)) = (format!("{prefix:0<64}").parse(), format!("{prefix:f<64}").parse())
-        else {
+    pub fn find_visible_by_prefix(
+        &self,
+        prefix: &str,
+        limit: usize,
+    ) -> Result<Vec<Id>, StoreError> {
+        let (Ok(first), Ok(last)) = (
+            format!("{prefix:0<64}").parse(),
+            format!("{prefix:f<64}").parse(),
+        ) else {
             return Ok(Vec::new());
         };
         let start = make_reference_key(Reference::manifest(first));
-        let end = make_reference_key(Reference { id: last, kind: Kind::Admin });
+        let end = make_reference_key(Reference {
+            id: last,
+            kind: Kind::Admin,
+        });
         self.scan_table(Table::Complete, &start..&end, limit, |key, _| {
             let reference = parse_reference_key(key);
             (reference.kind == Kind::Manifest).then_some(reference.id)
@@ -75,16 +102,26 @@ impl Store {
     /// Returns a visible manifest's metadata, and whether that includes its parents.
     fn find_timeline_entry(&self, id: Id) -> Result<Option<(ManifestInfo, bool)>, StoreError> {
         let key = make_reference_key(Reference::manifest(id));
-        let Some([ordinal]) = self.get_value(Table::Complete, &key, decode_numbers)? else { return Ok(None) };
+        let Some([ordinal]) = self.get_value(Table::Complete, &key, decode_numbers)? else {
+            return Ok(None);
+        };
         let key = make_timeline_key(ordinal);
-        self.get_value(Table::Timeline, &key, |value| decode_manifest_info(&key, value))
+        self.get_value(Table::Timeline, &key, |value| {
+            decode_manifest_info(&key, value)
+        })
     }
 
     fn list_timeline(&self, ordinals: Range<u64>) -> Result<Vec<ManifestInfo>, StoreError> {
-        let (start, end) = (make_timeline_key(ordinals.start), make_timeline_key(ordinals.end));
+        let (start, end) = (
+            make_timeline_key(ordinals.start),
+            make_timeline_key(ordinals.end),
+        );
         let decode = |key: &[u8], value: &[u8]| Some(decode_manifest_info(key, value));
         let entries = self.scan_table(Table::Timeline, &start..&end, usize::MAX, decode)?;
-        entries.into_iter().map(|entry| self.complete_info(entry)).collect()
+        entries
+            .into_iter()
+            .map(|entry| self.complete_info(entry))
+            .collect()
     }
 
     fn complete_info(
@@ -92,8 +129,9 @@ impl Store {
         (mut info, has_parents): (ManifestInfo, bool),
     ) -> Result<ManifestInfo, StoreError> {
         if !has_parents {
-            let manifest =
-                self.read_manifest(info.id)?.ok_or(StoreError::Damaged(Reference::manifest(info.id)))?;
+            let manifest = self
+                .read_manifest(info.id)?
+                .ok_or(StoreError::Damaged(Reference::manifest(info.id)))?;
             info.parents.clone_from(&manifest.header().parents);
         }
         Ok(info)

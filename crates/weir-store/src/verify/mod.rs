@@ -6,7 +6,9 @@ mod schedule;
 use bytes::Bytes;
 use foldhash::HashSet;
 use weir_format::limits::MAX_DECODED_BATCH_BYTES;
-use weir_format::{Artifact, FormatError, Id, Kind, Record, Reference, encode_records, parse_records};
+use weir_format::{
+    Artifact, FormatError, Id, Kind, Record, Reference, encode_records, parse_records,
+};
 
 use self::record::VerifiedRecord;
 use self::schedule::Outcome;
@@ -23,8 +25,10 @@ impl UnverifiedRecords {
     /// Splits concatenated records. Verification reports a malformed `body`.
     pub fn parse(body: Bytes) -> Self {
         let records = parse_records(body.clone()).and_then(|records| {
-            let decoded_sizes =
-                records.iter().filter(|record| record.kind != Kind::Blob).map(|record| record.content_length);
+            let decoded_sizes = records
+                .iter()
+                .filter(|record| record.kind != Kind::Blob)
+                .map(|record| record.content_length);
             let decoded_bytes = decoded_sizes.map(u64::from).sum();
             FormatError::check_limit("decoded batch size", decoded_bytes, MAX_DECODED_BATCH_BYTES)?;
             Ok(records)
@@ -72,7 +76,10 @@ impl VerifiedRecords {
 
     /// Returns the size of [`VerifiedRecords::artifacts`]. Receivers refuse a batch past [`MAX_DECODED_BATCH_BYTES`].
     pub fn get_decoded_bytes(&self) -> usize {
-        self.artifacts.iter().map(|artifact| artifact.content().len()).sum()
+        self.artifacts
+            .iter()
+            .map(|artifact| artifact.content().len())
+            .sum()
     }
 
     /// Keeps the records for which `predicate` is true. The base of a kept delta must be kept or stored.
@@ -81,8 +88,10 @@ impl VerifiedRecords {
         self.records.retain(predicate);
         if self.records.len() < old_count {
             let kept: HashSet<Reference> = self.records.iter().map(Record::reference).collect();
-            self.artifacts.retain(|artifact| kept.contains(&artifact.reference()));
-            self.local_copies.retain(|record| kept.contains(&record.reference()));
+            self.artifacts
+                .retain(|artifact| kept.contains(&artifact.reference()));
+            self.local_copies
+                .retain(|record| kept.contains(&record.reference()));
             self.body = encode_records(&self.records);
         }
     }
@@ -101,7 +110,10 @@ impl VerifiedRecords {
             result.local_copies.extend(part.local_copies);
             result.cross_batch_bases.extend(part.cross_batch_bases);
         }
-        Self { body: body.into(), ..result }
+        Self {
+            body: body.into(),
+            ..result
+        }
     }
 }
 
@@ -113,8 +125,13 @@ impl Store {
     }
 
     /// Like [`Store::verify_body`], for a body that is parsed already.
-    pub fn verify_parsed_body(&self, records: UnverifiedRecords) -> Result<VerifiedRecords, StoreError> {
-        self.verify_bodies(vec![records]).pop().expect("each body has a result")
+    pub fn verify_parsed_body(
+        &self,
+        records: UnverifiedRecords,
+    ) -> Result<VerifiedRecords, StoreError> {
+        self.verify_bodies(vec![records])
+            .pop()
+            .expect("each body has a result")
     }
 
     /// Like [`Store::verify_body`], for records that are not yet concatenated.
@@ -123,21 +140,34 @@ impl Store {
     }
 
     /// Like [`Store::verify_body`] for each of `bodies`, except that a base may also be in an earlier one of them.
-    pub fn verify_bodies(&self, bodies: Vec<UnverifiedRecords>) -> Vec<Result<VerifiedRecords, StoreError>> {
+    pub fn verify_bodies(
+        &self,
+        bodies: Vec<UnverifiedRecords>,
+    ) -> Vec<Result<VerifiedRecords, StoreError>> {
         let records: Vec<_> = bodies.iter().map(UnverifiedRecords::records).collect();
         let mut outcomes = schedule::verify_all(self, &records).into_iter().peekable();
         let collect_body = |(body_index, UnverifiedRecords { body, records })| {
-            let mut verified = VerifiedRecords { body, records: records?, ..Default::default() };
+            let mut verified = VerifiedRecords {
+                body,
+                records: records?,
+                ..Default::default()
+            };
             let mut first_error = None;
             while let Some(Outcome { address, result }) =
                 outcomes.next_if(|next| next.address.0 == body_index)
             {
                 match result {
-                    Ok(VerifiedRecord { artifact, local_copy, has_cross_batch_base }) => {
+                    Ok(VerifiedRecord {
+                        artifact,
+                        local_copy,
+                        has_cross_batch_base,
+                    }) => {
                         verified.artifacts.extend(artifact);
                         verified.local_copies.extend(local_copy);
                         let base = verified.records[address.1].base();
-                        verified.cross_batch_bases.extend(base.filter(|_| has_cross_batch_base));
+                        verified
+                            .cross_batch_bases
+                            .extend(base.filter(|_| has_cross_batch_base));
                     }
                     Err(error) => first_error = first_error.or(Some(error)),
                 }

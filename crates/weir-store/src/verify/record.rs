@@ -35,7 +35,11 @@ pub(super) struct RecordVerifier<'a> {
 
 impl<'a> RecordVerifier<'a> {
     pub fn new(store: &'a Store, base_ids: &'a HashSet<Id>) -> Self {
-        Self { store, base_ids, earlier_records: HashMap::default() }
+        Self {
+            store,
+            base_ids,
+            earlier_records: HashMap::default(),
+        }
     }
 
     /// `copied_bytes` counts the local copies for the body at `body_index`.
@@ -53,7 +57,10 @@ impl<'a> RecordVerifier<'a> {
             let artifact = (!is_skipped).then(|| record.decode(&[])).transpose()?;
             self.add_earlier_record(record, body_index);
             let artifact = artifact.filter(|_| record.kind != Kind::Blob);
-            return Ok(VerifiedRecord { artifact, ..Default::default() });
+            return Ok(VerifiedRecord {
+                artifact,
+                ..Default::default()
+            });
         };
         let presence = self.store.get_presence(record.reference())?;
         if self.is_stored(record, presence)
@@ -61,8 +68,10 @@ impl<'a> RecordVerifier<'a> {
         {
             return Ok(VerifiedRecord::default());
         }
-        let has_cross_batch_base =
-            self.earlier_records.get(&base_id).is_some_and(|&(_, index)| index < body_index);
+        let has_cross_batch_base = self
+            .earlier_records
+            .get(&base_id)
+            .is_some_and(|&(_, index)| index < body_index);
         // The hash of the result covers the whole chain, so the base needs no hash of its own.
         let reconstruction = match self.reconstruct(record.clone()) {
             Err(StoreError::Damaged(_)) => return Err(self.explain_failure(record, base_id)),
@@ -70,9 +79,10 @@ impl<'a> RecordVerifier<'a> {
         };
         // The index ignores a delta for an artifact that it has.
         let is_new = presence == Presence::Absent && !self.earlier_records.contains_key(&record.id);
-        let needs_copy =
-            presence == Presence::Damaged || (is_new && reconstruction.depth > MAX_DELTA_CHAIN_LENGTH);
-        let local_copy = (needs_copy && copied_bytes.load(Ordering::Relaxed) < MAX_LOCAL_COPY_BYTES)
+        let needs_copy = presence == Presence::Damaged
+            || (is_new && reconstruction.depth > MAX_DELTA_CHAIN_LENGTH);
+        let local_copy = (needs_copy
+            && copied_bytes.load(Ordering::Relaxed) < MAX_LOCAL_COPY_BYTES)
             .then(|| self.create_local_copy(reconstruction, is_new));
         if let Some(copy) = &local_copy {
             copied_bytes.fetch_add(copy.get_encoded_length(), Ordering::Relaxed);
@@ -80,30 +90,46 @@ impl<'a> RecordVerifier<'a> {
         } else if is_new {
             self.add_earlier_record(record, body_index);
         }
-        Ok(VerifiedRecord { artifact: None, local_copy, has_cross_batch_base })
+        Ok(VerifiedRecord {
+            artifact: None,
+            local_copy,
+            has_cross_batch_base,
+        })
     }
 
     /// Whether the store holds these very bytes, which it has therefore verified. Any other record of a stored blob is
     /// verified, because it will be forwarded.
     fn is_stored(&self, record: &Record, presence: Presence) -> bool {
         matches!(presence, Presence::Staged | Presence::Durable)
-            && self.store.load_record(record.reference()).is_ok_and(|stored| stored.as_ref() == Some(record))
+            && self
+                .store
+                .load_record(record.reference())
+                .is_ok_and(|stored| stored.as_ref() == Some(record))
     }
 
     /// A copy is staged before its batch, so it can be a delta only on a stored blob. Only a whole record repairs one.
     fn create_local_copy(&self, reconstruction: Reconstruction, is_new: bool) -> Record {
-        let Reconstruction { artifact, composed_record, .. } = reconstruction;
+        let Reconstruction {
+            artifact,
+            composed_record,
+            ..
+        } = reconstruction;
         let is_usable = |record: &Record| {
             is_new
                 && record.payload.len() < record.content_length as usize / MIN_COMPOSED_DELTA_RATIO
-                && record.base().is_some_and(|root| !self.earlier_records.contains_key(&root))
+                && record
+                    .base()
+                    .is_some_and(|root| !self.earlier_records.contains_key(&root))
         };
-        composed_record.filter(is_usable).unwrap_or_else(|| Record::from_artifact(&artifact))
+        composed_record
+            .filter(is_usable)
+            .unwrap_or_else(|| Record::from_artifact(&artifact))
     }
 
     fn add_earlier_record(&mut self, record: &Record, body_index: usize) {
         if record.kind == Kind::Blob && self.base_ids.contains(&record.id) {
-            self.earlier_records.insert(record.id, (record.clone(), body_index));
+            self.earlier_records
+                .insert(record.id, (record.clone(), body_index));
         }
     }
 
@@ -115,13 +141,16 @@ impl<'a> RecordVerifier<'a> {
     }
 
     fn reconstruct(&self, record: Record) -> Result<Reconstruction, StoreError> {
-        reconstruct_artifact(record, Some(&self.store.shared.base_cache), |base| self.load_record(base))
+        reconstruct_artifact(record, Some(&self.store.shared.base_cache), |base| {
+            self.load_record(base)
+        })
     }
 
     /// Tells an invalid `delta` from a base that is absent or damaged here.
     fn explain_failure(&self, delta: &Record, base_id: Id) -> StoreError {
         let base = self.load_record(Reference::blob(base_id));
-        match base.and_then(|base| self.reconstruct(base.ok_or(StoreError::MissingBase(base_id))?)) {
+        match base.and_then(|base| self.reconstruct(base.ok_or(StoreError::MissingBase(base_id))?))
+        {
             // The delta is valid if its base arrived or was repaired since the failure, and the caller tries again.
             Ok(base) => delta
                 .decode(base.artifact.content())

@@ -32,7 +32,10 @@ pub(super) fn verify_all(store: &Store, bodies: &[&[Record]]) -> Vec<Outcome> {
         base_ids: records().filter_map(Record::base).collect(),
         states: bodies
             .iter()
-            .map(|_| BodyState { failed_index: usize::MAX.into(), copied_bytes: 0.into() })
+            .map(|_| BodyState {
+                failed_index: usize::MAX.into(),
+                copied_bytes: 0.into(),
+            })
             .collect(),
     };
     let options = &store.shared.options;
@@ -70,16 +73,28 @@ struct Task {
 impl Run<'_> {
     fn list_addresses(&self) -> impl Iterator<Item = RecordAddress> {
         let bodies = self.bodies.iter().enumerate();
-        bodies.flat_map(|(body_index, records)| (0..records.len()).map(move |index| (body_index, index)))
+        bodies.flat_map(|(body_index, records)| {
+            (0..records.len()).map(move |index| (body_index, index))
+        })
     }
 
-    fn verify_task(&self, addresses: impl Iterator<Item = RecordAddress>, outcomes: &mut Vec<Outcome>) {
+    fn verify_task(
+        &self,
+        addresses: impl Iterator<Item = RecordAddress>,
+        outcomes: &mut Vec<Outcome>,
+    ) {
         let mut verifier = RecordVerifier::new(self.store, &self.base_ids);
         for address @ (body_index, index) in addresses {
-            let BodyState { failed_index, copied_bytes } = &self.states[body_index];
+            let BodyState {
+                failed_index,
+                copied_bytes,
+            } = &self.states[body_index];
             if index < failed_index.load(Ordering::Relaxed) {
-                let result =
-                    verifier.verify_record(&self.bodies[body_index][index], body_index, copied_bytes);
+                let result = verifier.verify_record(
+                    &self.bodies[body_index][index],
+                    body_index,
+                    copied_bytes,
+                );
                 if result.is_err() {
                     failed_index.fetch_min(index, Ordering::Relaxed);
                 }
@@ -94,8 +109,10 @@ impl Run<'_> {
         let mut task_indexes = HashMap::default();
         for address @ (body_index, index) in self.list_addresses() {
             let record = &self.bodies[body_index][index];
-            let task_index =
-                record.base().and_then(|base| task_indexes.get(&base).copied()).unwrap_or_else(|| {
+            let task_index = record
+                .base()
+                .and_then(|base| task_indexes.get(&base).copied())
+                .unwrap_or_else(|| {
                     tasks.push(Task::default());
                     tasks.len() - 1
                 });

@@ -74,7 +74,10 @@ impl BackgroundJob {
         let store = &self.store;
         JobResult(match self.task {
             Task::Checkpoint(task) => task.run(store),
-            Task::Merge { run_number, input_numbers } => Outcome::Merge {
+            Task::Merge {
+                run_number,
+                input_numbers,
+            } => Outcome::Merge {
                 result: merge_runs(store, run_number, &input_numbers),
                 run_numbers: input_numbers,
             },
@@ -83,10 +86,16 @@ impl BackgroundJob {
                 Outcome::Prewrite(job, result)
             }
             Task::Scrub(position) => Outcome::Scrub(scrub_step(store, position)),
-            Task::Remove { runs, memtables, segments } => {
+            Task::Remove {
+                runs,
+                memtables,
+                segments,
+            } => {
                 drop(memtables);
                 let result = remove_files(store, runs, &segments);
-                Outcome::Remove(result.map_err(|error| StoreError::from_io("remove a file", &error)))
+                Outcome::Remove(
+                    result.map_err(|error| StoreError::from_io("remove a file", &error)),
+                )
             }
         })
     }
@@ -95,13 +104,25 @@ impl BackgroundJob {
 impl CheckpointTask {
     fn run(mut self, store: &Store) -> Outcome {
         let frozen_count = self.layers.frozen.len();
-        let run = (frozen_count > 0).then(|| write_layers(store, self.run_number, &self.layers)).transpose();
+        let run = (frozen_count > 0)
+            .then(|| write_layers(store, self.run_number, &self.layers))
+            .transpose();
         match run {
             Ok(run) => {
-                self.checkpoint.run_numbers.extend(run.as_ref().map(Run::number));
-                Outcome::Checkpoint { run, frozen_count, result: self.commit(store) }
+                self.checkpoint
+                    .run_numbers
+                    .extend(run.as_ref().map(Run::number));
+                Outcome::Checkpoint {
+                    run,
+                    frozen_count,
+                    result: self.commit(store),
+                }
             }
-            Err(error) => Outcome::Checkpoint { run: None, frozen_count, result: Err(error) },
+            Err(error) => Outcome::Checkpoint {
+                run: None,
+                frozen_count,
+                result: Err(error),
+            },
         }
     }
 
@@ -119,7 +140,9 @@ impl CheckpointTask {
         // A failed store may have discarded its index, which this checkpoint would bring back.
         store.check_failure()?;
         let result = self.checkpoint.write(&*store.shared.segments.disk);
-        result.map(|()| last_segment).map_err(|error| StoreError::from_io("write a checkpoint", &error))
+        result
+            .map(|()| last_segment)
+            .map_err(|error| StoreError::from_io("write a checkpoint", &error))
     }
 }
 
@@ -131,21 +154,42 @@ pub(super) fn sync_summary(store: &Store, file: &dyn DiskFile) -> Result<(), Sto
 
 /// Maps the inputs again, so that the merge reads ahead and leaves their pages out of the long-lived maps.
 fn merge_runs(store: &Store, run_number: u64, input_numbers: &[u64]) -> Result<Run, StoreError> {
-    let open_input = |&number: &u64| match Run::open(&*store.shared.segments.disk, number, Access::Sequential)
-    {
-        Ok(run) => Ok(Arc::new(run)),
-        Err(error) if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::NotFound) => {
-            Err(store.discard_index(format!("cannot open index run {number}: {error}")))
-        }
-        Err(error) => Err(StoreError::from_io("open an index run", &error)),
-    };
-    let runs: Vec<_> = input_numbers.iter().map(open_input).collect::<Result<_, _>>()?;
+    let open_input =
+        |&number: &u64| match Run::open(&*store.shared.segments.disk, number, Access::Sequential) {
+            Ok(run) => Ok(Arc::new(run)),
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    io::ErrorKind::InvalidData | io::ErrorKind::NotFound
+                ) =>
+            {
+                Err(store.discard_index(format!("cannot open index run {number}: {error}")))
+            }
+            Err(error) => Err(StoreError::from_io("open an index run", &error)),
+        };
+    let runs: Vec<_> = input_numbers
+        .iter()
+        .map(open_input)
+        .collect::<Result<_, _>>()?;
     // A merge can wait, and a flush cannot, so a merge never takes the last of the space.
     let needed_bytes = 2 * runs.iter().map(|run| run.get_size()).sum::<u64>();
-    if store.shared.segments.disk.get_available_bytes().is_ok_and(|bytes| bytes < needed_bytes) {
+    if store
+        .shared
+        .segments
+        .disk
+        .get_available_bytes()
+        .is_ok_and(|bytes| bytes < needed_bytes)
+    {
         return Err(StoreError::DiskFull);
     }
-    write_layers(store, run_number, &Layers { runs, frozen: Vec::new() })
+    write_layers(
+        store,
+        run_number,
+        &Layers {
+            runs,
+            frozen: Vec::new(),
+        },
+    )
 }
 
 fn write_layers(store: &Store, run_number: u64, layers: &Layers) -> Result<Run, StoreError> {
@@ -157,6 +201,9 @@ fn write_layers(store: &Store, run_number: u64, layers: &Layers) -> Result<Run, 
 
 fn remove_files(store: &Store, runs: Vec<Arc<Run>>, segments: &[u32]) -> io::Result<()> {
     let files = &store.shared.segments;
-    runs.into_iter().try_for_each(|run| files.disk.remove(&Run::format_name(run.number())))?;
-    segments.iter().try_for_each(|&segment| files.remove(segment))
+    runs.into_iter()
+        .try_for_each(|run| files.disk.remove(&Run::format_name(run.number())))?;
+    segments
+        .iter()
+        .try_for_each(|&segment| files.remove(segment))
 }

@@ -50,7 +50,14 @@ impl Maintenance {
     pub fn new(store: &Store) -> Self {
         let state = store.shared.state.read();
         Self {
-            next_run_number: state.layers.runs.iter().map(|run| run.number()).max().unwrap_or(0) + 1,
+            next_run_number: state
+                .layers
+                .runs
+                .iter()
+                .map(|run| run.number())
+                .max()
+                .unwrap_or(0)
+                + 1,
             first_unsynced_segment: state.checkpoint_state.cursor.segment,
             checkpoint_summary_bytes: state.checkpoint_state.summary_bytes,
             is_checkpoint_requested: false,
@@ -82,15 +89,21 @@ impl Maintenance {
     /// `tail` is `None` during recovery, which pre-writes nothing.
     pub fn poll_job(&mut self, store: &Store, tail: Option<&mut Tail>) -> Option<BackgroundJob> {
         store.check_failure().ok()?;
-        let task = self.poll_removal().or_else(|| self.poll_scrub()).or_else(|| {
-            if self.retry_delay_flush_count > 0 {
-                return None;
-            }
-            self.poll_checkpoint(store)
-                .or_else(|| self.poll_merge(store))
-                .or_else(|| self.poll_prewrite(tail?))
-        })?;
-        Some(BackgroundJob { store: store.clone(), task })
+        let task = self
+            .poll_removal()
+            .or_else(|| self.poll_scrub())
+            .or_else(|| {
+                if self.retry_delay_flush_count > 0 {
+                    return None;
+                }
+                self.poll_checkpoint(store)
+                    .or_else(|| self.poll_merge(store))
+                    .or_else(|| self.poll_prewrite(tail?))
+            })?;
+        Some(BackgroundJob {
+            store: store.clone(),
+            task,
+        })
     }
 
     pub fn finish_job(
@@ -100,16 +113,25 @@ impl Maintenance {
         result: JobResult,
     ) -> Result<(), StoreError> {
         let result = match result.0 {
-            Outcome::Checkpoint { run, frozen_count, result } => {
-                self.finish_checkpoint(store, run, frozen_count, result)
-            }
-            Outcome::Merge { run_numbers, result } => {
-                self.running_merges.retain(|inputs| !inputs.contains(&run_numbers[0]));
+            Outcome::Checkpoint {
+                run,
+                frozen_count,
+                result,
+            } => self.finish_checkpoint(store, run, frozen_count, result),
+            Outcome::Merge {
+                run_numbers,
+                result,
+            } => {
+                self.running_merges
+                    .retain(|inputs| !inputs.contains(&run_numbers[0]));
                 result.map(|run| self.replace_runs(store, &run_numbers, run))
             }
             Outcome::Prewrite(job, result) => {
                 self.is_prewriting = false;
-                result.map(|()| self.removable_segments.extend(tail.and_then(|tail| tail.add_spare(&job))))
+                result.map(|()| {
+                    self.removable_segments
+                        .extend(tail.and_then(|tail| tail.add_spare(&job)))
+                })
             }
             Outcome::Scrub(result) => self.finish_scrub(store, result),
             Outcome::Remove(result) => result,
@@ -120,7 +142,11 @@ impl Maintenance {
         store.check_failure().and(result)
     }
 
-    pub fn run_jobs(&mut self, store: &Store, mut tail: Option<&mut Tail>) -> Result<(), StoreError> {
+    pub fn run_jobs(
+        &mut self,
+        store: &Store,
+        mut tail: Option<&mut Tail>,
+    ) -> Result<(), StoreError> {
         while let Some(job) = self.poll_job(store, tail.as_deref_mut()) {
             self.finish_job(store, tail.as_deref_mut(), job.run())?;
         }
@@ -131,11 +157,20 @@ impl Maintenance {
     pub fn count_due_checkpoints(&self, store: &Store) -> usize {
         let state = store.shared.state.read();
         let summary_bytes = state.checkpoint_state.summary_bytes - self.checkpoint_summary_bytes;
-        let entry_count =
-            state.memtable.get_write_count().max((summary_bytes / SUMMARY_BYTES_PER_ENTRY) as usize);
+        let entry_count = state
+            .memtable
+            .get_write_count()
+            .max((summary_bytes / SUMMARY_BYTES_PER_ENTRY) as usize);
         // Each checkpoint writes the whole deferred set, so a fixed interval would make an arrival's cost grow with it.
-        let deferred_count = (state.checkpoint_state.manifest_count - state.checkpoint_state.visible.count) as usize;
-        entry_count / store.shared.options.checkpoint_entry_count.max(deferred_count / 2).max(1)
+        let deferred_count =
+            (state.checkpoint_state.manifest_count - state.checkpoint_state.visible.count) as usize;
+        entry_count
+            / store
+                .shared
+                .options
+                .checkpoint_entry_count
+                .max(deferred_count / 2)
+                .max(1)
     }
 
     fn allocate_run_number(&mut self) -> u64 {
@@ -144,8 +179,10 @@ impl Maintenance {
     }
 
     fn poll_removal(&mut self) -> Option<Task> {
-        let is_due =
-            self.removable_runs.len() + self.removable_memtables.len() + self.removable_segments.len() > 0;
+        let is_due = self.removable_runs.len()
+            + self.removable_memtables.len()
+            + self.removable_segments.len()
+            > 0;
         is_due.then(|| Task::Remove {
             runs: std::mem::take(&mut self.removable_runs),
             memtables: std::mem::take(&mut self.removable_memtables),
@@ -156,7 +193,12 @@ impl Maintenance {
     fn poll_checkpoint(&mut self, store: &Store) -> Option<Task> {
         let is_due = self.is_checkpoint_requested
             || self.count_due_checkpoints(store) > 0
-            || self.replaced_runs.iter().map(|run| run.get_size()).sum::<u64>() > MAX_REPLACED_BYTES;
+            || self
+                .replaced_runs
+                .iter()
+                .map(|run| run.get_size())
+                .sum::<u64>()
+                > MAX_REPLACED_BYTES;
         if !is_due || self.running_checkpoint.is_some() {
             return None;
         }
@@ -168,7 +210,9 @@ impl Maintenance {
         if state.memtable.get_write_count() > 0 {
             let successor = state.memtable.create_successor();
             let frozen = std::mem::replace(&mut state.memtable, successor);
-            Arc::make_mut(&mut state.layers).frozen.push(Arc::new(frozen));
+            Arc::make_mut(&mut state.layers)
+                .frozen
+                .push(Arc::new(frozen));
         }
         self.checkpoint_summary_bytes = state.checkpoint_state.summary_bytes;
         let run_numbers = state.layers.runs.iter().map(|run| run.number()).collect();
@@ -181,7 +225,10 @@ impl Maintenance {
             },
             gate_snapshot,
             run_number: self.allocate_run_number(),
-            layers: Layers { frozen: state.layers.frozen.clone(), runs: Vec::new() },
+            layers: Layers {
+                frozen: state.layers.frozen.clone(),
+                runs: Vec::new(),
+            },
             first_unsynced_segment: self.first_unsynced_segment,
         })))
     }
@@ -196,7 +243,8 @@ impl Maintenance {
         if let Some(run) = run {
             let mut state = store.shared.state.write();
             let layers = Arc::make_mut(&mut state.layers);
-            self.removable_memtables.extend(layers.frozen.drain(..frozen_count));
+            self.removable_memtables
+                .extend(layers.frozen.drain(..frozen_count));
             layers.runs.push(Arc::new(run));
         }
         let unreferenced_runs = self.running_checkpoint.take().unwrap_or_default();
@@ -217,20 +265,35 @@ impl Maintenance {
         if self.running_merges.len() >= MAX_MERGE_COUNT {
             return None;
         }
-        let is_available =
-            |run: &Run| !self.running_merges.iter().any(|inputs| inputs.contains(&run.number()));
-        let runs = store.shared.state.read().layers.select_merge(is_available)?;
+        let is_available = |run: &Run| {
+            !self
+                .running_merges
+                .iter()
+                .any(|inputs| inputs.contains(&run.number()))
+        };
+        let runs = store
+            .shared
+            .state
+            .read()
+            .layers
+            .select_merge(is_available)?;
         let input_numbers: Vec<_> = runs.iter().map(|run| run.number()).collect();
         self.running_merges.push(input_numbers.clone());
-        Some(Task::Merge { run_number: self.allocate_run_number(), input_numbers })
+        Some(Task::Merge {
+            run_number: self.allocate_run_number(),
+            input_numbers,
+        })
     }
 
     fn replace_runs(&mut self, store: &Store, run_numbers: &[u64], merged_run: Run) {
         let mut state = store.shared.state.write();
         let runs = &mut Arc::make_mut(&mut state.layers).runs;
-        let start =
-            runs.iter().position(|run| run.number() == run_numbers[0]).expect("only a merge removes a run");
-        self.replaced_runs.extend(runs.splice(start..start + run_numbers.len(), [Arc::new(merged_run)]));
+        let start = runs
+            .iter()
+            .position(|run| run.number() == run_numbers[0])
+            .expect("only a merge removes a run");
+        self.replaced_runs
+            .extend(runs.splice(start..start + run_numbers.len(), [Arc::new(merged_run)]));
     }
 
     fn poll_prewrite(&mut self, tail: &mut Tail) -> Option<Task> {
@@ -251,11 +314,14 @@ impl Maintenance {
         result: Result<ScrubPosition, StoreError>,
     ) -> Result<(), StoreError> {
         let checkpoint_state = &mut store.shared.state.write().checkpoint_state;
-        let position = result.clone().unwrap_or(ScrubPosition::Log(checkpoint_state.scrub_cursor));
+        let position = result
+            .clone()
+            .unwrap_or(ScrubPosition::Log(checkpoint_state.scrub_cursor));
         if let ScrubPosition::Log(cursor) = position {
             checkpoint_state.scrub_cursor = cursor;
         }
-        checkpoint_state.scrub_pass_count += u64::from(result.is_ok() && position == ScrubPosition::START);
+        checkpoint_state.scrub_pass_count +=
+            u64::from(result.is_ok() && position == ScrubPosition::START);
         self.scrub_position = Some(position);
         result.map(drop)
     }

@@ -24,8 +24,8 @@ pub use self::jobs::{BackgroundJob, JobResult};
 use self::maintenance::Maintenance;
 use crate::log::{BatchSummary, Entry, Frame, Tail};
 use crate::{
-    Arrival, FlushJob, FlushResult, LogPosition, Presence, Published, ScopeRecord, Store, StoreError,
-    VerifiedRecords,
+    Arrival, FlushJob, FlushResult, LogPosition, Presence, Published, ScopeRecord, Store,
+    StoreError, VerifiedRecords,
 };
 
 /// A flush takes entries until it has this many bytes or records, which bounds the time that publishing it takes.
@@ -82,7 +82,10 @@ impl StoreWriter {
 
     /// Returns the prefix of each replicated origin, staged batches included.
     pub fn get_staged_vector(&self) -> VersionVector {
-        self.last_sequences.iter().filter(|(origin, _)| origin.is_replicated()).collect()
+        self.last_sequences
+            .iter()
+            .filter(|(origin, _)| origin.is_replicated())
+            .collect()
     }
 
     /// Returns the bytes that are staged or being flushed, for back-pressure.
@@ -99,9 +102,17 @@ impl StoreWriter {
         records: VerifiedRecords,
         arrival: Arrival,
     ) -> Result<LogPosition, StoreError> {
-        let expected = if origin == Origin::LOCAL { 0 } else { self.get_last_sequence(origin) + 1 };
+        let expected = if origin == Origin::LOCAL {
+            0
+        } else {
+            self.get_last_sequence(origin) + 1
+        };
         if sequence != expected {
-            return Err(StoreError::OutOfOrder { origin, sequence, expected });
+            return Err(StoreError::OutOfOrder {
+                origin,
+                sequence,
+                expected,
+            });
         }
         self.stage_records(origin, sequence, records, arrival)
     }
@@ -115,19 +126,45 @@ impl StoreWriter {
     ) -> Result<LogPosition, StoreError> {
         self.check_writable(records.body.len())?;
         self.check_bases(&records.records)?;
-        let VerifiedRecords { body, records, artifacts, local_copies, .. } = records;
+        let VerifiedRecords {
+            body,
+            records,
+            artifacts,
+            local_copies,
+            ..
+        } = records;
         if !local_copies.is_empty() {
-            let batch = Batch { origin: Origin::LOCAL, sequence: 0, body: encode_records(&local_copies) };
+            let batch = Batch {
+                origin: Origin::LOCAL,
+                sequence: 0,
+                body: encode_records(&local_copies),
+            };
             self.stage_batch(batch, local_copies, Vec::new(), arrival.clone());
         }
-        Ok(self.stage_batch(Batch { origin, sequence, body }, records, artifacts, arrival))
+        Ok(self.stage_batch(
+            Batch {
+                origin,
+                sequence,
+                body,
+            },
+            records,
+            artifacts,
+            arrival,
+        ))
     }
 
     /// Stages a small value that replaces any earlier one for `key`.
     pub fn set_metadata(&mut self, key: &str, value: Bytes) -> Result<LogPosition, StoreError> {
         self.check_writable(key.len() + value.len())?;
         self.notes.insert(key.to_owned(), value.clone());
-        Ok(self.stage_entry(Entry::Metadata { key: key.to_owned(), value }, 0, Vec::new()))
+        Ok(self.stage_entry(
+            Entry::Metadata {
+                key: key.to_owned(),
+                value,
+            },
+            0,
+            Vec::new(),
+        ))
     }
 
     /// Stages a scope record.
@@ -154,7 +191,10 @@ impl StoreWriter {
             self.tail.reserve_frame(frame_bytes);
         }
         self.is_flushing = true;
-        let entries = self.staged.range(..self.frame_entry_count).map(|staged| staged.entry.clone());
+        let entries = self
+            .staged
+            .range(..self.frame_entry_count)
+            .map(|staged| staged.entry.clone());
         Some(self.tail.create_flush_job(entries.collect()))
     }
 
@@ -168,12 +208,15 @@ impl StoreWriter {
     /// The first half of [`StoreWriter::finish_flush`], after which the next flush may begin. The frame must be
     /// published before that one is completed.
     pub fn complete_flush(&mut self, result: FlushResult) -> Result<DurableFrame, StoreError> {
-        assert!(std::mem::take(&mut self.is_flushing), "finish_flush was called without begin_flush");
+        assert!(
+            std::mem::take(&mut self.is_flushing),
+            "finish_flush was called without begin_flush"
+        );
         self.store.check_failure()?;
-        self.store
-            .shared
-            .is_disk_full
-            .store(matches!(result.0, Err(StoreError::DiskFull)), Ordering::Relaxed);
+        self.store.shared.is_disk_full.store(
+            matches!(result.0, Err(StoreError::DiskFull)),
+            Ordering::Relaxed,
+        );
         let (frame, entries) = result.0.map_err(|error| match error {
             StoreError::DiskFull => error,
             StoreError::Failed { reason } => self.store.set_failure(reason),
@@ -182,22 +225,52 @@ impl StoreWriter {
         self.tail.advance(&frame);
         self.maintenance.count_flush();
         let mut artifacts = Vec::new();
-        for staged in self.staged.drain(..std::mem::take(&mut self.frame_entry_count)) {
+        for staged in self
+            .staged
+            .drain(..std::mem::take(&mut self.frame_entry_count))
+        {
             self.staged_bytes -= staged.entry.estimate_size();
             artifacts.extend(staged.artifacts);
         }
-        Ok(DurableFrame { frame, entries, artifacts })
+        Ok(DurableFrame {
+            frame,
+            entries,
+            artifacts,
+        })
     }
 
     /// The second half of [`StoreWriter::finish_flush`]: indexes the frame and runs the gate.
     pub fn publish_frame(&mut self, frame: DurableFrame) -> Result<Published, StoreError> {
         self.store.check_failure()?;
-        let DurableFrame { frame, entries, artifacts } = frame;
-        let published_position = self.store.shared.state.read().checkpoint_state.cursor.position;
-        assert_eq!(frame.header.start.position, published_position, "frames are published in log order");
+        let DurableFrame {
+            frame,
+            entries,
+            artifacts,
+        } = frame;
+        let published_position = self
+            .store
+            .shared
+            .state
+            .read()
+            .checkpoint_state
+            .cursor
+            .position;
+        assert_eq!(
+            frame.header.start.position, published_position,
+            "frames are published in log order"
+        );
         let published = publish::publish_frame(&self.store, &frame, &entries, artifacts)?;
-        self.unstage_records(entries.iter().flat_map(Entry::get_records).map(|record| record.reference));
-        self.store.shared.batch_cache.write().evict(published.durable_position);
+        self.unstage_records(
+            entries
+                .iter()
+                .flat_map(Entry::get_records)
+                .map(|record| record.reference),
+        );
+        self.store
+            .shared
+            .batch_cache
+            .write()
+            .evict(published.durable_position);
         Ok(published)
     }
 
@@ -218,14 +291,35 @@ impl StoreWriter {
 
     /// Whether a deferred artifact cannot be promoted until it is readable again, after a repair or a retry.
     pub fn has_unreadable_deferral(&self) -> bool {
-        self.store.shared.gate.lock().list_unreadable().next().is_some()
+        self.store
+            .shared
+            .gate
+            .lock()
+            .list_unreadable()
+            .next()
+            .is_some()
     }
 
     /// Runs one bounded step of a large promotion.
     pub fn promote(&mut self) -> Result<Published, StoreError> {
-        let visible = visibility::promote(&self.store, self.store.shared.options.promotion_step_size, &[])?;
-        let durable_position = self.store.shared.state.read().checkpoint_state.cursor.position;
-        Ok(Published { durable_position, visible, ..Published::default() })
+        let visible = visibility::promote(
+            &self.store,
+            self.store.shared.options.promotion_step_size,
+            &[],
+        )?;
+        let durable_position = self
+            .store
+            .shared
+            .state
+            .read()
+            .checkpoint_state
+            .cursor
+            .position;
+        Ok(Published {
+            durable_position,
+            visible,
+            ..Published::default()
+        })
     }
 
     /// Flushes and promotes everything, on the calling thread. No other flush may be running.
@@ -250,7 +344,8 @@ impl StoreWriter {
 
     /// Applies a job's result. An error other than [`StoreError::Failed`] only needs logging.
     pub fn finish_job(&mut self, result: JobResult) -> Result<(), StoreError> {
-        self.maintenance.finish_job(&self.store, Some(&mut self.tail), result)
+        self.maintenance
+            .finish_job(&self.store, Some(&mut self.tail), result)
     }
 
     /// Makes one step of the scrub due, and retries what has failed. The caller's timer sets the rate.
@@ -312,12 +407,28 @@ impl StoreWriter {
             }
         }
         drop(staged_records);
-        let Batch { origin, sequence, body } = batch.clone();
-        let position =
-            self.stage_entry(Entry::Batch { origin, sequence, arrival, body }, record_count, artifacts);
+        let Batch {
+            origin,
+            sequence,
+            body,
+        } = batch.clone();
+        let position = self.stage_entry(
+            Entry::Batch {
+                origin,
+                sequence,
+                arrival,
+                body,
+            },
+            record_count,
+            artifacts,
+        );
         // A replacement is not cached, because it must not be read before it is durable.
         if origin != Origin::LOCAL && self.last_sequences.advance(origin, sequence) {
-            self.store.shared.batch_cache.write().insert(position, batch);
+            self.store
+                .shared
+                .batch_cache
+                .write()
+                .insert(position, batch);
         }
         position
     }
@@ -329,7 +440,11 @@ impl StoreWriter {
         artifacts: Vec<Artifact>,
     ) -> LogPosition {
         self.staged_bytes += entry.estimate_size();
-        self.staged.push_back(StagedEntry { entry, record_count, artifacts });
+        self.staged.push_back(StagedEntry {
+            entry,
+            record_count,
+            artifacts,
+        });
         self.last_position += 1;
         self.last_position
     }

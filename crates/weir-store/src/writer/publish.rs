@@ -26,22 +26,39 @@ pub(super) fn publish_frame(
     // Runs are read before the write lock is taken, because a read may fault.
     let layers = store.shared.state.read().layers.clone();
     let records = entries.iter().flat_map(Entry::get_records);
-    let keys: Vec<_> = records.map(|record| make_reference_key(record.reference)).collect();
-    let are_in_layers =
-        layers.contains_keys(Table::Artifacts, &keys).map_err(|damage| store.discard_index(damage))?;
+    let keys: Vec<_> = records
+        .map(|record| make_reference_key(record.reference))
+        .collect();
+    let are_in_layers = layers
+        .contains_keys(Table::Artifacts, &keys)
+        .map_err(|damage| store.discard_index(damage))?;
     let mut publisher = Publisher {
         store,
         are_in_layers: are_in_layers.into_iter(),
-        artifacts: artifacts.into_iter().map(|artifact| (artifact.reference(), artifact)).collect(),
+        artifacts: artifacts
+            .into_iter()
+            .map(|artifact| (artifact.reference(), artifact))
+            .collect(),
         manifests: Vec::new(),
         streams: VersionVector::default(),
         reference_count: 0,
-        published: Published { durable_position: frame.header.get_end().position, ..Published::default() },
+        published: Published {
+            durable_position: frame.header.get_end().position,
+            ..Published::default()
+        },
     };
     for (position, entry) in (frame.header.start.position + 1..).zip(entries) {
-        publisher.apply_entry(position, entry).map_err(|error| store.set_failure(error.to_string()))?;
+        publisher
+            .apply_entry(position, entry)
+            .map_err(|error| store.set_failure(error.to_string()))?;
     }
-    let Publisher { manifests, streams, reference_count, mut published, .. } = publisher;
+    let Publisher {
+        manifests,
+        streams,
+        reference_count,
+        mut published,
+        ..
+    } = publisher;
     let step_size = store.shared.options.promotion_step_size;
     let work_budget = (step_size + 2 * reference_count + CLOSURE_WORK * manifests.len())
         .min(MAX_INLINE_STEP_COUNT * step_size);
@@ -69,17 +86,36 @@ struct Publisher<'a> {
 }
 
 impl Publisher<'_> {
-    fn apply_entry(&mut self, position: LogPosition, entry: &Entry<BatchSummary>) -> Result<(), StoreError> {
+    fn apply_entry(
+        &mut self,
+        position: LogPosition,
+        entry: &Entry<BatchSummary>,
+    ) -> Result<(), StoreError> {
         match entry {
-            Entry::Batch { origin, sequence, arrival, body } => {
+            Entry::Batch {
+                origin,
+                sequence,
+                arrival,
+                body,
+            } => {
                 body.records
                     .chunks(RECORDS_PER_LOCK)
                     .try_for_each(|records| self.apply_records(records, arrival))?;
-                let location = BatchLocation { position, extent: body.extent, checksum: body.checksum };
+                let location = BatchLocation {
+                    position,
+                    extent: body.extent,
+                    checksum: body.checksum,
+                };
                 self.extend_stream(*origin, *sequence, location);
             }
             Entry::Metadata { key, value } => {
-                self.store.shared.state.write().checkpoint_state.notes.insert(key.clone(), value.clone());
+                self.store
+                    .shared
+                    .state
+                    .write()
+                    .checkpoint_state
+                    .notes
+                    .insert(key.clone(), value.clone());
             }
             Entry::Scope(record) => visibility::apply_scope_record(self.store, *record)?,
         }
@@ -93,21 +129,43 @@ impl Publisher<'_> {
             return;
         }
         let mut state = self.store.shared.state.write();
-        let expected = state.checkpoint_state.streams.get(origin).max(self.streams.get(origin)) + 1;
-        state.memtable.insert(Table::Batches, make_batch_key(origin, sequence), location.encode());
+        let expected = state
+            .checkpoint_state
+            .streams
+            .get(origin)
+            .max(self.streams.get(origin))
+            + 1;
+        state.memtable.insert(
+            Table::Batches,
+            make_batch_key(origin, sequence),
+            location.encode(),
+        );
         if sequence < expected {
-            self.store.shared.loss.lock().batches.remove(&(origin, sequence));
+            self.store
+                .shared
+                .loss
+                .lock()
+                .batches
+                .remove(&(origin, sequence));
         } else if sequence == expected || !origin.is_replicated() {
             self.streams.advance(origin, sequence);
             self.published.batches.push((origin, sequence));
         }
     }
 
-    fn apply_records(&mut self, records: &[RecordSummary], arrival: &Arrival) -> Result<(), StoreError> {
+    fn apply_records(
+        &mut self,
+        records: &[RecordSummary],
+        arrival: &Arrival,
+    ) -> Result<(), StoreError> {
         let shared = &self.store.shared;
         let mut state = shared.state.write();
         let index = |(record, is_in_layers)| index_record(&mut state, record, is_in_layers);
-        let are_new: Vec<_> = records.iter().zip(&mut self.are_in_layers).map(index).collect();
+        let are_new: Vec<_> = records
+            .iter()
+            .zip(&mut self.are_in_layers)
+            .map(index)
+            .collect();
         drop(state);
         let mut gate = shared.gate.lock();
         for (record, is_new) in records.iter().zip(are_new) {
@@ -134,16 +192,19 @@ impl Publisher<'_> {
             gate.add_blob(record.reference.id);
             return Ok(());
         };
-        let references =
-            match self.artifacts.remove(&record.reference).map_or_else(|| copy.decode(&[]), Ok)? {
-                Artifact::Manifest(manifest) => {
-                    let references = References::of_manifest(&manifest);
-                    self.manifests.push(manifest);
-                    references
-                }
-                Artifact::ChunkList(chunk_list) => References::of_chunk_list(&chunk_list),
-                Artifact::Blob { .. } | Artifact::Admin { .. } => return Ok(()),
-            };
+        let references = match self
+            .artifacts
+            .remove(&record.reference)
+            .map_or_else(|| copy.decode(&[]), Ok)?
+        {
+            Artifact::Manifest(manifest) => {
+                let references = References::of_manifest(&manifest);
+                self.manifests.push(manifest);
+                references
+            }
+            Artifact::ChunkList(chunk_list) => References::of_chunk_list(&chunk_list),
+            Artifact::Blob { .. } | Artifact::Admin { .. } => return Ok(()),
+        };
         self.reference_count += references.parents.len() + references.required.len();
         gate.add(record.reference, arrival.clone(), Some(references));
         Ok(())
@@ -161,14 +222,20 @@ fn index_record(state: &mut State, record: &RecordSummary, is_in_layers: bool) -
         match record.reference.kind {
             Kind::Blob => state.checkpoint_state.blob_count += 1,
             Kind::Manifest => state.checkpoint_state.manifest_count += 1,
-            Kind::Admin => state.memtable.insert(Table::Admins, key.clone(), Value::new()),
+            Kind::Admin => state
+                .memtable
+                .insert(Table::Admins, key.clone(), Value::new()),
             Kind::ChunkList => {}
         }
     }
     if is_new || !record.is_delta {
-        let location =
-            ArtifactLocation { extent: record.extent, copy_offset: record.copy.as_ref().map(|copy| copy.0) };
-        state.memtable.insert(Table::Artifacts, key, location.encode());
+        let location = ArtifactLocation {
+            extent: record.extent,
+            copy_offset: record.copy.as_ref().map(|copy| copy.0),
+        };
+        state
+            .memtable
+            .insert(Table::Artifacts, key, location.encode());
     }
     is_new
 }

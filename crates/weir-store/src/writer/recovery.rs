@@ -22,7 +22,10 @@ impl StoreWriter {
     /// Creates or recovers the store on `disk`. The caller holds the lock that keeps other processes out.
     ///
     /// On return, every manifest that was ever visible here is visible, unless the report counts lost entries.
-    pub fn open(disk: Arc<dyn Disk>, options: StoreOptions) -> Result<(Self, RecoveryReport), StoreError> {
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        options: StoreOptions,
+    ) -> Result<(Self, RecoveryReport), StoreError> {
         let is_new = !check_format(&*disk)?;
         if is_new {
             write_format(&*disk)?;
@@ -32,8 +35,9 @@ impl StoreWriter {
         }
         let segments = Arc::new(Segments::new(disk));
         let checkpoint = Checkpoint::read(&*segments.disk);
-        let checkpoint_position =
-            checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.checkpoint_state.cursor.position);
+        let checkpoint_position = checkpoint
+            .as_ref()
+            .map_or(0, |checkpoint| checkpoint.checkpoint_state.cursor.position);
         if let Some(store) =
             checkpoint.and_then(|checkpoint| load_checkpoint(&segments, checkpoint, &options))
         {
@@ -49,7 +53,15 @@ impl StoreWriter {
         let (writer, report) = Self::replay_log(store)?;
         let lost_entry_count =
             report.lost_entry_count + checkpoint_position.saturating_sub(writer.last_position);
-        Ok((writer, RecoveryReport { is_new, is_index_rebuilt: had_index, lost_entry_count, ..report }))
+        Ok((
+            writer,
+            RecoveryReport {
+                is_new,
+                is_index_rebuilt: had_index,
+                lost_entry_count,
+                ..report
+            },
+        ))
     }
 
     fn replay_log(store: Store) -> Result<(Self, RecoveryReport), StoreError> {
@@ -64,20 +76,41 @@ impl StoreWriter {
             position = scanner.cursor.position;
             if let Some(log_bytes) = &scanned.log_bytes {
                 let is_proven_durable = scanner.has_next_header()?;
-                restore_summary(segments, &scanned.frame, (!is_proven_durable).then_some(log_bytes))
-                    .map_err(make_recovery_error)?;
+                restore_summary(
+                    segments,
+                    &scanned.frame,
+                    (!is_proven_durable).then_some(log_bytes),
+                )
+                .map_err(make_recovery_error)?;
             }
-            publish::publish_frame(&store, &scanned.frame, &scanned.frame.parse_entries()?, Vec::new())?;
+            publish::publish_frame(
+                &store,
+                &scanned.frame,
+                &scanned.frame.parse_entries()?,
+                Vec::new(),
+            )?;
             promote_all(&store)?;
             maintenance.count_flush();
             if maintenance.count_due_checkpoints(&store) >= MAX_REPLAYED_CHECKPOINT_COUNT {
                 // On a full disk the index stays in memory, and the store still serves reads.
-                maintenance.run_jobs(&store, None).or_else(|_| store.check_failure())?;
+                maintenance
+                    .run_jobs(&store, None)
+                    .or_else(|_| store.check_failure())?;
             }
         }
-        let LogScanner { cursor, lost_entry_count, torn_tail_bytes, .. } = scanner;
-        let tail = Tail::open(segments.clone(), cursor, torn_tail_bytes > 0, &store.shared.options)
-            .map_err(make_recovery_error)?;
+        let LogScanner {
+            cursor,
+            lost_entry_count,
+            torn_tail_bytes,
+            ..
+        } = scanner;
+        let tail = Tail::open(
+            segments.clone(),
+            cursor,
+            torn_tail_bytes > 0,
+            &store.shared.options,
+        )
+        .map_err(make_recovery_error)?;
         join_streams(&store)?;
         let last_sequences = {
             let checkpoint_state = &mut store.shared.state.write().checkpoint_state;
@@ -101,7 +134,12 @@ impl StoreWriter {
         };
         Ok((
             writer,
-            RecoveryReport { replayed_entry_count, torn_tail_bytes, lost_entry_count, ..Default::default() },
+            RecoveryReport {
+                replayed_entry_count,
+                torn_tail_bytes,
+                lost_entry_count,
+                ..Default::default()
+            },
         ))
     }
 }
@@ -114,18 +152,28 @@ fn load_checkpoint(
 ) -> Option<Store> {
     let cursor = checkpoint.checkpoint_state.cursor;
     let reaches_cursor = |part| {
-        segments.get_size(cursor.segment, part).is_ok_and(|size| size >= cursor.get_offset(part).into())
+        segments
+            .get_size(cursor.segment, part)
+            .is_ok_and(|size| size >= cursor.get_offset(part).into())
     };
     if !Part::ALL.into_iter().any(reaches_cursor) {
         return None;
     }
-    let runs = checkpoint
-        .run_numbers
-        .iter()
-        .map(|&number| Run::open(&*segments.disk, number, Access::Random).ok().map(Arc::new));
-    let layers = Arc::new(Layers { runs: runs.collect::<Option<_>>()?, frozen: Vec::new() });
+    let runs = checkpoint.run_numbers.iter().map(|&number| {
+        Run::open(&*segments.disk, number, Access::Random)
+            .ok()
+            .map(Arc::new)
+    });
+    let layers = Arc::new(Layers {
+        runs: runs.collect::<Option<_>>()?,
+        frozen: Vec::new(),
+    });
     let gate = Gate::restore(&checkpoint.gate_snapshot).ok()?;
-    let state = State { layers, checkpoint_state: checkpoint.checkpoint_state, ..State::default() };
+    let state = State {
+        layers,
+        checkpoint_state: checkpoint.checkpoint_state,
+        ..State::default()
+    };
     let store = Store::new(segments.clone(), options.clone(), state, gate);
     store.shared.damaged.write().extend(checkpoint.damaged);
     Some(store)
@@ -175,7 +223,13 @@ fn join_streams(store: &Store) -> Result<(), StoreError> {
         while store.get_batch_position(origin, sequence + 1)?.is_some() {
             sequence += 1;
         }
-        store.shared.state.write().checkpoint_state.streams.advance(origin, sequence);
+        store
+            .shared
+            .state
+            .write()
+            .checkpoint_state
+            .streams
+            .advance(origin, sequence);
     }
     Ok(())
 }
@@ -186,7 +240,9 @@ fn promote_all(store: &Store) -> Result<(), StoreError> {
     }
     // Opening without it could hide a manifest that was visible (P3).
     store.find_stalled_promotion().map_or(Ok(()), |reference| {
-        Err(make_recovery_error(io::Error::other(format!("{reference} cannot be read"))))
+        Err(make_recovery_error(io::Error::other(format!(
+            "{reference} cannot be read"
+        ))))
     })
 }
 

@@ -17,10 +17,19 @@ impl StoreWriter {
     ) -> Result<LogPosition, StoreError> {
         let last_sequence = self.store.get_durable_sequence(origin);
         if !(1..=last_sequence).contains(&sequence) {
-            return Err(StoreError::OutOfOrder { origin, sequence, expected: last_sequence + 1 });
+            return Err(StoreError::OutOfOrder {
+                origin,
+                sequence,
+                expected: last_sequence + 1,
+            });
         }
         let position = self.stage_records(origin, sequence, records, arrival)?;
-        self.store.shared.loss.lock().batches.insert((origin, sequence), true);
+        self.store
+            .shared
+            .loss
+            .lock()
+            .batches
+            .insert((origin, sequence), true);
         Ok(position)
     }
 

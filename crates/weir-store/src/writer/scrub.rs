@@ -22,7 +22,10 @@ impl ScrubPosition {
 }
 
 /// Checks about `scrub_step_bytes` from `position`, and returns where the next step starts.
-pub(super) fn scrub_step(store: &Store, position: ScrubPosition) -> Result<ScrubPosition, StoreError> {
+pub(super) fn scrub_step(
+    store: &Store,
+    position: ScrubPosition,
+) -> Result<ScrubPosition, StoreError> {
     match position {
         ScrubPosition::Log(cursor) => scrub_log(store, cursor),
         ScrubPosition::Index { run_number, offset } => scrub_index(store, run_number, offset),
@@ -38,8 +41,12 @@ fn scrub_log(store: &Store, start: LogCursor) -> Result<ScrubPosition, StoreErro
     evict_cache(store, start, step_bytes)?;
     while scanner.cursor.position < end.position {
         let expected = scanner.cursor;
-        let scanned = scanner.read_next()?.filter(|_| scanner.cursor.position <= end.position);
-        let actual = scanned.as_ref().map_or(end, |scanned| scanned.frame.header.start);
+        let scanned = scanner
+            .read_next()?
+            .filter(|_| scanner.cursor.position <= end.position);
+        let actual = scanned
+            .as_ref()
+            .map_or(end, |scanned| scanned.frame.header.start);
         if actual.position > expected.position {
             check_lost_frames(store, expected..actual)?;
         }
@@ -63,18 +70,27 @@ fn scrub_log(store: &Store, start: LogCursor) -> Result<ScrubPosition, StoreErro
             return Ok(ScrubPosition::Log(scanner.cursor));
         }
     }
-    Ok(ScrubPosition::Index { run_number: 0, offset: 0 })
+    Ok(ScrubPosition::Index {
+        run_number: 0,
+        offset: 0,
+    })
 }
 
 /// Makes the next reads of `byte_count` bytes after `cursor` return what the device holds.
 fn evict_cache(store: &Store, cursor: LogCursor, byte_count: u32) -> Result<(), StoreError> {
     for part in Part::ALL {
-        let Ok(file) = store.shared.segments.open(cursor.segment, part) else { continue };
+        let Ok(file) = store.shared.segments.open(cursor.segment, part) else {
+            continue;
+        };
         if part == Part::Summary {
             sync_summary(store, &*file)?;
         }
         let offset = cursor.get_offset(part).into();
-        let length = file.get_size().unwrap_or(0).saturating_sub(offset).min(byte_count.into());
+        let length = file
+            .get_size()
+            .unwrap_or(0)
+            .saturating_sub(offset)
+            .min(byte_count.into());
         // The read of each frame meets any error again, and knows which records it affects.
         let _ = file.read_uncached_at(&mut vec![0; length as usize], offset);
     }
@@ -82,12 +98,18 @@ fn evict_cache(store: &Store, cursor: LogCursor, byte_count: u32) -> Result<(), 
 }
 
 fn check_frame(store: &Store, frame: &Frame) -> Result<(), StoreError> {
-    let log_bytes = store.shared.segments.read(Part::Log, frame.header.get_extent(Part::Log));
+    let log_bytes = store
+        .shared
+        .segments
+        .read(Part::Log, frame.header.get_extent(Part::Log));
     if log_bytes.is_ok_and(|bytes| frame.header.matches(Part::Log, &bytes)) {
         return Ok(());
     }
     let entries = frame.parse_entries()?;
-    entries.iter().flat_map(Entry::get_records).try_for_each(|record| check_artifact(store, record.reference))
+    entries
+        .iter()
+        .flat_map(Entry::get_records)
+        .try_for_each(|record| check_artifact(store, record.reference))
 }
 
 /// A read records the damage of the copy in use. If that is a later one, the artifact was repaired already.
@@ -101,18 +123,38 @@ fn check_artifact(store: &Store, reference: Reference) -> Result<(), StoreError>
 /// Records the damaged artifacts and the batches of frames that both files have lost.
 fn check_lost_frames(store: &Store, cursors: Range<LogCursor>) -> Result<(), StoreError> {
     let references = store.list_artifacts_in(std::slice::from_ref(&cursors))?;
-    references.into_iter().try_for_each(|reference| check_artifact(store, reference))?;
+    references
+        .into_iter()
+        .try_for_each(|reference| check_artifact(store, reference))?;
     store.record_lost_entries(cursors.start.position..cursors.end.position)
 }
 
 fn scrub_index(store: &Store, run_number: u64, offset: u64) -> Result<ScrubPosition, StoreError> {
     let layers = store.shared.state.read().layers.clone();
     let later_runs = layers.runs.iter().filter(|run| run.number() >= run_number);
-    let Some(run) = later_runs.min_by_key(|run| run.number()) else { return Ok(ScrubPosition::START) };
-    let (run_number, offset) = (run.number(), if run.number() == run_number { offset } else { 0 });
-    let next_run = ScrubPosition::Index { run_number: run_number + 1, offset: 0 };
-    match run.scrub(&*store.shared.segments.disk, offset, store.shared.options.scrub_step_bytes.into()) {
-        Ok(Ok(offset)) if offset < run.get_size() => Ok(ScrubPosition::Index { run_number, offset }),
+    let Some(run) = later_runs.min_by_key(|run| run.number()) else {
+        return Ok(ScrubPosition::START);
+    };
+    let (run_number, offset) = (
+        run.number(),
+        if run.number() == run_number {
+            offset
+        } else {
+            0
+        },
+    );
+    let next_run = ScrubPosition::Index {
+        run_number: run_number + 1,
+        offset: 0,
+    };
+    match run.scrub(
+        &*store.shared.segments.disk,
+        offset,
+        store.shared.options.scrub_step_bytes.into(),
+    ) {
+        Ok(Ok(offset)) if offset < run.get_size() => {
+            Ok(ScrubPosition::Index { run_number, offset })
+        }
         Ok(Ok(_)) => Ok(next_run),
         Ok(Err(damage)) => Err(store.discard_index(damage)),
         // A merge has replaced the run meanwhile.

@@ -20,13 +20,20 @@ pub(super) struct IndexView<'a> {
 
 impl<'a> IndexView<'a> {
     pub fn new(store: &'a Store) -> Self {
-        Self { store, state: store.shared.state.read() }
+        Self {
+            store,
+            state: store.shared.state.read(),
+        }
     }
 
     pub fn get(&self, table: Table, key: &[u8]) -> Result<Option<&[u8]>, StoreError> {
         match self.state.memtable.get(table, key) {
             Some(value) => Ok(Some(value)),
-            None => self.state.layers.get(table, key).map_err(|damage| self.store.discard_index(damage)),
+            None => self
+                .state
+                .layers
+                .get(table, key)
+                .map_err(|damage| self.store.discard_index(damage)),
         }
     }
 
@@ -41,7 +48,10 @@ impl<'a> IndexView<'a> {
 
 impl Lookup for IndexView<'_> {
     fn is_durable(&self, reference: Reference) -> bool {
-        matches!(self.get(Table::Artifacts, &make_reference_key(reference)), Ok(Some(_)))
+        matches!(
+            self.get(Table::Artifacts, &make_reference_key(reference)),
+            Ok(Some(_))
+        )
     }
 
     fn is_complete(&self, reference: Reference) -> bool {
@@ -57,6 +67,9 @@ impl Lookup for IndexView<'_> {
     }
 
     fn is_parent_exempt(&self, manifest: Id, parent: Id) -> bool {
-        matches!(self.get_scope_value(ScopeKey::ParentExemption { manifest, parent }), Ok(Some(_)))
+        matches!(
+            self.get_scope_value(ScopeKey::ParentExemption { manifest, parent }),
+            Ok(Some(_))
+        )
     }
 }

@@ -6,8 +6,8 @@ use weir_format::{Id, Kind, Manifest, ManifestHeader, Reference};
 use super::view::IndexView;
 use crate::index::{Key, Table, Value};
 use crate::schema::{
-    ScopeKey, decode_manifest_info, decode_numbers, encode_head_value, encode_manifest_info, encode_numbers,
-    make_head_key, make_reference_key, make_timeline_key,
+    ScopeKey, decode_manifest_info, decode_numbers, encode_head_value, encode_manifest_info,
+    encode_numbers, make_head_key, make_reference_key, make_timeline_key,
 };
 use crate::{Arrival, ManifestInfo, ScopeRecord, Store, StoreError};
 
@@ -21,8 +21,10 @@ pub(super) fn promote(
     let mut gate = store.shared.gate.lock();
     let closed = gate.promote(&IndexView::new(store), work_budget);
     store.check_failure()?;
-    let known_manifests: HashMap<_, _> =
-        known_manifests.iter().map(|manifest| (manifest.id(), manifest)).collect();
+    let known_manifests: HashMap<_, _> = known_manifests
+        .iter()
+        .map(|manifest| (manifest.id(), manifest))
+        .collect();
     let (mut visible, mut previous_parent) = (Vec::new(), None);
     for reference @ Reference { id, kind } in closed {
         if kind == Kind::ChunkList {
@@ -38,14 +40,16 @@ pub(super) fn promote(
             None => store.read_manifest(id).ok().flatten(),
         };
         match manifest {
-            Some(manifest) if publish_manifest(store, id, manifest.header(), &mut previous_parent)? => {
+            Some(manifest)
+                if publish_manifest(store, id, manifest.header(), &mut previous_parent)? =>
+            {
                 visible.push(id)
             }
             // Adding it again would close it again, forever.
             Some(manifest) if !manifest.references().any(|needed| gate.is_deferred(needed)) => {
-                return Err(
-                    store.discard_index(format!("the deferred set and the index disagree on {reference}"))
-                );
+                return Err(store.discard_index(format!(
+                    "the deferred set and the index disagree on {reference}"
+                )));
             }
             // It became unreadable while it was deferred, or descends from one that did. It waits for the repair.
             _ => gate.add(reference, Arrival::default(), None),
@@ -83,15 +87,28 @@ fn publish_manifest(
     for &parent in &header.parents {
         let known_info = previous_parent.take_if(|info| info.id == parent);
         let may_be_head = known_info.is_none();
-        let parent_info = if may_be_head { find_info(&view, parent)? } else { known_info };
+        let parent_info = if may_be_head {
+            find_info(&view, parent)?
+        } else {
+            known_info
+        };
         unchecked_baseline.take_if(|baseline| *baseline == parent && parent_info.is_some());
         if parent_info.is_none()
-            && view.get_scope_value(ScopeKey::ParentExemption { manifest: id, parent })?.is_none()
+            && view
+                .get_scope_value(ScopeKey::ParentExemption {
+                    manifest: id,
+                    parent,
+                })?
+                .is_none()
         {
             return Ok(false);
         }
-        info.generation = info.generation.max(parent_info.as_ref().map_or(0, |parent| parent.generation) + 1);
-        info.has_complete_history &= parent_info.as_ref().is_some_and(|parent| parent.has_complete_history);
+        info.generation = info
+            .generation
+            .max(parent_info.as_ref().map_or(0, |parent| parent.generation) + 1);
+        info.has_complete_history &= parent_info
+            .as_ref()
+            .is_some_and(|parent| parent.has_complete_history);
         match &parent_info {
             Some(parent_info) if parent_info.branch != info.branch => continue,
             Some(parent_info) if may_be_head && is_head(&view, parent_info)? => {
@@ -101,7 +118,11 @@ fn publish_manifest(
             Some(_) if !is_head_suppressed(&view, parent)? => {}
             _ => writes.push((
                 Table::Scope,
-                ScopeKey::Child { id: parent, branch: &info.branch }.encode(),
+                ScopeKey::Child {
+                    id: parent,
+                    branch: &info.branch,
+                }
+                .encode(),
                 Value::new(),
             )),
         }
@@ -113,10 +134,18 @@ fn publish_manifest(
         return Ok(false);
     }
     if !is_head_suppressed(&view, id)? && !has_earlier_child(&view, &info)? {
-        writes.push((Table::Heads, make_head_key(&info), encode_head_value(info.closed)));
+        writes.push((
+            Table::Heads,
+            make_head_key(&info),
+            encode_head_value(info.closed),
+        ));
         totals.head_count += 1;
     }
-    writes.push((Table::Timeline, make_timeline_key(info.ordinal), encode_manifest_info(&info)));
+    writes.push((
+        Table::Timeline,
+        make_timeline_key(info.ordinal),
+        encode_manifest_info(&info),
+    ));
     writes.push((
         Table::Complete,
         make_reference_key(Reference::manifest(id)),
@@ -124,7 +153,9 @@ fn publish_manifest(
     ));
     drop(view);
     let mut state = store.shared.state.write();
-    writes.into_iter().for_each(|(table, key, value)| state.memtable.insert(table, key, value));
+    writes
+        .into_iter()
+        .for_each(|(table, key, value)| state.memtable.insert(table, key, value));
     state.checkpoint_state.visible = totals;
     *previous_parent = branch_parent;
     Ok(true)
@@ -132,14 +163,28 @@ fn publish_manifest(
 
 /// Applies a durable scope record. Applying it again changes nothing.
 pub(super) fn apply_scope_record(store: &Store, record: ScopeRecord) -> Result<(), StoreError> {
-    store.shared.state.write().checkpoint_state.scope_record_count += 1;
+    store
+        .shared
+        .state
+        .write()
+        .checkpoint_state
+        .scope_record_count += 1;
     let insert = |key: ScopeKey<'_>, value: &[u8]| {
-        store.shared.state.write().memtable.insert(Table::Scope, key.encode(), value.into());
+        store
+            .shared
+            .state
+            .write()
+            .memtable
+            .insert(Table::Scope, key.encode(), value.into());
     };
     match record {
         ScopeRecord::ExemptParent { manifest, parent } => {
             insert(ScopeKey::ParentExemption { manifest, parent }, &[]);
-            store.shared.gate.lock().rescan(Reference::manifest(manifest));
+            store
+                .shared
+                .gate
+                .lock()
+                .rescan(Reference::manifest(manifest));
         }
         ScopeRecord::SuppressHead(id) => {
             // A manifest that is visible or restored is within the scope permanently.
@@ -150,12 +195,22 @@ pub(super) fn apply_scope_record(store: &Store, record: ScopeRecord) -> Result<(
         }
         ScopeRecord::RestoreHead(id) => {
             let view = IndexView::new(store);
-            let info = if is_head_suppressed(&view, id)? { find_info(&view, id)? } else { None };
-            let has_child = info.as_ref().map_or(Ok(false), |info| has_earlier_child(&view, info))?;
+            let info = if is_head_suppressed(&view, id)? {
+                find_info(&view, id)?
+            } else {
+                None
+            };
+            let has_child = info
+                .as_ref()
+                .map_or(Ok(false), |info| has_earlier_child(&view, info))?;
             drop(view);
             if let Some(info) = info.filter(|_| !has_child) {
                 let mut state = store.shared.state.write();
-                state.memtable.insert(Table::Heads, make_head_key(&info), encode_head_value(info.closed));
+                state.memtable.insert(
+                    Table::Heads,
+                    make_head_key(&info),
+                    encode_head_value(info.closed),
+                );
                 state.checkpoint_state.visible.head_count += 1;
             }
             insert(ScopeKey::HeadSuppression(id), &[]);
@@ -165,18 +220,27 @@ pub(super) fn apply_scope_record(store: &Store, record: ScopeRecord) -> Result<(
 }
 
 fn find_ordinal(view: &IndexView<'_>, id: Id) -> Result<Option<u64>, StoreError> {
-    let value = view.get(Table::Complete, &make_reference_key(Reference::manifest(id)))?;
+    let value = view.get(
+        Table::Complete,
+        &make_reference_key(Reference::manifest(id)),
+    )?;
     Ok(value.map(|value| decode_numbers::<1>(value)[0]))
 }
 
 /// The result may lack the parents.
 fn find_info(view: &IndexView<'_>, id: Id) -> Result<Option<ManifestInfo>, StoreError> {
-    let Some(key) = find_ordinal(view, id)?.map(make_timeline_key) else { return Ok(None) };
-    Ok(view.get(Table::Timeline, &key)?.map(|value| decode_manifest_info(&key, value).0))
+    let Some(key) = find_ordinal(view, id)?.map(make_timeline_key) else {
+        return Ok(None);
+    };
+    Ok(view
+        .get(Table::Timeline, &key)?
+        .map(|value| decode_manifest_info(&key, value).0))
 }
 
 fn is_head(view: &IndexView<'_>, info: &ManifestInfo) -> Result<bool, StoreError> {
-    Ok(view.get(Table::Heads, &make_head_key(info))?.is_some_and(|value| !value.is_empty()))
+    Ok(view
+        .get(Table::Heads, &make_head_key(info))?
+        .is_some_and(|value| !value.is_empty()))
 }
 
 fn is_head_suppressed(view: &IndexView<'_>, id: Id) -> Result<bool, StoreError> {
@@ -185,5 +249,10 @@ fn is_head_suppressed(view: &IndexView<'_>, id: Id) -> Result<bool, StoreError> 
 
 /// Whether a child on its branch became visible before the manifest could be a head.
 fn has_earlier_child(view: &IndexView<'_>, info: &ManifestInfo) -> Result<bool, StoreError> {
-    Ok(view.get_scope_value(ScopeKey::Child { id: info.id, branch: &info.branch })?.is_some())
+    Ok(view
+        .get_scope_value(ScopeKey::Child {
+            id: info.id,
+            branch: &info.branch,
+        })?
+        .is_some())
 }

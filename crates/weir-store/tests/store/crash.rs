@@ -4,13 +4,17 @@ use weir_format::Origin;
 use weir_store::disk::{Disk, DiskOperation, MemoryDisk};
 use weir_store::{Presence, StoreError};
 
-use crate::support::{ORIGIN, Workload, append, list_files, open, remove_index, try_open, zero_file};
+use crate::support::{
+    ORIGIN, Workload, append, list_files, open, remove_index, try_open, zero_file,
+};
 
 const COMMIT_COUNT: usize = 36;
 
 /// Delivers `workload` until an error, and returns the last sequence number that was reported durable.
 fn deliver_until_error(workload: &Workload, disk: &MemoryDisk) -> u64 {
-    let Ok((mut writer, _)) = try_open(disk) else { return 0 };
+    let Ok((mut writer, _)) = try_open(disk) else {
+        return 0;
+    };
     let _ = workload.try_deliver(&mut writer);
     writer.store().get_durable_sequence(ORIGIN)
 }
@@ -19,15 +23,24 @@ fn deliver_until_error(workload: &Workload, disk: &MemoryDisk) -> u64 {
 fn check_recovery(workload: &Workload, disk: &MemoryDisk, durable_sequence: u64) {
     let has_checkpoint = disk.read_file("checkpoint").is_ok();
     let (writer, report) = try_open(disk).unwrap();
-    assert!(!(has_checkpoint && report.is_index_rebuilt), "a crash must not cost a rebuild of the index");
+    assert!(
+        !(has_checkpoint && report.is_index_rebuilt),
+        "a crash must not cost a rebuild of the index"
+    );
     let recovered_sequence = writer.store().get_durable_sequence(ORIGIN);
     assert!(recovered_sequence >= durable_sequence);
     assert_eq!(report.lost_entry_count, 0);
     workload.check_store(writer.store(), disk);
     let synced_disk = disk.snapshot(0);
     let (mut writer, report) = try_open(&synced_disk).unwrap();
-    assert_eq!(report.torn_tail_bytes, 0, "the first recovery removed the torn tail");
-    assert_eq!(writer.store().get_durable_sequence(ORIGIN), recovered_sequence);
+    assert_eq!(
+        report.torn_tail_bytes, 0,
+        "the first recovery removed the torn tail"
+    );
+    assert_eq!(
+        writer.store().get_durable_sequence(ORIGIN),
+        recovered_sequence
+    );
     workload.deliver(&mut writer);
     workload.check_store(writer.store(), &synced_disk);
 }
@@ -41,7 +54,10 @@ fn a_crash_at_every_write_loses_nothing_that_was_durable() {
             disk.crash_after(mutation_count);
             let durable_sequence = deliver_until_error(&workload, &disk);
             if !disk.has_crashed() {
-                assert!(mutation_count > 200, "the workload made only {mutation_count} writes");
+                assert!(
+                    mutation_count > 200,
+                    "the workload made only {mutation_count} writes"
+                );
                 return;
             }
             if is_power_lost {
@@ -98,8 +114,14 @@ fn a_failed_write_or_fsync_is_never_reported_durable() {
                 } else {
                     disk.fail_next(operation);
                     assert!(matches!(writer.flush(), Err(StoreError::Failed { .. })));
-                    assert_eq!(writer.store().get_durable_sequence(ORIGIN), failing_index as u64);
-                    assert!(writer.begin_flush().is_none(), "a failed fsync is never retried");
+                    assert_eq!(
+                        writer.store().get_durable_sequence(ORIGIN),
+                        failing_index as u64
+                    );
+                    assert!(
+                        writer.begin_flush().is_none(),
+                        "a failed fsync is never retried"
+                    );
                     assert!(matches!(
                         append(&mut writer, Origin::LOCAL, &[]),
                         Err(StoreError::Failed { .. })
@@ -107,7 +129,11 @@ fn a_failed_write_or_fsync_is_never_reported_durable() {
                     assert!(writer.store().get_status().failure.is_some());
                 }
                 disk.crash();
-                check_recovery(&workload, &disk, writer.store().get_durable_sequence(ORIGIN));
+                check_recovery(
+                    &workload,
+                    &disk,
+                    writer.store().get_durable_sequence(ORIGIN),
+                );
             }
         }
     }
@@ -128,8 +154,14 @@ fn a_full_disk_refuses_writes_serves_reads_and_resumes() {
             workload.check_visible_index(writer.store());
             if writer.store().get_status().is_disk_full {
                 let staged = &workload.batches[writer.get_last_sequence(ORIGIN) as usize - 1];
-                assert_ne!(writer.store().get_presence(staged[0].reference()), Ok(Presence::Absent));
-                assert_eq!(append(&mut writer, Origin::LOCAL, &[]), Err(StoreError::DiskFull));
+                assert_ne!(
+                    writer.store().get_presence(staged[0].reference()),
+                    Ok(Presence::Absent)
+                );
+                assert_eq!(
+                    append(&mut writer, Origin::LOCAL, &[]),
+                    Err(StoreError::DiskFull)
+                );
                 assert_eq!(writer.flush(), Err(StoreError::DiskFull));
             }
             if restarts {
@@ -154,11 +186,16 @@ fn check_redundancy_on_full_disk(workload: &Workload, disk: &MemoryDisk) {
     disk.set_capacity(Some(0));
     let expected_sequence = open(disk).store().get_durable_sequence(ORIGIN);
     disk.write_back();
-    list_files(disk, ".log").iter().for_each(|name| zero_file(disk, name));
+    list_files(disk, ".log")
+        .iter()
+        .for_each(|name| zero_file(disk, name));
     remove_index(disk);
     let (writer, report) = try_open(disk).unwrap();
     assert_eq!(
-        (writer.store().get_durable_sequence(ORIGIN), report.lost_entry_count),
+        (
+            writer.store().get_durable_sequence(ORIGIN),
+            report.lost_entry_count
+        ),
         (expected_sequence, 0)
     );
     workload.check_visible_index(writer.store());
@@ -201,8 +238,15 @@ fn a_disk_that_fills_during_a_power_loss_has_space_for_the_lost_summaries() {
 fn a_finished_segment_keeps_no_unused_reservation() {
     let disk = MemoryDisk::new(0);
     Workload::generate(7, 4 * COMMIT_COUNT).deliver(&mut open(&disk));
-    let sizes = disk.list().unwrap().into_iter().map(|name| disk.read_file(&name).unwrap().len() as u64);
+    let sizes = disk
+        .list()
+        .unwrap()
+        .into_iter()
+        .map(|name| disk.read_file(&name).unwrap().len() as u64);
     let unused_bytes = disk.get_used_bytes() - sizes.sum::<u64>();
     let options = weir_store::StoreOptions::for_simulation();
-    assert!(unused_bytes <= 2 * u64::from(options.max_prewritten_bytes), "{unused_bytes} bytes are unused");
+    assert!(
+        unused_bytes <= 2 * u64::from(options.max_prewritten_bytes),
+        "{unused_bytes} bytes are unused"
+    );
 }

@@ -5,8 +5,8 @@ use weir_store::disk::{Disk, MemoryDisk};
 use weir_store::{Presence, StoreError, StoreWriter, verify_log};
 
 use crate::support::{
-    ORIGIN, Workload, append, commit, list_files, make_blob, make_header, make_manifest, open, remove_index,
-    scrub_store, sync_all_files, try_open, zero_file,
+    ORIGIN, Workload, append, commit, list_files, make_blob, make_header, make_manifest, open,
+    remove_index, scrub_store, sync_all_files, try_open, zero_file,
 };
 
 fn create_synced_disk(workload: &Workload) -> MemoryDisk {
@@ -19,8 +19,10 @@ fn create_synced_disk(workload: &Workload) -> MemoryDisk {
 /// Supplies whole records, as a peer would.
 fn repair_store(workload: &Workload, writer: &mut StoreWriter) {
     let damaged = writer.store().list_damaged(None, usize::MAX);
-    let records: Vec<_> =
-        damaged.iter().map(|reference| Record::from_artifact(&workload.artifacts[reference])).collect();
+    let records: Vec<_> = damaged
+        .iter()
+        .map(|reference| Record::from_artifact(&workload.artifacts[reference]))
+        .collect();
     append(writer, Origin::LOCAL, &records).unwrap();
     assert_eq!(writer.flush().unwrap().artifacts, damaged);
     assert_eq!(writer.store().get_status().damaged_count, 0);
@@ -36,7 +38,10 @@ fn check_damaged_store(workload: &Workload, disk: &MemoryDisk) {
         (writer, report) = try_open(disk).unwrap();
         assert!(report.is_index_rebuilt);
     }
-    assert_eq!(writer.store().get_durable_sequence(ORIGIN), workload.batches.len() as u64);
+    assert_eq!(
+        writer.store().get_durable_sequence(ORIGIN),
+        workload.batches.len() as u64
+    );
     workload.check_visible_index(writer.store());
     let is_damaged = writer.store().get_status().damaged_count > 0;
     assert_eq!(!verify_log(disk).unwrap().violations.is_empty(), is_damaged);
@@ -46,7 +51,10 @@ fn check_damaged_store(workload: &Workload, disk: &MemoryDisk) {
             Err(error) => {
                 assert!(is_damaged, "the scrub missed the damage");
                 assert_eq!(error, StoreError::Damaged(reference));
-                assert_eq!(writer.store().get_presence(reference), Ok(Presence::Damaged));
+                assert_eq!(
+                    writer.store().get_presence(reference),
+                    Ok(Presence::Damaged)
+                );
             }
         }
     }
@@ -78,14 +86,21 @@ fn a_flipped_bit_anywhere_is_repaired_with_or_without_the_index() {
 fn a_zeroed_truncated_or_missing_file_is_repaired() {
     let workload = Workload::generate(6, 30);
     let original = create_synced_disk(&workload);
-    for name in original.list().unwrap().iter().filter(|name| !name.starts_with("weir-store-format")) {
+    for name in original
+        .list()
+        .unwrap()
+        .iter()
+        .filter(|name| !name.starts_with("weir-store-format"))
+    {
         for (fault_index, keeps_index) in (0..3).flat_map(|index| [(index, false), (index, true)]) {
             println!("{name}, fault {fault_index}");
             let disk = original.snapshot(0);
             let file = disk.open(name).unwrap();
             let size = file.get_size().unwrap();
             match fault_index {
-                0 => file.write_all_at(&vec![0; size as usize / 2], size / 4).unwrap(),
+                0 => file
+                    .write_all_at(&vec![0; size as usize / 2], size / 4)
+                    .unwrap(),
                 1 => file.set_size(size / 2).unwrap(),
                 _ => disk.remove(name).unwrap(),
             }
@@ -114,7 +129,10 @@ fn a_frame_that_both_files_lose_is_reported_and_received_again() {
     let workload = Workload::generate(8, 30);
     let disk = create_synced_disk(&workload);
     for suffix in [".log", ".summary"] {
-        disk.open(&list_files(&disk, suffix)[0]).unwrap().write_all_at(&[0; 600], 0).unwrap();
+        disk.open(&list_files(&disk, suffix)[0])
+            .unwrap()
+            .write_all_at(&[0; 600], 0)
+            .unwrap();
     }
     remove_index(&disk);
     let (mut writer, report) = try_open(&disk).unwrap();
@@ -126,7 +144,11 @@ fn a_frame_that_both_files_lose_is_reported_and_received_again() {
         next_report.lost_entry_count, report.lost_entry_count,
         "a checkpoint does not settle the loss"
     );
-    assert_eq!(writer.store().get_durable_sequence(ORIGIN), 0, "the vector ends at the gap");
+    assert_eq!(
+        writer.store().get_durable_sequence(ORIGIN),
+        0,
+        "the vector ends at the gap"
+    );
     assert!(!verify_log(&disk).unwrap().violations.is_empty());
     workload.deliver(&mut writer);
     workload.check_store(writer.store(), &disk);
@@ -153,33 +175,54 @@ fn the_scrub_finds_the_artifacts_and_batches_of_frames_that_both_files_lose_befo
         // A delta on a lost base is readable again once the base is repaired.
         repair_store(&workload, &mut writer);
         for (&reference, artifact) in &workload.artifacts {
-            assert_eq!(writer.store().read_artifact(reference).unwrap().as_ref(), Some(artifact));
+            assert_eq!(
+                writer.store().read_artifact(reference).unwrap().as_ref(),
+                Some(artifact)
+            );
         }
         let lost_batches = writer.store().list_lost_batches(usize::MAX);
         assert!(!lost_batches.is_empty() && !writer.can_resolve_loss());
-        let unreplicated =
-            writer.store().list_unreplicated_artifacts(&lost_batches.iter().copied().collect()).unwrap();
+        let unreplicated = writer
+            .store()
+            .list_unreplicated_artifacts(&lost_batches.iter().copied().collect())
+            .unwrap();
         let peer = open(&original.snapshot(0));
         let (lost, kept): (Vec<_>, Vec<_>) = (1..=peer.get_last_sequence(ORIGIN))
             .map(|sequence| peer.store().read_batch(ORIGIN, sequence).unwrap().unwrap())
             .partition(|batch| lost_batches.contains(&(ORIGIN, batch.sequence)));
-        let kept_records: Vec<_> = kept.iter().flat_map(|batch| batch.parse_records().unwrap()).collect();
+        let kept_records: Vec<_> = kept
+            .iter()
+            .flat_map(|batch| batch.parse_records().unwrap())
+            .collect();
         for batch in lost {
             for reference in batch.parse_records().unwrap().iter().map(Record::reference) {
-                let is_carried = kept_records.iter().any(|record| record.reference() == reference);
-                assert!(is_carried || unreplicated.contains(&reference), "{reference} is in no batch");
+                let is_carried = kept_records
+                    .iter()
+                    .any(|record| record.reference() == reference);
+                assert!(
+                    is_carried || unreplicated.contains(&reference),
+                    "{reference} is in no batch"
+                );
             }
             let records = writer.store().verify_body(batch.body.clone()).unwrap();
-            writer.replace_batch(ORIGIN, batch.sequence, records, Default::default()).unwrap();
+            writer
+                .replace_batch(ORIGIN, batch.sequence, records, Default::default())
+                .unwrap();
             writer.flush().unwrap();
-            assert_eq!(writer.store().read_batch(ORIGIN, batch.sequence), Ok(Some(batch)));
+            assert_eq!(
+                writer.store().read_batch(ORIGIN, batch.sequence),
+                Ok(Some(batch))
+            );
         }
         assert_eq!(writer.store().list_lost_batches(1), []);
         writer.mark_loss_resolved().unwrap();
         writer.flush().unwrap();
         remove_index(&disk);
         let (writer, report) = try_open(&disk).unwrap();
-        assert_eq!((report.lost_entry_count, writer.store().get_vector()), (0, peer.store().get_vector()));
+        assert_eq!(
+            (report.lost_entry_count, writer.store().get_vector()),
+            (0, peer.store().get_vector())
+        );
         workload.check_visible_index(writer.store());
     }
 }
@@ -197,7 +240,10 @@ fn resolving_a_loss_writes_again_the_metadata_that_only_the_checkpoint_holds() {
     writer.request_checkpoint();
     commit(&mut writer, &[Record::from_artifact(&make_blob("content"))]);
     for (length, name) in first_frames {
-        disk.open(&name).unwrap().write_all_at(&vec![0; length], 0).unwrap();
+        disk.open(&name)
+            .unwrap()
+            .write_all_at(&vec![0; length], 0)
+            .unwrap();
     }
     scrub_store(&mut writer).unwrap();
     assert!(writer.can_resolve_loss());
@@ -205,7 +251,10 @@ fn resolving_a_loss_writes_again_the_metadata_that_only_the_checkpoint_holds() {
     writer.flush().unwrap();
     remove_index(&disk);
     let (writer, report) = try_open(&disk).unwrap();
-    assert_eq!((report.lost_entry_count, writer.store().get_metadata("key")), (0, Some("value".into())));
+    assert_eq!(
+        (report.lost_entry_count, writer.store().get_metadata("key")),
+        (0, Some("value".into()))
+    );
 }
 
 #[test]
@@ -225,19 +274,37 @@ fn a_log_that_ends_before_its_checkpoint_is_reported_as_loss() {
 fn recorded_damage_survives_a_restart_and_blocks_its_batch_until_the_repair() {
     let disk = MemoryDisk::new(0);
     let mut writer = open(&disk);
-    let records =
-        [Record::from_artifact(&make_blob("first blob")), Record::from_artifact(&make_blob("second blob"))];
+    let records = [
+        Record::from_artifact(&make_blob("first blob")),
+        Record::from_artifact(&make_blob("second blob")),
+    ];
     commit(&mut writer, &records);
     let name = &list_files(&disk, ".log")[0];
-    disk.flip_bit(name, disk.read_file(name).unwrap().len() as u64 - 1, 0).unwrap();
+    disk.flip_bit(name, disk.read_file(name).unwrap().len() as u64 - 1, 0)
+        .unwrap();
     let mut writer = open(&disk);
-    assert_eq!(writer.store().read_batch(ORIGIN, 1), Err(StoreError::Damaged(records[1].reference())));
+    assert_eq!(
+        writer.store().read_batch(ORIGIN, 1),
+        Err(StoreError::Damaged(records[1].reference()))
+    );
     writer.request_checkpoint();
     writer.run_jobs().unwrap();
     let mut writer = open(&disk);
-    assert_eq!(writer.store().list_damaged(None, 10), [records[1].reference()]);
+    assert_eq!(
+        writer.store().list_damaged(None, 10),
+        [records[1].reference()]
+    );
     commit(&mut writer, &records[1..]);
-    assert_eq!(writer.store().read_batch(ORIGIN, 1).unwrap().unwrap().parse_records().unwrap(), records);
+    assert_eq!(
+        writer
+            .store()
+            .read_batch(ORIGIN, 1)
+            .unwrap()
+            .unwrap()
+            .parse_records()
+            .unwrap(),
+        records
+    );
 }
 
 #[test]
@@ -245,12 +312,18 @@ fn a_damaged_manifest_stays_deferred_until_its_repair_is_durable() {
     let disk = MemoryDisk::new(0);
     let mut writer = open(&disk);
     let blob = make_blob("content");
-    let manifest = Record::from_artifact(&make_manifest(&make_header("main", 0, &[]), &[blob.reference()]));
+    let manifest = Record::from_artifact(&make_manifest(
+        &make_header("main", 0, &[]),
+        &[blob.reference()],
+    ));
     commit(&mut writer, std::slice::from_ref(&manifest));
     disk.write_back();
     for name in [".log", ".summary"].map(|suffix| list_files(&disk, suffix).remove(0)) {
         let content = disk.read_file(&name).unwrap();
-        let offset = content.windows(32).position(|window| window == manifest.id.0).unwrap();
+        let offset = content
+            .windows(32)
+            .position(|window| window == manifest.id.0)
+            .unwrap();
         disk.flip_bit(&name, offset as u64, 0).unwrap();
     }
     append(&mut writer, Origin::LOCAL, &[Record::from_artifact(&blob)]).unwrap();
@@ -263,9 +336,9 @@ fn a_damaged_manifest_stays_deferred_until_its_repair_is_durable() {
 #[test]
 fn another_format_version_is_refused() {
     let disk = create_synced_disk(&Workload::generate(0, 1));
-    disk.rename("weir-store-format-1", "weir-store-format-2").unwrap();
-    let expected =
-        "unsupported store format: the store has version 2, and this release of weir reads version 1";
+    disk.rename("weir-store-format-1", "weir-store-format-2")
+        .unwrap();
+    let expected = "unsupported store format: the store has version 2, and this release of weir reads version 1";
     assert_eq!(try_open(&disk).unwrap_err().to_string(), expected);
     assert_eq!(verify_log(&disk).unwrap_err().to_string(), expected);
 }

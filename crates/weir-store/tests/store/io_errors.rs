@@ -6,8 +6,8 @@ use weir_store::StoreError;
 use weir_store::disk::{Disk, DiskOperation, MemoryDisk};
 
 use crate::support::{
-    ORIGIN, Workload, append, commit, list_files, make_blob, make_header, make_manifest, open, remove_index,
-    scrub_store, try_open, zero_file,
+    ORIGIN, Workload, append, commit, list_files, make_blob, make_header, make_manifest, open,
+    remove_index, scrub_store, try_open, zero_file,
 };
 
 /// The seed decides which sectors a failed fsync writes.
@@ -21,13 +21,19 @@ fn check_device_copy(disk: &MemoryDisk, kept_suffix: &str, description: &str) {
     disk.write_back();
     let device = disk.snapshot(0);
     remove_index(&device);
-    for name in [".log", ".summary"].iter().flat_map(|suffix| list_files(&device, suffix)) {
+    for name in [".log", ".summary"]
+        .iter()
+        .flat_map(|suffix| list_files(&device, suffix))
+    {
         if !name.ends_with(kept_suffix) {
             zero_file(&device, &name);
         }
     }
     let (writer, report) = try_open(&device).unwrap();
-    let actual = (writer.store().get_durable_sequence(ORIGIN), report.lost_entry_count);
+    let actual = (
+        writer.store().get_durable_sequence(ORIGIN),
+        report.lost_entry_count,
+    );
     assert_eq!(actual, (expected_sequence, 0), "{description}");
 }
 
@@ -47,7 +53,11 @@ fn check_every_fsync(
                 assert!(success_count > 1, "only {success_count} fsyncs ran");
                 return result.unwrap();
             }
-            check_device_copy(&disk, kept_suffix, &format!("seed {seed}, fsync {success_count}"));
+            check_device_copy(
+                &disk,
+                kept_suffix,
+                &format!("seed {seed}, fsync {success_count}"),
+            );
         }
     }
 }
@@ -68,18 +78,28 @@ fn a_restart_after_a_failed_fsync_shows_only_frames_that_reach_the_log_on_the_de
 #[test]
 fn a_restart_after_a_failed_fsync_writes_again_the_summaries_that_the_device_lacks() {
     let workload = Workload::generate(11, 36);
-    check_every_fsync(".summary", |_| {}, |disk| deliver_and_scrub(&workload, disk));
+    check_every_fsync(
+        ".summary",
+        |_| {},
+        |disk| deliver_and_scrub(&workload, disk),
+    );
 }
 
 #[test]
 fn a_failed_fsync_of_a_summary_that_recovery_truncates_loses_no_summary() {
     let append_garbage_to_summary = |disk: &MemoryDisk| {
-        commit(&mut open(disk), &[Record::from_artifact(&make_blob("content"))]);
+        commit(
+            &mut open(disk),
+            &[Record::from_artifact(&make_blob("content"))],
+        );
         let file = disk.open(&list_files(disk, ".summary")[0]).unwrap();
-        file.write_all_at(&[0xff; 100], file.get_size().unwrap()).unwrap();
+        file.write_all_at(&[0xff; 100], file.get_size().unwrap())
+            .unwrap();
         disk.crash();
     };
-    check_every_fsync(".summary", append_garbage_to_summary, |disk| try_open(disk).map(drop));
+    check_every_fsync(".summary", append_garbage_to_summary, |disk| {
+        try_open(disk).map(drop)
+    });
 }
 
 #[test]
@@ -87,11 +107,18 @@ fn a_failed_read_during_a_replay_never_hides_a_visible_manifest() {
     let original = MemoryDisk::new(0);
     let mut writer = open(&original);
     // More references than one watch window holds, so that the gate must read the manifest again.
-    let blobs: Vec<_> = (0..100).map(|index| make_blob(format!("content {index}"))).collect();
+    let blobs: Vec<_> = (0..100)
+        .map(|index| make_blob(format!("content {index}")))
+        .collect();
     let references: Vec<_> = blobs.iter().map(|blob| blob.reference()).collect();
     let manifest = Record::from_artifact(&make_manifest(&make_header("main", 0, &[]), &references));
     commit(&mut writer, std::slice::from_ref(&manifest));
-    append(&mut writer, ORIGIN, &blobs.iter().map(Record::from_artifact).collect::<Vec<_>>()).unwrap();
+    append(
+        &mut writer,
+        ORIGIN,
+        &blobs.iter().map(Record::from_artifact).collect::<Vec<_>>(),
+    )
+    .unwrap();
     assert_eq!(writer.flush().unwrap().visible, [manifest.id]);
     original.write_back();
     for success_count in 0.. {
@@ -102,7 +129,11 @@ fn a_failed_read_during_a_replay_never_hides_a_visible_manifest() {
             let has_failed = !disk.has_pending_failure();
             disk.clear_failures();
             let (writer, _) = result.or_else(|_| try_open(&disk)).unwrap();
-            assert_eq!(writer.store().is_visible(manifest.id), Ok(true), "seed {seed}, read {success_count}");
+            assert_eq!(
+                writer.store().is_visible(manifest.id),
+                Ok(true),
+                "seed {seed}, read {success_count}"
+            );
             if !has_failed {
                 return;
             }

@@ -10,7 +10,11 @@ use weir_store::{RecoveryReport, StoreError, StoreOptions, StoreWriter};
 use crate::support::Workload;
 
 fn open_directory(directory: &Path) -> (StoreWriter, RecoveryReport) {
-    StoreWriter::open(Arc::new(FileDisk::open(directory).unwrap()), StoreOptions::for_simulation()).unwrap()
+    StoreWriter::open(
+        Arc::new(FileDisk::open(directory).unwrap()),
+        StoreOptions::for_simulation(),
+    )
+    .unwrap()
 }
 
 fn create_checkpointed_store(directory: &Path) -> Workload {
@@ -24,9 +28,16 @@ fn create_checkpointed_store(directory: &Path) -> Workload {
 
 /// The kernel raises the same `SIGBUS` for a page past the end of a file as for one that the device cannot read.
 fn truncate_runs(directory: &Path, size_bytes: u64) {
-    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let paths = fs::read_dir(directory)
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
     for path in paths.filter(|path| path.extension().is_some_and(|extension| extension == "run")) {
-        fs::File::options().write(true).open(path).unwrap().set_len(size_bytes).unwrap();
+        fs::File::options()
+            .write(true)
+            .open(path)
+            .unwrap()
+            .set_len(size_bytes)
+            .unwrap();
     }
 }
 
@@ -44,7 +55,10 @@ fn an_unreadable_page_fails_the_query_and_not_the_process() {
         let (writer, _) = open_directory(directory.path());
         truncate_runs(directory.path(), size_bytes);
         let result = writer.store().list_timeline_after(0, usize::MAX);
-        assert!(matches!(result, Err(StoreError::Failed { .. })), "{result:?}");
+        assert!(
+            matches!(result, Err(StoreError::Failed { .. })),
+            "{result:?}"
+        );
         assert!(writer.has_failed() && !directory.path().join("checkpoint").exists());
         drop(writer);
         check_rebuild(directory.path(), &workload);

@@ -19,13 +19,24 @@ fn run_interleaving(seed: u64) {
     while durable_sequence < workload.batches.len() as u64 {
         match random.random_range(0..100) {
             0..20 => {
-                if let Some(records) = workload.batches.get(writer.get_last_sequence(ORIGIN) as usize) {
+                if let Some(records) = workload
+                    .batches
+                    .get(writer.get_last_sequence(ORIGIN) as usize)
+                {
                     append(&mut writer, ORIGIN, records).unwrap();
                 }
             }
             // The next flush may begin and run before a frame is published.
-            20..65 if durable_frame.is_some() && (flush_result.is_some() || random.random_bool(0.4)) => {
-                visible.extend(writer.publish_frame(durable_frame.take().unwrap()).unwrap().visible);
+            20..65
+                if durable_frame.is_some()
+                    && (flush_result.is_some() || random.random_bool(0.4)) =>
+            {
+                visible.extend(
+                    writer
+                        .publish_frame(durable_frame.take().unwrap())
+                        .unwrap()
+                        .visible,
+                );
             }
             20..65 => match (flush_result.take(), flush_job.take()) {
                 (Some(result), _) => durable_frame = Some(writer.complete_flush(result).unwrap()),
@@ -59,7 +70,12 @@ fn run_interleaving(seed: u64) {
                 let report;
                 (writer, report) = try_open(&disk).unwrap();
                 assert_eq!(report.lost_entry_count, 0);
-                assert!(visible.iter().all(|&id| writer.store().is_visible(id).unwrap()), "P3");
+                assert!(
+                    visible
+                        .iter()
+                        .all(|&id| writer.store().is_visible(id).unwrap()),
+                    "P3"
+                );
                 workload.check_store(writer.store(), &disk);
             }
             _ => {}
@@ -74,7 +90,8 @@ fn run_interleaving(seed: u64) {
 
 #[test]
 fn every_interleaving_matches_the_model() {
-    let seed_count = std::env::var("WEIR_STORE_SEED_COUNT").map_or(100, |text| text.parse().unwrap());
+    let seed_count =
+        std::env::var("WEIR_STORE_SEED_COUNT").map_or(100, |text| text.parse().unwrap());
     for seed in 0..seed_count {
         println!("seed {seed}");
         run_interleaving(seed);

@@ -10,12 +10,24 @@ use crate::support::{commit, make_header, make_manifest, open, remove_index};
 fn make_history() -> (Vec<Record>, Vec<Id>) {
     let mut manifests: Vec<Artifact> = Vec::new();
     for index in 0..3 {
-        let parents: Vec<_> = manifests.last().map(|parent| parent.reference().id).into_iter().collect();
+        let parents: Vec<_> = manifests
+            .last()
+            .map(|parent| parent.reference().id)
+            .into_iter()
+            .collect();
         let baseline = manifests.first().map(|first| first.reference().id);
-        manifests
-            .push(make_manifest(&ManifestHeader { baseline, ..make_header("main", index, &parents) }, &[]));
+        manifests.push(make_manifest(
+            &ManifestHeader {
+                baseline,
+                ..make_header("main", index, &parents)
+            },
+            &[],
+        ));
     }
-    manifests.iter().map(|manifest| (Record::from_artifact(manifest), manifest.reference().id)).unzip()
+    manifests
+        .iter()
+        .map(|manifest| (Record::from_artifact(manifest), manifest.reference().id))
+        .unzip()
 }
 
 fn list_head_ids(store: &Store) -> Vec<Id> {
@@ -30,16 +42,32 @@ fn widening_a_scope_hides_nothing_and_adds_no_false_head() {
     let disk = MemoryDisk::new(0);
     let mut writer = open(&disk);
     commit(&mut writer, &records[2..]);
-    writer.append_scope_record(ScopeRecord::ExemptParent { manifest: ids[2], parent: ids[1] }).unwrap();
-    writer.append_scope_record(ScopeRecord::SuppressHead(ids[0])).unwrap();
+    writer
+        .append_scope_record(ScopeRecord::ExemptParent {
+            manifest: ids[2],
+            parent: ids[1],
+        })
+        .unwrap();
+    writer
+        .append_scope_record(ScopeRecord::SuppressHead(ids[0]))
+        .unwrap();
     assert_eq!(commit(&mut writer, &records[..1]).visible, [ids[0], ids[2]]);
     assert_eq!(list_head_ids(writer.store()), [ids[2]]);
-    assert!(!writer.store().get_manifest_info(ids[2]).unwrap().unwrap().has_complete_history);
+    assert!(
+        !writer
+            .store()
+            .get_manifest_info(ids[2])
+            .unwrap()
+            .unwrap()
+            .has_complete_history
+    );
     assert_eq!(verify_log(&disk).unwrap().visible_count, 2);
 
     let mut writer = open(&disk);
     assert_eq!(commit(&mut writer, &records[1..2]).visible, [ids[1]]);
-    writer.append_scope_record(ScopeRecord::RestoreHead(ids[0])).unwrap();
+    writer
+        .append_scope_record(ScopeRecord::RestoreHead(ids[0]))
+        .unwrap();
     writer.flush().unwrap();
     assert_eq!(list_head_ids(writer.store()), [ids[2]]);
     remove_index(&disk);
@@ -50,7 +78,9 @@ fn widening_a_scope_hides_nothing_and_adds_no_false_head() {
 fn a_restored_baseline_without_a_child_is_a_head_once() {
     let (records, ids) = make_history();
     let mut writer = open(&MemoryDisk::new(0));
-    writer.append_scope_record(ScopeRecord::SuppressHead(ids[0])).unwrap();
+    writer
+        .append_scope_record(ScopeRecord::SuppressHead(ids[0]))
+        .unwrap();
     commit(&mut writer, &records[..1]);
     assert_eq!(list_head_ids(writer.store()), []);
     for record in [
@@ -69,7 +99,12 @@ fn an_exemption_never_covers_a_baseline() {
     let (records, ids) = make_history();
     let disk = MemoryDisk::new(0);
     let mut writer = open(&disk);
-    writer.append_scope_record(ScopeRecord::ExemptParent { manifest: ids[1], parent: ids[0] }).unwrap();
+    writer
+        .append_scope_record(ScopeRecord::ExemptParent {
+            manifest: ids[1],
+            parent: ids[0],
+        })
+        .unwrap();
     assert_eq!(commit(&mut writer, &records[1..2]).visible, []);
     assert_eq!(verify_log(&disk).unwrap().deferred_count, 1);
 }

@@ -7,13 +7,13 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use weir_format::{
-    Artifact, ChunkList, Entry, FileState, Id, Kind, Manifest, ManifestHeader, Mode, Origin, Record,
-    Reference,
+    Artifact, ChunkList, Entry, FileState, Id, Kind, Manifest, ManifestHeader, Mode, Origin,
+    Record, Reference,
 };
 use weir_store::disk::{Disk, MemoryDisk};
 use weir_store::{
-    Arrival, HeadQuery, Presence, Published, RecoveryReport, Store, StoreError, StoreOptions, StoreWriter,
-    verify_log,
+    Arrival, HeadQuery, Presence, Published, RecoveryReport, Store, StoreError, StoreOptions,
+    StoreWriter, verify_log,
 };
 
 pub const ORIGIN: Origin = Origin(1 << 63 | 2);
@@ -27,10 +27,28 @@ pub fn open(disk: &MemoryDisk) -> StoreWriter {
 }
 
 /// Stages `records` as the next batch of `origin`.
-pub fn append(writer: &mut StoreWriter, origin: Origin, records: &[Record]) -> Result<(), StoreError> {
-    let sequence = if origin == Origin::LOCAL { 0 } else { writer.get_last_sequence(origin) + 1 };
+pub fn append(
+    writer: &mut StoreWriter,
+    origin: Origin,
+    records: &[Record],
+) -> Result<(), StoreError> {
+    let sequence = if origin == Origin::LOCAL {
+        0
+    } else {
+        writer.get_last_sequence(origin) + 1
+    };
     let verified = writer.store().verify_records(records)?;
-    writer.append(origin, sequence, verified, Arrival { time_seconds: 7, sender: "agent".into() }).map(drop)
+    writer
+        .append(
+            origin,
+            sequence,
+            verified,
+            Arrival {
+                time_seconds: 7,
+                sender: "agent".into(),
+            },
+        )
+        .map(drop)
 }
 
 /// Appends and flushes `records`, and runs the jobs that this makes due.
@@ -42,12 +60,19 @@ pub fn commit(writer: &mut StoreWriter, records: &[Record]) -> Published {
 }
 
 pub fn sync_all_files(disk: &MemoryDisk) {
-    disk.list().unwrap().iter().for_each(|name| disk.open(name).unwrap().sync_data().unwrap());
+    disk.list()
+        .unwrap()
+        .iter()
+        .for_each(|name| disk.open(name).unwrap().sync_data().unwrap());
     disk.sync_directory().unwrap();
 }
 
 pub fn list_files(disk: &MemoryDisk, suffix: &str) -> Vec<String> {
-    disk.list().unwrap().into_iter().filter(|name| name.ends_with(suffix)).collect()
+    disk.list()
+        .unwrap()
+        .into_iter()
+        .filter(|name| name.ends_with(suffix))
+        .collect()
 }
 
 pub fn scrub_store(writer: &mut StoreWriter) -> Result<(), StoreError> {
@@ -61,12 +86,15 @@ pub fn scrub_store(writer: &mut StoreWriter) -> Result<(), StoreError> {
 
 pub fn zero_file(disk: &MemoryDisk, name: &str) {
     let file = disk.open(name).unwrap();
-    file.write_all_at(&vec![0; file.get_size().unwrap() as usize], 0).unwrap();
+    file.write_all_at(&vec![0; file.get_size().unwrap() as usize], 0)
+        .unwrap();
 }
 
 pub fn remove_index(disk: &MemoryDisk) {
     let names = disk.list().unwrap();
-    let index_names = names.iter().filter(|name| name.ends_with(".run") || name.starts_with("checkpoint"));
+    let index_names = names
+        .iter()
+        .filter(|name| name.ends_with(".run") || name.starts_with("checkpoint"));
     index_names.for_each(|name| disk.remove(name).unwrap());
 }
 
@@ -76,7 +104,10 @@ pub fn make_blob(content: impl Into<Vec<u8>>) -> Artifact {
 
 pub fn make_delta(artifact: &Artifact, base: &Artifact) -> Record {
     let record = Record::from_artifact_with_base(artifact, base.reference().id, base.content());
-    assert!(record.base().is_some(), "the delta is not smaller than the blob");
+    assert!(
+        record.base().is_some(),
+        "the delta is not smaller than the blob"
+    );
     record
 }
 
@@ -90,10 +121,15 @@ pub fn make_header(branch: &str, time_microseconds: i64, parents: &[Id]) -> Mani
 }
 
 pub fn make_manifest(header: &ManifestHeader, contents: &[Reference]) -> Artifact {
-    let paths: Vec<_> = (0..contents.len()).map(|index| format!("file-{index}")).collect();
+    let paths: Vec<_> = (0..contents.len())
+        .map(|index| format!("file-{index}"))
+        .collect();
     let entries = paths.iter().zip(contents).map(|(path, &content)| Entry {
         path: path.as_bytes(),
-        file: Some(FileState { mode: Mode::File, content }),
+        file: Some(FileState {
+            mode: Mode::File,
+            content,
+        }),
     });
     Artifact::Manifest(Manifest::build(header, entries).unwrap())
 }
@@ -124,13 +160,17 @@ impl Workload {
             }
             let mut contents: Vec<_> = created.iter().map(Artifact::reference).collect();
             if contents.len() == 2 && random.random_bool(0.2) {
-                created
-                    .push(Artifact::ChunkList(ChunkList::build(&[contents[0].id, contents[1].id]).unwrap()));
+                created.push(Artifact::ChunkList(
+                    ChunkList::build(&[contents[0].id, contents[1].id]).unwrap(),
+                ));
                 contents = vec![created[2].reference()];
             }
             let recent_ids = &manifest_ids[manifest_ids.len().saturating_sub(6)..];
             let parent_count = random.random_range(1..=2);
-            let parents: Vec<Id> = recent_ids.choose_multiple(&mut random, parent_count).copied().collect();
+            let parents: Vec<Id> = recent_ids
+                .choose_multiple(&mut random, parent_count)
+                .copied()
+                .collect();
             let branch = ["main", "main-2", "topic"].choose(&mut random).unwrap();
             let header = ManifestHeader {
                 baseline: recent_ids.choose(&mut random).copied(),
@@ -140,7 +180,10 @@ impl Workload {
             let manifest = make_manifest(&header, &contents);
             manifest_ids.push(manifest.reference().id);
             created.push(manifest);
-            let late_records: Vec<_> = created[records.len()..].iter().map(Record::from_artifact).collect();
+            let late_records: Vec<_> = created[records.len()..]
+                .iter()
+                .map(Record::from_artifact)
+                .collect();
             match batches.len().checked_sub(random.random_range(1..12)) {
                 Some(index) if random.random_bool(0.4) => batches[index].extend(late_records),
                 _ => records.extend(late_records),
@@ -149,20 +192,28 @@ impl Workload {
             if random.random_bool(0.1) {
                 batches.push(batches.choose(&mut random).unwrap().clone());
             }
-            artifacts.extend(created.into_iter().map(|artifact| (artifact.reference(), artifact)));
+            artifacts.extend(
+                created
+                    .into_iter()
+                    .map(|artifact| (artifact.reference(), artifact)),
+            );
         }
         Self { artifacts, batches }
     }
 
     /// Returns the closed manifests among the first `batch_count` batches, by iterating to a fixed point.
     pub fn compute_visible(&self, batch_count: usize) -> BTreeMap<Id, &ManifestHeader> {
-        let mut open: BTreeSet<_> =
-            self.batches[..batch_count].iter().flatten().map(Record::reference).collect();
-        let mut closed = BTreeSet::new();
-        while let Some(&reference) = open
+        let mut open: BTreeSet<_> = self.batches[..batch_count]
             .iter()
-            .find(|&reference| self.artifacts[reference].references().all(|needed| closed.contains(&needed)))
-        {
+            .flatten()
+            .map(Record::reference)
+            .collect();
+        let mut closed = BTreeSet::new();
+        while let Some(&reference) = open.iter().find(|&reference| {
+            self.artifacts[reference]
+                .references()
+                .all(|needed| closed.contains(&needed))
+        }) {
             open.remove(&reference);
             closed.insert(reference);
         }
@@ -181,35 +232,61 @@ impl Workload {
         let mut generations = BTreeMap::new();
         for (ordinal, info) in (1..).zip(&timeline) {
             let header = expected[&info.id];
-            let generation = header.parents.iter().map(|parent| generations[parent]).max().unwrap_or(0) + 1;
+            let generation = header
+                .parents
+                .iter()
+                .map(|parent| generations[parent])
+                .max()
+                .unwrap_or(0)
+                + 1;
             assert_eq!(generations.insert(info.id, generation), None);
             assert_eq!(
                 (info.ordinal, info.generation, &info.parents),
                 (ordinal, generation, &header.parents)
             );
-            assert_eq!(store.get_manifest_info(info.id).unwrap().as_ref(), Some(info));
+            assert_eq!(
+                store.get_manifest_info(info.id).unwrap().as_ref(),
+                Some(info)
+            );
         }
         assert_eq!(timeline.len(), expected.len());
         let is_head = |id: &Id, branch: &str| {
-            !expected.values().any(|child| child.branch == branch && child.parents.contains(id))
+            !expected
+                .values()
+                .any(|child| child.branch == branch && child.parents.contains(id))
         };
-        let heads = expected.iter().filter(|(id, header)| is_head(id, &header.branch));
-        let mut heads: Vec<_> =
-            heads.map(|(&id, header)| (&header.branch, header.time_microseconds, id)).collect();
+        let heads = expected
+            .iter()
+            .filter(|(id, header)| is_head(id, &header.branch));
+        let mut heads: Vec<_> = heads
+            .map(|(&id, header)| (&header.branch, header.time_microseconds, id))
+            .collect();
         heads.sort_by_key(|&(branch, time, id)| (branch, std::cmp::Reverse((time, id))));
         let actual = store.list_heads(HeadQuery::default(), usize::MAX).unwrap();
         assert_eq!(
-            actual.iter().map(|head| (&head.branch, head.time_microseconds, head.id)).collect::<Vec<_>>(),
+            actual
+                .iter()
+                .map(|head| (&head.branch, head.time_microseconds, head.id))
+                .collect::<Vec<_>>(),
             heads
         );
         let records = self.batches[..batch_count].iter().flatten();
-        let deferred =
-            records.filter(|record| record.kind == Kind::Manifest && !expected.contains_key(&record.id));
+        let deferred = records
+            .filter(|record| record.kind == Kind::Manifest && !expected.contains_key(&record.id));
         let deferred: BTreeSet<_> = deferred.map(|record| record.id).collect();
         let actual = store.list_deferred_manifests(None, usize::MAX);
-        assert_eq!(actual.iter().map(|entry| entry.reference.id).collect::<BTreeSet<_>>(), deferred);
+        assert_eq!(
+            actual
+                .iter()
+                .map(|entry| entry.reference.id)
+                .collect::<BTreeSet<_>>(),
+            deferred
+        );
         let status = store.get_status();
-        assert_eq!((status.head_count, status.deferred_count), (heads.len() as u64, deferred.len() as u64));
+        assert_eq!(
+            (status.head_count, status.deferred_count),
+            (heads.len() as u64, deferred.len() as u64)
+        );
     }
 
     /// Asserts that every durable batch and artifact reads back, and that offline verification agrees.
@@ -217,7 +294,11 @@ impl Workload {
         self.check_visible_index(store);
         for (sequence, records) in (1..=store.get_durable_sequence(ORIGIN)).zip(&self.batches) {
             let batch = store.read_batch(ORIGIN, sequence).unwrap().unwrap();
-            let references = batch.parse_records().unwrap().into_iter().map(|record| record.reference());
+            let references = batch
+                .parse_records()
+                .unwrap()
+                .into_iter()
+                .map(|record| record.reference());
             assert!(references.eq(records.iter().map(Record::reference)));
             store.verify_body(batch.body).unwrap();
             for reference in records.iter().map(Record::reference) {

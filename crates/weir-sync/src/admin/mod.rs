@@ -30,9 +30,15 @@ impl Membership {
     /// Starts from the hubs and tokens of a configuration file.
     pub fn new(hubs: &[HubAddress], tokens: &[Token]) -> Self {
         let mut membership = Self::default();
-        hubs.iter()
-            .for_each(|hub| membership.apply_change(AdminChange::AddHub { hub: hub.clone(), generation: 0 }));
-        tokens.iter().for_each(|token| membership.apply_change(AdminChange::AddToken(token.clone())));
+        hubs.iter().for_each(|hub| {
+            membership.apply_change(AdminChange::AddHub {
+                hub: hub.clone(),
+                generation: 0,
+            })
+        });
+        tokens
+            .iter()
+            .for_each(|token| membership.apply_change(AdminChange::AddToken(token.clone())));
         membership
     }
 
@@ -48,7 +54,10 @@ impl Membership {
                 *entry = generation.max(*entry);
             }
             AdminChange::AddToken(token) => {
-                let entry = self.tokens.entry(token.hash).or_insert_with(|| token.clone());
+                let entry = self
+                    .tokens
+                    .entry(token.hash)
+                    .or_insert_with(|| token.clone());
                 *entry = token.min(entry.clone());
             }
             AdminChange::RevokeToken { hash } => drop(self.revoked_tokens.insert(hash)),
@@ -58,19 +67,27 @@ impl Membership {
     /// Applies every change that `other` reflects.
     pub fn merge(&mut self, other: &Self) {
         for (name, (generation, address)) in other.added_hubs.clone() {
-            self.apply_change(AdminChange::AddHub { hub: HubAddress { name, address }, generation });
+            self.apply_change(AdminChange::AddHub {
+                hub: HubAddress { name, address },
+                generation,
+            });
         }
         for (name, generation) in other.removed_hubs.clone() {
             self.apply_change(AdminChange::RemoveHub { name, generation });
         }
-        other.tokens.values().for_each(|token| self.apply_change(AdminChange::AddToken(token.clone())));
+        other
+            .tokens
+            .values()
+            .for_each(|token| self.apply_change(AdminChange::AddToken(token.clone())));
         self.revoked_tokens.extend(&other.revoked_tokens);
     }
 
     /// Whether `name` is a hub that has not been removed.
     pub fn is_member(&self, name: &str) -> bool {
         self.added_hubs.get(name).is_some_and(|(generation, _)| {
-            self.removed_hubs.get(name).is_none_or(|removed_generation| removed_generation < generation)
+            self.removed_hubs
+                .get(name)
+                .is_none_or(|removed_generation| removed_generation < generation)
         })
     }
 
@@ -81,10 +98,17 @@ impl Membership {
 
     /// Returns the members and the draining hubs. The address of a draining hub is empty if no configuration has it.
     pub(crate) fn list_peers(&self) -> impl Iterator<Item = HubAddress> {
-        let draining_hubs =
-            self.removed_hubs.keys().filter(|name| self.is_draining(name)).map(|name| HubAddress {
+        let draining_hubs = self
+            .removed_hubs
+            .keys()
+            .filter(|name| self.is_draining(name))
+            .map(|name| HubAddress {
                 name: name.clone(),
-                address: self.added_hubs.get(name).map(|(_, address)| address.clone()).unwrap_or_default(),
+                address: self
+                    .added_hubs
+                    .get(name)
+                    .map(|(_, address)| address.clone())
+                    .unwrap_or_default(),
             });
         self.list_hubs().into_iter().chain(draining_hubs)
     }
@@ -94,33 +118,49 @@ impl Membership {
         self.added_hubs
             .iter()
             .filter(|(name, _)| self.is_member(name))
-            .map(|(name, (_, address))| HubAddress { name: name.clone(), address: address.clone() })
+            .map(|(name, (_, address))| HubAddress {
+                name: name.clone(),
+                address: address.clone(),
+            })
             .collect()
     }
 
     /// Returns the changes that turn the configured list of hubs into the current one. Configured addresses are left
     /// out, because a client may reach a hub by another address than its peers do.
     pub(crate) fn list_hub_changes(&self) -> Vec<AdminChange> {
-        let added = self.added_hubs.iter().filter(|(_, (generation, _))| *generation > 0);
+        let added = self
+            .added_hubs
+            .iter()
+            .filter(|(_, (generation, _))| *generation > 0);
         let additions = added.map(|(name, (generation, address))| AdminChange::AddHub {
-            hub: HubAddress { name: name.clone(), address: address.clone() },
+            hub: HubAddress {
+                name: name.clone(),
+                address: address.clone(),
+            },
             generation: *generation,
         });
         let removed = self.removed_hubs.iter();
-        let removals =
-            removed.map(|(name, &generation)| AdminChange::RemoveHub { name: name.clone(), generation });
+        let removals = removed.map(|(name, &generation)| AdminChange::RemoveHub {
+            name: name.clone(),
+            generation,
+        });
         additions.chain(removals).collect()
     }
 
     /// Returns the highest generation of `name` in any change. Remove the hub with it, and add it with the next.
     pub fn get_generation(&self, name: &str) -> u64 {
         let added_generation = self.added_hubs.get(name).map(|(generation, _)| generation);
-        added_generation.max(self.removed_hubs.get(name)).copied().unwrap_or(0)
+        added_generation
+            .max(self.removed_hubs.get(name))
+            .copied()
+            .unwrap_or(0)
     }
 
     /// Returns every token, each with whether it is revoked.
     pub fn list_tokens(&self) -> impl Iterator<Item = (&Token, bool)> {
-        self.tokens.values().map(|token| (token, self.revoked_tokens.contains(&token.hash)))
+        self.tokens
+            .values()
+            .map(|token| (token, self.revoked_tokens.contains(&token.hash)))
     }
 
     /// Returns the token whose secret is `secret`, if it is valid at `unix_time` seconds.
@@ -134,7 +174,11 @@ impl Membership {
             Some(token) if self.revoked_tokens.contains(&hash) => {
                 format!("the token {:?} is revoked", token.name)
             }
-            Some(token) if token.expiry_time.is_some_and(|expiry_time| expiry_time <= unix_time) => {
+            Some(token)
+                if token
+                    .expiry_time
+                    .is_some_and(|expiry_time| expiry_time <= unix_time) =>
+            {
                 format!("the token {:?} has expired", token.name)
             }
             Some(token) => return Ok(token),

@@ -74,7 +74,11 @@ impl AdminKey {
 
     /// Returns the key that verifies this key's records.
     pub fn get_public_key(&self) -> [u8; 32] {
-        self.0.public_key().as_ref().try_into().expect("an Ed25519 public key has 32 bytes")
+        self.0
+            .public_key()
+            .as_ref()
+            .try_into()
+            .expect("an Ed25519 public key has 32 bytes")
     }
 
     /// Returns the signed record of `change`, to be pushed like any other artifact.
@@ -91,13 +95,21 @@ impl AdminChange {
     /// Checks the signature of a record's `content` against `public_key`, and decodes it.
     pub fn verify(content: &[u8], public_key: &[u8; 32]) -> Result<Self, FormatError> {
         let (signed, signature) = content.split_at(content.len().saturating_sub(SIGNATURE_BYTES));
-        UnparsedPublicKey::new(&ED25519, public_key).verify(signed, signature).map_err(|_| {
-            FormatError::malformed("admin record", "it is not signed with this cluster's admin key")
-        })?;
+        UnparsedPublicKey::new(&ED25519, public_key)
+            .verify(signed, signature)
+            .map_err(|_| {
+                FormatError::malformed(
+                    "admin record",
+                    "it is not signed with this cluster's admin key",
+                )
+            })?;
         let reader = &mut Reader::new(signed);
         let preamble: [u8; 3] = reader.read_array("magic number")?;
         if preamble != PREAMBLE {
-            return Err(FormatError::UnsupportedVersion { kind: Kind::Admin, version: preamble[2] });
+            return Err(FormatError::UnsupportedVersion {
+                kind: Kind::Admin,
+                version: preamble[2],
+            });
         }
         let change = Self::read_from(reader)?;
         reader.finish("admin record")?;
@@ -131,8 +143,9 @@ impl AdminChange {
     }
 
     pub(crate) fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
-        let read_name =
-            |reader: &mut Reader<'_>, field| reader.read_text(field, MAX_NAME_BYTES).map(str::to_owned);
+        let read_name = |reader: &mut Reader<'_>, field| {
+            reader.read_text(field, MAX_NAME_BYTES).map(str::to_owned)
+        };
         Ok(match reader.read_byte("admin record tag")? {
             0 => Self::AddHub {
                 hub: HubAddress {
@@ -148,11 +161,22 @@ impl AdminChange {
             tag @ (2 | 3) => Self::AddToken(Token {
                 name: read_name(reader, "token name")?,
                 hash: reader.read_id("token hash")?,
-                access: if tag == 2 { Access::Read } else { Access::Write },
+                access: if tag == 2 {
+                    Access::Read
+                } else {
+                    Access::Write
+                },
                 expiry_time: Some(reader.read_varint("expiry time")?).filter(|&time| time != 0),
             }),
-            4 => Self::RevokeToken { hash: reader.read_id("token hash")? },
-            tag => return Err(FormatError::malformed("admin record tag", format!("unknown tag {tag}"))),
+            4 => Self::RevokeToken {
+                hash: reader.read_id("token hash")?,
+            },
+            tag => {
+                return Err(FormatError::malformed(
+                    "admin record tag",
+                    format!("unknown tag {tag}"),
+                ));
+            }
         })
     }
 }

@@ -36,10 +36,16 @@ fn find_exceeded_tokens(store: &Store, max_deferred_count: usize) -> BTreeSet<St
         let Some(last) = page.last() else { break };
         cursor = last.sequence;
         for run in page.chunk_by(|first, second| first.arrival.sender == second.arrival.sender) {
-            *counts.entry(get_token_name(&run[0].arrival.sender).to_owned()).or_default() += run.len();
+            *counts
+                .entry(get_token_name(&run[0].arrival.sender).to_owned())
+                .or_default() += run.len();
         }
     }
-    counts.into_iter().filter(|&(_, count)| count > max_deferred_count).map(|(token, _)| token).collect()
+    counts
+        .into_iter()
+        .filter(|&(_, count)| count > max_deferred_count)
+        .map(|(token, _)| token)
+        .collect()
 }
 
 impl Hub {
@@ -47,11 +53,19 @@ impl Hub {
         let certified_hub = self.replica.check_hello(id, &hello)?;
         let Some(secret) = &hello.token else {
             let reason = if certified_hub.as_ref() != Some(&hello.name) {
-                format!("the connection has no token, and no certificate for the hub {:?}", hello.name)
-            } else if !self.peers.get(hello.name.as_str()).is_some_and(|peer| peer.may_connect()) {
+                format!(
+                    "the connection has no token, and no certificate for the hub {:?}",
+                    hello.name
+                )
+            } else if !self
+                .peers
+                .get(hello.name.as_str())
+                .is_some_and(|peer| peer.may_connect())
+            {
                 format!("the hub {:?} is not a member of this cluster", hello.name)
             } else {
-                self.replica.send_welcome(id, Role::Peer, hello.name.into(), hello.lane);
+                self.replica
+                    .send_welcome(id, Role::Peer, hello.name.into(), hello.lane);
                 self.attach_peer(id);
                 return Ok(());
             };
@@ -59,14 +73,25 @@ impl Hub {
         };
         // A recovering hub takes nothing from a client but signed admin records, which is how an operator removes
         // the peer that it is waiting for. It may not know a new token yet, so its refusal is retryable.
-        let token = self.administration.membership.authenticate_token(secret, self.replica.unix_time);
+        let token = self
+            .administration
+            .membership
+            .authenticate_token(secret, self.replica.unix_time);
         let token = match (self.replica.get_state(), token) {
             (NodeState::Recovering, Ok(token)) => token,
             (_, token) if self.is_answering_clients() => token?,
             _ => return Err(self.make_state_error()),
         };
-        let role = Role::Client { access: token.access, token_hash: Some(token.hash) };
-        self.replica.send_welcome(id, role, format!("{}/{}", token.name, hello.name).into(), hello.lane);
+        let role = Role::Client {
+            access: token.access,
+            token_hash: Some(token.hash),
+        };
+        self.replica.send_welcome(
+            id,
+            role,
+            format!("{}/{}", token.name, hello.name).into(),
+            hello.lane,
+        );
         if hello.lane == Lane::Small && self.is_answering_clients() {
             self.send_hub_changes(id);
             self.replica.restart_missing_fetches(id);
@@ -75,7 +100,10 @@ impl Hub {
     }
 
     fn is_answering_clients(&self) -> bool {
-        matches!(self.replica.get_state(), NodeState::Serving | NodeState::Isolated | NodeState::DiskFull)
+        matches!(
+            self.replica.get_state(),
+            NodeState::Serving | NodeState::Isolated | NodeState::DiskFull
+        )
     }
 
     /// Closes the connections of clients that would be refused if they connected now.
@@ -83,17 +111,27 @@ impl Hub {
         let state_error = (!self.is_answering_clients()).then(|| self.make_state_error());
         let is_recovering = self.replica.get_state() == NodeState::Recovering;
         let membership = &self.administration.membership;
-        let invalid = self.replica.connections.iter().filter_map(|(&id, connection)| match connection.role {
-            Role::Client { token_hash: Some(hash), .. } => {
-                let error = state_error
-                    .clone()
-                    .filter(|_| !is_recovering || connection.is_following)
-                    .or_else(|| membership.check_token(hash, self.replica.unix_time).err());
-                error.map(|error| (id, error))
-            }
-            _ => None,
-        });
-        invalid.collect::<Vec<_>>().into_iter().for_each(|(id, error)| self.replica.refuse(id, error));
+        let invalid = self
+            .replica
+            .connections
+            .iter()
+            .filter_map(|(&id, connection)| match connection.role {
+                Role::Client {
+                    token_hash: Some(hash),
+                    ..
+                } => {
+                    let error = state_error
+                        .clone()
+                        .filter(|_| !is_recovering || connection.is_following)
+                        .or_else(|| membership.check_token(hash, self.replica.unix_time).err());
+                    error.map(|error| (id, error))
+                }
+                _ => None,
+            });
+        invalid
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|(id, error)| self.replica.refuse(id, error));
     }
 
     pub(super) fn check_quota(&self, sender: &str) -> Result<(), SyncError> {
@@ -102,8 +140,9 @@ impl Hub {
             return Ok(());
         }
         let limit = self.replica.tuning.max_deferred_count_per_token;
-        let message =
-            format!("the token {token:?} has more than {limit} deferred manifests: supply what they lack");
+        let message = format!(
+            "the token {token:?} has more than {limit} deferred manifests: supply what they lack"
+        );
         Err(SyncError::new(ErrorCode::QuotaExceeded, message))
     }
 
@@ -118,7 +157,8 @@ impl Hub {
         if self.replica.store.get_status().deferred_count <= limit as u64 {
             self.quotas.exceeded_tokens.clear();
         } else if !std::mem::replace(&mut self.quotas.is_counting, true) {
-            self.replica.spawn_job(move |store| Output::QuotasCounted(find_exceeded_tokens(store, limit)));
+            self.replica
+                .spawn_job(move |store| Output::QuotasCounted(find_exceeded_tokens(store, limit)));
         }
     }
 }

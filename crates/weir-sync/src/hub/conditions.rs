@@ -33,18 +33,41 @@ impl Conditions {
         mut condition: Condition,
         expiry_time: Time,
     ) -> bool {
-        if let Some((origin, sequence)) =
-            condition.position.filter(|&(origin, sequence)| durable.get(origin) < sequence)
+        if let Some((origin, sequence)) = condition
+            .position
+            .filter(|&(origin, sequence)| durable.get(origin) < sequence)
         {
-            self.by_position.insert((origin, sequence, key), Waiter { condition, expiry_time });
+            self.by_position.insert(
+                (origin, sequence, key),
+                Waiter {
+                    condition,
+                    expiry_time,
+                },
+            );
             return false;
         }
-        let is_durable = |reference: &mut Reference| store.get_presence(*reference) == Ok(Presence::Durable);
+        let is_durable =
+            |reference: &mut Reference| store.get_presence(*reference) == Ok(Presence::Durable);
         while condition.durable.pop_if(is_durable).is_some() {}
-        while condition.visible.pop_if(|id| store.is_visible(*id) == Ok(true)).is_some() {}
-        match condition.durable.last().map(|reference| reference.id).or(condition.visible.last().copied()) {
+        while condition
+            .visible
+            .pop_if(|id| store.is_visible(*id) == Ok(true))
+            .is_some()
+        {}
+        match condition
+            .durable
+            .last()
+            .map(|reference| reference.id)
+            .or(condition.visible.last().copied())
+        {
             Some(id) => {
-                self.by_id.insert((id, key), Waiter { condition, expiry_time });
+                self.by_id.insert(
+                    (id, key),
+                    Waiter {
+                        condition,
+                        expiry_time,
+                    },
+                );
                 false
             }
             None => true,
@@ -62,13 +85,23 @@ impl Conditions {
         for &(origin, sequence) in &published.batches {
             let range = (origin, 0, FIRST_KEY)..(origin, sequence + 1, FIRST_KEY);
             woken.extend(
-                self.by_position.extract_if(range, |_, _| true).map(|((.., key), waiter)| (key, waiter)),
+                self.by_position
+                    .extract_if(range, |_, _| true)
+                    .map(|((.., key), waiter)| (key, waiter)),
             );
         }
         if !self.by_id.is_empty() {
-            for &id in published.artifacts.iter().map(|reference| &reference.id).chain(&published.visible) {
-                while let Some((&(_, key), _)) =
-                    self.by_id.range((id, FIRST_KEY)..).next().filter(|((next_id, _), _)| *next_id == id)
+            for &id in published
+                .artifacts
+                .iter()
+                .map(|reference| &reference.id)
+                .chain(&published.visible)
+            {
+                while let Some((&(_, key), _)) = self
+                    .by_id
+                    .range((id, FIRST_KEY)..)
+                    .next()
+                    .filter(|((next_id, _), _)| *next_id == id)
                 {
                     woken.extend(self.by_id.remove(&(id, key)).map(|waiter| (key, waiter)));
                 }
@@ -77,13 +110,15 @@ impl Conditions {
         woken
             .into_iter()
             .filter_map(|(key, waiter)| {
-                self.check(store, durable, key, waiter.condition, waiter.expiry_time).then_some(key)
+                self.check(store, durable, key, waiter.condition, waiter.expiry_time)
+                    .then_some(key)
             })
             .collect()
     }
 
     pub fn remove_expired(&mut self, now: Time) {
-        self.by_position.retain(|_, waiter| waiter.expiry_time > now);
+        self.by_position
+            .retain(|_, waiter| waiter.expiry_time > now);
         self.by_id.retain(|_, waiter| waiter.expiry_time > now);
     }
 }

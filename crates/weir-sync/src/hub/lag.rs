@@ -21,8 +21,17 @@ pub(super) struct Probe {
 
 impl Hub {
     pub(super) fn handle_probe_reply(&mut self, name: &Arc<str>, vector: &VersionVector) {
-        if let Some(probe) = self.peers.get_mut(name).and_then(|peer| peer.probe.as_mut()) {
-            probe.vector = Some(vector.iter().filter(|(origin, _)| origin.lane() == Lane::Small).collect());
+        if let Some(probe) = self
+            .peers
+            .get_mut(name)
+            .and_then(|peer| peer.probe.as_mut())
+        {
+            probe.vector = Some(
+                vector
+                    .iter()
+                    .filter(|(origin, _)| origin.lane() == Lane::Small)
+                    .collect(),
+            );
         }
     }
 
@@ -30,8 +39,9 @@ impl Hub {
         let (now, timeout) = (self.replica.now, self.replica.tuning.failover_timeout);
         let (mut peer_count, mut late_count, mut has_better_peer) = (0, 0, false);
         for peer in self.peers.values_mut() {
-            let Some(id) =
-                peer.get_connection(&self.replica, Lane::Small).filter(|_| peer.is_responsive(&self.replica))
+            let Some(id) = peer
+                .get_connection(&self.replica, Lane::Small)
+                .filter(|_| peer.is_responsive(&self.replica))
             else {
                 continue;
             };
@@ -39,13 +49,21 @@ impl Hub {
             let is_finished = |probe: &mut Probe| {
                 let age = now - probe.start_time;
                 probe.vector.as_ref().is_some_and(|vector| {
-                    age >= timeout * 64 || (age >= timeout && self.replica.storage.durable.includes(vector))
+                    age >= timeout * 64
+                        || (age >= timeout && self.replica.storage.durable.includes(vector))
                 })
             };
-            let age = peer.probe.as_ref().map(|probe| now - probe.start_time).unwrap_or_default();
+            let age = peer
+                .probe
+                .as_ref()
+                .map(|probe| now - probe.start_time)
+                .unwrap_or_default();
             if peer.probe.take_if(is_finished).is_some() || peer.probe.is_none() {
                 peer.is_late = age >= timeout * 2;
-                peer.probe = Some(Probe { start_time: now, vector: None });
+                peer.probe = Some(Probe {
+                    start_time: now,
+                    vector: None,
+                });
                 self.replica.send(id, &Message::Pull { request_id: 0 });
             }
             peer.is_late |= age >= timeout * 2;
@@ -55,11 +73,17 @@ impl Hub {
         }
         // When every hub is overloaded, moving leaves around would only add to the load.
         let is_lagging = 2 * late_count > peer_count;
-        let previous =
-            std::mem::replace(&mut self.replica.lag_reports, (is_lagging, is_lagging && has_better_peer));
+        let previous = std::mem::replace(
+            &mut self.replica.lag_reports,
+            (is_lagging, is_lagging && has_better_peer),
+        );
         if previous.1 != self.replica.lag_reports.1 {
-            let clients = self.replica.list_connections(|role| matches!(role, Role::Client { .. }));
-            clients.into_iter().for_each(|id| self.replica.send_progress(id));
+            let clients = self
+                .replica
+                .list_connections(|role| matches!(role, Role::Client { .. }));
+            clients
+                .into_iter()
+                .for_each(|id| self.replica.send_progress(id));
         }
     }
 

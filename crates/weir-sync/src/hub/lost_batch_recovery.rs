@@ -64,7 +64,8 @@ fn read_page(
     references: &[Reference],
     budget_bytes: usize,
 ) -> Result<LostBatchRecoveryStep, StoreError> {
-    let (mut records, mut unreadable, mut total_bytes, mut read_count) = (Vec::new(), Vec::new(), 0, 0);
+    let (mut records, mut unreadable, mut total_bytes, mut read_count) =
+        (Vec::new(), Vec::new(), 0, 0);
     for &reference in references.iter().rev() {
         match store.read_whole_record(reference) {
             Ok(Some(record)) => {
@@ -81,7 +82,11 @@ fn read_page(
         }
         read_count += 1;
     }
-    Ok(LostBatchRecoveryStep::Read { read_count, records: store.verify_records(&records)?, unreadable })
+    Ok(LostBatchRecoveryStep::Read {
+        read_count,
+        records: store.verify_records(&records)?,
+        unreadable,
+    })
 }
 
 impl LostBatchRecovery {
@@ -97,8 +102,14 @@ impl LostBatchRecovery {
     pub fn load(replica: &Replica) -> Self {
         let note = replica.store.get_metadata(METADATA_KEY).unwrap_or_default();
         let mut reader = Reader::new(&note);
-        let noted: BTreeSet<_> = std::iter::from_fn(|| reader.read_reference("artifact").ok()).collect();
-        Self { unreadable: noted.clone(), noted, wait_start_time: replica.now, ..Self::default() }
+        let noted: BTreeSet<_> =
+            std::iter::from_fn(|| reader.read_reference("artifact").ok()).collect();
+        Self {
+            unreadable: noted.clone(),
+            noted,
+            wait_start_time: replica.now,
+            ..Self::default()
+        }
     }
 }
 
@@ -106,7 +117,10 @@ impl Hub {
     pub(super) fn tick_lost_batch_recovery(&mut self) {
         let (replica, lost_batch_recovery) = (&self.replica, &mut self.lost_batch_recovery);
         if replica.store.list_lost_batches(1).is_empty()
-            || !self.peers.values().any(|peer| peer.is_member && peer.is_responsive(replica))
+            || !self
+                .peers
+                .values()
+                .any(|peer| peer.is_member && peer.is_responsive(replica))
         {
             lost_batch_recovery.wait_start_time = replica.now;
         }
@@ -114,9 +128,12 @@ impl Hub {
             return;
         }
         if !lost_batch_recovery.unread.is_empty() {
-            let page = lost_batch_recovery.unread[lost_batch_recovery.unread.len().saturating_sub(PAGE_SIZE)..].to_vec();
+            let page = lost_batch_recovery.unread
+                [lost_batch_recovery.unread.len().saturating_sub(PAGE_SIZE)..]
+                .to_vec();
             let budget_bytes = replica.tuning.bulk_threshold_bytes;
-            return self.spawn_lost_batch_recovery_job(move |store| read_page(store, &page, budget_bytes));
+            return self
+                .spawn_lost_batch_recovery_job(move |store| read_page(store, &page, budget_bytes));
         }
         self.replace_recovered_batches();
         if self.replica.now >= self.lost_batch_recovery.next_pass_time {
@@ -129,33 +146,58 @@ impl Hub {
         work: impl FnOnce(&Store) -> Result<LostBatchRecoveryStep, StoreError> + Send + 'static,
     ) {
         self.lost_batch_recovery.is_job_running = true;
-        self.replica.spawn_job(move |store| Output::LostBatchesRead(work(store)));
+        self.replica
+            .spawn_job(move |store| Output::LostBatchesRead(work(store)));
     }
 
     /// Reads the unreadable artifacts again, and takes on the lost batches that peers have not supplied in time.
     fn begin_lost_batch_recovery_pass(&mut self) {
-        let (lost_batch_recovery, interval) = (&mut self.lost_batch_recovery, self.replica.tuning.max_fetch_interval);
+        let (lost_batch_recovery, interval) = (
+            &mut self.lost_batch_recovery,
+            self.replica.tuning.max_fetch_interval,
+        );
         lost_batch_recovery.next_pass_time = self.replica.now + interval / 8;
-        lost_batch_recovery.unread.extend(std::mem::take(&mut lost_batch_recovery.unreadable));
-        let wait_start_time = lost_batch_recovery.wait_start_time.max(self.replica.batch_repair.last_replacement_time);
+        lost_batch_recovery
+            .unread
+            .extend(std::mem::take(&mut lost_batch_recovery.unreadable));
+        let wait_start_time = lost_batch_recovery
+            .wait_start_time
+            .max(self.replica.batch_repair.last_replacement_time);
         let is_overdue = self.replica.get_age(wait_start_time) >= interval / 4;
-        if lost_batch_recovery.listing_time.is_some() || !(is_overdue || lost_batch_recovery.is_listing_requested) {
+        if lost_batch_recovery.listing_time.is_some()
+            || !(is_overdue || lost_batch_recovery.is_listing_requested)
+        {
             return;
         }
         let limit = if is_overdue { usize::MAX } else { 0 };
-        let batches: BTreeSet<_> = self.replica.store.list_lost_batches(limit).into_iter().collect();
-        if let Some((origin, sequence)) = batches.iter().find(|(origin, _)| self.origins.contains(origin)) {
+        let batches: BTreeSet<_> = self
+            .replica
+            .store
+            .list_lost_batches(limit)
+            .into_iter()
+            .collect();
+        if let Some((origin, sequence)) = batches
+            .iter()
+            .find(|(origin, _)| self.origins.contains(origin))
+        {
             // A peer would confirm the empty batch for a push that still waits here. A restart ends those pushes.
-            let reason =
-                format!("batch {sequence} of origin {origin}, which this process writes, is damaged");
+            let reason = format!(
+                "batch {sequence} of origin {origin}, which this process writes, is damaged"
+            );
             return self.replica.stop_if_failed(&StoreError::Failed { reason });
         }
         self.spawn_lost_batch_recovery_job(move |store| {
-            Ok(LostBatchRecoveryStep::Listed { artifacts: store.list_unreplicated_artifacts(&batches)?, batches })
+            Ok(LostBatchRecoveryStep::Listed {
+                artifacts: store.list_unreplicated_artifacts(&batches)?,
+                batches,
+            })
         });
     }
 
-    pub(super) fn finish_lost_batch_recovery_job(&mut self, result: Result<LostBatchRecoveryStep, StoreError>) {
+    pub(super) fn finish_lost_batch_recovery_job(
+        &mut self,
+        result: Result<LostBatchRecoveryStep, StoreError>,
+    ) {
         let lost_batch_recovery = &mut self.lost_batch_recovery;
         lost_batch_recovery.is_job_running = false;
         match result {
@@ -167,19 +209,33 @@ impl Hub {
                         artifacts.len()
                     ));
                 }
-                (lost_batch_recovery.batches, lost_batch_recovery.is_listing_requested) = (batches, false);
+                (
+                    lost_batch_recovery.batches,
+                    lost_batch_recovery.is_listing_requested,
+                ) = (batches, false);
                 lost_batch_recovery.listing_time = Some(self.replica.now);
                 lost_batch_recovery.unread.extend(artifacts);
             }
-            Ok(LostBatchRecoveryStep::Read { read_count, records, unreadable }) => {
-                let (origin, sender) = (self.origins[Lane::Bulk as usize], self.replica.name.clone());
-                if records.records().is_empty() || self.replica.append(origin, records, sender).is_ok() {
-                    lost_batch_recovery.unread.truncate(lost_batch_recovery.unread.len() - read_count);
+            Ok(LostBatchRecoveryStep::Read {
+                read_count,
+                records,
+                unreadable,
+            }) => {
+                let (origin, sender) =
+                    (self.origins[Lane::Bulk as usize], self.replica.name.clone());
+                if records.records().is_empty()
+                    || self.replica.append(origin, records, sender).is_ok()
+                {
+                    lost_batch_recovery
+                        .unread
+                        .truncate(lost_batch_recovery.unread.len() - read_count);
                     lost_batch_recovery.unreadable.extend(unreadable);
                 }
             }
             Err(error) => {
-                self.replica.log_warning(format!("the recovery of lost batches will be retried: {error}"));
+                self.replica.log_warning(format!(
+                    "the recovery of lost batches will be retried: {error}"
+                ));
                 self.replica.stop_if_failed(&error);
             }
         }
@@ -187,20 +243,34 @@ impl Hub {
 
     /// Ends a pass. The empty batches follow the artifacts and the note in the log, so they are durable last.
     fn replace_recovered_batches(&mut self) {
-        let has_asked_every_member =
-            self.lost_batch_recovery.listing_time.is_some_and(|time| self.has_asked_every_member(time));
+        let has_asked_every_member = self
+            .lost_batch_recovery
+            .listing_time
+            .is_some_and(|time| self.has_asked_every_member(time));
         let (replica, lost_batch_recovery) = (&mut self.replica, &mut self.lost_batch_recovery);
-        lost_batch_recovery.batches.retain(|&(origin, sequence)| replica.store.is_batch_lost(origin, sequence));
-        if !lost_batch_recovery.unreadable.is_subset(&lost_batch_recovery.noted) && !has_asked_every_member {
+        lost_batch_recovery
+            .batches
+            .retain(|&(origin, sequence)| replica.store.is_batch_lost(origin, sequence));
+        if !lost_batch_recovery
+            .unreadable
+            .is_subset(&lost_batch_recovery.noted)
+            && !has_asked_every_member
+        {
             return;
         }
         if lost_batch_recovery.unreadable != lost_batch_recovery.noted {
             let mut note = Vec::new();
-            lost_batch_recovery.unreadable.iter().for_each(|&reference| write_reference(&mut note, reference));
+            lost_batch_recovery
+                .unreadable
+                .iter()
+                .for_each(|&reference| write_reference(&mut note, reference));
             if !replica.set_metadata(METADATA_KEY, note) {
                 return;
             }
-            for reference in lost_batch_recovery.unreadable.difference(&lost_batch_recovery.noted) {
+            for reference in lost_batch_recovery
+                .unreadable
+                .difference(&lost_batch_recovery.noted)
+            {
                 replica.log_warning(format!(
                     "no hub has a readable copy of {reference}: replicating without it"
                 ));
@@ -208,8 +278,17 @@ impl Hub {
             lost_batch_recovery.noted = lost_batch_recovery.unreadable.clone();
         }
         lost_batch_recovery.batches.retain(|&(origin, sequence)| {
-            replica.replace_batch(origin, sequence, VerifiedRecords::default(), replica.name.clone()).is_err()
+            replica
+                .replace_batch(
+                    origin,
+                    sequence,
+                    VerifiedRecords::default(),
+                    replica.name.clone(),
+                )
+                .is_err()
         });
-        lost_batch_recovery.listing_time.take_if(|_| lost_batch_recovery.batches.is_empty());
+        lost_batch_recovery
+            .listing_time
+            .take_if(|_| lost_batch_recovery.batches.is_empty());
     }
 }

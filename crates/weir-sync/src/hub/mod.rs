@@ -4,11 +4,11 @@ mod clients;
 mod conditions;
 mod lag;
 mod listings;
+mod lost_batch_recovery;
 mod membership;
 mod peers;
 mod pushes;
 mod recovery;
-mod lost_batch_recovery;
 mod sources;
 
 use std::collections::BTreeMap;
@@ -19,9 +19,9 @@ use rand::Rng;
 use weir_format::{Lane, Origin};
 use weir_store::{Published, RecoveryReport, Store, StoreError, StoreWriter};
 
+pub(crate) use self::lost_batch_recovery::LostBatchRecoveryStep;
 use self::peers::Peer;
 pub(crate) use self::pushes::AdmittedPush;
-pub(crate) use self::lost_batch_recovery::LostBatchRecoveryStep;
 use crate::job::Output;
 use crate::replica::{Event, Replica, Role};
 use crate::{
@@ -55,10 +55,16 @@ impl Hub {
         report: &RecoveryReport,
     ) -> Result<Self, StoreError> {
         let administration = membership::Administration::new(&options);
-        let mut replica =
-            Replica::new(now, &options.name, options.repository, options.seed, options.tuning, writer);
-        let origins =
-            [Lane::Small, Lane::Bulk].map(|lane| Origin::from_random(replica.random.random(), lane));
+        let mut replica = Replica::new(
+            now,
+            &options.name,
+            options.repository,
+            options.seed,
+            options.tuning,
+            writer,
+        );
+        let origins = [Lane::Small, Lane::Bulk]
+            .map(|lane| Origin::from_random(replica.random.random(), lane));
         (replica.origins, replica.unix_time) = (Some(origins), options.unix_time);
         replica.set_state(NodeState::Recovering);
         let mut hub = Self {
@@ -91,17 +97,29 @@ impl Hub {
                     self.handle_peer_closed(id, &reason);
                 }
                 Event::Published(published) => self.handle_published(&published),
-                Event::JobFinished(Output::PushVerified { admitted, push, result }) => {
+                Event::JobFinished(Output::PushVerified {
+                    admitted,
+                    push,
+                    result,
+                }) => {
                     self.finish_push_verification(admitted, push, result);
                 }
-                Event::JobFinished(Output::ScopedReplyRead { connection, message, last_ordinal }) => {
-                    self.finish_scoped_fetch(connection, message, last_ordinal)
+                Event::JobFinished(Output::ScopedReplyRead {
+                    connection,
+                    message,
+                    last_ordinal,
+                }) => self.finish_scoped_fetch(connection, message, last_ordinal),
+                Event::JobFinished(Output::LostBatchesRead(result)) => {
+                    self.finish_lost_batch_recovery_job(result)
                 }
-                Event::JobFinished(Output::LostBatchesRead(result)) => self.finish_lost_batch_recovery_job(result),
-                Event::JobFinished(Output::QuotasCounted(tokens)) => self.quotas.finish_count(tokens),
-                Event::JobFinished(Output::Listed { connection, request_id, result }) => {
-                    self.finish_listing(connection, request_id, result)
+                Event::JobFinished(Output::QuotasCounted(tokens)) => {
+                    self.quotas.finish_count(tokens)
                 }
+                Event::JobFinished(Output::Listed {
+                    connection,
+                    request_id,
+                    result,
+                }) => self.finish_listing(connection, request_id, result),
                 event @ (Event::JobFinished(_) | Event::Fetched(_)) => {
                     unreachable!("only a leaf causes {event:?}")
                 }
@@ -112,7 +130,9 @@ impl Hub {
     }
 
     fn handle_message(&mut self, id: ConnectionId, message: Message) {
-        let Some(connection) = self.replica.connections.get(&id) else { return };
+        let Some(connection) = self.replica.connections.get(&id) else {
+            return;
+        };
         let (is_peer, name) = (connection.role == Role::Peer, connection.name.clone());
         match message {
             Message::Hello(hello) => {
@@ -130,16 +150,26 @@ impl Hub {
             }
             Message::Pull { request_id } => self.send_position(id, request_id),
             Message::List { request_id, query } => {
-                self.replica.connections.entry(id).and_modify(|connection| connection.is_scoped = true);
+                self.replica
+                    .connections
+                    .entry(id)
+                    .and_modify(|connection| connection.is_scoped = true);
                 self.handle_listing_query(id, request_id, query);
             }
             _ if !is_peer => self.replica.refuse_message(id),
             Message::Synchronize(state) => self.handle_synchronize(&name, state),
             Message::Progress(progress) => self.handle_peer_progress(id, &name, &progress),
-            Message::SubscribeOrigin { origin, after } => self.replica.mesh.add_origin(id, origin, after),
+            Message::SubscribeOrigin { origin, after } => {
+                self.replica.mesh.add_origin(id, origin, after)
+            }
             Message::UnsubscribeOrigin { origin } => self.replica.mesh.remove_origin(id, origin),
-            Message::Position { request_id: 0, vector } => self.handle_probe_reply(&name, &vector),
-            Message::Position { request_id, vector } => self.renew_recovery_target(name, request_id, vector),
+            Message::Position {
+                request_id: 0,
+                vector,
+            } => self.handle_probe_reply(&name, &vector),
+            Message::Position { request_id, vector } => {
+                self.renew_recovery_target(name, request_id, vector)
+            }
             Message::Confirm(conditions) => self.handle_confirm(id, conditions),
             Message::Confirmed(numbers) => self.handle_confirmed(&name, &numbers),
             _ => self.replica.refuse_message(id),
@@ -148,17 +178,25 @@ impl Hub {
 
     fn send_position(&mut self, id: ConnectionId, request_id: u64) {
         let vector = self.replica.storage.staged.clone();
-        self.replica.send(id, &Message::Position { request_id, vector });
+        self.replica
+            .send(id, &Message::Position { request_id, vector });
     }
 
     fn handle_request(&mut self, request_id: u64, request: Request) {
         match request {
-            Request::Push { records, require_visible, sender } => {
+            Request::Push {
+                records,
+                require_visible,
+                sender,
+            } => {
                 self.handle_local_push(request_id, records, require_visible, &sender);
             }
-            Request::WaitUntilVisible { id } => drop(self.replica.wait_until_visible(request_id, id)),
+            Request::WaitUntilVisible { id } => {
+                drop(self.replica.wait_until_visible(request_id, id))
+            }
             _ => {
-                let error = SyncError::new(ErrorCode::InvalidInput, "only a leaf takes this request");
+                let error =
+                    SyncError::new(ErrorCode::InvalidInput, "only a leaf takes this request");
                 self.replica.reply(request_id, Err(error));
             }
         }
@@ -178,7 +216,11 @@ impl Hub {
             NodeState::Recovering
         } else if let Some(state) = self.update_removal_state() {
             state
-        } else if self.peers.values().any(|peer| peer.can_confirm() && peer.is_responsive(&self.replica)) {
+        } else if self
+            .peers
+            .values()
+            .any(|peer| peer.can_confirm() && peer.is_responsive(&self.replica))
+        {
             NodeState::Serving
         } else {
             NodeState::Isolated
@@ -186,7 +228,9 @@ impl Hub {
         let previous_state = self.replica.get_state();
         self.replica.set_state(state);
         if self.replica.get_state() != previous_state {
-            let detail = self.describe_state().unwrap_or_else(|| "the hub is serving".to_owned());
+            let detail = self
+                .describe_state()
+                .unwrap_or_else(|| "the hub is serving".to_owned());
             self.replica.log_info(detail);
             self.disconnect_invalid_clients();
             if previous_state == NodeState::Recovering {
@@ -203,27 +247,47 @@ impl Hub {
             NodeState::Recovering => format!("{name} is recovering: {}", self.describe_recovery()),
             NodeState::Isolated => {
                 let age = self.replica.get_state_age().as_secs();
-                format!("{name} lost its peers {age} seconds ago, and cannot acknowledge a push alone")
+                format!(
+                    "{name} lost its peers {age} seconds ago, and cannot acknowledge a push alone"
+                )
             }
             NodeState::DiskFull | NodeState::Failed => {
-                format!("{name} cannot write: {}", self.replica.storage.describe_fault().unwrap_or_default())
+                format!(
+                    "{name} cannot write: {}",
+                    self.replica.storage.describe_fault().unwrap_or_default()
+                )
             }
-            NodeState::Draining => format!("{name} was removed, and is copying its data to two other hubs"),
+            NodeState::Draining => {
+                format!("{name} was removed, and is copying its data to two other hubs")
+            }
             NodeState::Removed => format!("{name} was removed from the cluster"),
         })
     }
 
     /// Returns the error for a client that the hub's state keeps it from serving.
     fn make_state_error(&self) -> SyncError {
-        let code =
-            self.replica.storage.get_fault().map_or(ErrorCode::Unavailable, |_| ErrorCode::StorageFailure);
-        SyncError::new(code, self.describe_state().unwrap_or_else(|| "the hub cannot write".to_owned()))
+        let code = self
+            .replica
+            .storage
+            .get_fault()
+            .map_or(ErrorCode::Unavailable, |_| ErrorCode::StorageFailure);
+        SyncError::new(
+            code,
+            self.describe_state()
+                .unwrap_or_else(|| "the hub cannot write".to_owned()),
+        )
     }
 }
 
 impl StateMachine for Hub {
     fn handle_input(&mut self, now: Time, input: Input) {
-        self.recovery.is_stopping |= matches!(input, Input::Request { request: Request::Flush, .. });
+        self.recovery.is_stopping |= matches!(
+            input,
+            Input::Request {
+                request: Request::Flush,
+                ..
+            }
+        );
         self.replica.handle_input(now, input);
         self.handle_events();
     }
@@ -262,8 +326,16 @@ impl StateMachine for Hub {
         let is_recovering = self.replica.get_state() == NodeState::Recovering;
         Status {
             detail: self.describe_state().or_else(|| self.describe_lag()),
-            waiting_for: if is_recovering { self.list_awaited_peers() } else { Vec::new() },
-            peers: self.peers.values().map(|peer| peer.get_status(&self.replica, now)).collect(),
+            waiting_for: if is_recovering {
+                self.list_awaited_peers()
+            } else {
+                Vec::new()
+            },
+            peers: self
+                .peers
+                .values()
+                .map(|peer| peer.get_status(&self.replica, now))
+                .collect(),
             unacknowledged_count: self.pushes.count_pending() as u64,
             backlog_batch_count: self.count_backlog(),
             ..self.replica.get_status(now)

@@ -9,7 +9,8 @@ use super::Hub;
 use super::lag::Probe;
 use crate::replica::{Replica, compute_backoff};
 use crate::{
-    ConnectionId, Endpoint, HubAddress, Message, NodeState, PeerState, PeerStatus, Progress, SyncError, Time,
+    ConnectionId, Endpoint, HubAddress, Message, NodeState, PeerState, PeerStatus, Progress,
+    SyncError, Time,
 };
 
 /// Another hub.
@@ -101,7 +102,10 @@ impl Peer {
             connected: self.is_responsive(replica),
             state: self.state,
             silence_seconds: now.saturating_sub(self.last_heard_time).as_secs_f64(),
-            lag_batch_count: replica.storage.durable.count_batches_ahead_of(&self.durable),
+            lag_batch_count: replica
+                .storage
+                .durable
+                .count_batches_ahead_of(&self.durable),
         }
     }
 }
@@ -110,7 +114,10 @@ impl Hub {
     /// Connects to the peers whose names sort after this hub's. The others connect to it, but a draining hub does
     /// not wait long for that, because their configurations may no longer have its address.
     pub(super) fn dial_peers(&mut self) {
-        let is_draining = self.administration.membership.is_draining(&self.replica.name);
+        let is_draining = self
+            .administration
+            .membership
+            .is_draining(&self.replica.name);
         for (name, peer) in &mut self.peers {
             let delay = match self.replica.name < *name {
                 // A draining peer may not have heard of its removal.
@@ -123,8 +130,10 @@ impl Hub {
                 if peer.connections[index].is_none()
                     && self.replica.now >= peer.next_dial_times[index] + delay
                 {
-                    peer.connections[index] =
-                        Some(self.replica.connect(Endpoint::Hub(peer.address.clone()), lane));
+                    peer.connections[index] = Some(
+                        self.replica
+                            .connect(Endpoint::Hub(peer.address.clone()), lane),
+                    );
                 }
             }
         }
@@ -134,9 +143,12 @@ impl Hub {
     pub(super) fn attach_peer(&mut self, id: ConnectionId) {
         let connection = &self.replica.connections[&id];
         let (name, lane) = (connection.name.clone(), connection.lane);
-        let Some(peer) = self.peers.get_mut(&name) else { return self.replica.refuse_message(id) };
-        let replaced_id =
-            peer.connections[lane as usize].replace(id).filter(|&replaced_id| replaced_id != id);
+        let Some(peer) = self.peers.get_mut(&name) else {
+            return self.replica.refuse_message(id);
+        };
+        let replaced_id = peer.connections[lane as usize]
+            .replace(id)
+            .filter(|&replaced_id| replaced_id != id);
         peer.failure_count = 0;
         if lane == Lane::Small {
             (peer.state, peer.probe) = (None, None);
@@ -148,12 +160,19 @@ impl Hub {
                 .entry(id)
                 .and_modify(|connection| connection.announced = durable.clone());
             let (state, remembered) = (self.replica.get_state(), peer.remembered.clone());
-            let message =
-                Message::Synchronize(PeerState { state, origins: self.origins, durable, remembered });
+            let message = Message::Synchronize(PeerState {
+                state,
+                origins: self.origins,
+                durable,
+                remembered,
+            });
             self.replica.send(id, &message);
         }
         if let Some(replaced_id) = replaced_id {
-            let reason = SyncError::new(crate::ErrorCode::Unavailable, "the peer made a new connection");
+            let reason = SyncError::new(
+                crate::ErrorCode::Unavailable,
+                "the peer made a new connection",
+            );
             self.replica.close(replaced_id, reason);
         }
         self.pushes.restart_confirmations(&name);
@@ -161,50 +180,79 @@ impl Hub {
     }
 
     pub(super) fn handle_peer_closed(&mut self, id: ConnectionId, reason: &SyncError) {
-        let Some(peer) = self.peers.values_mut().find(|peer| peer.connections.contains(&Some(id))) else {
+        let Some(peer) = self
+            .peers
+            .values_mut()
+            .find(|peer| peer.connections.contains(&Some(id)))
+        else {
             return;
         };
         let index = usize::from(peer.connections[0] != Some(id));
         peer.connections[index] = None;
         let tuning = &self.replica.tuning;
-        let delay =
-            compute_backoff(tuning.heartbeat_interval / 2, peer.failure_count / 4, tuning.failover_timeout);
+        let delay = compute_backoff(
+            tuning.heartbeat_interval / 2,
+            peer.failure_count / 4,
+            tuning.failover_timeout,
+        );
         peer.next_dial_times[index] = self.replica.now + delay;
         peer.failure_count = peer.failure_count.saturating_add(1);
         let was_connected = index == Lane::Small as usize && peer.state.take().is_some();
         if was_connected || (peer.failure_count == 1 && !reason.code.is_retryable()) {
-            self.replica.log_warning(format!("no connection to {}: {reason}", peer.address.name));
+            self.replica
+                .log_warning(format!("no connection to {}: {reason}", peer.address.name));
         }
         self.sources.request_update();
     }
 
     pub(super) fn handle_synchronize(&mut self, name: &Arc<str>, state: PeerState) {
-        let Some(peer) = self.peers.get_mut(name) else { return };
+        let Some(peer) = self.peers.get_mut(name) else {
+            return;
+        };
         (peer.origins, peer.durable) = (Some(state.origins), state.durable.clone());
-        let (is_first, id) = (peer.synchronize_count <= 1, peer.connections[Lane::Small as usize]);
+        let (is_first, id) = (
+            peer.synchronize_count <= 1,
+            peer.connections[Lane::Small as usize],
+        );
         if self.detect_process_rollback(name, &state) {
             return;
         }
         self.replica.log_info(format!("connected to {name}"));
         self.set_peer_state(name, state.state);
         self.set_recovery_target(name, &state, is_first);
-        state.durable.iter().for_each(|(origin, _)| self.update_feed_limit(origin));
+        state
+            .durable
+            .iter()
+            .for_each(|(origin, _)| self.update_feed_limit(origin));
         self.sources.request_update();
-        id.into_iter().for_each(|id| self.replica.restart_missing_fetches(id));
+        id.into_iter()
+            .for_each(|id| self.replica.restart_missing_fetches(id));
     }
 
-    pub(super) fn handle_peer_progress(&mut self, id: ConnectionId, name: &Arc<str>, progress: &Progress) {
-        let Some(peer) = self.peers.get_mut(name) else { return };
+    pub(super) fn handle_peer_progress(
+        &mut self,
+        id: ConnectionId,
+        name: &Arc<str>,
+        progress: &Progress,
+    ) {
+        let Some(peer) = self.peers.get_mut(name) else {
+            return;
+        };
         if peer.connections[Lane::Small as usize] == Some(id) && peer.state.is_some() {
             peer.durable.merge(&progress.durable_changes);
             peer.is_lagging = progress.is_lagging;
             self.set_peer_state(name, progress.state);
-            progress.durable_changes.iter().for_each(|(origin, _)| self.update_feed_limit(origin));
+            progress
+                .durable_changes
+                .iter()
+                .for_each(|(origin, _)| self.update_feed_limit(origin));
         }
     }
 
     fn set_peer_state(&mut self, name: &Arc<str>, state: NodeState) {
-        let Some(peer) = self.peers.get_mut(name) else { return };
+        let Some(peer) = self.peers.get_mut(name) else {
+            return;
+        };
         let could_confirm = peer.can_confirm();
         (peer.state, peer.last_heard_time) = (Some(state), self.replica.now);
         if state != NodeState::Recovering {
@@ -218,12 +266,19 @@ impl Hub {
     /// Lets the feed carry the batches of `origin` that are durable on two hubs, so that no leaf gets ahead of the
     /// hubs that survive a failure.
     pub(super) fn update_feed_limit(&mut self, origin: Origin) {
-        let members = self.peers.values().filter(|peer| peer.is_member).map(|peer| peer.durable.get(origin));
-        let (_, second_highest) = members
-            .fold((self.replica.storage.durable.get(origin), 0), |(first, second), next| {
-                (first.max(next), second.max(first.min(next)))
-            });
-        self.replica.feed.raise_limit(origin, second_highest.min(self.replica.storage.staged.get(origin)));
+        let members = self
+            .peers
+            .values()
+            .filter(|peer| peer.is_member)
+            .map(|peer| peer.durable.get(origin));
+        let (_, second_highest) = members.fold(
+            (self.replica.storage.durable.get(origin), 0),
+            |(first, second), next| (first.max(next), second.max(first.min(next))),
+        );
+        self.replica.feed.raise_limit(
+            origin,
+            second_highest.min(self.replica.storage.staged.get(origin)),
+        );
     }
 
     /// Tells the peers whose feeds are waiting for `batches` that they are durable here: their writers, and everyone
@@ -235,7 +290,9 @@ impl Hub {
         for origin in origins {
             self.update_feed_limit(origin);
             for peer in self.peers.values_mut() {
-                let is_writer = peer.origins.is_some_and(|origins| origins.contains(&origin));
+                let is_writer = peer
+                    .origins
+                    .is_some_and(|origins| origins.contains(&origin));
                 peer.needs_announcement |= is_writer || self.origins.contains(&origin);
             }
         }

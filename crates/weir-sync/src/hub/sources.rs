@@ -62,7 +62,9 @@ impl Hub {
             origins.extend(ahead.map(|(origin, _)| origin));
         }
         origins.retain(|origin| !self.origins.contains(origin));
-        origins.into_iter().for_each(|origin| self.update_source(origin));
+        origins
+            .into_iter()
+            .for_each(|origin| self.update_source(origin));
     }
 
     /// Returns the responsive peers in ring order, going backwards from this hub.
@@ -75,13 +77,22 @@ impl Hub {
             .chain(peers.filter(|(name, _)| !is_predecessor(name)));
         ring.filter(|(_, peer)| peer.is_responsive(&self.replica))
             .filter_map(|(_, peer)| {
-                let is_writer = peer.origins.is_some_and(|origins| origins.contains(&origin));
+                let is_writer = peer
+                    .origins
+                    .is_some_and(|origins| origins.contains(&origin));
                 let sequence = peer.durable.get(origin);
                 // A peer that is behind or cannot write would hold up everything after it in the ring.
-                let is_useful =
-                    is_writer || peer.can_confirm() || sequence > self.replica.storage.staged.get(origin);
-                let connection = peer.get_connection(&self.replica, origin.lane()).filter(|_| is_useful)?;
-                Some(Candidate { connection, is_writer, sequence })
+                let is_useful = is_writer
+                    || peer.can_confirm()
+                    || sequence > self.replica.storage.staged.get(origin);
+                let connection = peer
+                    .get_connection(&self.replica, origin.lane())
+                    .filter(|_| is_useful)?;
+                Some(Candidate {
+                    connection,
+                    is_writer,
+                    sequence,
+                })
             })
             .collect()
     }
@@ -89,10 +100,19 @@ impl Hub {
     fn update_source(&mut self, origin: Origin) {
         let (now, staged) = (self.replica.now, self.replica.storage.staged.get(origin));
         let candidates = self.list_candidates(origin);
-        let holders: Vec<ConnectionId> =
-            candidates.iter().filter(|peer| peer.sequence > staged).map(|peer| peer.connection).collect();
-        let highest = candidates.iter().map(|peer| peer.sequence).fold(staged, u64::max);
-        let writer = candidates.iter().find(|peer| peer.is_writer).map(|peer| peer.connection);
+        let holders: Vec<ConnectionId> = candidates
+            .iter()
+            .filter(|peer| peer.sequence > staged)
+            .map(|peer| peer.connection)
+            .collect();
+        let highest = candidates
+            .iter()
+            .map(|peer| peer.sequence)
+            .fold(staged, u64::max);
+        let writer = candidates
+            .iter()
+            .find(|peer| peer.is_writer)
+            .map(|peer| peer.connection);
         let preferred = match origin.lane() {
             Lane::Small => writer,
             Lane::Bulk => writer.and(candidates.first().map(|peer| peer.connection)),
@@ -103,13 +123,18 @@ impl Hub {
         let base_timeout = self.replica.tuning.failover_timeout;
 
         let source = self.sources.by_origin.get_mut(&origin);
-        let Some((connection, source)) =
-            source.and_then(|source| Some((self.replica.connections.get(&source.connection)?, source)))
+        let Some((connection, source)) = source
+            .and_then(|source| Some((self.replica.connections.get(&source.connection)?, source)))
         else {
             // A large backlog comes from one peer for all origins, whose log order puts references first.
             let first_holder = holders.first().copied();
-            let is_preferred_ready = preferred.is_some_and(|id| holders.is_empty() || holders.contains(&id));
-            let choice = if is_current && is_preferred_ready { preferred } else { first_holder };
+            let is_preferred_ready =
+                preferred.is_some_and(|id| holders.is_empty() || holders.contains(&id));
+            let choice = if is_current && is_preferred_ready {
+                preferred
+            } else {
+                first_holder
+            };
             return self.set_source(origin, choice, highest, 0);
         };
 
@@ -122,8 +147,11 @@ impl Hub {
             source.target_sequence = (highest, now);
         }
         let scale = |timeout| compute_backoff(timeout, source.switch_count, timeout * 16);
-        let stall_timeout =
-            scale(if origin.lane() == Lane::Small { base_timeout / 3 } else { base_timeout * 2 });
+        let stall_timeout = scale(if origin.lane() == Lane::Small {
+            base_timeout / 3
+        } else {
+            base_timeout * 2
+        });
         let is_stalled = now - source.progress_time >= stall_timeout;
         let is_slow = origin.lane() == Lane::Small
             && !is_recovering
@@ -132,8 +160,14 @@ impl Hub {
         let is_settled = now - source.start_time >= scale(base_timeout * 4);
         let (current, switch_count) = (source.connection, source.switch_count);
         if is_stalled || is_slow {
-            let next_index = holders.iter().position(|&id| id == current).map_or(0, |index| index + 1);
-            if let Some(&next) = holders.get(next_index).or(holders.first()).filter(|&&next| next != current)
+            let next_index = holders
+                .iter()
+                .position(|&id| id == current)
+                .map_or(0, |index| index + 1);
+            if let Some(&next) = holders
+                .get(next_index)
+                .or(holders.first())
+                .filter(|&&next| next != current)
             {
                 self.set_source(origin, Some(next), highest, switch_count + 1);
             }
@@ -159,7 +193,8 @@ impl Hub {
         switch_count: u32,
     ) {
         if let Some(previous) = self.sources.by_origin.remove(&origin) {
-            self.replica.send(previous.connection, &Message::UnsubscribeOrigin { origin });
+            self.replica
+                .send(previous.connection, &Message::UnsubscribeOrigin { origin });
         }
         let Some(connection) = connection else { return };
         let (now, after) = (self.replica.now, self.replica.storage.staged.get(origin));
@@ -172,6 +207,7 @@ impl Hub {
             switch_count,
         };
         self.sources.by_origin.insert(origin, source);
-        self.replica.send(connection, &Message::SubscribeOrigin { origin, after });
+        self.replica
+            .send(connection, &Message::SubscribeOrigin { origin, after });
     }
 }

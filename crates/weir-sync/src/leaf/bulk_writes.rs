@@ -32,7 +32,10 @@ pub(super) struct BulkWrites {
 
 impl BulkWrites {
     pub fn from_recovered(sequences: impl Iterator<Item = u64>) -> Self {
-        Self { recovered: sequences.collect(), ..Self::default() }
+        Self {
+            recovered: sequences.collect(),
+            ..Self::default()
+        }
     }
 
     /// Takes the write `sequence` if it belongs in the bulk lane, and returns whether it does.
@@ -48,8 +51,12 @@ impl BulkWrites {
         threshold_bytes: usize,
     ) -> bool {
         let byte_count = records.body().len();
-        let is_large =
-            record_burst(&mut self.bursts[usize::from(has_manifest)], now, byte_count, threshold_bytes);
+        let is_large = record_burst(
+            &mut self.bursts[usize::from(has_manifest)],
+            now,
+            byte_count,
+            threshold_bytes,
+        );
         let dependencies = self.find_dependencies(records);
         if !is_large && dependencies.is_empty() && self.recovered.is_empty() {
             return false;
@@ -62,7 +69,10 @@ impl BulkWrites {
             }
         }
         if has_manifest && self.recovered.is_empty() {
-            self.expedite_commit(sequence, threshold_bytes.saturating_mul(MAX_EXPEDITED_THRESHOLD_MULTIPLE));
+            self.expedite_commit(
+                sequence,
+                threshold_bytes.saturating_mul(MAX_EXPEDITED_THRESHOLD_MULTIPLE),
+            );
         }
         true
     }
@@ -75,7 +85,9 @@ impl BulkWrites {
         let references = records.artifacts().iter().flat_map(Artifact::references);
         let ids = bases.chain(references.map(|reference| reference.id));
         let sequences = ids.filter_map(|id| self.sequences.get(&id).copied());
-        sequences.filter(|sequence| self.writes.contains_key(sequence)).collect()
+        sequences
+            .filter(|sequence| self.writes.contains_key(sequence))
+            .collect()
     }
 
     /// Expedites the write `sequence` and all that it depends on, unless they exceed `max_bytes`.
@@ -97,7 +109,11 @@ impl BulkWrites {
 
     /// Returns the write of `unsent` to send next. It follows all that it depends on.
     pub fn choose_write(&self, unsent: &BTreeSet<u64>) -> Option<u64> {
-        let expedited = self.expedited.intersection(unsent).next().filter(|_| !self.is_oldest_next);
+        let expedited = self
+            .expedited
+            .intersection(unsent)
+            .next()
+            .filter(|_| !self.is_oldest_next);
         expedited.or(unsent.first()).copied()
     }
 
@@ -117,7 +133,12 @@ impl BulkWrites {
 
 /// Adds a write of `byte_count` to `burst`. Returns whether it is large, or is a sizable part of a large burst: a
 /// commit of many files, or an import, comes as a long series of writes that are each below `threshold_bytes`.
-fn record_burst(burst: &mut (usize, Time), now: Time, byte_count: usize, threshold_bytes: usize) -> bool {
+fn record_burst(
+    burst: &mut (usize, Time),
+    now: Time,
+    byte_count: usize,
+    threshold_bytes: usize,
+) -> bool {
     let (recent_bytes, time) = *burst;
     let decayed_bytes = (threshold_bytes as f64 * (now - time).as_secs_f64()) as usize;
     let total_bytes = recent_bytes.saturating_sub(decayed_bytes) + byte_count;

@@ -14,8 +14,8 @@ use weir_store::Store;
 use super::Leaf;
 use crate::replica::{Replica, compute_backoff};
 use crate::{
-    Action, AdminChange, ConnectionId, Endpoint, ErrorCode, HubAddress, LeafOptions, Membership, Message,
-    NodeState, SyncError, Time,
+    Action, AdminChange, ConnectionId, Endpoint, ErrorCode, HubAddress, LeafOptions, Membership,
+    Message, NodeState, SyncError, Time,
 };
 
 /// The note that holds the last [`Message::HubChanges`], as a frame.
@@ -58,8 +58,12 @@ struct Link {
 /// Returns the `configured` hubs with the changes that the leaf of `store` has learned since.
 pub fn load_membership(store: &Store, configured: &[HubAddress]) -> Membership {
     let mut membership = Membership::new(configured, &[]);
-    if let Some(Ok(Message::HubChanges(changes))) = store.get_metadata(METADATA_KEY).map(Message::decode_frame) {
-        changes.into_iter().for_each(|change| membership.apply_change(change));
+    if let Some(Ok(Message::HubChanges(changes))) =
+        store.get_metadata(METADATA_KEY).map(Message::decode_frame)
+    {
+        changes
+            .into_iter()
+            .for_each(|change| membership.apply_change(change));
     }
     membership
 }
@@ -87,9 +91,14 @@ impl HubLinks {
     }
 
     fn shuffle_hubs(&mut self, replica: &mut Replica) {
-        self.order = if self.is_offline { Vec::new() } else { self.membership.list_hubs() };
+        self.order = if self.is_offline {
+            Vec::new()
+        } else {
+            self.membership.list_hubs()
+        };
         self.order.shuffle(&mut replica.random);
-        self.order.sort_by_key(|hub| self.preferred_hub.as_ref() != Some(&hub.name));
+        self.order
+            .sort_by_key(|hub| self.preferred_hub.as_ref() != Some(&hub.name));
     }
 
     pub fn get_current_name(&self) -> Option<&str> {
@@ -98,17 +107,22 @@ impl HubLinks {
 
     /// Returns the current hub's connection of each lane. The bulk one may not be established yet.
     pub fn get_connections(&self) -> [Option<ConnectionId>; 2] {
-        self.current.as_ref().map_or([None; 2], |link| link.connections)
+        self.current
+            .as_ref()
+            .map_or([None; 2], |link| link.connections)
     }
 
     pub fn is_serving(&self) -> bool {
-        self.current.as_ref().is_some_and(|link| link.state == Some(NodeState::Serving))
+        self.current
+            .as_ref()
+            .is_some_and(|link| link.state == Some(NodeState::Serving))
     }
 
     /// Returns the connection on which to ask what the hub has. A hub that has lost its peers may be stale, so it
     /// is asked only after every other has been tried.
     pub fn get_readable_connection(&self) -> Option<ConnectionId> {
-        self.get_connections()[0].filter(|_| self.is_serving() || self.failure_count + 1 >= self.order.len())
+        self.get_connections()[0]
+            .filter(|_| self.is_serving() || self.failure_count + 1 >= self.order.len())
     }
 
     pub fn set_state(&mut self, id: ConnectionId, state: NodeState, is_lagging: bool) {
@@ -120,23 +134,41 @@ impl HubLinks {
 
     pub fn describe_problem(&self) -> Option<String> {
         match &self.current {
-            Some(Link { state: Some(NodeState::Serving), .. }) => None,
-            Some(Link { state: Some(NodeState::Isolated), hub, .. }) => {
-                Some(format!("{} has lost its peers, and no other hub is serving", hub.name))
-            }
-            Some(link) => Some(format!("{} cannot write, and no other hub is serving", link.hub.name)),
+            Some(Link {
+                state: Some(NodeState::Serving),
+                ..
+            }) => None,
+            Some(Link {
+                state: Some(NodeState::Isolated),
+                hub,
+                ..
+            }) => Some(format!(
+                "{} has lost its peers, and no other hub is serving",
+                hub.name
+            )),
+            Some(link) => Some(format!(
+                "{} cannot write, and no other hub is serving",
+                link.hub.name
+            )),
             None if self.is_offline => Some("the leaf is offline".to_owned()),
-            None => {
-                Some(self.last_error.clone().unwrap_or_else(|| "the leaf is connecting to a hub".to_owned()))
-            }
+            None => Some(
+                self.last_error
+                    .clone()
+                    .unwrap_or_else(|| "the leaf is connecting to a hub".to_owned()),
+            ),
         }
     }
 
     /// Returns the next hub in the order to which there is no connection.
     fn choose_hub(&mut self) -> Option<HubAddress> {
-        let is_linked =
-            |hub: &HubAddress| self.current.iter().chain(&self.candidates).any(|link| link.hub == *hub);
-        let mut indexes = (0..self.order.len()).map(|offset| (self.next_index + offset) % self.order.len());
+        let is_linked = |hub: &HubAddress| {
+            self.current
+                .iter()
+                .chain(&self.candidates)
+                .any(|link| link.hub == *hub)
+        };
+        let mut indexes =
+            (0..self.order.len()).map(|offset| (self.next_index + offset) % self.order.len());
         let index = indexes.find(|&index| !is_linked(&self.order[index]))?;
         self.next_index = index + 1;
         Some(self.order[index].clone())
@@ -147,13 +179,18 @@ impl Leaf {
     pub(super) fn update_hub_links(&mut self) {
         let is_slow = self.is_hub_slow();
         let is_suspect = is_slow || !self.is_hub_healthy() || self.is_awaited_hub_silent();
-        for candidate in self.hubs.candidates.extract_if(.., |link| link.state.is_some()).collect::<Vec<_>>()
+        for candidate in self
+            .hubs
+            .candidates
+            .extract_if(.., |link| link.state.is_some())
+            .collect::<Vec<_>>()
         {
             let is_serving = candidate.state == Some(NodeState::Serving) && !candidate.is_lagging;
             // Moving sends the unacknowledged writes again, so a return waits until there are none.
-            let is_return =
-                self.hubs.order.first() == Some(&candidate.hub) && self.outbox.count_unacknowledged() == 0;
-            let is_reachable = self.hubs.get_connections()[0].is_some_and(|id| !self.is_feed_silent(id));
+            let is_return = self.hubs.order.first() == Some(&candidate.hub)
+                && self.outbox.count_unacknowledged() == 0;
+            let is_reachable =
+                self.hubs.get_connections()[0].is_some_and(|id| !self.is_feed_silent(id));
             if (is_serving && (is_suspect || is_return))
                 || (!is_reachable && candidate.state != Some(NodeState::Recovering))
             {
@@ -162,8 +199,10 @@ impl Leaf {
                 return self.replica.wake_at(self.replica.now);
             }
             if self.hubs.current.is_none() {
-                self.hubs.last_error =
-                    Some(format!("no hub is available; {} is recovering", candidate.hub.name));
+                self.hubs.last_error = Some(format!(
+                    "no hub is available; {} is recovering",
+                    candidate.hub.name
+                ));
             }
             self.close_link(&candidate);
             self.record_failure();
@@ -189,10 +228,15 @@ impl Leaf {
                     self.dial_hub(hub);
                 }
             }
-        } else if now >= self.hubs.next_dial_time && self.hubs.candidates.len() < MAX_CANDIDATE_COUNT {
+        } else if now >= self.hubs.next_dial_time
+            && self.hubs.candidates.len() < MAX_CANDIDATE_COUNT
+        {
             // A paused hub accepts the connection and never answers, so the next attempt does not wait for this one.
             self.hubs.next_dial_time = now + tuning.failover_timeout;
-            self.hubs.choose_hub().into_iter().for_each(|hub| self.dial_hub(hub));
+            self.hubs
+                .choose_hub()
+                .into_iter()
+                .for_each(|hub| self.dial_hub(hub));
         }
     }
 
@@ -213,9 +257,14 @@ impl Leaf {
     /// the failover timeout, so a short stall of a hub moves only the few that gain from it.
     fn is_awaited_hub_silent(&self) -> bool {
         let (replica, id) = (&self.replica, self.hubs.get_connections()[0]);
-        let Some(connection) = id.and_then(|id| replica.connections.get(&id)) else { return false };
-        let timeout =
-            compute_backoff(replica.tuning.heartbeat_interval * 2, self.hubs.timeout_backoff_exponent, Duration::MAX);
+        let Some(connection) = id.and_then(|id| replica.connections.get(&id)) else {
+            return false;
+        };
+        let timeout = compute_backoff(
+            replica.tuning.heartbeat_interval * 2,
+            self.hubs.timeout_backoff_exponent,
+            Duration::MAX,
+        );
         replica.get_age(connection.last_receive_time) >= timeout
             && (self.outbox.is_overdue(replica.now, timeout)
                 || (self.feed_connections[0] == id && self.is_feed_awaited()))
@@ -224,23 +273,34 @@ impl Leaf {
     /// Whether the current hub has left a push or a pull unanswered for too long.
     fn is_hub_slow(&self) -> bool {
         let tuning = &self.replica.tuning;
-        let timeout =
-            compute_backoff(tuning.failover_timeout, self.hubs.timeout_backoff_exponent, tuning.client_timeout * 4);
+        let timeout = compute_backoff(
+            tuning.failover_timeout,
+            self.hubs.timeout_backoff_exponent,
+            tuning.client_timeout * 4,
+        );
         self.outbox.is_overdue(self.replica.now, timeout)
-            || self.get_oldest_pull_time().is_some_and(|time| self.replica.get_age(time) >= timeout)
+            || self
+                .get_oldest_pull_time()
+                .is_some_and(|time| self.replica.get_age(time) >= timeout)
     }
 
     /// Shortens the time that an answer may take again, after one that took only `latency`.
     pub(super) fn record_answer_latency(&mut self, latency: Duration) {
-        let timeout =
-            compute_backoff(self.replica.tuning.failover_timeout, self.hubs.timeout_backoff_exponent, Duration::MAX);
+        let timeout = compute_backoff(
+            self.replica.tuning.failover_timeout,
+            self.hubs.timeout_backoff_exponent,
+            Duration::MAX,
+        );
         if latency < timeout / 4 {
-            self.hubs.timeout_backoff_exponent = self.hubs.timeout_backoff_exponent.saturating_sub(1);
+            self.hubs.timeout_backoff_exponent =
+                self.hubs.timeout_backoff_exponent.saturating_sub(1);
         }
     }
 
     fn dial_hub(&mut self, hub: HubAddress) {
-        let id = self.replica.connect(Endpoint::Hub(hub.clone()), Lane::Small);
+        let id = self
+            .replica
+            .connect(Endpoint::Hub(hub.clone()), Lane::Small);
         let link = Link {
             hub,
             connections: [Some(id), None],
@@ -253,24 +313,40 @@ impl Leaf {
 
     fn switch_to_hub(&mut self, mut link: Link) {
         if let Some(previous) = self.hubs.current.take() {
-            self.replica.log_info(format!("moving from {} to {}", previous.hub.name, link.hub.name));
+            self.replica.log_info(format!(
+                "moving from {} to {}",
+                previous.hub.name, link.hub.name
+            ));
             self.replica.counters.failover_count += 1;
             self.close_link(&previous);
         }
         if link.state == Some(NodeState::Serving) {
-            std::mem::take(&mut self.hubs.candidates).iter().for_each(|candidate| self.close_link(candidate));
+            std::mem::take(&mut self.hubs.candidates)
+                .iter()
+                .for_each(|candidate| self.close_link(candidate));
         } else {
             self.record_failure();
         }
-        link.connections[Lane::Bulk as usize] =
-            Some(self.replica.connect(Endpoint::Hub(link.hub.clone()), Lane::Bulk));
-        link.connections[0].into_iter().for_each(|id| self.replica.restart_missing_fetches(id));
+        link.connections[Lane::Bulk as usize] = Some(
+            self.replica
+                .connect(Endpoint::Hub(link.hub.clone()), Lane::Bulk),
+        );
+        link.connections[0]
+            .into_iter()
+            .for_each(|id| self.replica.restart_missing_fetches(id));
         // A hub that took long to connect to is far away, and its answers will take long too.
-        let handshake_ratio =
-            self.replica.get_age(link.start_time).div_duration_f64(self.replica.tuning.failover_timeout);
-        self.hubs.timeout_backoff_exponent = self.hubs.timeout_backoff_exponent.max((1.0 + handshake_ratio).log2() as u32);
-        self.hubs.next_return_time =
-            self.hubs.next_return_time.max(self.replica.now + self.replica.tuning.connection_timeout / 2);
+        let handshake_ratio = self
+            .replica
+            .get_age(link.start_time)
+            .div_duration_f64(self.replica.tuning.failover_timeout);
+        self.hubs.timeout_backoff_exponent = self
+            .hubs
+            .timeout_backoff_exponent
+            .max((1.0 + handshake_ratio).log2() as u32);
+        self.hubs.next_return_time = self
+            .hubs
+            .next_return_time
+            .max(self.replica.now + self.replica.tuning.connection_timeout / 2);
         self.hubs.refusing_hubs.clear();
         (self.hubs.current, self.hubs.last_error) = (Some(link), None);
         self.reset_hub_requests();
@@ -278,7 +354,10 @@ impl Leaf {
 
     fn close_link(&mut self, link: &Link) {
         for id in link.connections.into_iter().flatten() {
-            self.replica.close(id, SyncError::new(ErrorCode::Unavailable, "the leaf chose another hub"));
+            self.replica.close(
+                id,
+                SyncError::new(ErrorCode::Unavailable, "the leaf chose another hub"),
+            );
         }
     }
 
@@ -302,12 +381,17 @@ impl Leaf {
     pub(super) fn handle_hub_closed(&mut self, id: ConnectionId, reason: &SyncError) {
         let has_connection = |link: &mut Link| link.connections.contains(&Some(id));
         let link = if let Some(link) = self.hubs.current.take_if(has_connection) {
-            self.replica.log_info(format!("lost the connection to {}: {reason}", link.hub.name));
+            self.replica.log_info(format!(
+                "lost the connection to {}: {reason}",
+                link.hub.name
+            ));
             self.replica.counters.failover_count += 1;
             self.reset_hub_requests();
             link
         } else {
-            let Some(link) = self.hubs.candidates.extract_if(.., has_connection).next() else { return };
+            let Some(link) = self.hubs.candidates.extract_if(.., has_connection).next() else {
+                return;
+            };
             link
         };
         self.close_link(&link);
@@ -316,7 +400,9 @@ impl Leaf {
         // One refusal proves little: a new token may not have reached that hub yet.
         if !reason.code.is_retryable() {
             self.hubs.refusing_hubs.insert(link.hub.name);
-            if self.hubs.current.is_none() && self.hubs.refusing_hubs.len() >= self.hubs.order.len().min(2) {
+            if self.hubs.current.is_none()
+                && self.hubs.refusing_hubs.len() >= self.hubs.order.len().min(2)
+            {
                 self.fail_hub_requests(reason);
             }
         }
@@ -324,12 +410,17 @@ impl Leaf {
 
     pub(super) fn apply_hub_changes(&mut self, changes: Vec<AdminChange>) {
         let previous = self.hubs.membership.clone();
-        changes.into_iter().for_each(|change| self.hubs.membership.apply_change(change));
+        changes
+            .into_iter()
+            .for_each(|change| self.hubs.membership.apply_change(change));
         if self.hubs.membership != previous {
-            self.replica
-                .set_metadata(METADATA_KEY, Message::HubChanges(self.hubs.membership.list_hub_changes()).encode());
+            self.replica.set_metadata(
+                METADATA_KEY,
+                Message::HubChanges(self.hubs.membership.list_hub_changes()).encode(),
+            );
             self.hubs.shuffle_hubs(&mut self.replica);
-            self.replica.push_action(Action::HubsChanged(self.hubs.membership.list_hubs()));
+            self.replica
+                .push_action(Action::HubsChanged(self.hubs.membership.list_hubs()));
         }
     }
 }

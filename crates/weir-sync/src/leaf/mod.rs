@@ -16,8 +16,8 @@ pub use self::failover::load_membership;
 use crate::job::Output;
 use crate::replica::{BulkSender, Event, Replica, Role};
 use crate::{
-    Action, ConnectionId, ErrorCode, Input, LeafOptions, Message, NodeState, Request, Response, SharedState,
-    StateMachine, Status, SyncError, Time,
+    Action, ConnectionId, ErrorCode, Input, LeafOptions, Message, NodeState, Request, Response,
+    SharedState, StateMachine, Status, SyncError, Time,
 };
 
 /// The state machine of a leaf.
@@ -69,7 +69,9 @@ impl Leaf {
         let scope = scope::ScopedSync::load(&mut replica, options.scope.clone())?;
         Ok(Self {
             hubs: failover::HubLinks::new(&mut replica, &options),
-            relay: relay::RelayLink::new(options.use_relay && !options.hubs.is_empty() && scope.is_none()),
+            relay: relay::RelayLink::new(
+                options.use_relay && !options.hubs.is_empty() && scope.is_none(),
+            ),
             outbox: outbox::Outbox::load(&mut replica),
             replica,
             scope,
@@ -94,22 +96,29 @@ impl Leaf {
                     self.handle_hub_closed(id, &reason);
                     self.handle_relay_closed(id);
                 }
-                Event::Published(published) => {
-                    self.scope.iter_mut().for_each(|scope| scope.handle_published(&self.replica, &published))
-                }
+                Event::Published(published) => self
+                    .scope
+                    .iter_mut()
+                    .for_each(|scope| scope.handle_published(&self.replica, &published)),
                 Event::Fetched(reply) => {
                     if let Some(scope) = &mut self.scope {
                         scope.handle_fetched(&mut self.replica, reply);
                     }
                 }
-                Event::JobFinished(Output::OutboxRead { lane, sequence, result }) => {
-                    self.finish_outbox_read(lane, sequence, result)
+                Event::JobFinished(Output::OutboxRead {
+                    lane,
+                    sequence,
+                    result,
+                }) => self.finish_outbox_read(lane, sequence, result),
+                Event::JobFinished(output) => {
+                    unreachable!("a leaf starts no job that returns {output:?}")
                 }
-                Event::JobFinished(output) => unreachable!("a leaf starts no job that returns {output:?}"),
                 Event::Request(request_id, request) => self.handle_request(request_id, request),
                 Event::RequestCancelled(request_id) => {
                     self.pulls.remove(&request_id);
-                    self.scope.iter_mut().for_each(|scope| scope.cancel_request(request_id));
+                    self.scope
+                        .iter_mut()
+                        .for_each(|scope| scope.cancel_request(request_id));
                     self.outbox.cancel_wait(request_id);
                 }
             }
@@ -117,7 +126,9 @@ impl Leaf {
     }
 
     fn handle_message(&mut self, id: ConnectionId, message: Message) {
-        let Some(connection) = self.replica.connections.get(&id) else { return };
+        let Some(connection) = self.replica.connections.get(&id) else {
+            return;
+        };
         let is_upstream = connection.role == Role::Upstream;
         match message {
             Message::Hello(hello) => {
@@ -125,22 +136,31 @@ impl Leaf {
                     self.replica.refuse(id, error);
                 }
             }
-            Message::Welcome { state, is_lagging, .. } => {
+            Message::Welcome {
+                state, is_lagging, ..
+            } => {
                 if self.replica.accept_welcome(id, Role::Upstream) {
                     self.set_upstream_state(id, state, is_lagging);
                 }
             }
             _ if !is_upstream => self.replica.refuse_message(id),
-            Message::Progress(progress) => self.set_upstream_state(id, progress.state, progress.is_lagging),
+            Message::Progress(progress) => {
+                self.set_upstream_state(id, progress.state, progress.is_lagging)
+            }
             _ if self.relay.has_connection(id) => self.replica.refuse_message(id),
-            Message::Acknowledged { request_id, hubs } => self.handle_acknowledged(request_id, hubs),
+            Message::Acknowledged { request_id, hubs } => {
+                self.handle_acknowledged(request_id, hubs)
+            }
             Message::Rejected { request_id, error } => self.handle_rejected(request_id, error),
             Message::Position { request_id, vector } => {
                 if let Some(pull @ Pull::Sent(_)) = self.pulls.get_mut(&request_id) {
                     *pull = Pull::Waiting(vector);
                 }
             }
-            Message::Listing { request_id, listing } => match &mut self.scope {
+            Message::Listing {
+                request_id,
+                listing,
+            } => match &mut self.scope {
                 Some(scope) => scope.handle_listing(&mut self.replica, request_id, listing),
                 None => self.replica.refuse_message(id),
             },
@@ -171,7 +191,9 @@ impl Leaf {
             (Request::WidenScope { scope: addition }, Some(scope)) => {
                 scope.widen(&mut self.replica, request_id, addition)
             }
-            (Request::WidenScope { .. } | Request::Flush, _) => self.replica.request_flush(request_id),
+            (Request::WidenScope { .. } | Request::Flush, _) => {
+                self.replica.request_flush(request_id)
+            }
             (Request::Push { .. }, _) => {
                 let error = SyncError::new(ErrorCode::InvalidInput, "only a hub takes a push");
                 self.replica.reply(request_id, Err(error));
@@ -183,18 +205,23 @@ impl Leaf {
     fn reset_hub_requests(&mut self) {
         self.outbox.requeue_sent();
         self.scope.iter_mut().for_each(scope::ScopedSync::reset_hub);
-        self.pulls.values_mut().for_each(|pull| *pull = Pull::Unsent);
+        self.pulls
+            .values_mut()
+            .for_each(|pull| *pull = Pull::Unsent);
     }
 
     /// Fails every request that needs a hub.
     fn fail_hub_requests(&mut self, error: &SyncError) {
         self.fail_acknowledgement_waiters(0, error);
-        self.scope.iter_mut().for_each(|scope| scope.fail_requests(&mut self.replica, error));
+        self.scope
+            .iter_mut()
+            .for_each(|scope| scope.fail_requests(&mut self.replica, error));
         for request_id in std::mem::take(&mut self.pulls).into_keys() {
             self.replica.reply(request_id, Err(error.clone()));
         }
         for id in self.replica.list_awaited_manifests().collect::<Vec<_>>() {
-            self.replica.answer_visibility_waiters(id, &Err(error.clone()));
+            self.replica
+                .answer_visibility_waiters(id, &Err(error.clone()));
         }
     }
 
@@ -207,7 +234,8 @@ impl Leaf {
                 true
             }
             (Pull::Waiting(vector), _)
-                if replica.storage.durable.includes(vector) && replica.storage.is_fully_promoted() =>
+                if replica.storage.durable.includes(vector)
+                    && replica.storage.is_fully_promoted() =>
             {
                 replica.reply(request_id, Ok(Response::Done));
                 false
@@ -220,21 +248,36 @@ impl Leaf {
     fn get_oldest_pull_time(&self) -> Option<Time> {
         self.pulls
             .values()
-            .filter_map(|pull| if let Pull::Sent(time) = pull { Some(*time) } else { None })
+            .filter_map(|pull| {
+                if let Pull::Sent(time) = pull {
+                    Some(*time)
+                } else {
+                    None
+                }
+            })
             .min()
     }
 
     /// Subscribes to the feed at the relay if it is usable, and otherwise at the hub.
     fn update_feed(&mut self) {
-        let connections = self.relay.get_feed_connections().unwrap_or_else(|| self.hubs.get_connections());
+        let connections = self
+            .relay
+            .get_feed_connections()
+            .unwrap_or_else(|| self.hubs.get_connections());
         for (current, next) in self.feed_connections.iter_mut().zip(connections) {
             let next = next.filter(|&id| self.replica.is_established(id));
             if *current != next {
-                current.iter().for_each(|&id| self.replica.send(id, &Message::Unsubscribe));
+                current
+                    .iter()
+                    .for_each(|&id| self.replica.send(id, &Message::Unsubscribe));
                 if let Some(id) = next {
                     if self.scope.is_none() {
-                        self.replica
-                            .send(id, &Message::Subscribe { vector: self.replica.storage.staged.clone() });
+                        self.replica.send(
+                            id,
+                            &Message::Subscribe {
+                                vector: self.replica.storage.staged.clone(),
+                            },
+                        );
                     }
                     // The heartbeats that show a live feed start only now.
                     self.replica.record_activity(id);
@@ -265,20 +308,29 @@ impl Leaf {
             }
             _ => self.replica.tuning.idle_feed_interval,
         };
-        let connection = self.feed_connections[0].filter(|_| !self.is_feed_awaited() && self.scope.is_none());
+        let connection =
+            self.feed_connections[0].filter(|_| !self.is_feed_awaited() && self.scope.is_none());
         let pace = connection.map(|id| (id, interval.as_millis().try_into().unwrap_or(u8::MAX)));
         let previous = std::mem::replace(&mut self.pace, pace);
         if previous != pace {
-            let released = previous.filter(|&(id, _)| Some(id) != connection).map(|(id, _)| (id, 0));
+            let released = previous
+                .filter(|&(id, _)| Some(id) != connection)
+                .map(|(id, _)| (id, 0));
             for (id, interval_milliseconds) in released.into_iter().chain(pace) {
-                self.replica.send(id, &Message::Pace { interval_milliseconds });
+                self.replica.send(
+                    id,
+                    &Message::Pace {
+                        interval_milliseconds,
+                    },
+                );
             }
         }
     }
 
     fn has_live_feed(&self) -> bool {
         self.feed_connections[0].is_some_and(|id| {
-            self.replica.is_responsive(id) && (self.relay.has_connection(id) || self.hubs.is_serving())
+            self.replica.is_responsive(id)
+                && (self.relay.has_connection(id) || self.hubs.is_serving())
         })
     }
 }
@@ -296,17 +348,35 @@ impl StateMachine for Leaf {
         self.update_relay_link();
         self.update_feed();
         self.update_pace();
-        self.replica.set_state(if self.has_live_feed() { NodeState::Serving } else { NodeState::Isolated });
-        self.replica.bulk_sender.probe_connections.splice(.., self.hubs.get_connections()[0]);
+        self.replica.set_state(if self.has_live_feed() {
+            NodeState::Serving
+        } else {
+            NodeState::Isolated
+        });
+        self.replica
+            .bulk_sender
+            .probe_connections
+            .splice(.., self.hubs.get_connections()[0]);
         self.send_outbox();
         self.advance_pulls();
         if let Some(scope) = &mut self.scope {
-            scope.advance(&mut self.replica, [self.hubs.get_readable_connection(), self.feed_connections[1]]);
+            scope.advance(
+                &mut self.replica,
+                [
+                    self.hubs.get_readable_connection(),
+                    self.feed_connections[1],
+                ],
+            );
             self.replica.missing_artifacts.is_suspended = scope.is_fetching();
         }
-        self.replica.suspend_digests(self.scope.is_some() || self.outbox.count_unacknowledged() > 0);
+        self.replica
+            .suspend_digests(self.scope.is_some() || self.outbox.count_unacknowledged() > 0);
         self.replica.begin_output(
-            !self.pulls.is_empty() || self.scope.as_ref().is_some_and(scope::ScopedSync::has_barriers),
+            !self.pulls.is_empty()
+                || self
+                    .scope
+                    .as_ref()
+                    .is_some_and(scope::ScopedSync::has_barriers),
         );
         self.replica.take_actions(actions);
     }
@@ -326,7 +396,9 @@ impl StateMachine for Leaf {
     fn get_status(&self, now: Time) -> Status {
         let status = self.replica.get_status(now);
         let awaited = self.pulls.values().filter_map(|pull| match pull {
-            Pull::Waiting(vector) => Some(vector.count_batches_ahead_of(&self.replica.storage.durable)),
+            Pull::Waiting(vector) => {
+                Some(vector.count_batches_ahead_of(&self.replica.storage.durable))
+            }
             _ => None,
         });
         Status {
@@ -339,7 +411,10 @@ impl StateMachine for Leaf {
             uses_relay: self.feed_connections[0].is_some_and(|id| self.relay.has_connection(id)),
             unacknowledged_count: self.outbox.count_unacknowledged() as u64,
             backlog_batch_count: awaited.fold(self.replica.count_queued_batches() as u64, u64::max)
-                + self.scope.as_ref().map_or(0, |scope| scope.count_backlog() as u64),
+                + self
+                    .scope
+                    .as_ref()
+                    .map_or(0, |scope| scope.count_backlog() as u64),
             scope: self.scope.as_ref().map(scope::ScopedSync::summarize),
             ..status
         }

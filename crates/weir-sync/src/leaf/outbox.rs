@@ -78,33 +78,59 @@ impl Outbox {
         let mut outbox = Self::default();
         let last_sequence = replica.storage.get_last_sequence(Origin::OUTBOX);
         let mut acknowledged_sequence = 0;
-        if let Some(Ok(Message::Acknowledged { request_id, hubs })) =
-            replica.store.get_metadata(METADATA_KEY).map(Message::decode_frame)
+        if let Some(Ok(Message::Acknowledged { request_id, hubs })) = replica
+            .store
+            .get_metadata(METADATA_KEY)
+            .map(Message::decode_frame)
         {
-            (acknowledged_sequence, outbox.last_hubs) = (request_id.min(last_sequence), hubs.to_vec());
+            (acknowledged_sequence, outbox.last_hubs) =
+                (request_id.min(last_sequence), hubs.to_vec());
             // If the log lost writes, their sequence numbers are used again and must not count as acknowledged.
             if request_id > last_sequence {
-                replica
-                    .set_metadata(METADATA_KEY, Message::Acknowledged { request_id: last_sequence, hubs }.encode());
+                replica.set_metadata(
+                    METADATA_KEY,
+                    Message::Acknowledged {
+                        request_id: last_sequence,
+                        hubs,
+                    }
+                    .encode(),
+                );
             }
         }
         let sequences = acknowledged_sequence + 1..=last_sequence;
         let mut total_bytes = 0;
         let is_bulk = sequences.clone().any(|sequence| {
-            let batch = replica.store.read_batch(Origin::OUTBOX, sequence).ok().flatten();
+            let batch = replica
+                .store
+                .read_batch(Origin::OUTBOX, sequence)
+                .ok()
+                .flatten();
             total_bytes += batch.map_or(0, |batch| batch.body.len());
             total_bytes > replica.tuning.bulk_threshold_bytes
         });
         outbox.bulk_writes = BulkWrites::from_recovered(sequences.clone().filter(|_| is_bulk));
         sequences.for_each(|sequence| {
-            outbox.insert(sequence, if is_bulk { Lane::Bulk } else { Lane::Small }, None, None)
+            outbox.insert(
+                sequence,
+                if is_bulk { Lane::Bulk } else { Lane::Small },
+                None,
+                None,
+            )
         });
         outbox
     }
 
     fn insert(&mut self, sequence: u64, lane: Lane, manifest_id: Option<Id>, body: Option<Bytes>) {
         self.lanes[lane as usize].retained_bytes += body.as_ref().map_or(0, Bytes::len);
-        self.writes.insert(sequence, Write { lane, manifest_id, body, rejection_count: 0 });
+        self.writes.insert(
+            sequence,
+            Write {
+                lane,
+                manifest_id,
+                body,
+                rejection_count: 0,
+            },
+        );
         self.lanes[lane as usize].unsent.insert(sequence);
     }
 
@@ -113,21 +139,27 @@ impl Outbox {
     }
 
     fn get_first_unacknowledged(&self) -> u64 {
-        self.writes.first_key_value().map_or(u64::MAX, |(&sequence, _)| sequence)
+        self.writes
+            .first_key_value()
+            .map_or(u64::MAX, |(&sequence, _)| sequence)
     }
 
     pub fn describe_problem(&self) -> Option<String> {
-        self.last_error.as_ref().map(|error| format!("a push failed and will be retried: {error}"))
+        self.last_error
+            .as_ref()
+            .map(|error| format!("a push failed and will be retried: {error}"))
     }
 
     pub fn cancel_wait(&mut self, request_id: u64) {
-        self.waiters.retain(|waiter| waiter.request_id != request_id);
+        self.waiters
+            .retain(|waiter| waiter.request_id != request_id);
     }
 
     /// Makes every unacknowledged write due to be sent.
     pub fn requeue_sent(&mut self) {
         for lane in &mut self.lanes {
-            lane.unsent.extend(std::mem::take(&mut lane.sent).into_keys());
+            lane.unsent
+                .extend(std::mem::take(&mut lane.sent).into_keys());
             lane.sent_bytes = 0;
         }
         self.requeue_retries(Time::MAX);
@@ -135,17 +167,22 @@ impl Outbox {
 
     fn requeue_retries(&mut self, now: Time) {
         for (_, sequence) in self.retries.extract_if(..=(now, u64::MAX), |_| true) {
-            self.writes.get(&sequence).map(|write| self.lanes[write.lane as usize].unsent.insert(sequence));
+            self.writes
+                .get(&sequence)
+                .map(|write| self.lanes[write.lane as usize].unsent.insert(sequence));
         }
     }
 
     /// Whether a lane has had no answer for `timeout`, plus the time that its oldest push may take to arrive.
     pub fn is_overdue(&self, now: Time, timeout: Duration) -> bool {
         self.lanes.iter().zip([1, 8]).any(|(lane, factor)| {
-            lane.sent.first_key_value().is_some_and(|(_, &(byte_count, _))| {
-                let transfer_time = Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND);
-                now >= lane.progress_time + timeout * factor + transfer_time
-            })
+            lane.sent
+                .first_key_value()
+                .is_some_and(|(_, &(byte_count, _))| {
+                    let transfer_time =
+                        Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND);
+                    now >= lane.progress_time + timeout * factor + transfer_time
+                })
         })
     }
 
@@ -160,7 +197,11 @@ impl Outbox {
 
 impl Leaf {
     pub(super) fn write_to_outbox(&mut self, request_id: u64, records: VerifiedRecords) {
-        let result = if records.records().is_empty() { Ok(()) } else { self.append_write(records) };
+        let result = if records.records().is_empty() {
+            Ok(())
+        } else {
+            self.append_write(records)
+        };
         match result {
             Ok(()) => self.replica.request_flush(request_id),
             Err(error) => self.replica.reply(request_id, Err(error)),
@@ -170,7 +211,10 @@ impl Leaf {
     fn append_write(&mut self, records: VerifiedRecords) -> Result<(), SyncError> {
         check_push_size(&records)?;
         let (outbox, tuning) = (&mut self.outbox, &self.replica.tuning);
-        let manifests = records.records().iter().filter(|record| record.kind == Kind::Manifest);
+        let manifests = records
+            .records()
+            .iter()
+            .filter(|record| record.kind == Kind::Manifest);
         let manifest_ids: Vec<Id> = manifests.map(|record| record.id).collect();
         let sequence = self.replica.storage.get_last_sequence(Origin::OUTBOX) + 1;
         let is_bulk = outbox.bulk_writes.admit_write(
@@ -181,7 +225,8 @@ impl Leaf {
             tuning.bulk_threshold_bytes,
         );
         let lane = if is_bulk { Lane::Bulk } else { Lane::Small };
-        let has_capacity = outbox.lanes[lane as usize].retained_bytes < tuning.window_bytes[lane as usize];
+        let has_capacity =
+            outbox.lanes[lane as usize].retained_bytes < tuning.window_bytes[lane as usize];
         let body = (has_capacity && self.hubs.is_serving()).then(|| records.body().clone());
         self.replica
             .append(Origin::OUTBOX, records, self.replica.name.clone())
@@ -198,35 +243,55 @@ impl Leaf {
     }
 
     pub(super) fn wait_until_manifest_acknowledged(&mut self, request_id: u64, id: Id) {
-        match self.outbox.recent_manifests.iter().find(|(recent_id, _)| *recent_id == id) {
-            Some((_, hubs)) => {
-                self.replica.reply(request_id, Ok(Response::Acknowledged { hubs: hubs.to_vec() }))
-            }
+        match self
+            .outbox
+            .recent_manifests
+            .iter()
+            .find(|(recent_id, _)| *recent_id == id)
+        {
+            Some((_, hubs)) => self.replica.reply(
+                request_id,
+                Ok(Response::Acknowledged {
+                    hubs: hubs.to_vec(),
+                }),
+            ),
             None => self.add_waiter(request_id, Some(id)),
         }
     }
 
     fn add_waiter(&mut self, request_id: u64, manifest_id: Option<Id>) {
         let sequence = self.replica.storage.get_last_sequence(Origin::OUTBOX);
-        self.outbox.waiters.push(Waiter { request_id, sequence, manifest_id });
+        self.outbox.waiters.push(Waiter {
+            request_id,
+            sequence,
+            manifest_id,
+        });
         self.outbox.requeue_retries(Time::MAX);
         self.answer_acknowledgement_waiters();
     }
 
     fn answer_acknowledgement_waiters(&mut self) {
         let first_sequence = self.outbox.get_first_unacknowledged();
-        for Waiter { request_id, .. } in
-            self.outbox.waiters.extract_if(.., |waiter| waiter.sequence < first_sequence)
+        for Waiter { request_id, .. } in self
+            .outbox
+            .waiters
+            .extract_if(.., |waiter| waiter.sequence < first_sequence)
         {
-            self.replica
-                .reply(request_id, Ok(Response::Acknowledged { hubs: self.outbox.last_hubs.clone() }));
+            self.replica.reply(
+                request_id,
+                Ok(Response::Acknowledged {
+                    hubs: self.outbox.last_hubs.clone(),
+                }),
+            );
         }
     }
 
     /// Fails the requests that wait for the write `first_sequence` or a later one.
     pub(super) fn fail_acknowledgement_waiters(&mut self, first_sequence: u64, error: &SyncError) {
-        for Waiter { request_id, .. } in
-            self.outbox.waiters.extract_if(.., |waiter| waiter.sequence >= first_sequence)
+        for Waiter { request_id, .. } in self
+            .outbox
+            .waiters
+            .extract_if(.., |waiter| waiter.sequence >= first_sequence)
         {
             self.replica.reply(request_id, Err(error.clone()));
         }
@@ -237,8 +302,13 @@ impl Leaf {
             return;
         }
         self.outbox.requeue_retries(self.replica.now);
-        for (lane, id) in [Lane::Small, Lane::Bulk].into_iter().zip(self.hubs.get_connections()) {
-            if let Some(id) = id.filter(|&id| self.replica.is_established(id) && self.hubs.is_serving()) {
+        for (lane, id) in [Lane::Small, Lane::Bulk]
+            .into_iter()
+            .zip(self.hubs.get_connections())
+        {
+            if let Some(id) =
+                id.filter(|&id| self.replica.is_established(id) && self.hubs.is_serving())
+            {
                 self.send_lane(lane, id);
             }
         }
@@ -256,7 +326,11 @@ impl Leaf {
                 Lane::Bulk => self.outbox.bulk_writes.choose_write(&queue.unsent),
             }
         {
-            let Some(records) = self.outbox.writes.get_mut(&sequence).and_then(|write| write.body.take())
+            let Some(records) = self
+                .outbox
+                .writes
+                .get_mut(&sequence)
+                .and_then(|write| write.body.take())
             else {
                 return self.read_writes(lane, Some(sequence));
             };
@@ -267,10 +341,19 @@ impl Leaf {
                 self.outbox.bulk_writes.record_send();
             }
             queue.unsent.remove(&sequence);
-            queue.sent.insert(sequence, (records.len(), self.replica.now));
+            queue
+                .sent
+                .insert(sequence, (records.len(), self.replica.now));
             queue.sent_bytes += records.len();
             queue.retained_bytes -= records.len();
-            self.replica.send(id, &Message::Push { request_id: sequence, require_visible: true, records });
+            self.replica.send(
+                id,
+                &Message::Push {
+                    request_id: sequence,
+                    require_visible: true,
+                    records,
+                },
+            );
         }
         self.read_writes(lane, None);
     }
@@ -278,13 +361,25 @@ impl Leaf {
     /// Starts to read the bodies that are not in memory: those of `next_sequence` and of the oldest unsent writes.
     fn read_writes(&mut self, lane: Lane, next_sequence: Option<u64>) {
         let queue = &mut self.outbox.lanes[lane as usize];
-        for sequence in next_sequence.into_iter().chain(queue.unsent.iter().copied().take(READ_AHEAD_COUNT)) {
-            let lacks_body = self.outbox.writes.get(&sequence).is_some_and(|write| write.body.is_none());
+        for sequence in next_sequence
+            .into_iter()
+            .chain(queue.unsent.iter().copied().take(READ_AHEAD_COUNT))
+        {
+            let lacks_body = self
+                .outbox
+                .writes
+                .get(&sequence)
+                .is_some_and(|write| write.body.is_none());
             if lacks_body && queue.reading.insert(sequence) {
                 self.replica.spawn_job(move |store| {
-                    let result =
-                        store.read_batch(Origin::OUTBOX, sequence).map(|batch| batch.map(|batch| batch.body));
-                    Output::OutboxRead { lane, sequence, result }
+                    let result = store
+                        .read_batch(Origin::OUTBOX, sequence)
+                        .map(|batch| batch.map(|batch| batch.body));
+                    Output::OutboxRead {
+                        lane,
+                        sequence,
+                        result,
+                    }
                 });
             }
         }
@@ -297,10 +392,15 @@ impl Leaf {
         result: Result<Option<Bytes>, StoreError>,
     ) {
         self.outbox.lanes[lane as usize].reading.remove(&sequence);
-        let Some(write) = self.outbox.writes.get_mut(&sequence) else { return };
-        match result
-            .and_then(|body| body.ok_or(StoreError::UnreadableBatch { origin: Origin::OUTBOX, sequence }))
-        {
+        let Some(write) = self.outbox.writes.get_mut(&sequence) else {
+            return;
+        };
+        match result.and_then(|body| {
+            body.ok_or(StoreError::UnreadableBatch {
+                origin: Origin::OUTBOX,
+                sequence,
+            })
+        }) {
             Ok(body) => {
                 self.outbox.lanes[lane as usize].retained_bytes += body.len();
                 write.body = Some(body);
@@ -313,15 +413,29 @@ impl Leaf {
     }
 
     pub(super) fn handle_acknowledged(&mut self, sequence: u64, hubs: [String; 2]) {
-        let Some(send_time) = self.outbox.finish_push(sequence, self.replica.now) else { return };
+        let Some(send_time) = self.outbox.finish_push(sequence, self.replica.now) else {
+            return;
+        };
         let latency = self.replica.get_age(send_time);
         self.replica.counters.record_acknowledgement(latency);
         self.record_answer_latency(latency);
         let outbox = &mut self.outbox;
         let is_first = outbox.get_first_unacknowledged() == sequence;
-        if let Some(id) = outbox.writes.remove(&sequence).and_then(|write| write.manifest_id) {
-            for waiter in outbox.waiters.extract_if(.., |waiter| waiter.manifest_id == Some(id)) {
-                self.replica.reply(waiter.request_id, Ok(Response::Acknowledged { hubs: hubs.to_vec() }));
+        if let Some(id) = outbox
+            .writes
+            .remove(&sequence)
+            .and_then(|write| write.manifest_id)
+        {
+            for waiter in outbox
+                .waiters
+                .extract_if(.., |waiter| waiter.manifest_id == Some(id))
+            {
+                self.replica.reply(
+                    waiter.request_id,
+                    Ok(Response::Acknowledged {
+                        hubs: hubs.to_vec(),
+                    }),
+                );
             }
             outbox.recent_manifests.truncate(RECENT_MANIFEST_COUNT - 1);
             outbox.recent_manifests.push_front((id, hubs.clone()));
@@ -334,13 +448,20 @@ impl Leaf {
         if is_first {
             let last_sequence = self.replica.storage.get_last_sequence(Origin::OUTBOX);
             let request_id = last_sequence.min(outbox.get_first_unacknowledged() - 1);
-            self.replica.set_metadata(METADATA_KEY, Message::Acknowledged { request_id, hubs }.encode());
+            self.replica.set_metadata(
+                METADATA_KEY,
+                Message::Acknowledged { request_id, hubs }.encode(),
+            );
             self.answer_acknowledgement_waiters();
         }
     }
 
     pub(super) fn handle_rejected(&mut self, sequence: u64, error: SyncError) {
-        if self.outbox.finish_push(sequence, self.replica.now).is_some() {
+        if self
+            .outbox
+            .finish_push(sequence, self.replica.now)
+            .is_some()
+        {
             self.replica.counters.rejected_push_count += 1;
             self.schedule_retry(sequence, error);
         }
@@ -348,12 +469,19 @@ impl Leaf {
 
     /// Sends a write again after a delay. It is never dropped, whatever the error.
     fn schedule_retry(&mut self, sequence: u64, error: SyncError) {
-        let Some(write) = self.outbox.writes.get_mut(&sequence) else { return };
+        let Some(write) = self.outbox.writes.get_mut(&sequence) else {
+            return;
+        };
         let tuning = &self.replica.tuning;
-        let delay =
-            compute_backoff(tuning.heartbeat_interval / 2, write.rejection_count, tuning.connection_timeout);
+        let delay = compute_backoff(
+            tuning.heartbeat_interval / 2,
+            write.rejection_count,
+            tuning.connection_timeout,
+        );
         write.rejection_count = write.rejection_count.saturating_add(1);
-        self.outbox.retries.insert((self.replica.now + delay, sequence));
+        self.outbox
+            .retries
+            .insert((self.replica.now + delay, sequence));
         if !error.code.is_retryable() && error.code != ErrorCode::MissingBase {
             self.fail_acknowledgement_waiters(sequence, &error);
         }

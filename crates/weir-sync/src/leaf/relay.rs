@@ -33,7 +33,8 @@ impl RelayLink {
     }
 
     pub fn has_connection(&self, id: ConnectionId) -> bool {
-        self.connections.is_some_and(|connections| connections.contains(&id))
+        self.connections
+            .is_some_and(|connections| connections.contains(&id))
     }
 
     /// Returns the connections on which to take the feed, or `None` if it should come from the hub.
@@ -45,9 +46,13 @@ impl RelayLink {
     }
 
     pub fn set_state(&mut self, id: ConnectionId, state: NodeState, now: Time) {
-        if self.connections.is_some_and(|connections| connections[0] == id) {
+        if self
+            .connections
+            .is_some_and(|connections| connections[0] == id)
+        {
             self.is_ready |= state == NodeState::Serving;
-            self.outage_time = (state != NodeState::Serving).then(|| self.outage_time.unwrap_or(now));
+            self.outage_time =
+                (state != NodeState::Serving).then(|| self.outage_time.unwrap_or(now));
         }
     }
 }
@@ -57,18 +62,27 @@ impl Leaf {
         let now = self.replica.now;
         match self.relay.connections {
             None if self.relay.is_enabled && now >= self.relay.next_dial_time => {
-                self.relay.connections =
-                    Some([Lane::Small, Lane::Bulk].map(|lane| self.replica.connect(Endpoint::Relay, lane)));
+                self.relay.connections = Some(
+                    [Lane::Small, Lane::Bulk]
+                        .map(|lane| self.replica.connect(Endpoint::Relay, lane)),
+                );
                 self.relay.outage_time = Some(now);
             }
             None => {}
             Some([id, _]) => {
                 // A relay that has lost its hub normally finds another within the failover timeout.
                 let timeout = self.replica.tuning.failover_timeout;
-                let has_outage = self.relay.outage_time.is_some_and(|time| now - time >= timeout);
-                if has_outage || (self.feed_connections[0] == Some(id) && !self.replica.is_responsive(id)) {
-                    self.replica
-                        .close(id, SyncError::new(ErrorCode::Unavailable, "the relay has no live feed"));
+                let has_outage = self
+                    .relay
+                    .outage_time
+                    .is_some_and(|time| now - time >= timeout);
+                if has_outage
+                    || (self.feed_connections[0] == Some(id) && !self.replica.is_responsive(id))
+                {
+                    self.replica.close(
+                        id,
+                        SyncError::new(ErrorCode::Unavailable, "the relay has no live feed"),
+                    );
                     self.handle_relay_closed(id);
                 }
             }
@@ -76,25 +90,41 @@ impl Leaf {
     }
 
     pub(super) fn handle_relay_closed(&mut self, id: ConnectionId) {
-        let Some(connections) = self.relay.connections.take_if(|connections| connections.contains(&id))
+        let Some(connections) = self
+            .relay
+            .connections
+            .take_if(|connections| connections.contains(&id))
         else {
             return;
         };
         for id in connections {
-            self.replica
-                .close(id, SyncError::new(ErrorCode::Unavailable, "the relay's other connection closed"));
+            self.replica.close(
+                id,
+                SyncError::new(
+                    ErrorCode::Unavailable,
+                    "the relay's other connection closed",
+                ),
+            );
         }
         if std::mem::take(&mut self.relay.is_ready) {
-            self.replica.log_info("lost the relay: taking the feed from the hub".to_owned());
+            self.replica
+                .log_info("lost the relay: taking the feed from the hub".to_owned());
             self.replica.counters.failover_count += 1;
         }
-        let delay =
-            self.replica.tuning.connection_timeout.mul_f64(self.replica.random.random_range(0.2..0.4));
+        let delay = self
+            .replica
+            .tuning
+            .connection_timeout
+            .mul_f64(self.replica.random.random_range(0.2..0.4));
         (self.relay.has_failed, self.relay.next_dial_time) = (true, self.replica.now + delay);
     }
 
     /// Admits a leaf on this machine. The permissions of the socket authenticate it.
-    pub(super) fn accept_relay_client(&mut self, id: ConnectionId, hello: Hello) -> Result<(), SyncError> {
+    pub(super) fn accept_relay_client(
+        &mut self,
+        id: ConnectionId,
+        hello: Hello,
+    ) -> Result<(), SyncError> {
         self.replica.check_hello(id, &hello)?;
         // Without this rule, relays could feed each other in a cycle that never reaches a hub.
         if self.relay.is_enabled || self.scope.is_some() {
@@ -103,8 +133,12 @@ impl Leaf {
                 "a leaf that is scoped or uses a relay cannot be one",
             ));
         }
-        let role = Role::Client { access: Access::Read, token_hash: None };
-        self.replica.send_welcome(id, role, hello.name.into(), hello.lane);
+        let role = Role::Client {
+            access: Access::Read,
+            token_hash: None,
+        };
+        self.replica
+            .send_welcome(id, role, hello.name.into(), hello.lane);
         Ok(())
     }
 }

@@ -49,10 +49,18 @@ impl Replica {
         let repair = &mut self.batch_repair;
         // A node of version 0.1.0 closes the connection at each request, so they must become rare.
         let limit = self.tuning.max_fetch_interval * 30;
-        repair.next_time =
-            self.now + compute_backoff(self.tuning.heartbeat_interval * 2, repair.attempt_count, limit);
+        repair.next_time = self.now
+            + compute_backoff(
+                self.tuning.heartbeat_interval * 2,
+                repair.attempt_count,
+                limit,
+            );
         // The first attempt asks one node, so that the usual replacement arrives once.
-        let fan_out = if repair.attempt_count == 0 { 1 } else { usize::MAX };
+        let fan_out = if repair.attempt_count == 0 {
+            1
+        } else {
+            usize::MAX
+        };
         repair.attempt_count = repair.attempt_count.saturating_add(1);
         let offset = repair.rotation % sources.len();
         repair.rotation += 1;
@@ -60,30 +68,47 @@ impl Replica {
         let mut ranges: Vec<(Origin, u64, u64)> = Vec::new();
         for (origin, sequence) in lost {
             match ranges.last_mut() {
-                Some((last_origin, _, last)) if (*last_origin, *last + 1) == (origin, sequence) => *last += 1,
+                Some((last_origin, _, last)) if (*last_origin, *last + 1) == (origin, sequence) => {
+                    *last += 1
+                }
                 _ => ranges.push((origin, sequence, sequence)),
             }
         }
         for lane in [Lane::Small, Lane::Bulk] {
-            let ranges: Vec<_> = ranges.iter().copied().filter(|range| range.0.lane() == lane).collect();
+            let ranges: Vec<_> = ranges
+                .iter()
+                .copied()
+                .filter(|range| range.0.lane() == lane)
+                .collect();
             let mut ids = sources.clone();
             ids.retain(|id| self.connections[id].lane == lane && !ranges.is_empty());
             let message = Message::FetchBatches(ranges);
-            ids.into_iter().take(fan_out).for_each(|id| self.send(id, &message));
+            ids.into_iter()
+                .take(fan_out)
+                .for_each(|id| self.send(id, &message));
         }
     }
 
-    pub(super) fn serve_batch_fetch(&mut self, id: ConnectionId, mut ranges: Vec<(Origin, u64, u64)>) {
+    pub(super) fn serve_batch_fetch(
+        &mut self,
+        id: ConnectionId,
+        mut ranges: Vec<(Origin, u64, u64)>,
+    ) {
         if ranges.len() > MAX_REQUESTED_BATCH_COUNT {
             return self.refuse_message(id);
         }
         let limit = self.get_publisher(id).limit();
-        ranges.iter_mut().for_each(|(origin, _, last)| *last = limit.get(*origin).min(*last));
+        ranges
+            .iter_mut()
+            .for_each(|(origin, _, last)| *last = limit.get(*origin).min(*last));
         let budget_bytes = self.tuning.bulk_threshold_bytes;
         if self.begin_reply(id) {
             self.spawn_job(move |store| {
                 let (batches, _) = read_batches(store, &ranges, budget_bytes);
-                Output::BatchCopiesRead { connection: id, batches }
+                Output::BatchCopiesRead {
+                    connection: id,
+                    batches,
+                }
             });
         }
     }
@@ -105,7 +130,10 @@ impl Replica {
             && self.store.is_batch_lost(origin, sequence)
         {
             let sender = self.connections[&id].name.clone();
-            if self.replace_batch(origin, sequence, records, sender.clone()).is_ok() {
+            if self
+                .replace_batch(origin, sequence, records, sender.clone())
+                .is_ok()
+            {
                 self.log_info(format!(
                     "replaced batch {sequence} of origin {origin} with a copy from {sender:?}"
                 ));
@@ -121,7 +149,10 @@ impl Replica {
         records: VerifiedRecords,
         sender: Arc<str>,
     ) -> Result<(), SyncError> {
-        let arrival = Arrival { time_seconds: self.unix_time, sender };
+        let arrival = Arrival {
+            time_seconds: self.unix_time,
+            sender,
+        };
         self.write_entry(|writer| writer.replace_batch(origin, sequence, records, arrival))?;
         let repair = &mut self.batch_repair;
         (repair.next_time, repair.attempt_count) = (self.now + self.tuning.heartbeat_interval, 0);

@@ -76,8 +76,13 @@ impl BulkRate {
     }
 
     pub fn get_bytes_per_second(&self, now: Time) -> f64 {
-        let is_overdue = self.is_probe_pending && now - self.last_probe_time > self.get_overdue_round_trip();
-        if is_overdue { self.min_rate } else { self.bytes_per_second }
+        let is_overdue =
+            self.is_probe_pending && now - self.last_probe_time > self.get_overdue_round_trip();
+        if is_overdue {
+            self.min_rate
+        } else {
+            self.bytes_per_second
+        }
     }
 
     pub fn record_send(&mut self, byte_count: usize) {
@@ -86,7 +91,11 @@ impl BulkRate {
 
     /// Returns whether to send a probe now. Its answer must bring `now` back to [`BulkRate::finish_probe`].
     pub fn begin_probe(&mut self, now: Time) -> bool {
-        let interval = if self.is_probe_pending { PROBE_TIMEOUT } else { MIN_PROBE_INTERVAL };
+        let interval = if self.is_probe_pending {
+            PROBE_TIMEOUT
+        } else {
+            MIN_PROBE_INTERVAL
+        };
         if now < self.last_probe_time + interval {
             return false;
         }
@@ -108,21 +117,33 @@ impl BulkRate {
         self.update_history(now, round_trip);
         let [previous, oldest] = self.recent_round_trips;
         self.recent_round_trips = [round_trip, previous];
-        let difference = (round_trip + oldest).abs_diff(previous * 2).min(self.get_hub_target() * 2);
+        let difference = (round_trip + oldest)
+            .abs_diff(previous * 2)
+            .min(self.get_hub_target() * 2);
         self.jitter = (self.jitter * (JITTER_PROBE_COUNT - 1) + difference) / JITTER_PROBE_COUNT;
-        let (base, target, overdue) =
-            (self.get_base_round_trip(), self.get_target(), self.get_overdue_round_trip());
+        let (base, target, overdue) = (
+            self.get_base_round_trip(),
+            self.get_target(),
+            self.get_overdue_round_trip(),
+        );
         // One or two slow probes are usually a thread that was not running. A queue delays consecutive ones.
         let persistent = round_trip.min(previous).min(oldest);
         if persistent > overdue {
             self.sustained_rates = [0.0; 2];
         }
-        let delay = if round_trip > overdue { round_trip } else { persistent }.saturating_sub(base);
+        let delay = if round_trip > overdue {
+            round_trip
+        } else {
+            persistent
+        }
+        .saturating_sub(base);
         let is_draining = round_trip + target / 2 < previous;
         if delay > target && !is_draining {
             self.growth = MIN_GROWTH;
-            self.bytes_per_second *=
-                1.0 - delay.div_duration_f64(DECREASE_DELAY.max(base * 2)).min(MAX_DECREASE);
+            self.bytes_per_second *= 1.0
+                - delay
+                    .div_duration_f64(DECREASE_DELAY.max(base * 2))
+                    .min(MAX_DECREASE);
         } else if round_trip <= base + target {
             self.measure_sustained_rate(now);
             // Between the two targets a queue may be forming, so a leaf's rate grows slowly.
@@ -151,7 +172,8 @@ impl BulkRate {
         let (start_time, byte_count) = self.measurement;
         if now - start_time >= self.get_target() * MEASUREMENT_TARGET_MULTIPLE {
             let rate = byte_count as f64 / (now - start_time).as_secs_f64();
-            (self.sustained_rates[1], self.measurement) = (self.sustained_rates[1].max(rate), (now, 0));
+            (self.sustained_rates[1], self.measurement) =
+                (self.sustained_rates[1].max(rate), (now, 0));
         }
     }
 
@@ -170,7 +192,9 @@ impl BulkRate {
 
     /// On a long path a queue is a smaller part of each acknowledgement, and the rate reacts later.
     fn get_hub_target(&self) -> Duration {
-        HUB_TARGET_DELAY.max(self.get_base_round_trip() / 8).max(self.jitter.mul_f64(JITTER_MULTIPLE))
+        HUB_TARGET_DELAY
+            .max(self.get_base_round_trip() / 8)
+            .max(self.jitter.mul_f64(JITTER_MULTIPLE))
     }
 
     fn get_target(&self) -> Duration {
@@ -178,7 +202,8 @@ impl BulkRate {
     }
 
     fn get_overdue_round_trip(&self) -> Duration {
-        self.get_base_round_trip().saturating_add(self.get_target() * OVERDUE_TARGET_MULTIPLE)
+        self.get_base_round_trip()
+            .saturating_add(self.get_target() * OVERDUE_TARGET_MULTIPLE)
     }
 }
 
@@ -193,7 +218,8 @@ mod tests {
     fn run_link(capacity: f64, mut get_base_seconds: impl FnMut(f64) -> f64) -> (f64, f64) {
         const STEP_SECONDS: f64 = 0.0001;
         let mut rate = BulkRate::new(Time::ZERO, HUB_TARGET_DELAY, 8e6);
-        let (mut queue_seconds, mut sent_bytes, mut max_delay, mut probe) = (0.0, 0.0, 0.0_f64, None);
+        let (mut queue_seconds, mut sent_bytes, mut max_delay, mut probe) =
+            (0.0, 0.0, 0.0_f64, None);
         for time in (1..=100_000).map(|step| f64::from(step) * STEP_SECONDS) {
             let now = Duration::from_secs_f64(time);
             if let Some((probe_time, _)) = probe.take_if(|(_, answer_time)| *answer_time <= time) {
@@ -216,7 +242,10 @@ mod tests {
     fn the_rate_fills_links_of_any_capacity_with_a_short_queue() {
         for capacity in [12e6, 100e6, 1e9, 5e9] {
             let (share, max_delay) = run_link(capacity, |_| 0.002);
-            assert!(share > 0.85 && max_delay < 0.006, "{capacity} B/s: share {share}, delay {max_delay} s");
+            assert!(
+                share > 0.85 && max_delay < 0.006,
+                "{capacity} B/s: share {share}, delay {max_delay} s"
+            );
         }
         assert!(run_link(100e6, |_| 0.08).0 > 0.8);
     }

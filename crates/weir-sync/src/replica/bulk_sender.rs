@@ -71,7 +71,8 @@ impl Class {
             let frame = queue.frames.pop_front()?;
             queue.byte_count -= count_bytes(&frame);
             self.current = Some((queue.id, frame));
-            self.queues.extend((!queue.frames.is_empty()).then_some(queue));
+            self.queues
+                .extend((!queue.frames.is_empty()).then_some(queue));
         }
         let (id, frame) = self.current.as_mut()?;
         let slice = match frame.front_mut()? {
@@ -105,13 +106,20 @@ impl BulkSender {
     /// Returns the bytes of the frames for `id` that have not been started.
     pub fn count_queued_bytes(&self, id: ConnectionId) -> usize {
         let mut queues = self.classes.iter().flat_map(|class| &class.queues);
-        queues.find(|queue| queue.id == id).map_or(0, |queue| queue.byte_count)
+        queues
+            .find(|queue| queue.id == id)
+            .map_or(0, |queue| queue.byte_count)
     }
 
     /// Returns the rest of the frame for `id` that has been sent in part. Any other message must follow it.
     pub(super) fn get_partial_frame(&mut self, id: ConnectionId) -> Option<&mut Frame> {
-        let mut frames = self.classes.iter_mut().filter_map(|class| class.current.as_mut());
-        frames.find(|(current_id, _)| *current_id == id).map(|(_, frame)| frame)
+        let mut frames = self
+            .classes
+            .iter_mut()
+            .filter_map(|class| class.current.as_mut());
+        frames
+            .find(|(current_id, _)| *current_id == id)
+            .map(|(_, frame)| frame)
     }
 
     /// Removes everything that waits for `id`, and returns it in order.
@@ -119,7 +127,11 @@ impl BulkSender {
         let mut parts = Vec::new();
         for class in &mut self.classes {
             parts.extend(
-                class.current.take_if(|current| current.0 == id).into_iter().flat_map(|current| current.1),
+                class
+                    .current
+                    .take_if(|current| current.0 == id)
+                    .into_iter()
+                    .flat_map(|current| current.1),
             );
             let index = class.queues.iter().position(|queue| queue.id == id);
             let queue = index.and_then(|index| class.queues.remove(index));
@@ -135,7 +147,9 @@ impl BulkSender {
     fn take_slice(&mut self, max_bytes: usize) -> Option<(ConnectionId, Bytes)> {
         self.slice_count += 1;
         let first_index = usize::from(self.slice_count.is_multiple_of(CLIENT_SLICE_PERIOD));
-        [first_index, 1 - first_index].into_iter().find_map(|index| self.classes[index].take_slice(max_bytes))
+        [first_index, 1 - first_index]
+            .into_iter()
+            .find_map(|index| self.classes[index].take_slice(max_bytes))
     }
 }
 
@@ -143,18 +157,28 @@ impl Replica {
     /// Whether records for `id` go through [`Replica::queue_bulk_frame`]. A relay's clients share no link with it.
     pub(super) fn is_background_connection(&self, id: ConnectionId) -> bool {
         self.connections.get(&id).is_some_and(|connection| {
-            connection.lane == Lane::Bulk && (self.origins.is_some() || connection.role == Role::Upstream)
+            connection.lane == Lane::Bulk
+                && (self.origins.is_some() || connection.role == Role::Upstream)
         })
     }
 
     pub(super) fn queue_bulk_frame(&mut self, id: ConnectionId, frame: Frame) {
-        let Some(connection) = self.connections.get(&id) else { return };
+        let Some(connection) = self.connections.get(&id) else {
+            return;
+        };
         let is_client = matches!(connection.role, Role::Client { .. });
         let queues = &mut self.bulk_sender.classes[usize::from(is_client)].queues;
-        let index = queues.iter().position(|queue| queue.id == id).unwrap_or_else(|| {
-            queues.push_back(Queue { id, frames: VecDeque::new(), byte_count: 0 });
-            queues.len() - 1
-        });
+        let index = queues
+            .iter()
+            .position(|queue| queue.id == id)
+            .unwrap_or_else(|| {
+                queues.push_back(Queue {
+                    id,
+                    frames: VecDeque::new(),
+                    byte_count: 0,
+                });
+                queues.len() - 1
+            });
         let queue = &mut queues[index];
         // Credit bounds batches and pushes, but not the replies to a client that does not wait for them.
         if queue.byte_count > MAX_SEND_QUEUE_BYTES {
@@ -170,17 +194,28 @@ impl Replica {
         if self.bulk_sender.is_empty() {
             return;
         }
-        if !self.bulk_sender.probe_connections.is_empty() && self.bulk_sender.rate.begin_probe(self.now) {
-            let probe = Message::Pull { request_id: FIRST_PROBE_ID + self.now.as_micros() as u64 };
-            self.bulk_sender.probe_connections.clone().into_iter().for_each(|id| self.send(id, &probe));
+        if !self.bulk_sender.probe_connections.is_empty()
+            && self.bulk_sender.rate.begin_probe(self.now)
+        {
+            let probe = Message::Pull {
+                request_id: FIRST_PROBE_ID + self.now.as_micros() as u64,
+            };
+            self.bulk_sender
+                .probe_connections
+                .clone()
+                .into_iter()
+                .for_each(|id| self.send(id, &probe));
         }
         let sender = &mut self.bulk_sender;
         let rate = match sender.probe_connections.is_empty() {
             true => f64::INFINITY,
             false => sender.rate.get_bytes_per_second(self.now),
         };
-        let slice_bytes = (rate.max(4.0 * self.tuning.min_bulk_rate) * SLICE_SECONDS).ceil() as usize;
-        sender.next_send_time = sender.next_send_time.max(self.now.saturating_sub(MAX_BURST_TIME));
+        let slice_bytes =
+            (rate.max(4.0 * self.tuning.min_bulk_rate) * SLICE_SECONDS).ceil() as usize;
+        sender.next_send_time = sender
+            .next_send_time
+            .max(self.now.saturating_sub(MAX_BURST_TIME));
         while self.bulk_sender.next_send_time <= self.now
             && let Some((id, slice)) = self.bulk_sender.take_slice(slice_bytes)
         {
@@ -195,13 +230,22 @@ impl Replica {
 
     /// Answers a peer's probe, which needs no vector.
     pub(super) fn answer_probe(&mut self, id: ConnectionId, request_id: u64) {
-        self.send(id, &Message::Position { request_id, vector: VersionVector::default() });
+        self.send(
+            id,
+            &Message::Position {
+                request_id,
+                vector: VersionVector::default(),
+            },
+        );
     }
 
     pub(super) fn finish_probe(&mut self, request_id: u64) {
         let sender = &mut self.bulk_sender;
         let probe_time = Duration::from_micros(request_id - FIRST_PROBE_ID);
-        if sender.rate.finish_probe(self.now, probe_time, !sender.has_been_idle) {
+        if sender
+            .rate
+            .finish_probe(self.now, probe_time, !sender.has_been_idle)
+        {
             sender.has_been_idle = sender.is_empty();
         }
     }

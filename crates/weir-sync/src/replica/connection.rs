@@ -9,7 +9,9 @@ use weir_format::{Id, Lane, VersionVector};
 
 use super::digest::DigestHistory;
 use super::{Event, FetchRequest, Replica};
-use crate::{Access, Action, ConnectionId, Endpoint, ErrorCode, Hello, Message, Progress, SyncError, Time};
+use crate::{
+    Access, Action, ConnectionId, Endpoint, ErrorCode, Hello, Message, Progress, SyncError, Time,
+};
 
 /// The consumed bytes at which credit is returned. It is below the smallest window that a sender uses.
 pub(super) const MAX_UNREPORTED_BYTES: u64 = 128 << 10;
@@ -24,7 +26,10 @@ pub(crate) enum Role {
     /// A hub, as seen by a hub.
     Peer,
     /// A leaf or another client. A relay's clients have no token.
-    Client { access: Access, token_hash: Option<Id> },
+    Client {
+        access: Access,
+        token_hash: Option<Id>,
+    },
     /// A hub or a relay, as seen by a leaf.
     Upstream,
 }
@@ -101,19 +106,40 @@ impl Replica {
             Endpoint::Hub(hub) => hub.name.as_str().into(),
             Endpoint::Relay => "relay".into(),
         };
-        self.connections.insert(id, Connection { name, lane, ..Connection::new(self.now, Role::Dialing) });
-        self.push_action(Action::Connect { connection: id, endpoint });
+        self.connections.insert(
+            id,
+            Connection {
+                name,
+                lane,
+                ..Connection::new(self.now, Role::Dialing)
+            },
+        );
+        self.push_action(Action::Connect {
+            connection: id,
+            endpoint,
+        });
         id
     }
 
     pub fn send_hello(&mut self, id: ConnectionId, token: Option<String>) {
-        let Some(lane) = self.connections.get(&id).map(|connection| connection.lane) else { return };
-        let hello = Hello { repository: self.repository.clone(), name: self.name.to_string(), lane, token };
+        let Some(lane) = self.connections.get(&id).map(|connection| connection.lane) else {
+            return;
+        };
+        let hello = Hello {
+            repository: self.repository.clone(),
+            name: self.name.to_string(),
+            lane,
+            token,
+        };
         self.send(id, &Message::Hello(hello));
     }
 
     /// Checks that `hello` opens an accepted connection to this repository. Returns the name in its certificate.
-    pub fn check_hello(&self, id: ConnectionId, hello: &Hello) -> Result<Option<String>, SyncError> {
+    pub fn check_hello(
+        &self,
+        id: ConnectionId,
+        hello: &Hello,
+    ) -> Result<Option<String>, SyncError> {
         let Some(Role::Accepted { certified_hub }) =
             self.connections.get(&id).map(|connection| &connection.role)
         else {
@@ -123,7 +149,10 @@ impl Replica {
             ));
         };
         if hello.repository != self.repository {
-            let message = format!("{} serves another repository than {:?}", self.name, hello.repository);
+            let message = format!(
+                "{} serves another repository than {:?}",
+                self.name, hello.repository
+            );
             return Err(SyncError::new(ErrorCode::WrongRepository, message));
         }
         Ok(certified_hub.clone())
@@ -131,7 +160,9 @@ impl Replica {
 
     /// Completes the handshake of an accepted connection.
     pub fn send_welcome(&mut self, id: ConnectionId, role: Role, name: Arc<str>, lane: Lane) {
-        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let Some(connection) = self.connections.get_mut(&id) else {
+            return;
+        };
         (connection.role, connection.name, connection.lane) = (role, name, lane);
         self.send(
             id,
@@ -155,7 +186,9 @@ impl Replica {
     /// Sends `message`, unless the connection has been closed.
     pub fn send(&mut self, id: ConnectionId, message: &Message) {
         match message {
-            Message::Push { .. } | Message::Artifacts { .. } if self.is_background_connection(id) => {
+            Message::Push { .. } | Message::Artifacts { .. }
+                if self.is_background_connection(id) =>
+            {
                 self.queue_bulk_frame(id, [message.encode()].into());
             }
             _ => self.send_frames(id, message.encode()),
@@ -170,20 +203,36 @@ impl Replica {
     }
 
     pub(super) fn write_frames(&mut self, id: ConnectionId, frames: Bytes) {
-        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let Some(connection) = self.connections.get_mut(&id) else {
+            return;
+        };
         connection.last_send_time = self.now;
         self.counters.sent_bytes += frames.len() as u64;
-        self.push_action(Action::Send { connection: id, frames });
+        self.push_action(Action::Send {
+            connection: id,
+            frames,
+        });
     }
 
     pub fn send_progress(&mut self, id: ConnectionId) {
-        let Some(connection) = self.connections.get_mut(&id) else { return };
-        let mut progress =
-            Progress { state: self.state, consumed_bytes: connection.consumed_bytes, ..Progress::default() };
-        progress.is_lagging =
-            if connection.role == Role::Peer { self.lag_reports.0 } else { self.lag_reports.1 };
+        let Some(connection) = self.connections.get_mut(&id) else {
+            return;
+        };
+        let mut progress = Progress {
+            state: self.state,
+            consumed_bytes: connection.consumed_bytes,
+            ..Progress::default()
+        };
+        progress.is_lagging = if connection.role == Role::Peer {
+            self.lag_reports.0
+        } else {
+            self.lag_reports.1
+        };
         if connection.role == Role::Peer && connection.lane == Lane::Small {
-            progress.durable_changes = self.storage.durable_since_start.get_changes_since(&connection.announced);
+            progress.durable_changes = self
+                .storage
+                .durable_since_start
+                .get_changes_since(&connection.announced);
             connection.announced.merge(&progress.durable_changes);
         }
         connection.reported_consumed_bytes = connection.consumed_bytes;
@@ -193,7 +242,9 @@ impl Replica {
 
     /// Counts `byte_count` bytes of batches as consumed, and returns the credit once it is worth a message.
     pub(super) fn consume_bytes(&mut self, id: ConnectionId, byte_count: usize) {
-        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let Some(connection) = self.connections.get_mut(&id) else {
+            return;
+        };
         connection.consumed_bytes += byte_count as u64;
         connection.last_data_time = self.now;
         let window_bytes = self.tuning.window_bytes[connection.lane as usize] as u64;
@@ -206,19 +257,28 @@ impl Replica {
 
     /// Tells the other side why the connection ends, and closes it.
     pub fn refuse(&mut self, id: ConnectionId, error: SyncError) {
-        let Some(connection) = self.connections.get(&id) else { return };
+        let Some(connection) = self.connections.get(&id) else {
+            return;
+        };
         if !error.code.is_retryable() && connection.role.is_established() {
-            self.log_warning(format!("closing the connection of {:?}: {error}", connection.name));
+            self.log_warning(format!(
+                "closing the connection of {:?}: {error}",
+                connection.name
+            ));
         }
         self.counters.refused_connection_count += 1;
-        self.bulk_sender.remove_connection(id).into_iter().for_each(|part| self.write_frames(id, part));
+        self.bulk_sender
+            .remove_connection(id)
+            .into_iter()
+            .for_each(|part| self.write_frames(id, part));
         self.send(id, &Message::Refused(error.clone()));
         self.close(id, error);
     }
 
     /// Refuses a connection for sending a message that its role does not allow.
     pub fn refuse_message(&mut self, id: ConnectionId) {
-        let message = "the sender's role on this connection does not allow the message that it sent";
+        let message =
+            "the sender's role on this connection does not allow the message that it sent";
         self.refuse(id, SyncError::new(ErrorCode::PermissionDenied, message));
     }
 
@@ -247,7 +307,9 @@ impl Replica {
     }
 
     pub fn is_established(&self, id: ConnectionId) -> bool {
-        self.connections.get(&id).is_some_and(|connection| connection.role.is_established())
+        self.connections
+            .get(&id)
+            .is_some_and(|connection| connection.role.is_established())
     }
 
     /// Whether the connection is established and was heard within the failover timeout.
@@ -260,12 +322,17 @@ impl Replica {
 
     /// Notes that the other side is alive. Returns whether the connection exists.
     pub fn record_activity(&mut self, id: ConnectionId) -> bool {
-        self.connections.get_mut(&id).map(|connection| connection.last_receive_time = self.now).is_some()
+        self.connections
+            .get_mut(&id)
+            .map(|connection| connection.last_receive_time = self.now)
+            .is_some()
     }
 
     /// Notes that records are arriving.
     pub(super) fn record_data(&mut self, id: ConnectionId) {
-        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let Some(connection) = self.connections.get_mut(&id) else {
+            return;
+        };
         connection.last_data_time = self.now;
         if connection.lane == Lane::Bulk {
             self.last_bulk_time = Some(self.now);
@@ -292,7 +359,10 @@ impl Replica {
         for (id, timeout) in expired {
             self.close(
                 id,
-                SyncError::new(ErrorCode::Unavailable, format!("no message arrived for {timeout:?}")),
+                SyncError::new(
+                    ErrorCode::Unavailable,
+                    format!("no message arrived for {timeout:?}"),
+                ),
             );
         }
     }
@@ -307,9 +377,18 @@ impl Replica {
             Role::Client { .. } if is_small && connection.is_following => {
                 (connection.last_send_time, short_interval)
             }
-            Role::Peer => (connection.last_progress_time, self.tuning.connection_timeout / 5),
-            Role::Client { .. } => (connection.last_send_time, self.tuning.connection_timeout / 5),
-            Role::Upstream => (connection.last_progress_time, self.tuning.client_timeout / 6),
+            Role::Peer => (
+                connection.last_progress_time,
+                self.tuning.connection_timeout / 5,
+            ),
+            Role::Client { .. } => (
+                connection.last_send_time,
+                self.tuning.connection_timeout / 5,
+            ),
+            Role::Upstream => (
+                connection.last_progress_time,
+                self.tuning.client_timeout / 6,
+            ),
         };
         self.get_age(last_time) >= interval
     }

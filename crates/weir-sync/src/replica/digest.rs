@@ -32,7 +32,12 @@ impl DigestHistory {
     /// Unequal vectors usually mean that batches are in flight, so that mismatch must last longer.
     fn is_alarm(&self) -> bool {
         self.mismatch.is_some_and(|(local, remote)| {
-            self.repeat_count >= if local.vector_hash == remote.vector_hash { 1 } else { 3 }
+            self.repeat_count
+                >= if local.vector_hash == remote.vector_hash {
+                    1
+                } else {
+                    3
+                }
         })
     }
 }
@@ -47,19 +52,26 @@ impl Replica {
     }
 
     pub(super) fn has_digest_alarm(&self) -> bool {
-        self.connections.values().any(|connection| connection.digest_history.is_alarm())
+        self.connections
+            .values()
+            .any(|connection| connection.digest_history.is_alarm())
     }
 
     /// Returns the digest, unless the visible set is not expected to match another node's now.
     fn compute_digest(&self) -> Option<Digest> {
-        if self.digests.is_suspended || self.state != NodeState::Serving || !self.storage.is_gate_idle() {
+        if self.digests.is_suspended
+            || self.state != NodeState::Serving
+            || !self.storage.is_gate_idle()
+        {
             return None;
         }
         let mut vector = Vec::new();
         self.storage.durable.write_to(&mut vector);
         Some(Digest {
             vector_hash: truncate_hash(blake3::hash(&vector).as_bytes()),
-            visible_hash: truncate_hash(blake3::hash(&self.store.get_status().visible_digest).as_bytes()),
+            visible_hash: truncate_hash(
+                blake3::hash(&self.store.get_status().visible_digest).as_bytes(),
+            ),
         })
     }
 
@@ -69,7 +81,9 @@ impl Replica {
             return;
         }
         self.digests.next_send_time = self.now + self.tuning.digest_interval;
-        let Some(digest) = self.compute_digest() else { return };
+        let Some(digest) = self.compute_digest() else {
+            return;
+        };
         let frame = Message::Digest(digest).encode();
         for id in self.list_connections(Role::is_established) {
             if self.connections[&id].lane == Lane::Small {
@@ -81,16 +95,28 @@ impl Replica {
     pub(super) fn compare_digest(&mut self, id: ConnectionId, remote: Digest) {
         let local = self.compute_digest();
         let is_receiving = self.has_recent_bulk_data(self.tuning.digest_interval);
-        let Some(connection) = self.connections.get_mut(&id) else { return };
-        if matches!(connection.role, Role::Client { access: Access::Read, .. }) {
+        let Some(connection) = self.connections.get_mut(&id) else {
+            return;
+        };
+        if matches!(
+            connection.role,
+            Role::Client {
+                access: Access::Read,
+                ..
+            }
+        ) {
             return;
         }
         let history = &mut connection.digest_history;
-        let mismatch =
-            local.filter(|local| local.visible_hash != remote.visible_hash).map(|local| (local, remote));
+        let mismatch = local
+            .filter(|local| local.visible_hash != remote.visible_hash)
+            .map(|local| (local, remote));
         let previous = std::mem::replace(&mut history.mismatch, mismatch);
-        history.repeat_count =
-            if previous == mismatch && !is_receiving { history.repeat_count + 1 } else { 0 };
+        history.repeat_count = if previous == mismatch && !is_receiving {
+            history.repeat_count + 1
+        } else {
+            0
+        };
         let (is_alarm, name) = (history.is_alarm(), connection.name.clone());
         // A leaf replies only to a mismatch and to its end, so the usual comparison costs one message.
         if connection.role == Role::Upstream
@@ -98,9 +124,14 @@ impl Replica {
         {
             self.send(id, &Message::Digest(local));
         }
-        let is_running = self.digests.reconciliation.is_some_and(|id| self.connections.contains_key(&id));
+        let is_running = self
+            .digests
+            .reconciliation
+            .is_some_and(|id| self.connections.contains_key(&id));
         if is_alarm && !is_running && self.now >= self.digests.next_reconciliation_time {
-            self.log_warning(format!("the visible set differs from that of {name:?}: reconciling by id"));
+            self.log_warning(format!(
+                "the visible set differs from that of {name:?}: reconciling by id"
+            ));
             self.digests.reconciliation = Some(id);
             self.request_visible_list(id, 0);
         }
@@ -112,9 +143,14 @@ impl Replica {
 
     pub(super) fn serve_visible_list(&mut self, id: ConnectionId, cursor: u64) {
         self.spawn_reply(id, move |store| {
-            let page = store.list_timeline_after(cursor, MAX_FETCH_REFERENCE_COUNT).unwrap_or_default();
+            let page = store
+                .list_timeline_after(cursor, MAX_FETCH_REFERENCE_COUNT)
+                .unwrap_or_default();
             let next_cursor = page.last().map_or(cursor, |info| info.ordinal);
-            Message::VisibleList { next_cursor, ids: page.iter().map(|info| info.id).collect() }
+            Message::VisibleList {
+                next_cursor,
+                ids: page.iter().map(|info| info.id).collect(),
+            }
         });
     }
 
@@ -126,7 +162,9 @@ impl Replica {
         absent.retain(|&reference| self.needs_artifact(reference));
         if !ids.is_empty() && absent.is_empty() {
             self.request_visible_list(id, next_cursor);
-        } else if ids.is_empty() || !self.fetch(id, absent, FetchPurpose::Reconciliation { next_cursor }) {
+        } else if ids.is_empty()
+            || !self.fetch(id, absent, FetchPurpose::Reconciliation { next_cursor })
+        {
             self.digests.reconciliation = None;
             self.digests.next_reconciliation_time = self.now + self.tuning.digest_interval / 2;
             self.restart_missing_fetches(id);

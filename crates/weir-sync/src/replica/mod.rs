@@ -30,8 +30,8 @@ pub(crate) use self::receiver::{find_absent_bases, has_base};
 use crate::inbound::{Content, PreparedPush, WirePush};
 use crate::job::Output;
 use crate::{
-    Action, ConnectionId, Counters, ErrorCode, Input, Job, LogLevel, Message, NodeState, Request, Response,
-    SharedState, Status, SyncError, Time, Tuning,
+    Action, ConnectionId, Counters, ErrorCode, Input, Job, LogLevel, Message, NodeState, Request,
+    Response, SharedState, Status, SyncError, Time, Tuning,
 };
 
 /// What a [`Replica`] leaves to its owner.
@@ -149,11 +149,19 @@ impl Replica {
                     self.events.push_back(Event::Connected(connection));
                 }
             }
-            Input::Accepted { connection, certified_hub } => {
-                self.connections
-                    .insert(connection, Connection::new(self.now, Role::Accepted { certified_hub }));
+            Input::Accepted {
+                connection,
+                certified_hub,
+            } => {
+                self.connections.insert(
+                    connection,
+                    Connection::new(self.now, Role::Accepted { certified_hub }),
+                );
             }
-            Input::Received { connection, inbound } => {
+            Input::Received {
+                connection,
+                inbound,
+            } => {
                 if self.record_activity(connection) {
                     self.counters.received_bytes += inbound.frame_bytes as u64;
                     match inbound.content {
@@ -171,10 +179,14 @@ impl Replica {
                 self.remove_connection(connection, SyncError::new(ErrorCode::Unavailable, reason));
             }
             Input::JobFinished(output) => self.handle_output(output.0),
-            Input::Request { request_id, request: Request::Flush } => self.request_flush(request_id),
-            Input::Request { request_id, request } => {
-                self.events.push_back(Event::Request(request_id, request))
-            }
+            Input::Request {
+                request_id,
+                request: Request::Flush,
+            } => self.request_flush(request_id),
+            Input::Request {
+                request_id,
+                request,
+            } => self.events.push_back(Event::Request(request_id, request)),
             Input::CancelRequest { request_id } => {
                 self.visibility_waiters.retain(|_, request_ids| {
                     request_ids.retain(|&waiting_id| waiting_id != request_id);
@@ -189,16 +201,22 @@ impl Replica {
     fn handle_content(&mut self, id: ConnectionId, content: Content) {
         let role = &self.connections[&id].role;
         let is_peer = *role == Role::Peer;
-        let (is_established, is_client) = (role.is_established(), matches!(role, Role::Client { .. }));
+        let (is_established, is_client) =
+            (role.is_established(), matches!(role, Role::Client { .. }));
         match content {
             Content::Other(Message::Refused(error)) => self.close(id, error),
-            Content::Other(message @ (Message::Hello(_) | Message::Welcome { .. })) if !is_established => {
+            Content::Other(message @ (Message::Hello(_) | Message::Welcome { .. }))
+                if !is_established =>
+            {
                 self.events.push_back(Event::Message(id, message));
             }
             _ if !is_established => {
                 self.refuse(
                     id,
-                    SyncError::new(ErrorCode::Unauthenticated, "the first message must be a hello"),
+                    SyncError::new(
+                        ErrorCode::Unauthenticated,
+                        "the first message must be a hello",
+                    ),
                 );
             }
             Content::Batch(..) if is_client => self.refuse_message(id),
@@ -209,7 +227,10 @@ impl Replica {
             {
                 self.refuse(
                     id,
-                    SyncError::new(ErrorCode::Unavailable, format!("{} is recovering", self.name)),
+                    SyncError::new(
+                        ErrorCode::Unavailable,
+                        format!("{} is recovering", self.name),
+                    ),
                 );
             }
             Content::Batch(batch, records) => self.receive_batch(id, batch, records),
@@ -220,18 +241,31 @@ impl Replica {
             Content::Other(Message::Progress(progress)) => {
                 self.return_credit(id, progress.consumed_bytes);
                 if !is_client {
-                    self.events.push_back(Event::Message(id, Message::Progress(progress)));
+                    self.events
+                        .push_back(Event::Message(id, Message::Progress(progress)));
                 }
             }
-            Content::Other(Message::Subscribe { vector }) if is_client => self.subscribe_to_feed(id, vector),
-            Content::Other(Message::Pace { interval_milliseconds }) if is_client => {
-                self.feed.set_interval(id, Duration::from_millis(interval_milliseconds.into()));
+            Content::Other(Message::Subscribe { vector }) if is_client => {
+                self.subscribe_to_feed(id, vector)
+            }
+            Content::Other(Message::Pace {
+                interval_milliseconds,
+            }) if is_client => {
+                self.feed
+                    .set_interval(id, Duration::from_millis(interval_milliseconds.into()));
             }
             Content::Other(Message::Unsubscribe) if is_client => self.unsubscribe_from_feed(id),
-            Content::Other(Message::Fetch { request_id, references }) => {
+            Content::Other(Message::Fetch {
+                request_id,
+                references,
+            }) => {
                 self.serve_fetch(id, request_id, references);
             }
-            Content::Other(Message::Artifacts { request_id, searched_count, records }) => {
+            Content::Other(Message::Artifacts {
+                request_id,
+                searched_count,
+                records,
+            }) => {
                 self.receive_artifacts(id, request_id, searched_count, records);
             }
             Content::Other(Message::FetchBatches(ranges)) => self.serve_batch_fetch(id, ranges),
@@ -247,7 +281,9 @@ impl Replica {
             }
             Content::Other(Message::Digest(digest)) => self.compare_digest(id, digest),
             Content::Other(Message::ListVisible { cursor }) => self.serve_visible_list(id, cursor),
-            Content::Other(Message::VisibleList { next_cursor, ids }) => self.reconcile(id, next_cursor, ids),
+            Content::Other(Message::VisibleList { next_cursor, ids }) => {
+                self.reconcile(id, next_cursor, ids)
+            }
             Content::Other(message) => self.events.push_back(Event::Message(id, message)),
         }
     }
@@ -256,15 +292,30 @@ impl Replica {
         match output {
             Output::Flushed(result) => self.finish_flush(result),
             Output::Maintained(result) => self.finish_maintenance(result),
-            Output::BatchVerified { origin, sequence, result } => {
-                self.finish_verification(origin, sequence, result)
-            }
-            Output::BatchesRead { connection, batches, error } => {
-                self.finish_read(connection, batches, error)
-            }
-            Output::BatchCopiesRead { connection, batches } => self.send_batch_copies(connection, &batches),
-            Output::ReplyRead { connection, message } => self.finish_reply(connection, &message),
-            Output::FetchVerified { connection, request, searched_count, result } => {
+            Output::BatchVerified {
+                origin,
+                sequence,
+                result,
+            } => self.finish_verification(origin, sequence, result),
+            Output::BatchesRead {
+                connection,
+                batches,
+                error,
+            } => self.finish_read(connection, batches, error),
+            Output::BatchCopiesRead {
+                connection,
+                batches,
+            } => self.send_batch_copies(connection, &batches),
+            Output::ReplyRead {
+                connection,
+                message,
+            } => self.finish_reply(connection, &message),
+            Output::FetchVerified {
+                connection,
+                request,
+                searched_count,
+                result,
+            } => {
                 self.finish_fetch(connection, request, searched_count, result);
             }
             Output::AbsentFound { target, entries } => self.request_absent(target, entries),
@@ -274,10 +325,13 @@ impl Replica {
 
     /// Sets the time. If this process was paused, the pause does not count as silence of the other nodes.
     fn advance_time(&mut self, now: Time) {
-        let expected_time = self.next_tick_time.max(self.now) + self.tuning.failover_timeout * 2 / 3;
+        let expected_time =
+            self.next_tick_time.max(self.now) + self.tuning.failover_timeout * 2 / 3;
         if now > expected_time {
             let pause = now - self.now;
-            self.connections.values_mut().for_each(|connection| connection.last_receive_time += pause);
+            self.connections
+                .values_mut()
+                .for_each(|connection| connection.last_receive_time += pause);
         }
         self.now = self.now.max(now);
     }
@@ -350,7 +404,8 @@ impl Replica {
         if state != self.state {
             (self.state, self.state_time) = (state, self.now);
             self.shared.set_state(state);
-            for id in self.list_connections(|role| matches!(role, Role::Peer | Role::Client { .. })) {
+            for id in self.list_connections(|role| matches!(role, Role::Peer | Role::Client { .. }))
+            {
                 self.send_progress(id);
             }
         }
@@ -365,17 +420,24 @@ impl Replica {
     }
 
     pub fn log_info(&mut self, message: String) {
-        self.actions.push(Action::Log { level: LogLevel::Info, message });
+        self.actions.push(Action::Log {
+            level: LogLevel::Info,
+            message,
+        });
     }
 
     pub fn log_warning(&mut self, message: String) {
-        self.actions.push(Action::Log { level: LogLevel::Warning, message });
+        self.actions.push(Action::Log {
+            level: LogLevel::Warning,
+            message,
+        });
     }
 
     /// Runs `work` on the store, off this thread.
     pub fn spawn_job(&mut self, work: impl FnOnce(&Store) -> Output + Send + 'static) {
         let store = self.store.clone();
-        self.actions.push(Action::RunJob(Job::new(false, move || work(&store))));
+        self.actions
+            .push(Action::RunJob(Job::new(false, move || work(&store))));
     }
 
     pub fn allocate_number(&mut self) -> u64 {
@@ -387,7 +449,10 @@ impl Replica {
     pub fn wait_until_visible(&mut self, request_id: u64, id: Id) -> bool {
         match self.store.is_visible(id) {
             Ok(false) => {
-                self.visibility_waiters.entry(id).or_default().push(request_id);
+                self.visibility_waiters
+                    .entry(id)
+                    .or_default()
+                    .push(request_id);
                 return true;
             }
             Ok(true) => self.reply(request_id, Ok(Response::Done)),
@@ -410,19 +475,25 @@ impl Replica {
 
     /// Whether bulk data arrived within the last `interval`.
     pub fn has_recent_bulk_data(&self, interval: Duration) -> bool {
-        self.last_bulk_time.is_some_and(|time| self.get_age(time) < interval)
+        self.last_bulk_time
+            .is_some_and(|time| self.get_age(time) < interval)
     }
 
     /// Returns the part of the status that does not depend on the role.
     pub fn get_status(&self, now: Time) -> Status {
-        let clients = self.connections.iter().filter(|(_, connection)| connection.is_small_client());
+        let clients = self
+            .connections
+            .iter()
+            .filter(|(_, connection)| connection.is_small_client());
         Status {
             name: self.name.to_string(),
             state: self.state,
             state_age_seconds: now.saturating_sub(self.state_time).as_secs_f64(),
             detail: self.storage.describe_fault(),
             client_count: clients.clone().count() as u64,
-            subscriber_count: clients.filter(|(_, connection)| connection.is_following).count() as u64,
+            subscriber_count: clients
+                .filter(|(_, connection)| connection.is_following)
+                .count() as u64,
             digest_alarm: self.has_digest_alarm(),
             counters: self.counters,
             ..Status::default()

@@ -59,7 +59,10 @@ struct Subscription {
 
 impl Subscription {
     fn includes(&self, origin: Origin) -> bool {
-        self.whole_lane.map_or_else(|| self.sent.contains_key(&origin), |lane| origin.lane() == lane)
+        self.whole_lane.map_or_else(
+            || self.sent.contains_key(&origin),
+            |lane| origin.lane() == lane,
+        )
     }
 
     fn get_next_sequence(&self, origin: Origin) -> u64 {
@@ -79,8 +82,9 @@ impl Subscription {
         let is_cache_miss = loop {
             behind_origins.retain(|&origin| self.get_next_sequence(origin) <= limit.get(origin));
             // `None` sorts first, so a miss in any origin ends the loop.
-            let candidates =
-                behind_origins.iter().map(|&origin| cache.get(origin, self.get_next_sequence(origin)));
+            let candidates = behind_origins
+                .iter()
+                .map(|&origin| cache.get(origin, self.get_next_sequence(origin)));
             match candidates.min_by_key(|entry| entry.map(|(position, _)| *position)) {
                 Some(Some((_, batch))) if credit > 0 => {
                     credit = credit.saturating_sub(batch.body.len());
@@ -98,7 +102,10 @@ impl Subscription {
 
 impl Publisher {
     pub(super) fn new(limit: VersionVector) -> Self {
-        Self { limit, ..Self::default() }
+        Self {
+            limit,
+            ..Self::default()
+        }
     }
 
     /// Allows the batches of `origin` up to `sequence` to be sent.
@@ -148,13 +155,19 @@ impl Publisher {
 
     pub(super) fn set_interval(&mut self, id: ConnectionId, interval: Duration) {
         self.release_batches(id);
-        self.subscriptions.entry(id).and_modify(|subscription| subscription.interval = interval);
+        self.subscriptions
+            .entry(id)
+            .and_modify(|subscription| subscription.interval = interval);
     }
 
     /// Sends a paced subscriber the batches that are being held for it. Returns whether there are any.
     pub(super) fn release_batches(&mut self, id: ConnectionId) -> bool {
-        let Some(subscription) = self.subscriptions.get_mut(&id) else { return false };
-        let is_holding = self.schedule.remove(&(std::mem::take(&mut subscription.next_send_time), id));
+        let Some(subscription) = self.subscriptions.get_mut(&id) else {
+            return false;
+        };
+        let is_holding = self
+            .schedule
+            .remove(&(std::mem::take(&mut subscription.next_send_time), id));
         self.ready_ids.extend(is_holding.then_some(id));
         is_holding
     }
@@ -209,7 +222,8 @@ impl BatchCache {
         }
         *total_bytes += batch.body.len() + ENTRY_BYTES;
         keys.push_back((batch.origin, batch.sequence));
-        self.entries.insert((batch.origin, batch.sequence), (position, batch));
+        self.entries
+            .insert((batch.origin, batch.sequence), (position, batch));
     }
 }
 
@@ -233,10 +247,12 @@ impl EncodedBatches {
                 if batch.body.len() <= MAX_COPIED_BYTES {
                     buffer.extend_from_slice(&batch.body);
                 } else {
-                    self.parts.extend([std::mem::take(&mut buffer).into(), batch.body.clone()]);
+                    self.parts
+                        .extend([std::mem::take(&mut buffer).into(), batch.body.clone()]);
                 }
             }
-            self.parts.extend((!buffer.is_empty()).then(|| buffer.into()));
+            self.parts
+                .extend((!buffer.is_empty()).then(|| buffer.into()));
         }
         &self.parts
     }
@@ -251,12 +267,20 @@ pub(super) fn read_batches(
 ) -> (Vec<Batch>, Option<StoreError>) {
     let (mut batches, mut first_error, mut total_bytes) = (Vec::new(), None, 0);
     let locate = |origin, sequence, last| {
-        let position = if sequence <= last { store.get_batch_position(origin, sequence) } else { Ok(None) };
+        let position = if sequence <= last {
+            store.get_batch_position(origin, sequence)
+        } else {
+            Ok(None)
+        };
         // After an error, position 0 makes the read come next and report it.
-        position.unwrap_or(Some(0)).map(|position| (position, origin, sequence, last))
+        position
+            .unwrap_or(Some(0))
+            .map(|position| (position, origin, sequence, last))
     };
-    let mut heads: BTreeSet<_> =
-        ranges.iter().filter_map(|&(origin, first, last)| locate(origin, first, last)).collect();
+    let mut heads: BTreeSet<_> = ranges
+        .iter()
+        .filter_map(|&(origin, first, last)| locate(origin, first, last))
+        .collect();
     while total_bytes < budget_bytes
         && let Some((_, origin, sequence, last)) = heads.pop_first()
     {
@@ -291,7 +315,9 @@ impl Replica {
     }
 
     pub(super) fn subscribe_to_feed(&mut self, id: ConnectionId, vector: VersionVector) {
-        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let Some(connection) = self.connections.get_mut(&id) else {
+            return;
+        };
         connection.is_following = true;
         let lane = connection.lane;
         let origins = self.feed.limit.iter().map(|(origin, _)| origin);
@@ -303,7 +329,9 @@ impl Replica {
     }
 
     pub(super) fn unsubscribe_from_feed(&mut self, id: ConnectionId) {
-        self.connections.entry(id).and_modify(|connection| connection.is_following = false);
+        self.connections
+            .entry(id)
+            .and_modify(|connection| connection.is_following = false);
         self.feed.remove_subscription(id);
     }
 
@@ -315,7 +343,9 @@ impl Replica {
     }
 
     pub(super) fn return_credit(&mut self, id: ConnectionId, consumed_bytes: u64) {
-        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let Some(connection) = self.connections.get_mut(&id) else {
+            return;
+        };
         if consumed_bytes > connection.returned_bytes {
             connection.returned_bytes = consumed_bytes.min(connection.sent_bytes);
             self.get_publisher(id).ready_ids.insert(id);
@@ -336,10 +366,10 @@ impl Replica {
                 self.wake_at(self.feed.next_round_time);
             }
         }
-        let due = self
-            .feed
-            .schedule
-            .extract_if(..(self.now + SCHEDULE_RESOLUTION, ConnectionId::Outbound(0)), |_| true);
+        let due = self.feed.schedule.extract_if(
+            ..(self.now + SCHEDULE_RESOLUTION, ConnectionId::Outbound(0)),
+            |_| true,
+        );
         self.feed.ready_ids.extend(due.map(|(_, id)| id));
         if let Some(&(time, _)) = self.feed.schedule.first() {
             self.wake_at(time);
@@ -354,21 +384,34 @@ impl Replica {
     }
 
     fn serve_subscription(&mut self, id: ConnectionId, encoded: &mut EncodedBatches) {
-        let Some(connection) = self.connections.get(&id) else { return };
+        let Some(connection) = self.connections.get(&id) else {
+            return;
+        };
         let window_bytes = self.tuning.window_bytes[connection.lane as usize];
         let in_flight_bytes = (connection.sent_bytes - connection.returned_bytes) as usize;
         let credit = window_bytes.saturating_sub(in_flight_bytes);
-        let publisher = if connection.role == Role::Peer { &mut self.mesh } else { &mut self.feed };
-        let Some(subscription) = publisher.subscriptions.get_mut(&id) else { return };
+        let publisher = if connection.role == Role::Peer {
+            &mut self.mesh
+        } else {
+            &mut self.feed
+        };
+        let Some(subscription) = publisher.subscriptions.get_mut(&id) else {
+            return;
+        };
         if subscription.is_reading {
             return;
         }
-        let (batches, is_cache_miss) = subscription.take_cached(&publisher.limit, &self.cache, credit);
+        let (batches, is_cache_miss) =
+            subscription.take_cached(&publisher.limit, &self.cache, credit);
         if !subscription.interval.is_zero() && !batches.is_empty() {
-            publisher.schedule.remove(&(subscription.next_send_time, id));
+            publisher
+                .schedule
+                .remove(&(subscription.next_send_time, id));
             // The jitter keeps the leaves of one machine from all waking and fsyncing together.
-            subscription.next_send_time =
-                self.now + subscription.interval.mul_f64(self.random.random_range(0.7..1.0));
+            subscription.next_send_time = self.now
+                + subscription
+                    .interval
+                    .mul_f64(self.random.random_range(0.7..1.0));
         }
         if is_cache_miss {
             publisher.uncached_ids.insert(id);
@@ -382,20 +425,44 @@ impl Replica {
             subscription.is_reading = true;
             let origins = subscription.behind_origins.iter();
             let ranges: Vec<_> = origins
-                .map(|&origin| (origin, subscription.get_next_sequence(origin), publisher.limit.get(origin)))
+                .map(|&origin| {
+                    (
+                        origin,
+                        subscription.get_next_sequence(origin),
+                        publisher.limit.get(origin),
+                    )
+                })
                 .collect();
             let budget_bytes = credit.min(window_bytes / 4);
             self.spawn_job(move |store| {
                 let (batches, error) = read_batches(store, &ranges, budget_bytes);
-                Output::BatchesRead { connection: id, batches, error }
+                Output::BatchesRead {
+                    connection: id,
+                    batches,
+                    error,
+                }
             });
         }
         self.send_batches(id, &batches, encoded);
     }
 
-    pub(super) fn send_batches(&mut self, id: ConnectionId, batches: &[Batch], encoded: &mut EncodedBatches) {
-        let Some(connection) = self.connections.get_mut(&id).filter(|_| !batches.is_empty()) else { return };
-        connection.sent_bytes += batches.iter().map(|batch| batch.body.len() as u64).sum::<u64>();
+    pub(super) fn send_batches(
+        &mut self,
+        id: ConnectionId,
+        batches: &[Batch],
+        encoded: &mut EncodedBatches,
+    ) {
+        let Some(connection) = self
+            .connections
+            .get_mut(&id)
+            .filter(|_| !batches.is_empty())
+        else {
+            return;
+        };
+        connection.sent_bytes += batches
+            .iter()
+            .map(|batch| batch.body.len() as u64)
+            .sum::<u64>();
         self.counters.sent_batch_count += batches.len() as u64;
         if connection.role == Role::Peer {
             for batch in batches {
@@ -407,7 +474,10 @@ impl Replica {
                 .chunks(1)
                 .for_each(|batch| self.queue_bulk_frame(id, encoded.encode(batch).to_vec().into()));
         } else {
-            encoded.encode(batches).iter().for_each(|part| self.send_frames(id, part.clone()));
+            encoded
+                .encode(batches)
+                .iter()
+                .for_each(|part| self.send_frames(id, part.clone()));
         }
     }
 
@@ -418,13 +488,17 @@ impl Replica {
         error: Option<StoreError>,
     ) {
         let publisher = self.get_publisher(id);
-        let Some(subscription) = publisher.subscriptions.get_mut(&id) else { return };
+        let Some(subscription) = publisher.subscriptions.get_mut(&id) else {
+            return;
+        };
         subscription.is_reading = false;
         // The subscription may have changed while the job ran.
         batches.retain(|batch| {
             let is_next = subscription.includes(batch.origin)
                 && subscription.get_next_sequence(batch.origin) == batch.sequence;
-            is_next.then(|| subscription.sent.insert(batch.origin, batch.sequence)).is_some()
+            is_next
+                .then(|| subscription.sent.insert(batch.origin, batch.sequence))
+                .is_some()
         });
         // After a read that yields nothing, such as one of a damaged batch, the next tick tries again.
         if !batches.is_empty() {
@@ -434,7 +508,9 @@ impl Replica {
         self.send_batches(id, &batches, &mut EncodedBatches::default());
         match error {
             // A peer changes its source by itself, but a client does not know that a batch is being withheld.
-            Some(error @ StoreError::UnreadableBatch { .. }) if is_feed => self.refuse(id, error.into()),
+            Some(error @ StoreError::UnreadableBatch { .. }) if is_feed => {
+                self.refuse(id, error.into())
+            }
             Some(error) => self.stop_if_failed(&error),
             None => {}
         }

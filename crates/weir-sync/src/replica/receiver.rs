@@ -39,7 +39,10 @@ enum BatchState {
 
 /// Whether the blob `id` can serve as a delta base.
 pub(crate) fn has_base(store: &Store, id: Id) -> bool {
-    matches!(store.get_presence(Reference::blob(id)), Ok(Presence::Staged | Presence::Durable))
+    matches!(
+        store.get_presence(Reference::blob(id)),
+        Ok(Presence::Staged | Presence::Durable)
+    )
 }
 
 /// Returns the delta bases of the records in `body` that neither `store` nor an earlier record holds.
@@ -47,7 +50,11 @@ pub(crate) fn find_absent_bases(store: &Store, body: &Bytes) -> Vec<Reference> {
     let mut known_ids = std::collections::HashSet::new();
     let mut bases = Vec::new();
     for record in parse_records(body.clone()).unwrap_or_default() {
-        bases.extend(record.base().filter(|&base| known_ids.insert(base) && !has_base(store, base)));
+        bases.extend(
+            record
+                .base()
+                .filter(|&base| known_ids.insert(base) && !has_base(store, base)),
+        );
         known_ids.insert(record.id);
     }
     bases.into_iter().map(Reference::blob).collect()
@@ -60,17 +67,30 @@ impl Replica {
         batch: Batch,
         records: Option<Result<VerifiedRecords, StoreError>>,
     ) {
-        let Batch { origin, sequence, body } = batch;
+        let Batch {
+            origin,
+            sequence,
+            body,
+        } = batch;
         self.record_data(id);
         self.counters.received_batch_count += 1;
         self.batch_repair.has_received_empty_batch |= body.is_empty();
-        let is_queued = self.receiver.queues.get(&origin).is_some_and(|queue| queue.contains_key(&sequence));
+        let is_queued = self
+            .receiver
+            .queues
+            .get(&origin)
+            .is_some_and(|queue| queue.contains_key(&sequence));
         if is_queued || sequence <= self.storage.staged.get(origin) {
             self.counters.duplicate_batch_count += 1;
-            records.into_iter().for_each(|records| self.receive_batch_copy(id, origin, sequence, records));
+            records
+                .into_iter()
+                .for_each(|records| self.receive_batch_copy(id, origin, sequence, records));
             return self.consume_bytes(id, body.len());
         }
-        if self.origins.is_some_and(|origins| origins.contains(&origin)) {
+        if self
+            .origins
+            .is_some_and(|origins| origins.contains(&origin))
+        {
             return self.refuse_message(id);
         }
         let sender = self.connections[&id].name.clone();
@@ -81,7 +101,11 @@ impl Replica {
             state: BatchState::Verifying,
             receive_time: self.now,
         };
-        self.receiver.queues.entry(origin).or_default().insert(sequence, queued);
+        self.receiver
+            .queues
+            .entry(origin)
+            .or_default()
+            .insert(sequence, queued);
         match records {
             Some(records) => self.finish_verification(origin, sequence, records),
             None => self.verify_again(origin, sequence),
@@ -94,8 +118,12 @@ impl Replica {
         sequence: u64,
         result: Result<VerifiedRecords, StoreError>,
     ) {
-        let Some(queue) = self.receiver.queues.get_mut(&origin) else { return };
-        let Some(queued) = queue.get_mut(&sequence) else { return };
+        let Some(queue) = self.receiver.queues.get_mut(&origin) else {
+            return;
+        };
+        let Some(queued) = queue.get_mut(&sequence) else {
+            return;
+        };
         match result {
             Ok(records) => queued.state = BatchState::Verified(records),
             Err(StoreError::MissingBase(base)) => queued.state = BatchState::MissingBase(base),
@@ -116,7 +144,9 @@ impl Replica {
     pub(super) fn advance_queues(&mut self) {
         while std::mem::take(&mut self.receiver.has_new_artifacts) {
             let origins: Vec<Origin> = self.receiver.queues.keys().copied().collect();
-            origins.into_iter().for_each(|origin| self.advance_queue(origin));
+            origins
+                .into_iter()
+                .for_each(|origin| self.advance_queue(origin));
         }
     }
 
@@ -124,7 +154,9 @@ impl Replica {
         loop {
             let sequence = self.storage.staged.get(origin) + 1;
             let can_append = self.can_append(origin.lane());
-            let Some(queue) = self.receiver.queues.get_mut(&origin) else { return };
+            let Some(queue) = self.receiver.queues.get_mut(&origin) else {
+                return;
+            };
             let Some(queued) = queue.get_mut(&sequence) else {
                 if queue.is_empty() {
                     self.receiver.queues.remove(&origin);
@@ -134,7 +166,11 @@ impl Replica {
             match std::mem::replace(&mut queued.state, BatchState::Unverified) {
                 BatchState::Verified(records) if can_append => {
                     // The batch that lent a base may have failed, or may be waiting in another queue.
-                    if !records.cross_batch_bases().iter().all(|&base| has_base(&self.store, base)) {
+                    if !records
+                        .cross_batch_bases()
+                        .iter()
+                        .all(|&base| has_base(&self.store, base))
+                    {
                         return self.verify_again(origin, sequence);
                     }
                     let (id, sender, byte_count) =
@@ -142,7 +178,10 @@ impl Replica {
                     if self.append(origin, records, sender).is_err() {
                         return;
                     }
-                    self.receiver.queues.get_mut(&origin).map(|queue| queue.remove(&sequence));
+                    self.receiver
+                        .queues
+                        .get_mut(&origin)
+                        .map(|queue| queue.remove(&sequence));
                     self.hold_credit(id, byte_count);
                 }
                 BatchState::MissingBase(base) if has_base(&self.store, base) => {
@@ -155,7 +194,9 @@ impl Replica {
 
     fn verify_again(&mut self, origin: Origin, sequence: u64) {
         let queue = self.receiver.queues.get_mut(&origin);
-        let Some(queued) = queue.and_then(|queue| queue.get_mut(&sequence)) else { return };
+        let Some(queued) = queue.and_then(|queue| queue.get_mut(&sequence)) else {
+            return;
+        };
         queued.state = BatchState::Verifying;
         let body = queued.body.clone();
         self.spawn_job(move |store| Output::BatchVerified {
@@ -169,15 +210,19 @@ impl Replica {
     fn list_queue_heads(&self) -> impl Iterator<Item = (Origin, u64, &QueuedBatch)> {
         self.receiver.queues.iter().filter_map(|(&origin, queue)| {
             let sequence = self.storage.staged.get(origin) + 1;
-            queue.get(&sequence).map(|queued| (origin, sequence, queued))
+            queue
+                .get(&sequence)
+                .map(|queued| (origin, sequence, queued))
         })
     }
 
     pub(super) fn tick_receiver(&mut self) {
-        let unverified =
-            self.list_queue_heads().filter(|(.., queued)| matches!(queued.state, BatchState::Unverified));
-        for (origin, sequence) in
-            unverified.map(|(origin, sequence, _)| (origin, sequence)).collect::<Vec<_>>()
+        let unverified = self
+            .list_queue_heads()
+            .filter(|(.., queued)| matches!(queued.state, BatchState::Unverified));
+        for (origin, sequence) in unverified
+            .map(|(origin, sequence, _)| (origin, sequence))
+            .collect::<Vec<_>>()
         {
             self.verify_again(origin, sequence);
         }
@@ -186,7 +231,10 @@ impl Replica {
     /// Whether the next batch of `origin` has arrived and is waiting.
     pub fn has_queued_batch(&self, origin: Origin) -> bool {
         let sequence = self.storage.staged.get(origin) + 1;
-        self.receiver.queues.get(&origin).is_some_and(|queue| queue.contains_key(&sequence))
+        self.receiver
+            .queues
+            .get(&origin)
+            .is_some_and(|queue| queue.contains_key(&sequence))
     }
 
     pub fn count_queued_batches(&self) -> usize {

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use weir_format::{Batch, Lane, Origin, VersionVector};
 use weir_store::gate::Arrival;
 use weir_store::{
-    DurableFrame, FlushResult, JobResult, LogPosition, Published, StoreError, StoreWriter, VerifiedRecords,
+    DurableFrame, FlushResult, JobResult, LogPosition, Published, StoreError, StoreWriter,
+    VerifiedRecords,
 };
 
 use super::{Event, Replica};
@@ -114,7 +115,10 @@ impl Storage {
     }
 
     pub fn describe_fault(&self) -> Option<String> {
-        self.failure.clone().or_else(|| self.disk_full_retry_time.map(|_| StoreError::DiskFull.to_string()))
+        self.failure.clone().or_else(|| {
+            self.disk_full_retry_time
+                .map(|_| StoreError::DiskFull.to_string())
+        })
     }
 }
 
@@ -123,7 +127,8 @@ impl Replica {
     /// pushes share its fsync.
     pub fn can_append(&self, lane: Lane) -> bool {
         self.storage.get_fault().is_none()
-            && (lane == Lane::Small || self.storage.staged_bulk_bytes < self.tuning.bulk_threshold_bytes)
+            && (lane == Lane::Small
+                || self.storage.staged_bulk_bytes < self.tuning.bulk_threshold_bytes)
     }
 
     /// Stages `records` as the next batch of `origin`, and returns its sequence number.
@@ -133,24 +138,40 @@ impl Replica {
         records: VerifiedRecords,
         sender: Arc<str>,
     ) -> Result<u64, SyncError> {
-        let sequence = if origin == Origin::LOCAL { 0 } else { self.storage.get_last_sequence(origin) + 1 };
+        let sequence = if origin == Origin::LOCAL {
+            0
+        } else {
+            self.storage.get_last_sequence(origin) + 1
+        };
         let body = records.body().clone();
-        let arrival = Arrival { time_seconds: self.unix_time, sender };
-        let position = self.write_entry(|writer| writer.append(origin, sequence, records, arrival))?;
+        let arrival = Arrival {
+            time_seconds: self.unix_time,
+            sender,
+        };
+        let position =
+            self.write_entry(|writer| writer.append(origin, sequence, records, arrival))?;
         self.receiver.has_new_artifacts = true;
         if origin.lane() == Lane::Bulk {
             self.storage.staged_bulk_bytes += body.len();
         }
         if origin.is_replicated() {
             self.storage.staged.advance(origin, sequence);
-            self.offer_batch(position, Batch { origin, sequence, body });
+            self.offer_batch(
+                position,
+                Batch {
+                    origin,
+                    sequence,
+                    body,
+                },
+            );
         }
         Ok(sequence)
     }
 
     /// Stages a note. A failure is ignored: every note only saves work or waiting after a restart.
     pub fn set_metadata(&mut self, key: &str, value: impl Into<Bytes>) -> bool {
-        self.write_entry(|writer| writer.set_metadata(key, value.into())).is_ok()
+        self.write_entry(|writer| writer.set_metadata(key, value.into()))
+            .is_ok()
     }
 
     /// Stages one log entry with `write`.
@@ -168,18 +189,24 @@ impl Replica {
 
     /// Returns `byte_count` bytes of credit to a sender once everything staged is durable.
     pub(super) fn hold_credit(&mut self, id: ConnectionId, byte_count: usize) {
-        self.storage.held_credit.push_back((self.storage.staged_position, id, byte_count));
+        self.storage
+            .held_credit
+            .push_back((self.storage.staged_position, id, byte_count));
     }
 
     /// Replies to `request_id` once everything staged is durable.
     pub fn request_flush(&mut self, request_id: u64) {
-        self.storage.flush_waiters.push_back((self.storage.staged_position, request_id));
+        self.storage
+            .flush_waiters
+            .push_back((self.storage.staged_position, request_id));
         self.answer_flush_waiters();
     }
 
     fn answer_flush_waiters(&mut self) {
-        let fault =
-            self.storage.describe_fault().map(|reason| SyncError::new(ErrorCode::StorageFailure, reason));
+        let fault = self
+            .storage
+            .describe_fault()
+            .map(|reason| SyncError::new(ErrorCode::StorageFailure, reason));
         while let Some(&(position, request_id)) = self.storage.flush_waiters.front() {
             let result = match &fault {
                 _ if position <= self.storage.durable_position && self.storage.is_gate_idle() => {
@@ -203,7 +230,8 @@ impl Replica {
             || !storage.flush_waiters.is_empty()
             || !self.visibility_waiters.is_empty()
             || storage.staged_bulk_bytes > 0
-            || storage.writer.get_staged_bytes() >= self.tuning.window_bytes[Lane::Small as usize] / 8;
+            || storage.writer.get_staged_bytes()
+                >= self.tuning.window_bytes[Lane::Small as usize] / 8;
         let due_time = match (storage.disk_full_retry_time, storage.last_flush_time) {
             (Some(retry_time), _) => retry_time,
             (None, Some(last_time)) if !is_urgent => last_time + self.tuning.feed_flush_delay,
@@ -220,11 +248,15 @@ impl Replica {
                 self.wake_at(self.now);
             }
             self.counters.flush_count += 1;
-            self.push_action(Action::RunJob(Job::new(true, move || Output::Flushed(job.run()))));
+            self.push_action(Action::RunJob(Job::new(true, move || {
+                Output::Flushed(job.run())
+            })));
         }
         if std::mem::take(&mut self.storage.may_have_jobs) {
             while let Some(job) = self.storage.writer.poll_job() {
-                self.push_action(Action::RunJob(Job::new(false, move || Output::Maintained(job.run()))));
+                self.push_action(Action::RunJob(Job::new(false, move || {
+                    Output::Maintained(job.run())
+                })));
             }
         }
         self.storage.is_publication_due = self.storage.unpublished_frame.is_some();
@@ -249,8 +281,15 @@ impl Replica {
             }
             Err(StoreError::DiskFull) => {
                 let retry_time = self.now + self.tuning.failover_timeout;
-                if self.storage.disk_full_retry_time.replace(retry_time).is_none() {
-                    self.log_warning("the disk is full: writes are refused until it has space".to_owned());
+                if self
+                    .storage
+                    .disk_full_retry_time
+                    .replace(retry_time)
+                    .is_none()
+                {
+                    self.log_warning(
+                        "the disk is full: writes are refused until it has space".to_owned(),
+                    );
                 }
                 self.answer_flush_waiters();
             }
@@ -271,7 +310,9 @@ impl Replica {
 
     fn publish_frame(&mut self) {
         self.storage.is_publication_due = false;
-        let Some(frame) = self.storage.unpublished_frame.take() else { return };
+        let Some(frame) = self.storage.unpublished_frame.take() else {
+            return;
+        };
         self.storage.may_have_jobs = true;
         match self.storage.writer.publish_frame(frame) {
             Ok(published) => self.publish(published),
@@ -294,20 +335,32 @@ impl Replica {
     }
 
     fn publish(&mut self, published: Published) {
-        self.storage.durable_position = self.storage.durable_position.max(published.durable_position);
-        for &(origin, sequence) in published.batches.iter().filter(|(origin, _)| origin.is_replicated()) {
+        self.storage.durable_position = self
+            .storage
+            .durable_position
+            .max(published.durable_position);
+        for &(origin, sequence) in published
+            .batches
+            .iter()
+            .filter(|(origin, _)| origin.is_replicated())
+        {
             self.storage.durable.advance(origin, sequence);
             self.storage.durable_since_start.advance(origin, sequence);
         }
         let durable_position = self.storage.durable_position;
-        while let Some((_, id, byte_count)) =
-            self.storage.held_credit.pop_front_if(|(position, ..)| *position <= durable_position)
+        while let Some((_, id, byte_count)) = self
+            .storage
+            .held_credit
+            .pop_front_if(|(position, ..)| *position <= durable_position)
         {
             self.consume_bytes(id, byte_count);
         }
         if !published.visible.is_empty() {
             self.remove_fetch_attempts(&published.visible);
-            published.visible.iter().for_each(|&id| self.answer_visibility_waiters(id, &Ok(Response::Done)));
+            published
+                .visible
+                .iter()
+                .for_each(|&id| self.answer_visibility_waiters(id, &Ok(Response::Done)));
             self.push_action(Action::Visible(published.visible.clone()));
         }
         self.answer_flush_waiters();
@@ -333,7 +386,9 @@ impl Replica {
             self.storage.failure = Some(error.to_string());
             self.set_state(self.state);
             self.answer_flush_waiters();
-            self.push_action(Action::Stop { reason: error.to_string() });
+            self.push_action(Action::Stop {
+                reason: error.to_string(),
+            });
         }
     }
 }

@@ -6,8 +6,8 @@ use weir_format::limits::{MAX_ERROR_BYTES, MAX_MESSAGE_REFERENCE_COUNT, MAX_NAME
 use weir_format::{Batch, FormatError, Id, Lane, Origin, Reference, VersionVector};
 
 use super::{
-    Condition, Digest, Hello, Listing, ListingQuery, Message, NodeState, PROTOCOL_VERSION, PeerState,
-    Progress,
+    Condition, Digest, Hello, Listing, ListingQuery, Message, NodeState, PROTOCOL_VERSION,
+    PeerState, Progress,
 };
 use crate::{AdminChange, ErrorCode, SyncError};
 
@@ -21,7 +21,11 @@ pub fn parse_frame_header(
     header: [u8; FRAME_HEADER_BYTES],
     max_body_bytes: usize,
 ) -> Result<usize, SyncError> {
-    Ok(FormatError::check_limit("frame size", u32::from_le_bytes(header).into(), max_body_bytes)?)
+    Ok(FormatError::check_limit(
+        "frame size",
+        u32::from_le_bytes(header).into(),
+        max_body_bytes,
+    )?)
 }
 
 /// Appends the part of a batch's frame that precedes its body, so that the body need not be copied.
@@ -48,8 +52,8 @@ impl Message {
         let start = output.len();
         output.extend_from_slice(&[0; FRAME_HEADER_BYTES]);
         self.write_fields(output);
-        let body_length =
-            (output.len() - start - FRAME_HEADER_BYTES + self.get_records().map_or(0, Bytes::len)) as u32;
+        let body_length = (output.len() - start - FRAME_HEADER_BYTES
+            + self.get_records().map_or(0, Bytes::len)) as u32;
         output[start..start + FRAME_HEADER_BYTES].copy_from_slice(&body_length.to_le_bytes());
     }
 
@@ -72,9 +76,16 @@ impl Message {
                 write_bytes(output, hello.repository.as_bytes());
                 write_bytes(output, hello.name.as_bytes());
                 output.extend_from_slice(&[hello.lane as u8, hello.token.is_some().into()]);
-                hello.token.iter().for_each(|token| write_bytes(output, token.as_bytes()));
+                hello
+                    .token
+                    .iter()
+                    .for_each(|token| write_bytes(output, token.as_bytes()));
             }
-            Self::Welcome { name, state, is_lagging } => {
+            Self::Welcome {
+                name,
+                state,
+                is_lagging,
+            } => {
                 output.extend_from_slice(&[1, *state as u8, (*is_lagging).into()]);
                 write_bytes(output, name.as_bytes());
             }
@@ -89,7 +100,9 @@ impl Message {
             }
             Self::Synchronize(peer) => {
                 output.extend_from_slice(&[4, peer.state as u8]);
-                peer.origins.iter().for_each(|origin| origin.write_to(output));
+                peer.origins
+                    .iter()
+                    .for_each(|origin| origin.write_to(output));
                 peer.durable.write_to(output);
                 peer.remembered.write_to(output);
             }
@@ -109,14 +122,19 @@ impl Message {
                 output.push(8);
                 write_position(output, batch.origin, batch.sequence);
             }
-            Self::Push { request_id, require_visible, .. } => {
+            Self::Push {
+                request_id,
+                require_visible,
+                ..
+            } => {
                 output.extend_from_slice(&[9, (*require_visible).into()]);
                 write_varint(output, *request_id);
             }
             Self::Acknowledged { request_id, hubs } => {
                 output.push(10);
                 write_varint(output, *request_id);
-                hubs.iter().for_each(|name| write_bytes(output, name.as_bytes()));
+                hubs.iter()
+                    .for_each(|name| write_bytes(output, name.as_bytes()));
             }
             Self::Rejected { request_id, error } => {
                 output.push(11);
@@ -132,7 +150,9 @@ impl Message {
             }
             Self::Confirmed(numbers) => {
                 output.push(13);
-                write_list(output, numbers, |output, number| write_varint(output, *number));
+                write_list(output, numbers, |output, number| {
+                    write_varint(output, *number)
+                });
             }
             Self::Pull { request_id } => {
                 output.push(14);
@@ -143,12 +163,19 @@ impl Message {
                 write_varint(output, *request_id);
                 vector.write_to(output);
             }
-            Self::Fetch { request_id, references } => {
+            Self::Fetch {
+                request_id,
+                references,
+            } => {
                 output.push(16);
                 write_varint(output, *request_id);
                 write_references(output, references);
             }
-            Self::Artifacts { request_id, searched_count, .. } => {
+            Self::Artifacts {
+                request_id,
+                searched_count,
+                ..
+            } => {
                 output.push(17);
                 write_varint(output, *request_id);
                 write_varint(output, *searched_count);
@@ -177,12 +204,17 @@ impl Message {
                 write_varint(output, *request_id);
                 query.write_to(output);
             }
-            Self::Listing { request_id, listing } => {
+            Self::Listing {
+                request_id,
+                listing,
+            } => {
                 output.push(24);
                 write_varint(output, *request_id);
                 listing.write_to(output);
             }
-            Self::Pace { interval_milliseconds } => output.extend_from_slice(&[25, *interval_milliseconds]),
+            Self::Pace {
+                interval_milliseconds,
+            } => output.extend_from_slice(&[25, *interval_milliseconds]),
             Self::FetchBatches(ranges) => {
                 output.push(26);
                 write_list(output, ranges, |output, &(origin, first, last)| {
@@ -224,9 +256,16 @@ impl Message {
                 durable: read_vector(reader)?,
                 remembered: read_vector(reader)?,
             }),
-            5 => Self::Subscribe { vector: read_vector(reader)? },
-            6 => Self::SubscribeOrigin { origin: read_origin(reader)?, after: read_sequence(reader)? },
-            7 => Self::UnsubscribeOrigin { origin: read_origin(reader)? },
+            5 => Self::Subscribe {
+                vector: read_vector(reader)?,
+            },
+            6 => Self::SubscribeOrigin {
+                origin: read_origin(reader)?,
+                after: read_sequence(reader)?,
+            },
+            7 => Self::UnsubscribeOrigin {
+                origin: read_origin(reader)?,
+            },
             8 => Self::Batch(Batch {
                 origin: read_origin(reader)?,
                 sequence: read_sequence(reader)?,
@@ -239,16 +278,30 @@ impl Message {
             },
             10 => Self::Acknowledged {
                 request_id: read_request_id(reader)?,
-                hubs: [read_name(reader, "hub name")?, read_name(reader, "hub name")?],
+                hubs: [
+                    read_name(reader, "hub name")?,
+                    read_name(reader, "hub name")?,
+                ],
             },
-            11 => Self::Rejected { request_id: read_request_id(reader)?, error: read_error(reader)? },
+            11 => Self::Rejected {
+                request_id: read_request_id(reader)?,
+                error: read_error(reader)?,
+            },
             12 => Self::Confirm(read_list(reader, |reader| {
                 Ok((read_request_id(reader)?, read_condition(reader)?))
             })?),
             13 => Self::Confirmed(read_list(reader, read_request_id)?),
-            14 => Self::Pull { request_id: read_request_id(reader)? },
-            15 => Self::Position { request_id: read_request_id(reader)?, vector: read_vector(reader)? },
-            16 => Self::Fetch { request_id: read_request_id(reader)?, references: read_references(reader)? },
+            14 => Self::Pull {
+                request_id: read_request_id(reader)?,
+            },
+            15 => Self::Position {
+                request_id: read_request_id(reader)?,
+                vector: read_vector(reader)?,
+            },
+            16 => Self::Fetch {
+                request_id: read_request_id(reader)?,
+                references: read_references(reader)?,
+            },
             17 => Self::Artifacts {
                 request_id: read_request_id(reader)?,
                 searched_count: reader.read_varint("searched count")?,
@@ -258,21 +311,38 @@ impl Message {
                 vector_hash: u64::from_le_bytes(reader.read_array("vector hash")?),
                 visible_hash: u64::from_le_bytes(reader.read_array("visible hash")?),
             }),
-            19 => Self::ListVisible { cursor: reader.read_varint("cursor")? },
-            20 => Self::VisibleList { next_cursor: reader.read_varint("cursor")?, ids: read_ids(reader)? },
+            19 => Self::ListVisible {
+                cursor: reader.read_varint("cursor")?,
+            },
+            20 => Self::VisibleList {
+                next_cursor: reader.read_varint("cursor")?,
+                ids: read_ids(reader)?,
+            },
             21 => Self::Unsubscribe,
             22 => Self::HubChanges(read_list(reader, AdminChange::read_from)?),
-            23 => {
-                Self::List { request_id: read_request_id(reader)?, query: ListingQuery::read_from(reader)? }
-            }
-            24 => {
-                Self::Listing { request_id: read_request_id(reader)?, listing: Listing::read_from(reader)? }
-            }
-            25 => Self::Pace { interval_milliseconds: reader.read_byte("feed interval")? },
+            23 => Self::List {
+                request_id: read_request_id(reader)?,
+                query: ListingQuery::read_from(reader)?,
+            },
+            24 => Self::Listing {
+                request_id: read_request_id(reader)?,
+                listing: Listing::read_from(reader)?,
+            },
+            25 => Self::Pace {
+                interval_milliseconds: reader.read_byte("feed interval")?,
+            },
             26 => Self::FetchBatches(read_list(reader, |reader| {
-                Ok((read_origin(reader)?, read_sequence(reader)?, read_sequence(reader)?))
+                Ok((
+                    read_origin(reader)?,
+                    read_sequence(reader)?,
+                    read_sequence(reader)?,
+                ))
             })?),
-            tag => return Err(FormatError::malformed("message tag", format!("unknown tag {tag}")).into()),
+            tag => {
+                return Err(
+                    FormatError::malformed("message tag", format!("unknown tag {tag}")).into(),
+                );
+            }
         };
         reader.finish("message")?;
         Ok(message)
@@ -287,19 +357,26 @@ fn read_hello(reader: &mut Reader<'_>) -> Result<Hello, SyncError> {
     }
     let version = reader.read_varint("protocol version")?;
     if version != PROTOCOL_VERSION {
-        let message =
-            format!("protocol version {version} is not supported: this node speaks {PROTOCOL_VERSION}");
+        let message = format!(
+            "protocol version {version} is not supported: this node speaks {PROTOCOL_VERSION}"
+        );
         return Err(SyncError::new(ErrorCode::UnsupportedVersion, message));
     }
     Ok(Hello {
         repository: read_name(reader, "repository id")?,
         name: read_name(reader, "node name")?,
         lane: read_choice(reader, "lane", &[Lane::Small, Lane::Bulk])?,
-        token: read_flag(reader)?.then(|| read_name(reader, "token")).transpose()?,
+        token: read_flag(reader)?
+            .then(|| read_name(reader, "token"))
+            .transpose()?,
     })
 }
 
-fn read_choice<T: Copy>(reader: &mut Reader<'_>, field: &'static str, choices: &[T]) -> ReadResult<T> {
+fn read_choice<T: Copy>(
+    reader: &mut Reader<'_>,
+    field: &'static str,
+    choices: &[T],
+) -> ReadResult<T> {
     let tag = reader.read_byte(field)?;
     let choice = choices.get(usize::from(tag)).copied();
     choice.ok_or_else(|| FormatError::malformed(field, format!("unknown tag {tag}")))
@@ -311,7 +388,13 @@ pub(super) fn read_flag(reader: &mut Reader<'_>) -> ReadResult<bool> {
 
 fn read_state(reader: &mut Reader<'_>) -> ReadResult<NodeState> {
     use NodeState::*;
-    read_choice(reader, "node state", &[Serving, Recovering, Isolated, DiskFull, Failed, Draining, Removed])
+    read_choice(
+        reader,
+        "node state",
+        &[
+            Serving, Recovering, Isolated, DiskFull, Failed, Draining, Removed,
+        ],
+    )
 }
 
 fn read_name(reader: &mut Reader<'_>, field: &'static str) -> ReadResult<String> {
@@ -334,7 +417,10 @@ fn read_sequence(reader: &mut Reader<'_>) -> ReadResult<u64> {
 fn check_origin(origin: Origin) -> ReadResult<Origin> {
     match origin.is_replicated() {
         true => Ok(origin),
-        false => Err(FormatError::malformed("origin", format!("{origin} is not a hub's stream"))),
+        false => Err(FormatError::malformed(
+            "origin",
+            format!("{origin} is not a hub's stream"),
+        )),
     }
 }
 
@@ -344,9 +430,9 @@ fn read_origin(reader: &mut Reader<'_>) -> ReadResult<Origin> {
 
 fn read_vector(reader: &mut Reader<'_>) -> ReadResult<VersionVector> {
     let vector = VersionVector::read_from(reader)?;
-    vector
-        .iter()
-        .try_for_each(|(origin, sequence)| check_origin(origin).and(check_sequence(sequence)).map(drop))?;
+    vector.iter().try_for_each(|(origin, sequence)| {
+        check_origin(origin).and(check_sequence(sequence)).map(drop)
+    })?;
     Ok(vector)
 }
 
@@ -357,15 +443,25 @@ fn write_position(output: &mut Vec<u8>, origin: Origin, sequence: u64) {
 
 fn write_error(output: &mut Vec<u8>, error: &SyncError) {
     output.push(error.code as u8);
-    write_bytes(output, &error.message.as_bytes()[..error.message.floor_char_boundary(MAX_ERROR_BYTES)]);
+    write_bytes(
+        output,
+        &error.message.as_bytes()[..error.message.floor_char_boundary(MAX_ERROR_BYTES)],
+    );
 }
 
 fn read_error(reader: &mut Reader<'_>) -> ReadResult<SyncError> {
     let code = read_choice(reader, "error code", &ErrorCode::ALL)?;
-    Ok(SyncError::new(code, reader.read_text("error message", MAX_ERROR_BYTES)?))
+    Ok(SyncError::new(
+        code,
+        reader.read_text("error message", MAX_ERROR_BYTES)?,
+    ))
 }
 
-pub(super) fn write_list<T>(output: &mut Vec<u8>, items: &[T], write_item: impl Fn(&mut Vec<u8>, &T)) {
+pub(super) fn write_list<T>(
+    output: &mut Vec<u8>,
+    items: &[T],
+    write_item: impl Fn(&mut Vec<u8>, &T),
+) {
     write_varint(output, items.len() as u64);
     items.iter().for_each(|item| write_item(output, item));
 }
@@ -374,11 +470,15 @@ pub(super) fn read_list<T>(
     reader: &mut Reader<'_>,
     read_item: impl Fn(&mut Reader<'_>) -> ReadResult<T>,
 ) -> ReadResult<Vec<T>> {
-    (0..reader.read_count("list length", MAX_MESSAGE_REFERENCE_COUNT)?).map(|_| read_item(reader)).collect()
+    (0..reader.read_count("list length", MAX_MESSAGE_REFERENCE_COUNT)?)
+        .map(|_| read_item(reader))
+        .collect()
 }
 
 fn write_references(output: &mut Vec<u8>, references: &[Reference]) {
-    write_list(output, references, |output, reference| write_reference(output, *reference));
+    write_list(output, references, |output, reference| {
+        write_reference(output, *reference)
+    });
 }
 
 fn read_references(reader: &mut Reader<'_>) -> ReadResult<Vec<Reference>> {
@@ -395,7 +495,10 @@ fn read_ids(reader: &mut Reader<'_>) -> ReadResult<Vec<Id>> {
 
 fn write_condition(output: &mut Vec<u8>, condition: &Condition) {
     output.push(condition.position.is_some().into());
-    condition.position.iter().for_each(|&(origin, sequence)| write_position(output, origin, sequence));
+    condition
+        .position
+        .iter()
+        .for_each(|&(origin, sequence)| write_position(output, origin, sequence));
     write_references(output, &condition.durable);
     write_ids(output, &condition.visible);
 }
@@ -405,5 +508,9 @@ fn read_condition(reader: &mut Reader<'_>) -> ReadResult<Condition> {
         true => Some((read_origin(reader)?, read_sequence(reader)?)),
         false => None,
     };
-    Ok(Condition { position, durable: read_references(reader)?, visible: read_ids(reader)? })
+    Ok(Condition {
+        position,
+        durable: read_references(reader)?,
+        visible: read_ids(reader)?,
+    })
 }

@@ -40,10 +40,17 @@ pub(crate) fn find_depth(rules: &[BranchRule], branch: &str) -> Option<u32> {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ListingQuery {
     /// The heads of the matching branches, from after the head `after`.
-    Heads { rules: Vec<BranchRule>, after: Option<Id> },
+    Heads {
+        rules: Vec<BranchRule>,
+        after: Option<Id>,
+    },
     /// The matching manifests that became visible after the hub's ordinal `cursor`. With `should_wait`, the hub
     /// answers once there is one. A later timeline query replaces one that is waiting.
-    Timeline { rules: Vec<BranchRule>, cursor: u64, should_wait: bool },
+    Timeline {
+        rules: Vec<BranchRule>,
+        cursor: u64,
+        should_wait: bool,
+    },
     /// The manifests that descend from `id` on its branch, if that matches.
     Descendants { rules: Vec<BranchRule>, id: Id },
     /// The `limit` nearest ancestors of `roots`, within the depth of each.
@@ -69,7 +76,11 @@ impl ListingQuery {
                 write_rules(output, rules);
                 write_optional_id(output, *after);
             }
-            Self::Timeline { rules, cursor, should_wait } => {
+            Self::Timeline {
+                rules,
+                cursor,
+                should_wait,
+            } => {
                 output.push(1);
                 write_rules(output, rules);
                 write_varint(output, *cursor);
@@ -90,15 +101,29 @@ impl ListingQuery {
 
     pub(super) fn read_from(reader: &mut Reader<'_>) -> ReadResult<Self> {
         Ok(match reader.read_byte("query tag")? {
-            0 => Self::Heads { rules: read_rules(reader)?, after: read_optional_id(reader)? },
+            0 => Self::Heads {
+                rules: read_rules(reader)?,
+                after: read_optional_id(reader)?,
+            },
             1 => Self::Timeline {
                 rules: read_rules(reader)?,
                 cursor: reader.read_varint("cursor")?,
                 should_wait: read_flag(reader)?,
             },
-            2 => Self::Descendants { rules: read_rules(reader)?, id: reader.read_id("manifest id")? },
-            3 => Self::Ancestors { roots: read_entries(reader)?, limit: read_u32(reader, "ancestor count")? },
-            tag => return Err(FormatError::malformed("query tag", format!("unknown tag {tag}"))),
+            2 => Self::Descendants {
+                rules: read_rules(reader)?,
+                id: reader.read_id("manifest id")?,
+            },
+            3 => Self::Ancestors {
+                roots: read_entries(reader)?,
+                limit: read_u32(reader, "ancestor count")?,
+            },
+            tag => {
+                return Err(FormatError::malformed(
+                    "query tag",
+                    format!("unknown tag {tag}"),
+                ));
+            }
         })
     }
 }
@@ -120,7 +145,8 @@ impl Listing {
 }
 
 fn read_u32(reader: &mut Reader<'_>, field: &'static str) -> ReadResult<u32> {
-    FormatError::check_limit(field, reader.read_varint(field)?, u32::MAX as usize).map(|value| value as u32)
+    FormatError::check_limit(field, reader.read_varint(field)?, u32::MAX as usize)
+        .map(|value| value as u32)
 }
 
 fn write_optional_id(output: &mut Vec<u8>, id: Option<Id>) {
@@ -129,7 +155,9 @@ fn write_optional_id(output: &mut Vec<u8>, id: Option<Id>) {
 }
 
 fn read_optional_id(reader: &mut Reader<'_>) -> ReadResult<Option<Id>> {
-    read_flag(reader)?.then(|| reader.read_id("manifest id")).transpose()
+    read_flag(reader)?
+        .then(|| reader.read_id("manifest id"))
+        .transpose()
 }
 
 fn write_rules(output: &mut Vec<u8>, rules: &[BranchRule]) {
@@ -141,8 +169,13 @@ fn write_rules(output: &mut Vec<u8>, rules: &[BranchRule]) {
 
 fn read_rules(reader: &mut Reader<'_>) -> ReadResult<Vec<BranchRule>> {
     let read_rule = |reader: &mut Reader<'_>| {
-        let pattern = reader.read_text("branch pattern", MAX_BRANCH_BYTES)?.to_owned();
-        Ok(BranchRule { pattern, depth: read_u32(reader, "depth")? })
+        let pattern = reader
+            .read_text("branch pattern", MAX_BRANCH_BYTES)?
+            .to_owned();
+        Ok(BranchRule {
+            pattern,
+            depth: read_u32(reader, "depth")?,
+        })
     };
     (0..reader.read_count("branch pattern count", MAX_BRANCH_PATTERN_COUNT)?)
         .map(|_| read_rule(reader))
@@ -157,5 +190,7 @@ fn write_entries(output: &mut Vec<u8>, entries: &[(Id, u32)]) {
 }
 
 fn read_entries(reader: &mut Reader<'_>) -> ReadResult<Vec<(Id, u32)>> {
-    read_list(reader, |reader| Ok((reader.read_id("manifest id")?, read_u32(reader, "depth")?)))
+    read_list(reader, |reader| {
+        Ok((reader.read_id("manifest id")?, read_u32(reader, "depth")?))
+    })
 }

@@ -28,7 +28,11 @@ pub enum Message {
     /// The first message from the side that connects.
     Hello(Hello),
     /// Accepts a connection. Its last two fields are those of [`Progress`].
-    Welcome { name: String, state: NodeState, is_lagging: bool },
+    Welcome {
+        name: String,
+        state: NodeState,
+        is_lagging: bool,
+    },
     /// Refuses a connection or ends it. The sender then closes it.
     Refused(SyncError),
     /// A heartbeat that also returns credit and reports new durable batches.
@@ -45,7 +49,11 @@ pub enum Message {
     Batch(Batch),
     /// Asks a hub to store `records` (see [`weir_format::encode_records`]) durably on two hubs. With
     /// `require_visible`, the manifests among them must also become visible on both.
-    Push { request_id: u64, require_visible: bool, records: Bytes },
+    Push {
+        request_id: u64,
+        require_visible: bool,
+        records: Bytes,
+    },
     /// The push holds on the two named hubs (P1).
     Acknowledged { request_id: u64, hubs: [String; 2] },
     /// The request failed. Pushes are idempotent, so a retry is always safe.
@@ -57,12 +65,22 @@ pub enum Message {
     /// Asks for the receiver's current vector.
     Pull { request_id: u64 },
     /// Answers a [`Message::Pull`].
-    Position { request_id: u64, vector: VersionVector },
+    Position {
+        request_id: u64,
+        vector: VersionVector,
+    },
     /// Asks for whole artifacts by id. Hubs also ask clients, for what their deferred manifests lack.
-    Fetch { request_id: u64, references: Vec<Reference> },
+    Fetch {
+        request_id: u64,
+        references: Vec<Reference>,
+    },
     /// Answers a [`Message::Fetch`]. Those of its first `searched_count` references that are not among `records`
     /// were not found. The rest did not fit, and can be requested again.
-    Artifacts { request_id: u64, searched_count: u64, records: Bytes },
+    Artifacts {
+        request_id: u64,
+        searched_count: u64,
+        records: Bytes,
+    },
     /// The sender's visible set at one vector, for comparison with the receiver's.
     Digest(Digest),
     /// Asks for a page of the receiver's visible manifests, from the local ordinal `cursor`.
@@ -74,7 +92,10 @@ pub enum Message {
     /// From a hub to a client: the changes to the configured list of hubs.
     HubChanges(Vec<AdminChange>),
     /// From a scoped leaf: asks which manifests are in its scope.
-    List { request_id: u64, query: ListingQuery },
+    List {
+        request_id: u64,
+        query: ListingQuery,
+    },
     /// Answers a [`Message::List`], once the manifests in it are durable on two hubs.
     Listing { request_id: u64, listing: Listing },
     /// After a [`Message::Subscribe`]: lets the feed hold new batches for up to this long, to send many in one write.

@@ -3,8 +3,8 @@
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use weir_sync::{
-    Access, AdminChange, AdminKey, DRAINING_GENERATION, ErrorCode, Input, Membership, Message, NodeState,
-    REVOKED_GENERATION, Token, hash_token,
+    Access, AdminChange, AdminKey, DRAINING_GENERATION, ErrorCode, Input, Membership, Message,
+    NodeState, REVOKED_GENERATION, Token, hash_token,
 };
 
 use crate::support::*;
@@ -19,32 +19,50 @@ fn make_token(secret: &str, expiry_time: Option<u64>) -> AdminChange {
 }
 
 fn make_removal(name: &str) -> AdminChange {
-    AdminChange::RemoveHub { name: name.to_owned(), generation: REVOKED_GENERATION }
+    AdminChange::RemoveHub {
+        name: name.to_owned(),
+        generation: REVOKED_GENERATION,
+    }
 }
 
 fn make_drain(name: &str) -> AdminChange {
-    AdminChange::RemoveHub { name: name.to_owned(), generation: DRAINING_GENERATION }
+    AdminChange::RemoveHub {
+        name: name.to_owned(),
+        generation: DRAINING_GENERATION,
+    }
 }
 
 fn apply_change(cluster: &mut Cluster, hub: &str, change: &AdminChange) {
-    cluster.push_to_hub(hub, &[get_admin_key().sign_change(change).unwrap()]).unwrap();
+    cluster
+        .push_to_hub(hub, &[get_admin_key().sign_change(change).unwrap()])
+        .unwrap();
 }
 
 #[test]
 fn removal_wins_in_every_order() {
     let mut changes = [
-        AdminChange::AddHub { hub: make_address("hub-x"), generation: 1 },
-        AdminChange::AddHub { hub: make_address("hub-y"), generation: 1 },
+        AdminChange::AddHub {
+            hub: make_address("hub-x"),
+            generation: 1,
+        },
+        AdminChange::AddHub {
+            hub: make_address("hub-y"),
+            generation: 1,
+        },
         make_removal("hub-x"),
         make_token("kept", None),
         make_token("revoked", None),
-        AdminChange::RevokeToken { hash: hash_token("revoked") },
+        AdminChange::RevokeToken {
+            hash: hash_token("revoked"),
+        },
     ];
     let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
     for _ in 0..100 {
         changes.shuffle(&mut random);
         let mut membership = Membership::default();
-        changes.iter().for_each(|change| membership.apply_change(change.clone()));
+        changes
+            .iter()
+            .for_each(|change| membership.apply_change(change.clone()));
         assert_eq!(membership.list_hubs(), [make_address("hub-y")]);
         assert!(
             membership.authenticate_token("kept", 0).is_ok()
@@ -56,8 +74,13 @@ fn removal_wins_in_every_order() {
 #[test]
 fn a_record_signed_with_another_key_is_refused() {
     let mut cluster = Cluster::start(2);
-    let record = AdminKey::from_seed(&[8; 32]).sign_change(&make_token("forged", None)).unwrap();
-    assert_eq!(cluster.push_to_hub("hub-a", &[record]).unwrap_err().code, ErrorCode::PermissionDenied);
+    let record = AdminKey::from_seed(&[8; 32])
+        .sign_change(&make_token("forged", None))
+        .unwrap();
+    assert_eq!(
+        cluster.push_to_hub("hub-a", &[record]).unwrap_err().code,
+        ErrorCode::PermissionDenied
+    );
 }
 
 #[test]
@@ -66,22 +89,38 @@ fn revocation_and_expiry_end_open_connections_and_survive_a_restart() {
     apply_change(&mut cluster, "hub-a", &make_token("first", None));
     apply_change(&mut cluster, "hub-a", &make_token("second", Some(100)));
     for secret in ["first", "second"] {
-        assert!(matches!(cluster.connect_client(secret, "hub-b", secret), Message::Welcome { .. }));
+        assert!(matches!(
+            cluster.connect_client(secret, "hub-b", secret),
+            Message::Welcome { .. }
+        ));
     }
-    apply_change(&mut cluster, "hub-a", &AdminChange::RevokeToken { hash: hash_token("first") });
-    cluster.network.give_input("hub-b", Input::WallClock { unix_time: 100 });
+    apply_change(
+        &mut cluster,
+        "hub-a",
+        &AdminChange::RevokeToken {
+            hash: hash_token("first"),
+        },
+    );
+    cluster
+        .network
+        .give_input("hub-b", Input::WallClock { unix_time: 100 });
     for (client, expected) in [("first", "revoked"), ("second", "expired")] {
-        let error =
-            cluster.receive(
-                client,
-                |message| if let Message::Refused(error) = message { Some(error) } else { None },
-            );
+        let error = cluster.receive(client, |message| {
+            if let Message::Refused(error) = message {
+                Some(error)
+            } else {
+                None
+            }
+        });
         assert!(error.message.contains(expected), "{error}");
     }
     cluster.network.kill("hub-b");
     cluster.start_hub("hub-b");
     cluster.wait_for_state("hub-b", NodeState::Serving);
-    assert!(matches!(cluster.connect_client("first", "hub-b", "first"), Message::Refused(_)));
+    assert!(matches!(
+        cluster.connect_client("first", "hub-b", "first"),
+        Message::Refused(_)
+    ));
 }
 
 #[test]
@@ -96,7 +135,10 @@ fn every_hub_can_be_replaced_while_a_leaf_learns_the_list() {
         apply_change(
             &mut cluster,
             old_hub,
-            &AdminChange::AddHub { hub: make_address(new_hub), generation: 1 },
+            &AdminChange::AddHub {
+                hub: make_address(new_hub),
+                generation: 1,
+            },
         );
         cluster.hubs.push(make_address(new_hub));
         cluster.start_hub(new_hub);
@@ -119,8 +161,13 @@ fn a_removed_hub_drains_to_two_others() {
     let mut cluster = Cluster::start(3);
     cluster.network.get_node("hub-c").is_paused = true;
     let manifest = make_manifest("main", &[], None, &[]);
-    cluster.push_to_hub("hub-a", std::slice::from_ref(&manifest)).unwrap();
-    cluster.begin_hub_push("hub-b", &[get_admin_key().sign_change(&make_removal("hub-a")).unwrap()]);
+    cluster
+        .push_to_hub("hub-a", std::slice::from_ref(&manifest))
+        .unwrap();
+    cluster.begin_hub_push(
+        "hub-b",
+        &[get_admin_key().sign_change(&make_removal("hub-a")).unwrap()],
+    );
     cluster.run_for(seconds(2.0));
     assert_eq!(cluster.get_status("hub-a").state, NodeState::Draining);
     cluster.network.get_node("hub-c").is_paused = false;
@@ -137,10 +184,14 @@ fn an_operator_removes_the_peer_that_recovering_hubs_wait_for() {
     }
     cluster.run_for(seconds(5.0));
     cluster.connect_client("operator", "hub-a", WRITE_TOKEN);
-    let error = cluster.push_from_client("operator", &[make_blob(1, 10)], false).unwrap_err();
+    let error = cluster
+        .push_from_client("operator", &[make_blob(1, 10)], false)
+        .unwrap_err();
     assert!(error.message.contains("hub-c"), "{error}");
     let removal = get_admin_key().sign_change(&make_removal("hub-c")).unwrap();
-    cluster.push_from_client("operator", &[removal], false).unwrap();
+    cluster
+        .push_from_client("operator", &[removal], false)
+        .unwrap();
     assert_eq!(cluster.get_status("hub-b").state, NodeState::Serving);
 }
 
@@ -149,8 +200,13 @@ fn kill_hub_during_drain([removed, holder, absent]: [&str; 3]) -> (Cluster, weir
     let mut cluster = Cluster::start(3);
     cluster.network.kill(absent);
     let manifest = make_manifest("main", &[], None, &[]);
-    cluster.push_to_hub(removed, std::slice::from_ref(&manifest)).unwrap();
-    cluster.begin_hub_push(holder, &[get_admin_key().sign_change(&make_drain(removed)).unwrap()]);
+    cluster
+        .push_to_hub(removed, std::slice::from_ref(&manifest))
+        .unwrap();
+    cluster.begin_hub_push(
+        holder,
+        &[get_admin_key().sign_change(&make_drain(removed)).unwrap()],
+    );
     cluster.wait_for_state(removed, NodeState::Draining);
     cluster.network.kill(removed);
     (cluster, manifest.id)
@@ -158,7 +214,9 @@ fn kill_hub_during_drain([removed, holder, absent]: [&str; 3]) -> (Cluster, weir
 
 #[test]
 fn a_removed_hub_that_restarts_finishes_draining_and_is_refused_once_revoked() {
-    for names @ [removed, holder, absent] in [["hub-a", "hub-b", "hub-c"], ["hub-c", "hub-a", "hub-b"]] {
+    for names @ [removed, holder, absent] in
+        [["hub-a", "hub-b", "hub-c"], ["hub-c", "hub-a", "hub-b"]]
+    {
         let (mut cluster, id) = kill_hub_during_drain(names);
         cluster.start_hub(removed);
         cluster.wait_for_state(removed, NodeState::Draining);
@@ -171,7 +229,13 @@ fn a_removed_hub_that_restarts_finishes_draining_and_is_refused_once_revoked() {
         apply_change(&mut cluster, holder, &make_removal(removed));
         cluster.start_hub(removed);
         cluster.run_for(seconds(5.0));
-        assert!(cluster.get_status(removed).peers.iter().all(|peer| !peer.connected));
+        assert!(
+            cluster
+                .get_status(removed)
+                .peers
+                .iter()
+                .all(|peer| !peer.connected)
+        );
     }
 }
 
@@ -181,8 +245,16 @@ fn a_hub_with_an_empty_disk_waits_for_a_draining_hub_that_is_down() {
     cluster.restart_with_empty_disk("hub-a");
     cluster.start_hub("hub-b");
     cluster.connect_client("operator", "hub-a", WRITE_TOKEN);
-    let records = weir_format::encode_records(&[get_admin_key().sign_change(&make_drain("hub-c")).unwrap()]);
-    cluster.send("operator", &Message::Push { request_id: 1, require_visible: false, records });
+    let records =
+        weir_format::encode_records(&[get_admin_key().sign_change(&make_drain("hub-c")).unwrap()]);
+    cluster.send(
+        "operator",
+        &Message::Push {
+            request_id: 1,
+            require_visible: false,
+            records,
+        },
+    );
     cluster.run_for(seconds(5.0));
     assert!(
         cluster
@@ -235,15 +307,23 @@ fn a_recovering_hub_waits_for_a_revoked_peer_that_is_still_connected() {
     cluster.network.kill("hub-b");
     let blob = make_blob(1, 100_000);
     let manifest = make_manifest("main", &[], None, &[blob.reference()]);
-    cluster.push_to_hub("hub-c", &[blob, manifest.clone()]).unwrap();
+    cluster
+        .push_to_hub("hub-c", &[blob, manifest.clone()])
+        .unwrap();
     cluster.replace_machine("hub-a");
     for hub in ["hub-a", "hub-b"] {
-        cluster.network.bandwidths.insert(("hub-c".into(), hub.into()), 20e3);
+        cluster
+            .network
+            .bandwidths
+            .insert(("hub-c".into(), hub.into()), 20e3);
         cluster.start_hub(hub);
     }
     cluster.wait_until(|cluster| cluster.get_status("hub-a").waiting_for == ["hub-c"]);
     cluster.run_for(seconds(0.5));
-    cluster.begin_hub_push("hub-a", &[get_admin_key().sign_change(&make_removal("hub-c")).unwrap()]);
+    cluster.begin_hub_push(
+        "hub-a",
+        &[get_admin_key().sign_change(&make_removal("hub-c")).unwrap()],
+    );
     cluster.wait_until_recovered("hub-a");
     assert!(cluster.is_visible("hub-a", manifest.id));
 }

@@ -14,11 +14,17 @@ const CHUNK_BYTES: usize = 1 << 20;
 fn start_cluster(leaf_count: usize) -> (Cluster, Vec<String>) {
     let mut cluster = Cluster::start(4);
     cluster.start_leaf("uploader", "hub-a");
-    let leaves: Vec<String> = (0..4 * leaf_count).map(|index| format!("leaf-{index}")).collect();
+    let leaves: Vec<String> = (0..4 * leaf_count)
+        .map(|index| format!("leaf-{index}"))
+        .collect();
     for (index, leaf) in leaves.iter().enumerate() {
         cluster.start_leaf(leaf, &cluster.hubs[index % 4].name.clone());
     }
-    cluster.network.nodes.values_mut().for_each(|node| node.link_rate = Some(LINK_RATE));
+    cluster
+        .network
+        .nodes
+        .values_mut()
+        .for_each(|node| node.link_rate = Some(LINK_RATE));
     (cluster, leaves)
 }
 
@@ -29,7 +35,12 @@ fn write_chunks(cluster: &mut Cluster, chunk_count: usize) -> Record {
         cluster.write("uploader", std::slice::from_ref(&chunk));
         chunk.reference()
     };
-    make_manifest("large", &[], None, &(0..chunk_count).map(write_chunk).collect::<Vec<_>>())
+    make_manifest(
+        "large",
+        &[],
+        None,
+        &(0..chunk_count).map(write_chunk).collect::<Vec<_>>(),
+    )
 }
 
 fn commit_chunks(cluster: &mut Cluster, chunk_count: usize) -> Id {
@@ -51,7 +62,10 @@ fn hubs_get_a_large_push_first_and_every_leaf_gets_an_equal_share() {
     cluster.wait_until_visible("hub-d", id);
     assert!(cluster.network.now - start_time < get_transfer_time(CHUNK_COUNT) * 7 / 4);
     for leaf in &leaves {
-        assert!(cluster.get_status(leaf).counters.received_bytes >= CHUNK_BYTES as u64, "{leaf} was starved");
+        assert!(
+            cluster.get_status(leaf).counters.received_bytes >= CHUNK_BYTES as u64,
+            "{leaf} was starved"
+        );
     }
     // The first hub sends five copies: to the ring, three leaves and the uploader.
     cluster.wait_until_visible("leaf-0", id);
@@ -74,13 +88,19 @@ fn small_pushes_do_not_queue_behind_a_large_one() {
         for leaf in ["leaf-0", "uploader"] {
             let start_time = cluster.network.now;
             let id = cluster.commit(leaf, "small", &[]);
-            cluster.request(leaf, Request::WaitUntilManifestAcknowledged { id }).unwrap();
+            cluster
+                .request(leaf, Request::WaitUntilManifestAcknowledged { id })
+                .unwrap();
             latencies.push(cluster.network.now - start_time);
         }
     }
     latencies.sort_unstable();
     let p99 = latencies[latencies.len() * 99 / 100];
-    assert!(latencies.len() > 200 && p99 < seconds(0.02), "{} pushes, p99 {p99:?}", latencies.len());
+    assert!(
+        latencies.len() > 200 && p99 < seconds(0.02),
+        "{} pushes, p99 {p99:?}",
+        latencies.len()
+    );
 }
 
 #[test]
@@ -90,7 +110,9 @@ fn commits_of_other_worktrees_overtake_a_large_push_of_the_same_leaf() {
     let large_id = large_manifest.id;
     let wait_for_acknowledgement = |cluster: &mut Cluster, id| {
         let start_time = cluster.network.now;
-        cluster.request("uploader", Request::WaitUntilManifestAcknowledged { id }).unwrap();
+        cluster
+            .request("uploader", Request::WaitUntilManifestAcknowledged { id })
+            .unwrap();
         cluster.network.now - start_time
     };
 
@@ -109,7 +131,10 @@ fn commits_of_other_worktrees_overtake_a_large_push_of_the_same_leaf() {
     let child_id = cluster.commit("uploader", "large", &[large_id]);
     cluster.wait_until(|cluster| {
         assert!(
-            cluster.get_store("hub-a").get_deferred(weir_format::Reference::manifest(child_id)).is_none()
+            cluster
+                .get_store("hub-a")
+                .get_deferred(weir_format::Reference::manifest(child_id))
+                .is_none()
         );
         cluster.is_visible("hub-a", child_id)
     });
@@ -129,7 +154,10 @@ fn a_leaf_that_stops_reading_costs_one_window_and_delays_no_other() {
     // Their hub sends a copy to the ring, one to `leaf-5`, and half of one to `leaf-1`.
     assert!(cluster.network.now - start_time < get_transfer_time(CHUNK_COUNT) * 3);
     let paused_bytes = cluster.network.traffic[&("hub-b".to_owned(), "leaf-1".to_owned())];
-    assert!(paused_bytes < cluster.tuning.window_bytes[1] + 4 * CHUNK_BYTES, "{paused_bytes}");
+    assert!(
+        paused_bytes < cluster.tuning.window_bytes[1] + 4 * CHUNK_BYTES,
+        "{paused_bytes}"
+    );
     cluster.network.get_node("leaf-1").is_paused = false;
     cluster.wait_until_visible("leaf-1", id);
 }

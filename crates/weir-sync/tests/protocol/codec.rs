@@ -4,8 +4,8 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use weir_format::{Batch, Id, Lane, Origin, VersionVector, encode_records};
 use weir_sync::{
-    AdminChange, BranchRule, Condition, Digest, ErrorCode, FRAME_HEADER_BYTES, Listing, ListingQuery,
-    Message, NodeState, PeerState, Progress, SyncError, parse_frame_header,
+    AdminChange, BranchRule, Condition, Digest, ErrorCode, FRAME_HEADER_BYTES, Listing,
+    ListingQuery, Message, NodeState, PeerState, Progress, SyncError, parse_frame_header,
 };
 
 use crate::support::*;
@@ -13,7 +13,10 @@ use crate::support::*;
 fn list_examples() -> Vec<Message> {
     let (origin, blob) = (Origin::from_random(5, Lane::Bulk), make_blob(1, 10));
     let vector: VersionVector = [(origin, 300)].into_iter().collect();
-    let (records, error) = (encode_records([&blob]), SyncError::new(ErrorCode::QuotaExceeded, "cause"));
+    let (records, error) = (
+        encode_records([&blob]),
+        SyncError::new(ErrorCode::QuotaExceeded, "cause"),
+    );
     let condition = Condition {
         position: Some((origin, 3)),
         durable: vec![blob.reference()],
@@ -22,7 +25,11 @@ fn list_examples() -> Vec<Message> {
     let (state, request_id) = (NodeState::Draining, 200);
     vec![
         Message::Hello(make_hello("leaf", Some("secret"))),
-        Message::Welcome { name: "hub".to_owned(), state, is_lagging: true },
+        Message::Welcome {
+            name: "hub".to_owned(),
+            state,
+            is_lagging: true,
+        },
         Message::Refused(error.clone()),
         Message::Progress(Progress {
             state,
@@ -36,36 +43,74 @@ fn list_examples() -> Vec<Message> {
             durable: vector.clone(),
             remembered: vector.clone(),
         }),
-        Message::Subscribe { vector: vector.clone() },
+        Message::Subscribe {
+            vector: vector.clone(),
+        },
         Message::SubscribeOrigin { origin, after: 4 },
         Message::UnsubscribeOrigin { origin },
-        Message::Batch(Batch { origin, sequence: 1, body: records.clone() }),
-        Message::Push { request_id, require_visible: true, records: records.clone() },
-        Message::Acknowledged { request_id, hubs: ["a".to_owned(), "b".to_owned()] },
+        Message::Batch(Batch {
+            origin,
+            sequence: 1,
+            body: records.clone(),
+        }),
+        Message::Push {
+            request_id,
+            require_visible: true,
+            records: records.clone(),
+        },
+        Message::Acknowledged {
+            request_id,
+            hubs: ["a".to_owned(), "b".to_owned()],
+        },
         Message::Rejected { request_id, error },
         Message::Confirm(vec![(1, condition), (2, Condition::default())]),
         Message::Confirmed(vec![1, 2]),
         Message::Pull { request_id },
         Message::Position { request_id, vector },
-        Message::Fetch { request_id, references: vec![blob.reference()] },
-        Message::Artifacts { request_id, searched_count: 1, records },
-        Message::Digest(Digest { vector_hash: 1, visible_hash: 2 }),
+        Message::Fetch {
+            request_id,
+            references: vec![blob.reference()],
+        },
+        Message::Artifacts {
+            request_id,
+            searched_count: 1,
+            records,
+        },
+        Message::Digest(Digest {
+            vector_hash: 1,
+            visible_hash: 2,
+        }),
         Message::ListVisible { cursor: 7 },
-        Message::VisibleList { next_cursor: 8, ids: vec![blob.id] },
+        Message::VisibleList {
+            next_cursor: 8,
+            ids: vec![blob.id],
+        },
         Message::Unsubscribe,
-        Message::HubChanges(vec![AdminChange::AddHub { hub: make_address("hub"), generation: 1 }]),
+        Message::HubChanges(vec![AdminChange::AddHub {
+            hub: make_address("hub"),
+            generation: 1,
+        }]),
         Message::List {
             request_id,
             query: ListingQuery::Heads {
-                rules: vec![BranchRule { pattern: "a*".to_owned(), depth: 3 }],
+                rules: vec![BranchRule {
+                    pattern: "a*".to_owned(),
+                    depth: 3,
+                }],
                 after: Some(blob.id),
             },
         },
         Message::Listing {
             request_id,
-            listing: Listing { entries: vec![(blob.id, u32::MAX)], cursor: 4, last_id: None },
+            listing: Listing {
+                entries: vec![(blob.id, u32::MAX)],
+                cursor: 4,
+                last_id: None,
+            },
         },
-        Message::Pace { interval_milliseconds: 100 },
+        Message::Pace {
+            interval_milliseconds: 100,
+        },
         Message::FetchBatches(vec![(origin, 3, 7)]),
     ]
 }
@@ -75,16 +120,30 @@ fn every_message_round_trips_under_its_documented_tag() {
     for (tag, message) in list_examples().into_iter().enumerate() {
         let frame = message.encode();
         let body = frame.slice(FRAME_HEADER_BYTES..);
-        assert_eq!(parse_frame_header(*frame.first_chunk().unwrap(), 1000), Ok(body.len()));
-        assert_eq!((usize::from(body[0]), Message::decode(&body)), (tag, Ok(message)));
+        assert_eq!(
+            parse_frame_header(*frame.first_chunk().unwrap(), 1000),
+            Ok(body.len())
+        );
+        assert_eq!(
+            (usize::from(body[0]), Message::decode(&body)),
+            (tag, Ok(message))
+        );
     }
 }
 
 #[test]
 fn another_version_and_an_oversized_frame_are_refused_by_name() {
     let error = Message::decode(&Bytes::from_static(b"\0weir\x02")).unwrap_err();
-    assert!(error.code == ErrorCode::UnsupportedVersion && error.message.contains("version 2"), "{error}");
-    assert!(parse_frame_header([255; 4], 1000).unwrap_err().message.contains("frame size"));
+    assert!(
+        error.code == ErrorCode::UnsupportedVersion && error.message.contains("version 2"),
+        "{error}"
+    );
+    assert!(
+        parse_frame_header([255; 4], 1000)
+            .unwrap_err()
+            .message
+            .contains("frame size")
+    );
 }
 
 #[test]
@@ -97,11 +156,17 @@ fn a_mutated_frame_is_refused_or_decodes_to_a_stable_message() {
             match random.random_range(0..3) {
                 0 => body.truncate(offset),
                 1 => body.insert(offset, random.random()),
-                _ => body.get_mut(offset).into_iter().for_each(|byte| *byte = random.random()),
+                _ => body
+                    .get_mut(offset)
+                    .into_iter()
+                    .for_each(|byte| *byte = random.random()),
             }
         }
         if let Ok(message) = Message::decode(&body.into()) {
-            assert_eq!(Message::decode(&message.encode().slice(FRAME_HEADER_BYTES..)), Ok(message));
+            assert_eq!(
+                Message::decode(&message.encode().slice(FRAME_HEADER_BYTES..)),
+                Ok(message)
+            );
         }
     }
 }

@@ -16,7 +16,9 @@ fn check_failover(break_hub: impl FnOnce(&mut Cluster)) -> Cluster {
     let start_time = cluster.network.now;
     let id = cluster.commit("writer", "main", &[]);
     cluster.push("writer");
-    cluster.request("reader", Request::WaitUntilVisible { id }).unwrap();
+    cluster
+        .request("reader", Request::WaitUntilVisible { id })
+        .unwrap();
     let duration = cluster.network.now - start_time;
     println!("handoff in {duration:?}");
     assert!(duration < seconds(0.6));
@@ -37,17 +39,18 @@ fn leaves_leave_a_paused_hub() {
 
 #[test]
 fn leaves_leave_a_hub_that_lost_its_peers() {
-    let cluster = check_failover(|cluster| cluster.partition("hub-a", &["hub-b", "hub-c", "hub-d"]));
+    let cluster =
+        check_failover(|cluster| cluster.partition("hub-a", &["hub-b", "hub-c", "hub-d"]));
     assert_eq!(cluster.get_status("hub-a").state, NodeState::Isolated);
 }
 
 #[test]
 fn leaves_leave_a_hub_that_cannot_hear_them() {
     check_failover(|cluster| {
-        cluster
-            .network
-            .blocked
-            .extend([("writer".into(), "hub-a".into()), ("hub-a".into(), "reader".into())]);
+        cluster.network.blocked.extend([
+            ("writer".into(), "hub-a".into()),
+            ("hub-a".into(), "reader".into()),
+        ]);
     });
 }
 
@@ -56,12 +59,21 @@ fn a_leaf_leaves_a_hub_that_falls_behind_its_peers() {
     let mut cluster = Cluster::start(3);
     cluster.start_leaf("reader", "hub-c");
     for hub in ["hub-a", "hub-b"] {
-        cluster.network.bandwidths.insert((hub.into(), "hub-c".into()), 50_000.0);
+        cluster
+            .network
+            .bandwidths
+            .insert((hub.into(), "hub-c".into()), 50_000.0);
     }
-    cluster.push_to_hub("hub-a", &[make_blob(1, 900_000)]).unwrap();
-    cluster.push_to_hub("hub-b", &[make_blob(2, 900_000)]).unwrap();
+    cluster
+        .push_to_hub("hub-a", &[make_blob(1, 900_000)])
+        .unwrap();
+    cluster
+        .push_to_hub("hub-b", &[make_blob(2, 900_000)])
+        .unwrap();
     let manifest = make_manifest("main", &[], None, &[]);
-    cluster.push_to_hub("hub-a", std::slice::from_ref(&manifest)).unwrap();
+    cluster
+        .push_to_hub("hub-a", std::slice::from_ref(&manifest))
+        .unwrap();
     assert!(cluster.wait_until_visible("reader", manifest.id) < seconds(2.0));
 }
 
@@ -69,7 +81,10 @@ fn a_leaf_leaves_a_hub_that_falls_behind_its_peers() {
 fn a_slow_link_to_every_hub_still_completes_a_push() {
     let mut cluster = Cluster::start(3);
     for hub in ["hub-a", "hub-b", "hub-c"] {
-        cluster.network.bandwidths.insert(("writer".into(), hub.into()), 100_000.0);
+        cluster
+            .network
+            .bandwidths
+            .insert(("writer".into(), hub.into()), 100_000.0);
     }
     cluster.start_leaf("writer", "hub-a");
     cluster.write("writer", &[make_blob(1, 900_000)]);
@@ -99,7 +114,9 @@ fn a_relay_carries_the_feed_and_its_loss_costs_one_failover() {
     let manifest = make_manifest("main", &[], None, &[blob.reference()]);
     cluster.write("writer", &[blob, manifest.clone()]);
     cluster.wait_until_visible("reader", manifest.id);
-    assert!(cluster.get_status("reader").uses_relay && cluster.count_traffic("hub", "reader") < 1000);
+    assert!(
+        cluster.get_status("reader").uses_relay && cluster.count_traffic("hub", "reader") < 1000
+    );
 
     cluster.network.get_node("relay").is_paused = true;
     let id = cluster.commit("writer", "main", &[manifest.id]);
@@ -114,15 +131,19 @@ fn a_relay_carries_the_feed_and_its_loss_costs_one_failover() {
 fn leaves_spread_evenly_and_a_reconnect_storm_takes_one_handshake() {
     const LEAF_COUNT: u64 = 200;
     let mut cluster = Cluster::start(5);
-    (0..LEAF_COUNT).for_each(|index| cluster.start_leaf_with(&format!("leaf-{index}"), "hub-a", |_| {}));
+    (0..LEAF_COUNT)
+        .for_each(|index| cluster.start_leaf_with(&format!("leaf-{index}"), "hub-a", |_| {}));
     cluster.run_for(seconds(0.1));
     assert_eq!(cluster.get_status("hub-a").subscriber_count, LEAF_COUNT);
     cluster.network.kill("hub-a");
     cluster.run_for(seconds(0.02));
-    let counts: Vec<u64> =
-        cluster.hubs[1..].iter().map(|hub| cluster.get_status(&hub.name).subscriber_count).collect();
+    let counts: Vec<u64> = cluster.hubs[1..]
+        .iter()
+        .map(|hub| cluster.get_status(&hub.name).subscriber_count)
+        .collect();
     assert!(
-        counts.iter().sum::<u64>() == LEAF_COUNT && counts.iter().all(|count| (30..=70).contains(count)),
+        counts.iter().sum::<u64>() == LEAF_COUNT
+            && counts.iter().all(|count| (30..=70).contains(count)),
         "{counts:?}"
     );
 }
@@ -130,14 +151,18 @@ fn leaves_spread_evenly_and_a_reconnect_storm_takes_one_handshake() {
 #[test]
 fn a_short_stall_of_a_hub_moves_only_the_leaves_that_wait_for_it() {
     let mut cluster = Cluster::start(3);
-    ["writer", "reader", "idle"].into_iter().for_each(|leaf| cluster.start_leaf(leaf, "hub-a"));
+    ["writer", "reader", "idle"]
+        .into_iter()
+        .for_each(|leaf| cluster.start_leaf(leaf, "hub-a"));
     cluster.run_for(seconds(1.0));
     let id = cluster.commit("writer", "main", &[]);
     cluster.wait_until_visible("idle", id);
     cluster.network.get_node("hub-a").is_paused = true;
     let start_time = cluster.network.now;
     let id = cluster.commit("writer", "main", &[id]);
-    cluster.request("reader", Request::WaitUntilVisible { id }).unwrap();
+    cluster
+        .request("reader", Request::WaitUntilVisible { id })
+        .unwrap();
     assert!(cluster.network.now - start_time < seconds(0.3));
     cluster.network.get_node("hub-a").is_paused = false;
     cluster.wait_until_visible("idle", id);
@@ -149,9 +174,15 @@ fn a_fault_of_a_relay_costs_each_of_its_leaves_one_failover_and_one_of_its_hub_n
     type InjectFault = fn(&mut Cluster);
     let faults: [(InjectFault, u64); 4] = [
         (|cluster| cluster.network.kill("relay"), 1),
-        (|cluster| cluster.network.get_node("relay").is_paused = true, 1),
+        (
+            |cluster| cluster.network.get_node("relay").is_paused = true,
+            1,
+        ),
         (|cluster| cluster.network.kill("hub-b"), 0),
-        (|cluster| cluster.network.get_node("hub-b").is_paused = true, 0),
+        (
+            |cluster| cluster.network.get_node("hub-b").is_paused = true,
+            0,
+        ),
     ];
     for (index, (inject_fault, expected_count)) in faults.into_iter().enumerate() {
         let mut cluster = Cluster::start(3);
@@ -163,22 +194,38 @@ fn a_fault_of_a_relay_costs_each_of_its_leaves_one_failover_and_one_of_its_hub_n
             cluster.start_leaf_with(reader, "hub-c", |options| options.use_relay = true);
         }
         // The relay dies while its leaves lack part of a bulk push.
-        let blobs: Vec<_> = (0..4).map(|seed| make_blob(seed + (1 << 32), 1_500_000)).collect();
-        blobs.chunks(1).for_each(|blob| cluster.write("writer", blob));
-        let large =
-            make_manifest("large", &[], None, &blobs.iter().map(Record::reference).collect::<Vec<_>>());
+        let blobs: Vec<_> = (0..4)
+            .map(|seed| make_blob(seed + (1 << 32), 1_500_000))
+            .collect();
+        blobs
+            .chunks(1)
+            .for_each(|blob| cluster.write("writer", blob));
+        let large = make_manifest(
+            "large",
+            &[],
+            None,
+            &blobs.iter().map(Record::reference).collect::<Vec<_>>(),
+        );
         cluster.write("writer", std::slice::from_ref(&large));
-        cluster.wait_until(|cluster| cluster.get_store("reader-0").is_durable(blobs[0].reference()));
+        cluster.wait_until(|cluster| {
+            cluster
+                .get_store("reader-0")
+                .is_durable(blobs[0].reference())
+        });
         assert!(!cluster.is_visible("reader-0", large.id));
         inject_fault(&mut cluster);
         let id = cluster.commit("writer", "main", &[]);
-        let duration =
-            cluster.wait_until(|cluster| readers.iter().all(|reader| cluster.is_visible(reader, id)));
+        let duration = cluster
+            .wait_until(|cluster| readers.iter().all(|reader| cluster.is_visible(reader, id)));
         assert!(duration < seconds(0.6), "fault {index}: {duration:?}");
         cluster.run_for(seconds(12.0));
         for reader in &readers {
             assert!(cluster.is_visible(reader, large.id));
-            assert_eq!(cluster.get_status(reader).counters.failover_count, expected_count, "fault {index}");
+            assert_eq!(
+                cluster.get_status(reader).counters.failover_count,
+                expected_count,
+                "fault {index}"
+            );
         }
     }
 }
@@ -187,14 +234,23 @@ fn a_fault_of_a_relay_costs_each_of_its_leaves_one_failover_and_one_of_its_hub_n
 fn three_thousand_leaves_reconnect_at_once_with_a_backlog_in_both_directions() {
     const LEAF_COUNT: usize = 3000;
     let mut cluster = Cluster::start(12);
-    let leaves: Vec<String> = (0..LEAF_COUNT).map(|index| format!("leaf-{index}")).collect();
-    leaves.iter().for_each(|leaf| cluster.start_leaf_with(leaf, "", |options| options.preferred_hub = None));
+    let leaves: Vec<String> = (0..LEAF_COUNT)
+        .map(|index| format!("leaf-{index}"))
+        .collect();
+    leaves
+        .iter()
+        .for_each(|leaf| cluster.start_leaf_with(leaf, "", |options| options.preferred_hub = None));
     let hubs: Vec<String> = cluster.hubs.iter().map(|hub| hub.name.clone()).collect();
     let count_subscribers = |cluster: &Cluster| {
-        hubs.iter().map(|hub| cluster.get_status(hub).subscriber_count).collect::<Vec<_>>()
+        hubs.iter()
+            .map(|hub| cluster.get_status(hub).subscriber_count)
+            .collect::<Vec<_>>()
     };
     cluster.run_for(seconds(0.02));
-    assert_eq!(count_subscribers(&cluster).iter().sum::<u64>(), LEAF_COUNT as u64);
+    assert_eq!(
+        count_subscribers(&cluster).iter().sum::<u64>(),
+        LEAF_COUNT as u64
+    );
 
     let mut ids = Vec::new();
     for index in 0..10 {
@@ -203,15 +259,24 @@ fn three_thousand_leaves_reconnect_at_once_with_a_backlog_in_both_directions() {
         cluster.begin_hub_push(&hubs[index], &[manifest]);
         let manifest = make_manifest(&leaves[index], &[], None, &[]);
         ids.push(manifest.id);
-        let records = cluster.get_store(&leaves[index]).verify_records(&[manifest]).unwrap();
+        let records = cluster
+            .get_store(&leaves[index])
+            .verify_records(&[manifest])
+            .unwrap();
         cluster.begin_request(&leaves[index], Request::Write { records });
     }
     cluster.network.reset_connections("leaf");
     cluster.run_for(seconds(0.15));
     for leaf in &leaves {
-        assert!(ids.iter().all(|&id| cluster.is_visible(leaf, id)), "{leaf} lacks a manifest");
+        assert!(
+            ids.iter().all(|&id| cluster.is_visible(leaf, id)),
+            "{leaf} lacks a manifest"
+        );
         assert_eq!(cluster.get_status(leaf).counters.failover_count, 1);
     }
     let counts = count_subscribers(&cluster);
-    assert!(counts.iter().all(|count| (190..=310).contains(count)), "{counts:?}");
+    assert!(
+        counts.iter().all(|count| (190..=310).contains(count)),
+        "{counts:?}"
+    );
 }

@@ -16,10 +16,16 @@ fn start_cluster() -> (Cluster, [Origin; 2]) {
 fn send_together(cluster: &mut Cluster, batches: &[(Origin, u64, &Record)]) {
     let mut frames = Vec::new();
     for &(origin, sequence, record) in batches {
-        Message::Batch(Batch::from_records(origin, sequence, std::slice::from_ref(record)))
-            .write_frame(&mut frames);
+        Message::Batch(Batch::from_records(
+            origin,
+            sequence,
+            std::slice::from_ref(record),
+        ))
+        .write_frame(&mut frames);
     }
-    cluster.network.inject_frames("hub-a", "leaf", frames.into());
+    cluster
+        .network
+        .inject_frames("hub-a", "leaf", frames.into());
     cluster.run_for(seconds(0.005));
 }
 
@@ -28,10 +34,22 @@ fn a_batch_waits_for_the_queued_batch_that_lent_its_base_and_follows_it_at_once(
     let (mut cluster, [base_batch, delta_batch]) = start_cluster();
     let (first, base) = (make_blob(1, 500), make_blob(2, 500));
     let delta = make_delta(&base, "edit");
-    send_together(&mut cluster, &[(base_batch, 2, &base), (delta_batch, 1, &delta)]);
-    assert_eq!(cluster.get_store("leaf").get_presence(delta.reference()), Ok(Presence::Absent));
+    send_together(
+        &mut cluster,
+        &[(base_batch, 2, &base), (delta_batch, 1, &delta)],
+    );
+    assert_eq!(
+        cluster.get_store("leaf").get_presence(delta.reference()),
+        Ok(Presence::Absent)
+    );
     send_together(&mut cluster, &[(base_batch, 1, &first)]);
-    assert!(cluster.get_store("leaf").read_blob(delta.id).unwrap().is_some());
+    assert!(
+        cluster
+            .get_store("leaf")
+            .read_blob(delta.id)
+            .unwrap()
+            .is_some()
+    );
 }
 
 #[test]
@@ -39,10 +57,19 @@ fn a_batch_that_took_its_base_from_an_invalid_batch_is_not_appended() {
     let (mut cluster, [base_batch, delta_batch]) = start_cluster();
     let base = make_blob(1, 500);
     let delta = make_delta(&base, "edit");
-    let invalid = Record { payload: make_blob(2, 500).payload, ..base };
-    send_together(&mut cluster, &[(base_batch, 1, &invalid), (delta_batch, 1, &delta)]);
+    let invalid = Record {
+        payload: make_blob(2, 500).payload,
+        ..base
+    };
+    send_together(
+        &mut cluster,
+        &[(base_batch, 1, &invalid), (delta_batch, 1, &delta)],
+    );
     cluster.run_for(seconds(1.0));
     for record in [&invalid, &delta] {
-        assert_eq!(cluster.get_store("leaf").get_presence(record.reference()), Ok(Presence::Absent));
+        assert_eq!(
+            cluster.get_store("leaf").get_presence(record.reference()),
+            Ok(Presence::Absent)
+        );
     }
 }

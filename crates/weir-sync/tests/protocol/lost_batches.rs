@@ -18,18 +18,31 @@ struct History {
 fn push_history(cluster: &mut Cluster) -> History {
     let blobs = [1, 2, 3].map(|seed| make_blob(seed, 200));
     let manifest = make_manifest("main", &[], None, &[blobs[1].reference()]);
-    for records in [&blobs[..1], &[blobs[1].clone(), manifest.clone()], &blobs[2..]] {
+    for records in [
+        &blobs[..1],
+        &[blobs[1].clone(), manifest.clone()],
+        &blobs[2..],
+    ] {
         cluster.push_to_hub("hub-b", records).unwrap();
         cluster.run_for(seconds(0.2));
     }
-    History { blobs, manifest_id: manifest.id }
+    History {
+        blobs,
+        manifest_id: manifest.id,
+    }
 }
 
 /// Stops `hub`, writes a checkpoint, and flips a bit of each of `patterns` in each file whose name has one of `suffixes`.
-fn damage_hub(cluster: &mut Cluster, hub: &str, suffixes: &[&str], patterns: &[&[u8]]) -> MemoryDisk {
+fn damage_hub(
+    cluster: &mut Cluster,
+    hub: &str,
+    suffixes: &[&str],
+    patterns: &[&[u8]],
+) -> MemoryDisk {
     let disk = cluster.network.get_node(hub).disk.clone();
     cluster.network.kill(hub);
-    let (mut writer, _) = StoreWriter::open(Arc::new(disk.clone()), StoreOptions::for_leaf()).unwrap();
+    let (mut writer, _) =
+        StoreWriter::open(Arc::new(disk.clone()), StoreOptions::for_leaf()).unwrap();
     writer.request_checkpoint();
     writer.run_jobs().unwrap();
     flip_patterns(&disk, suffixes, patterns);
@@ -38,12 +51,18 @@ fn damage_hub(cluster: &mut Cluster, hub: &str, suffixes: &[&str], patterns: &[&
 
 fn flip_patterns(disk: &MemoryDisk, suffixes: &[&str], patterns: &[&[u8]]) {
     disk.write_back();
-    for name in
-        disk.list().unwrap().iter().filter(|name| suffixes.iter().any(|suffix| name.ends_with(suffix)))
+    for name in disk
+        .list()
+        .unwrap()
+        .iter()
+        .filter(|name| suffixes.iter().any(|suffix| name.ends_with(suffix)))
     {
         let content = disk.read_file(name).unwrap();
         for pattern in patterns {
-            if let Some(offset) = content.windows(pattern.len()).position(|window| window == *pattern) {
+            if let Some(offset) = content
+                .windows(pattern.len())
+                .position(|window| window == *pattern)
+            {
                 disk.flip_bit(name, offset as u64, 0).unwrap();
             }
         }
@@ -52,15 +71,25 @@ fn flip_patterns(disk: &MemoryDisk, suffixes: &[&str], patterns: &[&[u8]]) {
 
 /// Destroys both copies of the frame that holds the second push.
 fn lose_frame(cluster: &mut Cluster, hub: &str, history: &History) -> MemoryDisk {
-    damage_hub(cluster, hub, &[".log", ".summary"], &[&history.blobs[1].id.0, &history.manifest_id.0])
+    damage_hub(
+        cluster,
+        hub,
+        &[".log", ".summary"],
+        &[&history.blobs[1].id.0, &history.manifest_id.0],
+    )
 }
 
 /// Moves the artifacts out of the lost frame, as repairs by id do.
 fn repair_lost_artifacts(disk: MemoryDisk, history: &History) {
     let manifest = make_manifest("main", &[], None, &[history.blobs[1].reference()]);
     let (mut writer, _) = StoreWriter::open(Arc::new(disk), StoreOptions::for_leaf()).unwrap();
-    let records = writer.store().verify_records(&[history.blobs[1].clone(), manifest]).unwrap();
-    writer.append(weir_format::Origin::LOCAL, 0, records, Default::default()).unwrap();
+    let records = writer
+        .store()
+        .verify_records(&[history.blobs[1].clone(), manifest])
+        .unwrap();
+    writer
+        .append(weir_format::Origin::LOCAL, 0, records, Default::default())
+        .unwrap();
     writer.flush().unwrap();
 }
 
@@ -68,7 +97,10 @@ fn repair_lost_artifacts(disk: MemoryDisk, history: &History) {
 fn check_history(cluster: &Cluster, hub: &str, history: &History) {
     assert!(cluster.is_visible(hub, history.manifest_id));
     for blob in &history.blobs {
-        assert_eq!(cluster.get_store(hub).read_blob(blob.id), Ok(Some(blob.payload.clone())));
+        assert_eq!(
+            cluster.get_store(hub).read_blob(blob.id),
+            Ok(Some(blob.payload.clone()))
+        );
     }
 }
 
@@ -76,7 +108,12 @@ fn check_history(cluster: &Cluster, hub: &str, history: &History) {
 fn a_lost_batch_is_replaced_with_the_copy_of_a_peer() {
     let mut cluster = Cluster::start(2);
     let history = push_history(&mut cluster);
-    let (origin, _) = cluster.get_store("hub-a").get_vector().iter().next().unwrap();
+    let (origin, _) = cluster
+        .get_store("hub-a")
+        .get_vector()
+        .iter()
+        .next()
+        .unwrap();
     let batch = cluster.get_store("hub-a").read_batch(origin, 2);
     lose_frame(&mut cluster, "hub-a", &history);
     cluster.start_hub("hub-a");
@@ -95,7 +132,9 @@ fn a_replaced_frame_is_no_loss_when_the_index_is_rebuilt() {
     let disk = lose_frame(&mut cluster, "hub-a", &history);
     cluster.start_hub("hub-a");
     cluster.run_for(seconds(3.0));
-    ["hub-a", "hub-b", "hub-c"].iter().for_each(|hub| cluster.network.kill(hub));
+    ["hub-a", "hub-b", "hub-c"]
+        .iter()
+        .for_each(|hub| cluster.network.kill(hub));
     assert_eq!(verify_log(&disk).unwrap().violations, [""; 0]);
     disk.remove("checkpoint").unwrap();
     // Its only peer is empty, and so can supply nothing. With a loss, it would wait for hub-c.
@@ -115,7 +154,10 @@ fn a_batch_that_no_hub_has_is_recovered_from_its_repaired_artifacts() {
     cluster.start_hub("hub-a");
     cluster.wait_for_state("hub-b", NodeState::Serving);
     check_history(&cluster, "hub-b", &history);
-    assert_eq!(cluster.get_store("hub-a").get_vector(), cluster.get_store("hub-b").get_vector());
+    assert_eq!(
+        cluster.get_store("hub-a").get_vector(),
+        cluster.get_store("hub-b").get_vector()
+    );
 }
 
 #[test]
@@ -132,7 +174,9 @@ fn an_old_machine_waits_for_the_lost_batch_recovery_of_its_only_peer() {
         cluster.replace_machine("hub-b");
         cluster.network.get_node("hub-b").disk = old_disk;
         cluster.network.get_node("hub-a").recorded_position = None;
-        ["hub-a", "hub-b"].iter().for_each(|hub| cluster.start_hub(hub));
+        ["hub-a", "hub-b"]
+            .iter()
+            .for_each(|hub| cluster.start_hub(hub));
         cluster.wait_until_recovered("hub-b");
         check_history(&cluster, "hub-b", &history);
     }
@@ -144,7 +188,12 @@ fn an_artifact_that_no_hub_can_read_blocks_nothing_else_and_is_replicated_after_
     let history = push_history(&mut cluster);
     let [first, second, third] = &history.blobs;
     let mut patterns = [first, second].map(|blob| blob.payload[..32].to_vec());
-    let disk = damage_hub(&mut cluster, "hub-a", &[".log"], &[&patterns[0], &patterns[1]]);
+    let disk = damage_hub(
+        &mut cluster,
+        "hub-a",
+        &[".log"],
+        &[&patterns[0], &patterns[1]],
+    );
     cluster.restart_with_empty_disk("hub-b");
     cluster.start_hub("hub-a");
     cluster.wait_for_state("hub-b", NodeState::Serving);
@@ -181,13 +230,23 @@ fn an_artifact_is_not_given_up_while_a_member_is_absent() {
 fn the_batches_past_a_gap_that_no_hub_can_fill_reach_a_recovering_peer() {
     let mut cluster = Cluster::start(2);
     let history = push_history(&mut cluster);
-    let disk = damage_hub(&mut cluster, "hub-a", &[".log", ".summary"], &[&history.blobs[0].id.0]);
+    let disk = damage_hub(
+        &mut cluster,
+        "hub-a",
+        &[".log", ".summary"],
+        &[&history.blobs[0].id.0],
+    );
     disk.remove("checkpoint").unwrap();
     cluster.restart_with_empty_disk("hub-b");
     cluster.start_hub("hub-a");
     cluster.wait_for_state("hub-b", NodeState::Serving);
     assert!(cluster.is_visible("hub-b", history.manifest_id));
-    assert_eq!(cluster.get_store("hub-b").get_presence(history.blobs[2].reference()), Ok(Presence::Durable));
+    assert_eq!(
+        cluster
+            .get_store("hub-b")
+            .get_presence(history.blobs[2].reference()),
+        Ok(Presence::Durable)
+    );
 }
 
 #[test]
@@ -195,14 +254,18 @@ fn a_hub_does_not_answer_without_a_manifest_that_it_lost_after_promoting_it() {
     let mut cluster = Cluster::start(2);
     let blob = make_blob(1, 200);
     let manifest = make_manifest("main", &[], None, &[blob.reference()]);
-    cluster.push_to_hub("hub-b", std::slice::from_ref(&manifest)).unwrap();
+    cluster
+        .push_to_hub("hub-b", std::slice::from_ref(&manifest))
+        .unwrap();
     // The checkpoint lists the manifest as deferred.
     let disk = damage_hub(&mut cluster, "hub-a", &[], &[]);
     cluster.start_hub("hub-a");
     cluster.wait_for_state("hub-a", NodeState::Serving);
     cluster.push_to_hub("hub-a", &[blob]).unwrap();
     cluster.wait_until_visible("hub-a", manifest.id);
-    ["hub-a", "hub-b"].iter().for_each(|hub| cluster.network.kill(hub));
+    ["hub-a", "hub-b"]
+        .iter()
+        .for_each(|hub| cluster.network.kill(hub));
     flip_patterns(&disk, &[".log", ".summary"], &[&manifest.id.0]);
     cluster.start_hub("hub-a");
     cluster.run_for(seconds(30.0));
@@ -214,16 +277,33 @@ fn a_hub_does_not_answer_without_a_manifest_that_it_lost_after_promoting_it() {
 
 #[test]
 fn a_hub_restarts_before_it_recovers_a_batch_of_its_current_stream() {
-    let mut cluster = Cluster::start_with(2, Tuning { window_bytes: [4 << 10; 2], ..Tuning::default() });
+    let mut cluster = Cluster::start_with(
+        2,
+        Tuning {
+            window_bytes: [4 << 10; 2],
+            ..Tuning::default()
+        },
+    );
     // The later blobs evict the first from the caches.
     let blobs = [1, 2, 3].map(|seed| make_blob(seed, 300 << 10));
     for blob in &blobs {
-        cluster.push_to_hub("hub-a", std::slice::from_ref(blob)).unwrap();
+        cluster
+            .push_to_hub("hub-a", std::slice::from_ref(blob))
+            .unwrap();
     }
-    flip_patterns(&cluster.network.get_node("hub-a").disk, &[".log"], &[&blobs[0].payload[..32]]);
+    flip_patterns(
+        &cluster.network.get_node("hub-a").disk,
+        &[".log"],
+        &[&blobs[0].payload[..32]],
+    );
     cluster.restart_with_empty_disk("hub-b");
     cluster.wait_until(|cluster| cluster.network.get_node("hub-a").machine.is_none());
     cluster.start_hub("hub-a");
     cluster.wait_for_state("hub-b", NodeState::Serving);
-    assert_eq!(cluster.get_store("hub-b").get_presence(blobs[2].reference()), Ok(Presence::Durable));
+    assert_eq!(
+        cluster
+            .get_store("hub-b")
+            .get_presence(blobs[2].reference()),
+        Ok(Presence::Durable)
+    );
 }

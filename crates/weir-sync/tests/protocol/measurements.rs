@@ -26,15 +26,23 @@ fn measure_handoff(cluster: &mut Cluster) -> Duration {
     let start_time = cluster.network.now;
     let id = cluster.commit("writer", "main", &[]);
     cluster.push("writer");
-    cluster.request("reader", Request::WaitUntilVisible { id }).unwrap();
+    cluster
+        .request("reader", Request::WaitUntilVisible { id })
+        .unwrap();
     cluster.network.now - start_time
 }
 
 #[test]
 #[ignore = "a measurement that takes 6 minutes and 30 GB of memory"]
 fn measure_requests_for_unresolvable_manifests() {
-    let unlimited = Tuning { fetch_rate: usize::MAX, ..Tuning::default() };
-    for (label, leaf_count, tuning) in [("backoff only", 3, unlimited), ("default", 100, Tuning::default())] {
+    let unlimited = Tuning {
+        fetch_rate: usize::MAX,
+        ..Tuning::default()
+    };
+    for (label, leaf_count, tuning) in [
+        ("backoff only", 3, unlimited),
+        ("default", 100, Tuning::default()),
+    ] {
         let [hub_rate, leaf_rate, hub_bytes] = measure_request_traffic(200_000, leaf_count, tuning);
         println!(
             "{label}: references a second: hub {hub_rate:.0}, leaf {leaf_rate:.1}; {hub_bytes:.0} B/s from leaves to a hub"
@@ -50,10 +58,18 @@ fn measure_failover() {
     let faults: [(&str, BreakHub); 4] = [
         ("none", |_| {}),
         ("killed", |cluster| cluster.network.kill("hub-a")),
-        ("paused", |cluster| cluster.network.get_node("hub-a").is_paused = true),
+        ("paused", |cluster| {
+            cluster.network.get_node("hub-a").is_paused = true
+        }),
         ("cut off from its peers", |cluster| {
-            let peers: Vec<String> = cluster.hubs[1..].iter().map(|hub| hub.name.clone()).collect();
-            cluster.partition("hub-a", &peers.iter().map(String::as_str).collect::<Vec<_>>());
+            let peers: Vec<String> = cluster.hubs[1..]
+                .iter()
+                .map(|hub| hub.name.clone())
+                .collect();
+            cluster.partition(
+                "hub-a",
+                &peers.iter().map(String::as_str).collect::<Vec<_>>(),
+            );
         }),
     ];
     for (label, break_hub) in faults {
@@ -65,7 +81,10 @@ fn measure_failover() {
             break_hub(&mut cluster);
             measure_handoff(&mut cluster)
         };
-        println!("hub {label}: {}", describe_latencies((0..100).map(measure_trial).collect()));
+        println!(
+            "hub {label}: {}",
+            describe_latencies((0..100).map(measure_trial).collect())
+        );
     }
 }
 
@@ -73,17 +92,28 @@ fn measure_failover() {
 #[ignore = "a measurement"]
 fn measure_bulk_lane() {
     const CHUNK_COUNT: u64 = 50;
-    let one_lane = Tuning { bulk_threshold_bytes: usize::MAX / 2, ..Tuning::default() };
+    let one_lane = Tuning {
+        bulk_threshold_bytes: usize::MAX / 2,
+        ..Tuning::default()
+    };
     for (label, tuning) in [("two lanes", Tuning::default()), ("one lane", one_lane)] {
         let mut cluster = Cluster::start_with(6, tuning);
-        for (leaf, hub) in [("uploader", "hub-a"), ("writer", "hub-a"), ("reader", "hub-f")] {
+        for (leaf, hub) in [
+            ("uploader", "hub-a"),
+            ("writer", "hub-a"),
+            ("reader", "hub-f"),
+        ] {
             cluster.start_leaf(leaf, hub);
         }
         let names: Vec<String> = cluster.network.nodes.keys().cloned().collect();
-        let directions =
-            names.iter().flat_map(|from| names.iter().map(move |to| ((from.clone(), to.clone()), 100e6)));
+        let directions = names.iter().flat_map(|from| {
+            names
+                .iter()
+                .map(move |to| ((from.clone(), to.clone()), 100e6))
+        });
         cluster.network.bandwidths.extend(directions);
-        (0..CHUNK_COUNT).for_each(|seed| cluster.write("uploader", &[make_blob(seed + (1 << 32), 2 << 20)]));
+        (0..CHUNK_COUNT)
+            .for_each(|seed| cluster.write("uploader", &[make_blob(seed + (1 << 32), 2 << 20)]));
         let mut latencies = Vec::new();
         while cluster.get_status("uploader").unacknowledged_count > 0 {
             latencies.push(measure_handoff(&mut cluster));
@@ -118,7 +148,8 @@ fn measure_feed_pacing() {
         let mut cluster = Cluster::start_with(3, tuning);
         cluster.start_leaf("writer", "hub-a");
         cluster.start_leaf("reader", "hub-b");
-        (1..LEAF_COUNT).for_each(|index| cluster.start_leaf_with(&format!("leaf-{index}"), "hub-b", |_| {}));
+        (1..LEAF_COUNT)
+            .for_each(|index| cluster.start_leaf_with(&format!("leaf-{index}"), "hub-b", |_| {}));
         cluster.run_for(seconds(0.5));
         cluster.network.get_node("hub-b").send_count = 0;
         let start_time = cluster.network.now;
@@ -128,7 +159,9 @@ fn measure_feed_pacing() {
                 0 => latencies.push(measure_handoff(&mut cluster)),
                 _ => drop(cluster.commit("writer", "main", &[])),
             }
-            cluster.run_for((start_time + seconds(index as f64 / 83.0)).saturating_sub(cluster.network.now));
+            cluster.run_for(
+                (start_time + seconds(index as f64 / 83.0)).saturating_sub(cluster.network.now),
+            );
         }
         let flush_rate = cluster.get_status("leaf-1").counters.flush_count as f64 / 10.0;
         let send_rate = cluster.network.get_node("hub-b").send_count / 10;
@@ -146,10 +179,18 @@ fn measure_state_machine_time() {
     const AGENT_COUNT: usize = 96;
     for (label, tuning) in [
         ("coalesced", Tuning::default()),
-        ("a batch for each push", Tuning { batch_bytes: 0, ..Tuning::default() }),
+        (
+            "a batch for each push",
+            Tuning {
+                batch_bytes: 0,
+                ..Tuning::default()
+            },
+        ),
     ] {
         let mut cluster = Cluster::start_with(3, tuning);
-        let names: Vec<String> = (0..AGENT_COUNT).map(|index| format!("agent-{index}")).collect();
+        let names: Vec<String> = (0..AGENT_COUNT)
+            .map(|index| format!("agent-{index}"))
+            .collect();
         for (index, name) in names.iter().enumerate() {
             cluster.connect_client(name, &cluster.hubs[index % 3].name.clone(), WRITE_TOKEN);
         }
@@ -178,7 +219,9 @@ fn measure_state_machine_time() {
             }
         }
         let push_count = ROUND_COUNT * AGENT_COUNT;
-        cluster.wait_until(|cluster| cluster.get_store("hub-a").get_visible_count() == push_count as u64);
+        cluster.wait_until(|cluster| {
+            cluster.get_store("hub-a").get_visible_count() == push_count as u64
+        });
         let microseconds =
             cluster.network.get_node("hub-a").busy_time.as_secs_f64() * 1e6 / push_count as f64;
         println!(

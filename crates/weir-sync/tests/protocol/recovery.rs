@@ -14,7 +14,9 @@ fn push_without_hub_c(cluster: &mut Cluster) -> Id {
     cluster.run_for(seconds(0.1));
     cluster.network.kill("hub-c");
     let manifest = make_manifest("main", &[], None, &[]);
-    cluster.push_to_hub("hub-a", std::slice::from_ref(&manifest)).unwrap();
+    cluster
+        .push_to_hub("hub-a", std::slice::from_ref(&manifest))
+        .unwrap();
     cluster.run_for(seconds(1.5));
     HUBS.iter().for_each(|hub| cluster.network.kill(hub));
     manifest.id
@@ -28,9 +30,18 @@ fn check_waits_for_hub_b(cluster: &mut Cluster, id: Id) {
         cluster.start_hub("hub-a");
         cluster.run_for(seconds(10.0));
         let status = cluster.get_status("hub-a");
-        assert_eq!((status.state, status.waiting_for), (NodeState::Recovering, vec!["hub-b".to_owned()]));
+        assert_eq!(
+            (status.state, status.waiting_for),
+            (NodeState::Recovering, vec!["hub-b".to_owned()])
+        );
     }
-    assert_eq!(cluster.push_to_hub("hub-c", &[make_blob(1, 10)]).unwrap_err().code, ErrorCode::Unavailable);
+    assert_eq!(
+        cluster
+            .push_to_hub("hub-c", &[make_blob(1, 10)])
+            .unwrap_err()
+            .code,
+        ErrorCode::Unavailable
+    );
     cluster.start_hub("hub-b");
     cluster.wait_for_state("hub-a", NodeState::Serving);
     assert!(cluster.is_visible("hub-a", id));
@@ -60,7 +71,9 @@ fn a_hub_that_loses_power_as_it_finishes_a_recovery_needs_no_dead_peer() {
     let mut cluster = Cluster::start(3);
     cluster.restart_with_empty_disk("hub-a");
     cluster.wait_until_recovered("hub-a");
-    ["hub-a", "hub-c"].iter().for_each(|hub| cluster.network.kill(hub));
+    ["hub-a", "hub-c"]
+        .iter()
+        .for_each(|hub| cluster.network.kill(hub));
     cluster.start_hub("hub-a");
     cluster.wait_for_state("hub-a", NodeState::Serving);
 }
@@ -108,12 +121,18 @@ fn an_old_machine_is_detected_by_a_peer_that_has_restarted() {
 fn a_peer_that_missed_the_end_of_a_recovery_reports_no_second_loss() {
     let mut cluster = Cluster::start(3);
     // Both peers hear that hub-a holds a batch, which neither receives.
-    cluster.network.bandwidths.extend(["hub-b", "hub-c"].map(|peer| (("hub-a".into(), peer.into()), 1e5)));
+    cluster
+        .network
+        .bandwidths
+        .extend(["hub-b", "hub-c"].map(|peer| (("hub-a".into(), peer.into()), 1e5)));
     cluster.begin_hub_push("hub-a", &[make_blob(1, 3 << 20)]);
     cluster.run_for(seconds(2.0));
     cluster.network.bandwidths.clear();
     cluster.replace_machine("hub-a");
-    cluster.network.blocked.insert(("hub-c".into(), "hub-a".into()));
+    cluster
+        .network
+        .blocked
+        .insert(("hub-c".into(), "hub-a".into()));
     cluster.start_hub("hub-a");
     cluster.wait_until(|cluster| cluster.get_status("hub-a").waiting_for == ["hub-c"]);
     cluster.partition("hub-a", &["hub-b"]);
@@ -157,7 +176,8 @@ fn roll_back_isolated_machine(cluster: &mut Cluster, reaches_hub_c: bool) -> Id 
     let node = cluster.network.get_node("hub-a");
     let (old_disk, old_position) = (node.disk.snapshot(1), node.recorded_position.clone());
     let id = push_without_hub_c(cluster);
-    HUBS.iter().for_each(|hub| cluster.network.get_node(hub).recorded_position = None);
+    HUBS.iter()
+        .for_each(|hub| cluster.network.get_node(hub).recorded_position = None);
     cluster.start_hub("hub-b");
     if !reaches_hub_c {
         cluster.partition("hub-c", &["hub-b"]);
@@ -218,12 +238,17 @@ fn a_stale_peer_that_connects_first_does_not_end_the_recovery_at_once() {
 fn resume_memory_snapshot(writer: &str) -> (Cluster, Id) {
     let [mut cluster, mut snapshot] = [3, 3].map(Cluster::start);
     let manifest = make_manifest("main", &[], None, &[]);
-    cluster.push_to_hub(writer, std::slice::from_ref(&manifest)).unwrap();
+    cluster
+        .push_to_hub(writer, std::slice::from_ref(&manifest))
+        .unwrap();
     cluster.run_for(seconds(0.5));
     cluster.network.kill("hub-a");
     cluster.run_for(seconds(0.1));
     snapshot.network.reset_connections("hub-a");
-    cluster.network.nodes.extend(snapshot.network.nodes.remove_entry("hub-a"));
+    cluster
+        .network
+        .nodes
+        .extend(snapshot.network.nodes.remove_entry("hub-a"));
     (cluster, manifest.id)
 }
 
@@ -236,7 +261,10 @@ fn a_hub_that_resumes_from_a_memory_snapshot_reuses_no_sequence_number() {
     cluster.network.blocked.clear();
     cluster.run_for(seconds(2.0));
     let reply = cluster.network.nodes["hub-a"].replies.get(&request_id);
-    assert!(!matches!(reply, Some(Ok(_))), "a peer confirmed another batch with the same number: {reply:?}");
+    assert!(
+        !matches!(reply, Some(Ok(_))),
+        "a peer confirmed another batch with the same number: {reply:?}"
+    );
 }
 
 #[test]
@@ -258,7 +286,9 @@ fn a_lost_frame_that_was_made_up_for_is_no_loss_at_the_next_start() {
     let mut cluster = Cluster::start(3);
     let blobs = [make_blob(1, 100), make_blob(2, 100)];
     for blob in &blobs {
-        cluster.push_to_hub("hub-b", std::slice::from_ref(blob)).unwrap();
+        cluster
+            .push_to_hub("hub-b", std::slice::from_ref(blob))
+            .unwrap();
         cluster.run_for(seconds(0.1));
     }
     let disk = cluster.network.get_node("hub-a").disk.clone();
@@ -267,33 +297,50 @@ fn a_lost_frame_that_was_made_up_for_is_no_loss_at_the_next_start() {
     // The id is in the frame's copies in both the log and the summary.
     for name in disk.list().unwrap() {
         let content = disk.read_file(&name).unwrap();
-        if let Some(offset) = content.windows(32).position(|window| window == blobs[0].id.0) {
+        if let Some(offset) = content
+            .windows(32)
+            .position(|window| window == blobs[0].id.0)
+        {
             disk.flip_bit(&name, offset as u64, 0).unwrap();
         }
     }
     cluster.start_hub("hub-a");
-    assert!(cluster.get_status("hub-a").detail.unwrap().contains("unreadable"));
+    assert!(
+        cluster
+            .get_status("hub-a")
+            .detail
+            .unwrap()
+            .contains("unreadable")
+    );
     cluster.wait_for_state("hub-a", NodeState::Serving);
     cluster.run_for(seconds(0.5));
     cluster.network.kill("hub-c");
     cluster.network.kill("hub-a");
     cluster.start_hub("hub-a");
     cluster.wait_for_state("hub-a", NodeState::Serving);
-    assert_eq!(cluster.get_store("hub-a").read_blob(blobs[0].id), Ok(Some(blobs[0].payload.clone())));
+    assert_eq!(
+        cluster.get_store("hub-a").read_blob(blobs[0].id),
+        Ok(Some(blobs[0].payload.clone()))
+    );
 }
 
 #[test]
 fn damage_is_repaired_from_a_peer() {
     let mut cluster = Cluster::start(3);
     let blob = make_blob(1, 1000);
-    cluster.push_to_hub("hub-a", std::slice::from_ref(&blob)).unwrap();
+    cluster
+        .push_to_hub("hub-a", std::slice::from_ref(&blob))
+        .unwrap();
     cluster.run_for(seconds(0.5));
     let disk = cluster.network.get_node("hub-b").disk.clone();
     disk.write_back();
     cluster.network.kill("hub-b");
     let offsets = disk.list().unwrap().into_iter().filter_map(|name| {
         let content = disk.read_file(&name).unwrap();
-        content.windows(32).position(|window| window == &blob.payload[..32]).map(|offset| (name, offset))
+        content
+            .windows(32)
+            .position(|window| window == &blob.payload[..32])
+            .map(|offset| (name, offset))
     });
     let (name, offset) = offsets.last().unwrap();
     disk.flip_bit(&name, offset as u64, 0).unwrap();
@@ -318,6 +365,8 @@ fn reconciliation_restores_from_a_leaf_what_every_hub_lost() {
     cluster.wait_until(|cluster| cluster.get_status("writer").digest_alarm);
     cluster.wait_until_visible("hub-b", second);
     cluster.wait_until(|cluster| {
-        ["writer", "hub-a", "hub-b"].iter().all(|name| !cluster.get_status(name).digest_alarm)
+        ["writer", "hub-a", "hub-b"]
+            .iter()
+            .all(|name| !cluster.get_status(name).digest_alarm)
     });
 }

@@ -20,7 +20,9 @@ fn make_scope(branches: &[&str], depth: Option<u32>, revisions: &[Id]) -> Scope 
 }
 
 fn start_scoped_leaf(cluster: &mut Cluster, scope: &Scope) {
-    cluster.start_leaf_with("scoped", "hub-b", |options| options.scope = Some(scope.clone()));
+    cluster.start_leaf_with("scoped", "hub-b", |options| {
+        options.scope = Some(scope.clone())
+    });
 }
 
 fn pull(cluster: &mut Cluster) {
@@ -38,8 +40,12 @@ fn push_line(
     let (mut ids, mut records) = (Vec::new(), Vec::new());
     for _ in 0..count {
         let blob = make_blob(cluster.network.allocate_number(), 50);
-        let manifest =
-            make_manifest(branch, ids.last().copied().or(parent).as_slice(), baseline, &[blob.reference()]);
+        let manifest = make_manifest(
+            branch,
+            ids.last().copied().or(parent).as_slice(),
+            baseline,
+            &[blob.reference()],
+        );
         ids.push(manifest.id);
         records.extend([blob, manifest]);
     }
@@ -58,8 +64,17 @@ fn list_visible(cluster: &Cluster) -> BTreeSet<Id> {
 }
 
 fn list_heads(cluster: &Cluster, name: &str, branch: &str) -> Vec<Id> {
-    let query = HeadQuery { branch: Some(branch), ..HeadQuery::default() };
-    cluster.get_store(name).list_heads(query, usize::MAX).unwrap().iter().map(|head| head.id).collect()
+    let query = HeadQuery {
+        branch: Some(branch),
+        ..HeadQuery::default()
+    };
+    cluster
+        .get_store(name)
+        .list_heads(query, usize::MAX)
+        .unwrap()
+        .iter()
+        .map(|head| head.id)
+        .collect()
 }
 
 #[test]
@@ -78,8 +93,12 @@ fn depth_1_holds_the_head_and_its_baselines_and_follows_its_branch() {
     assert!(cluster.wait_until_visible("scoped", next) < seconds(0.1));
     let own = cluster.commit("scoped", "main", &[next]);
     cluster.push("scoped");
-    cluster.request("scoped", Request::WaitUntilVisible { id: other[1] }).unwrap();
-    cluster.request("scoped", Request::WaitUntilVisible { id: old[0] }).unwrap();
+    cluster
+        .request("scoped", Request::WaitUntilVisible { id: other[1] })
+        .unwrap();
+    cluster
+        .request("scoped", Request::WaitUntilVisible { id: old[0] })
+        .unwrap();
     assert_eq!(list_heads(&cluster, "scoped", "main"), [own]);
     assert!(!cluster.is_visible("scoped", other[0]));
 }
@@ -109,28 +128,60 @@ fn widening_fetches_long_history_in_few_round_trips_and_survives_a_restart() {
     assert_eq!(list_heads(&cluster, "scoped", "main"), [ids[2990]]);
     let start_time = cluster.network.now;
     cluster
-        .request("scoped", Request::WidenScope { scope: make_scope(&[], Some(2000), &ids[2989..=2989]) })
+        .request(
+            "scoped",
+            Request::WidenScope {
+                scope: make_scope(&[], Some(2000), &ids[2989..=2989]),
+            },
+        )
         .unwrap();
     assert!(cluster.network.now - start_time < seconds(0.2));
-    assert_eq!(list_visible(&cluster), ids[990..=2990].iter().copied().collect());
+    assert_eq!(
+        list_visible(&cluster),
+        ids[990..=2990].iter().copied().collect()
+    );
 
-    let absent = Request::WidenScope { scope: make_scope(&[], None, &[Id([9; 32])]) };
-    assert_eq!(cluster.request("scoped", absent).unwrap_err().code, ErrorCode::NotFound);
-    cluster.request("scoped", Request::WidenScope { scope: make_scope(&["main"], None, &[]) }).unwrap();
+    let absent = Request::WidenScope {
+        scope: make_scope(&[], None, &[Id([9; 32])]),
+    };
+    assert_eq!(
+        cluster.request("scoped", absent).unwrap_err().code,
+        ErrorCode::NotFound
+    );
+    cluster
+        .request(
+            "scoped",
+            Request::WidenScope {
+                scope: make_scope(&["main"], None, &[]),
+            },
+        )
+        .unwrap();
     cluster.network.kill("scoped");
     let last = push_line(&mut cluster, "main", Some(ids[2999]), None, 1);
     start_scoped_leaf(&mut cluster, &scope);
     pull(&mut cluster);
-    assert_eq!((list_visible(&cluster).len(), list_heads(&cluster, "scoped", "main")), (3001, last));
+    assert_eq!(
+        (
+            list_visible(&cluster).len(),
+            list_heads(&cluster, "scoped", "main")
+        ),
+        (3001, last)
+    );
 }
 
 #[test]
 fn many_heads_and_a_large_tree_arrive_once() {
     let mut cluster = Cluster::start(2);
     let mut records: Vec<Record> = (0..3000).map(|seed| make_blob(seed, 2000)).collect();
-    let root = make_manifest("main", &[], None, &records.iter().map(Record::reference).collect::<Vec<_>>());
+    let root = make_manifest(
+        "main",
+        &[],
+        None,
+        &records.iter().map(Record::reference).collect::<Vec<_>>(),
+    );
     records.extend(
-        (0..5000).map(|index| make_manifest(&format!("agent/{index}"), &[root.id], Some(root.id), &[])),
+        (0..5000)
+            .map(|index| make_manifest(&format!("agent/{index}"), &[root.id], Some(root.id), &[])),
     );
     records.push(root);
     cluster.push_to_hub("hub-b", &records).unwrap();
@@ -148,13 +199,22 @@ fn heads_and_horizon_match_the_hub_after_random_histories_and_crashes() {
     for seed in 0..150 {
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
         let mut cluster = Cluster::start(3);
-        let depth = *[Some(1), Some(2), Some(5), None].choose(&mut random).unwrap();
+        let depth = *[Some(1), Some(2), Some(5), None]
+            .choose(&mut random)
+            .unwrap();
         let scope = make_scope(&["a", "b"], depth, &[]);
-        let (mut ids, mut parents_by_id, mut visible) = (Vec::<Id>::new(), BTreeMap::new(), BTreeSet::new());
+        let (mut ids, mut parents_by_id, mut visible) =
+            (Vec::<Id>::new(), BTreeMap::new(), BTreeSet::new());
         for step in 0..60 {
             let recent = &ids[ids.len().saturating_sub(random.random_range(1..12))..];
-            let parents: Vec<Id> = recent.choose_multiple(&mut random, 1 + step % 3 / 2).copied().collect();
-            let baseline = ids.choose(&mut random).copied().filter(|_| random.random_bool(0.3));
+            let parents: Vec<Id> = recent
+                .choose_multiple(&mut random, 1 + step % 3 / 2)
+                .copied()
+                .collect();
+            let baseline = ids
+                .choose(&mut random)
+                .copied()
+                .filter(|_| random.random_bool(0.3));
             let blob = make_blob(step as u64, 50);
             let manifest = make_manifest(
                 ["a", "b", "c"].choose(&mut random).unwrap(),
@@ -181,7 +241,9 @@ fn heads_and_horizon_match_the_hub_after_random_histories_and_crashes() {
                     }
                     3 => drop(cluster.begin_request(
                         "scoped",
-                        Request::WaitUntilVisible { id: *ids.choose(&mut random).unwrap() },
+                        Request::WaitUntilVisible {
+                            id: *ids.choose(&mut random).unwrap(),
+                        },
                     )),
                     _ => {}
                 }
@@ -189,14 +251,29 @@ fn heads_and_horizon_match_the_hub_after_random_histories_and_crashes() {
         }
         cluster.run_for(seconds(2.0));
         assert!(list_visible(&cluster).is_superset(&visible), "seed {seed}");
-        assert_eq!(cluster.get_store("scoped").get_status().deferred_count, 0, "seed {seed}");
+        assert_eq!(
+            cluster.get_store("scoped").get_status().deferred_count,
+            0,
+            "seed {seed}"
+        );
         for branch in ["a", "b"] {
             let mut generation = list_heads(&cluster, "hub-a", branch);
-            assert_eq!(list_heads(&cluster, "scoped", branch), generation, "seed {seed}");
+            assert_eq!(
+                list_heads(&cluster, "scoped", branch),
+                generation,
+                "seed {seed}"
+            );
             for _ in 0..depth.unwrap_or(60) {
-                assert!(generation.iter().all(|&id| cluster.is_visible("scoped", id)), "seed {seed}");
-                let parents: BTreeSet<Id> =
-                    generation.iter().flat_map(|id| parents_by_id[id].clone()).collect();
+                assert!(
+                    generation
+                        .iter()
+                        .all(|&id| cluster.is_visible("scoped", id)),
+                    "seed {seed}"
+                );
+                let parents: BTreeSet<Id> = generation
+                    .iter()
+                    .flat_map(|id| parents_by_id[id].clone())
+                    .collect();
                 generation = parents.into_iter().collect();
             }
         }
@@ -208,10 +285,17 @@ fn an_own_commit_that_becomes_visible_after_the_listing_does_not_stay_a_head() {
     let mut cluster = Cluster::start(3);
     start_scoped_leaf(&mut cluster, &make_scope(&["main"], Some(1), &[]));
     pull(&mut cluster);
-    cluster.network.get_node("scoped").disk.set_capacity(Some(0));
+    cluster
+        .network
+        .get_node("scoped")
+        .disk
+        .set_capacity(Some(0));
     let blob = make_blob(0, 20_000);
     let manifest = make_manifest("main", &[], None, &[blob.reference()]);
-    let records = cluster.get_store("scoped").verify_records(&[blob, manifest.clone()]).unwrap();
+    let records = cluster
+        .get_store("scoped")
+        .verify_records(&[blob, manifest.clone()])
+        .unwrap();
     cluster.begin_request("scoped", Request::Write { records });
     cluster.wait_until_visible("hub-a", manifest.id);
     assert!(!cluster.is_visible("scoped", manifest.id));
@@ -231,13 +315,25 @@ fn a_widening_that_is_retried_after_a_full_disk_survives_a_restart() {
     let scope = make_scope(&["main"], None, &[]);
     start_scoped_leaf(&mut cluster, &scope);
     pull(&mut cluster);
-    cluster.network.get_node("scoped").disk.set_capacity(Some(0));
+    cluster
+        .network
+        .get_node("scoped")
+        .disk
+        .set_capacity(Some(0));
     push_line(&mut cluster, "main", None, None, 1);
     cluster.run_for(seconds(0.5));
     let widen = |cluster: &mut Cluster| {
-        cluster.request("scoped", Request::WidenScope { scope: make_scope(&["other"], None, &[]) })
+        cluster.request(
+            "scoped",
+            Request::WidenScope {
+                scope: make_scope(&["other"], None, &[]),
+            },
+        )
     };
-    assert_eq!(widen(&mut cluster).unwrap_err().code, ErrorCode::StorageFailure);
+    assert_eq!(
+        widen(&mut cluster).unwrap_err().code,
+        ErrorCode::StorageFailure
+    );
     cluster.network.get_node("scoped").disk.set_capacity(None);
     cluster.run_for(seconds(1.0));
     assert_eq!(widen(&mut cluster), Ok(Response::Done));
@@ -268,7 +364,10 @@ fn a_manifest_that_is_deferred_on_the_hub_is_not_shown_by_a_scoped_leaf() {
 #[test]
 fn a_scoped_leaf_is_not_served_a_manifest_that_one_hub_holds() {
     let mut cluster = Cluster::start(2);
-    let scope = Scope { depth: Some(1), ..Scope::default() };
+    let scope = Scope {
+        depth: Some(1),
+        ..Scope::default()
+    };
     cluster.start_leaf_with("reader", "hub-a", |options| options.scope = Some(scope));
     cluster.wait_for_state("reader", weir_sync::NodeState::Serving);
     cluster.run_for(seconds(0.5));
@@ -298,8 +397,14 @@ fn a_read_error_on_a_deferred_head_does_not_cut_its_history_short() {
         let node = cluster.network.get_node("scoped");
         node.disk = node.disk.snapshot(disk_seed);
         start_scoped_leaf(&mut cluster, &scope);
-        cluster.network.get_node("scoped").disk.fail_next(DiskOperation::Read);
-        let widening = Request::WidenScope { scope: make_scope(&["main"], Some(4), &[]) };
+        cluster
+            .network
+            .get_node("scoped")
+            .disk
+            .fail_next(DiskOperation::Read);
+        let widening = Request::WidenScope {
+            scope: make_scope(&["main"], Some(4), &[]),
+        };
         assert_eq!(cluster.request("scoped", widening), Ok(Response::Done));
         assert_eq!(list_visible(&cluster), line.into_iter().collect());
     }

@@ -21,7 +21,11 @@ pub struct CheckoutRequest<'a> {
 }
 
 impl OpenTree {
-    pub fn checkout(&mut self, context: Context<'_>, request: CheckoutRequest<'_>) -> Result<usize> {
+    pub fn checkout(
+        &mut self,
+        context: Context<'_>,
+        request: CheckoutRequest<'_>,
+    ) -> Result<usize> {
         if self.state().merge.is_some() && !request.force {
             return Err(Error::MergeInProgress("check out"));
         }
@@ -29,15 +33,21 @@ impl OpenTree {
         let branch = request.branch.unwrap_or(&manifest.header().branch);
         validate_branch(branch)?;
 
-        let mut update =
-            Update::new(TreeState { id: Some(request.id), branch: branch.to_owned(), merge: None });
-        update.changes =
-            context.measure("diff", || context.history.diff(self.state().id, Some(request.id)))?;
+        let mut update = Update::new(TreeState {
+            id: Some(request.id),
+            branch: branch.to_owned(),
+            merge: None,
+        });
+        update.changes = context.measure("diff", || {
+            context.history.diff(self.state().id, Some(request.id))
+        })?;
         if request.force {
             let tree = context.history.load_tree(request.id)?;
             update.overwrite = Overwrite::Anything;
             for path in self.list_modified_paths(&[])? {
-                update.overrides.insert(path.clone(), (tree.find_file(&path), Overwrite::Anything));
+                update
+                    .overrides
+                    .insert(path.clone(), (tree.find_file(&path), Overwrite::Anything));
             }
         }
         self.apply_update(context, update)
@@ -49,7 +59,12 @@ impl OpenTree {
         self.save_journal_durably()
     }
 
-    pub fn restore(&mut self, context: Context<'_>, paths: &[Vec<u8>], source: Option<Id>) -> Result<usize> {
+    pub fn restore(
+        &mut self,
+        context: Context<'_>,
+        paths: &[Vec<u8>],
+        source: Option<Id>,
+    ) -> Result<usize> {
         let scope = Scope::from_arguments(paths);
         let mut modified_paths = self.list_modified_paths(paths)?;
         modified_paths.retain(|path| scope.contains(path));
@@ -59,32 +74,56 @@ impl OpenTree {
                 || self.index.has_files_below(&to_prefix(path))
                 || source_tree.find_file(path).is_some()
                 || source_tree.iterate_directory(path).next().is_some()
-                || modified_paths.iter().any(|modified_path| is_within(modified_path, path));
+                || modified_paths
+                    .iter()
+                    .any(|modified_path| is_within(modified_path, path));
             if !is_known {
                 return Err(Error::PathNotFound(path.clone()));
             }
         }
         let named_paths: BTreeSet<&Vec<u8>> = paths.iter().collect();
         let mut update = Update::new(self.state().clone());
-        for change in context.history.load_tree(self.state().id)?.diff(&source_tree) {
+        for change in context
+            .history
+            .load_tree(self.state().id)?
+            .diff(&source_tree)
+        {
             if scope.contains(&change.path) {
                 let may_overwrite = change.old.is_some() || named_paths.contains(&change.path);
-                let overwrite = if may_overwrite { Overwrite::File } else { Overwrite::Nothing };
-                update.overrides.insert(change.path, (change.new, overwrite));
+                let overwrite = if may_overwrite {
+                    Overwrite::File
+                } else {
+                    Overwrite::Nothing
+                };
+                update
+                    .overrides
+                    .insert(change.path, (change.new, overwrite));
             }
         }
         for path in modified_paths {
-            update.overrides.insert(path.clone(), (source_tree.find_file(&path), Overwrite::File));
+            update.overrides.insert(
+                path.clone(),
+                (source_tree.find_file(&path), Overwrite::File),
+            );
         }
         self.apply_update(context, update)
     }
 
     /// Returns the paths in `paths` that may differ from the manifest and are tracked or part of the pending merge.
     fn list_modified_paths(&mut self, paths: &[Vec<u8>]) -> Result<Vec<Vec<u8>>> {
-        let candidates = self.find_candidates(paths)?.into_iter().map(|candidate| candidate.path);
-        let merged_paths = self.state().merge.as_ref().map_or(&[][..], |merge| &merge.paths);
+        let candidates = self
+            .find_candidates(paths)?
+            .into_iter()
+            .map(|candidate| candidate.path);
+        let merged_paths = self
+            .state()
+            .merge
+            .as_ref()
+            .map_or(&[][..], |merge| &merge.paths);
         Ok(candidates
-            .filter(|path| self.index.get(path).is_some() || merged_paths.binary_search(path).is_ok())
+            .filter(|path| {
+                self.index.get(path).is_some() || merged_paths.binary_search(path).is_ok()
+            })
             .collect())
     }
 }

@@ -59,27 +59,47 @@ pub struct Commit {
 impl OpenTree {
     pub fn commit(&mut self, context: Context<'_>, request: CommitRequest<'_>) -> Result<Commit> {
         let state = self.state();
-        let parents =
-            state.merge.as_ref().map_or(state.id.into_iter().collect(), |merge| merge.parents.clone());
-        let header = request.description.to_header(parents, request.branch.unwrap_or(&state.branch))?;
+        let parents = state
+            .merge
+            .as_ref()
+            .map_or(state.id.into_iter().collect(), |merge| {
+                merge.parents.clone()
+            });
+        let header = request
+            .description
+            .to_header(parents, request.branch.unwrap_or(&state.branch))?;
         let start_time = self.read_clock()?;
-        let (changes, fingerprints) = self.collect_changes(context, request.paths, |tree, candidates| {
-            tree.store_candidates(context, candidates).map(|stored| (stored.0.len(), stored))
-        })?;
+        let (changes, fingerprints) =
+            self.collect_changes(context, request.paths, |tree, candidates| {
+                tree.store_candidates(context, candidates)
+                    .map(|stored| (stored.0.len(), stored))
+            })?;
         let entries = changes.iter().map(Change::to_entry);
-        let manifest = context
-            .measure("manifest", || context.history.build_manifest(header, self.state().id, entries))?;
+        let manifest = context.measure("manifest", || {
+            context
+                .history
+                .build_manifest(header, self.state().id, entries)
+        })?;
         self.apply_commit(context, &manifest, &changes, &fingerprints)?;
         if request.paths.is_empty() {
             self.clean_time = Some(start_time);
         }
         let changes = changes.into_iter().map(PathChange::from).collect();
-        Ok(Commit { id: manifest.id(), branch: self.state().branch.clone(), changes })
+        Ok(Commit {
+            id: manifest.id(),
+            branch: self.state().branch.clone(),
+            changes,
+        })
     }
 
-    pub fn preview_commit(&mut self, context: Context<'_>, paths: &[Vec<u8>]) -> Result<Vec<PathChange>> {
+    pub fn preview_commit(
+        &mut self,
+        context: Context<'_>,
+        paths: &[Vec<u8>],
+    ) -> Result<Vec<PathChange>> {
         self.collect_changes(context, paths, |tree, candidates| {
-            tree.classify_candidates(candidates).map(|changes| (changes.len(), changes))
+            tree.classify_candidates(candidates)
+                .map(|changes| (changes.len(), changes))
         })
     }
 
@@ -123,7 +143,9 @@ impl OpenTree {
                 return Err(Error::PathNotFound(path.clone()));
             }
         }
-        Ok(candidates.iter().try_for_each(|candidate| validate_path(&candidate.path))?)
+        Ok(candidates
+            .iter()
+            .try_for_each(|candidate| validate_path(&candidate.path))?)
     }
 
     /// Reads each candidate once, and sends new content to the sink.
@@ -139,19 +161,27 @@ impl OpenTree {
             if candidate.stat.is_none() {
                 return Ok(None);
             }
-            if let Some(observation @ (FileState { content, .. }, _)) = self.get_cached_file_state(candidate)
+            if let Some(observation @ (FileState { content, .. }, _)) =
+                self.get_cached_file_state(candidate)
                 && content.kind == Kind::Blob
                 && context.history.repository().contains_artifact(content)?
             {
                 return Ok(Some(observation));
             }
-            let previous = self.index.get_file(&candidate.path).map(|file| file.content);
+            let previous = self
+                .index
+                .get_file(&candidate.path)
+                .map(|file| file.content);
             read_path(cursor, &candidate.path, read_time, |file| {
                 context.history.write_file(file, previous, context.sink)
             })
         };
-        let observations =
-            map_parallel(&candidates, FILES_PER_THREAD, || self.create_cursor(), store_candidate)?;
+        let observations = map_parallel(
+            &candidates,
+            FILES_PER_THREAD,
+            || self.create_cursor(),
+            store_candidate,
+        )?;
         Ok(self.record_observations(candidates, observations))
     }
 }

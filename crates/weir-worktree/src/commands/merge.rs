@@ -43,16 +43,30 @@ pub struct MergeOutcome {
 }
 
 impl OpenTree {
-    pub fn merge(&mut self, context: Context<'_>, request: MergeRequest<'_>) -> Result<MergeOutcome> {
+    pub fn merge(
+        &mut self,
+        context: Context<'_>,
+        request: MergeRequest<'_>,
+    ) -> Result<MergeOutcome> {
         if self.state().merge.is_some() {
             return Err(Error::MergeInProgress("merge"));
         }
         let branch = request.branch.unwrap_or(&self.state().branch).to_owned();
         validate_branch(&branch)?;
-        let Some(ours) = self.state().id else { return self.merge_into_empty_tree(context, request) };
-        let MergeRequest { others, keep_all_parents, .. } = request;
+        let Some(ours) = self.state().id else {
+            return self.merge_into_empty_tree(context, request);
+        };
+        let MergeRequest {
+            others,
+            keep_all_parents,
+            ..
+        } = request;
         let history = context.history;
-        let heads = weir_history::MergeRequest { ours, others, keep_all_parents };
+        let heads = weir_history::MergeRequest {
+            ours,
+            others,
+            keep_all_parents,
+        };
         let output = MergeOutput::default();
         let merge = context.measure("merge", || history.merge(heads, &output))?;
         let conflict_records = output.take_conflict_records(&merge.tree, context.sink)?;
@@ -64,9 +78,9 @@ impl OpenTree {
         let manifest = match request.commit {
             _ if is_fast_forward => Some(history.read_manifest(merge.parents[0])?),
             _ if !merge.tree.conflicts.is_empty() => None,
-            MergeCommit::Deterministic => {
-                Some(context.measure("manifest", || history.build_merge_manifest(&merge, &branch))?)
-            }
+            MergeCommit::Deterministic => Some(
+                context.measure("manifest", || history.build_merge_manifest(&merge, &branch))?,
+            ),
             MergeCommit::Described(description) => {
                 let header = description.to_header(merge.parents.clone(), &branch)?;
                 Some(history.build_manifest(
@@ -79,9 +93,14 @@ impl OpenTree {
         };
         match manifest {
             Some(manifest) => self.check_out_result(context, &manifest, branch, merge.tree.changes),
-            None => {
-                self.leave_result_pending(context, ours, merge.parents, branch, merge.tree, conflict_records)
-            }
+            None => self.leave_result_pending(
+                context,
+                ours,
+                merge.parents,
+                branch,
+                merge.tree,
+                conflict_records,
+            ),
         }
     }
 
@@ -94,7 +113,10 @@ impl OpenTree {
         if self.state().merge.is_some() {
             return Err(Error::MergeInProgress("revert"));
         }
-        let (ours, branch) = (self.state().id.ok_or(Error::NoCommit)?, self.state().branch.clone());
+        let (ours, branch) = (
+            self.state().id.ok_or(Error::NoCommit)?,
+            self.state().branch.clone(),
+        );
         let output = MergeOutput::default();
         let result = context.history.revert(ours, target, &output)?;
         let conflict_records = output.take_conflict_records(&result, context.sink)?;
@@ -103,22 +125,37 @@ impl OpenTree {
             Some(description) if result.conflicts.is_empty() => {
                 let header = description.to_header(vec![ours], &branch)?;
                 let entries = result.changes.iter().map(Change::to_entry);
-                let manifest = context.history.build_manifest(header, Some(ours), entries)?;
+                let manifest = context
+                    .history
+                    .build_manifest(header, Some(ours), entries)?;
                 self.check_out_result(context, &manifest, branch, result.changes)
             }
-            _ => self.leave_result_pending(context, ours, vec![ours], branch, result, conflict_records),
+            _ => self.leave_result_pending(
+                context,
+                ours,
+                vec![ours],
+                branch,
+                result,
+                conflict_records,
+            ),
         }
     }
 
     pub fn abort_merge(&mut self, context: Context<'_>) -> Result<usize> {
-        let merge = self.state().merge.as_ref().ok_or(Error::NoMergeInProgress)?;
+        let merge = self
+            .state()
+            .merge
+            .as_ref()
+            .ok_or(Error::NoMergeInProgress)?;
         let mut update = Update::new(TreeState {
             id: self.state().id,
             branch: merge.previous_branch.clone(),
             merge: None,
         });
-        let overrides =
-            merge.paths.iter().map(|path| (path.clone(), (self.index.get_file(path), Overwrite::File)));
+        let overrides = merge
+            .paths
+            .iter()
+            .map(|path| (path.clone(), (self.index.get_file(path), Overwrite::File)));
         update.overrides = overrides.collect();
         self.apply_update(context, update)
     }
@@ -131,10 +168,19 @@ impl OpenTree {
     ) -> Result<MergeOutcome> {
         let &id = request.others.first().ok_or(Error::NoCommit)?;
         let branch = self.state().branch.clone();
-        let checked_out_count =
-            self.checkout(context, CheckoutRequest { id, branch: Some(&branch), force: false })?;
+        let checked_out_count = self.checkout(
+            context,
+            CheckoutRequest {
+                id,
+                branch: Some(&branch),
+                force: false,
+            },
+        )?;
         let outcome = self.merge(context, request)?;
-        Ok(MergeOutcome { changed_file_count: outcome.changed_file_count + checked_out_count, ..outcome })
+        Ok(MergeOutcome {
+            changed_file_count: outcome.changed_file_count + checked_out_count,
+            ..outcome
+        })
     }
 
     /// Stores `manifest` if it is new, but only once its `changes` are known to overwrite no uncommitted work.
@@ -150,10 +196,19 @@ impl OpenTree {
         let update = Update {
             changes,
             new_manifest: (!is_visible).then_some(manifest),
-            ..Update::new(TreeState { id: Some(id), branch, merge: None })
+            ..Update::new(TreeState {
+                id: Some(id),
+                branch,
+                merge: None,
+            })
         };
         let changed_file_count = self.apply_update(context, update)?;
-        Ok(MergeOutcome { id, is_pending: false, conflicts: Vec::new(), changed_file_count })
+        Ok(MergeOutcome {
+            id,
+            is_pending: false,
+            conflicts: Vec::new(),
+            changed_file_count,
+        })
     }
 
     fn leave_result_pending(
@@ -169,14 +224,29 @@ impl OpenTree {
         let merge = PendingMerge {
             parents,
             conflicts: result.conflicts.clone(),
-            paths: result.changes.iter().map(|change| change.path.clone()).collect(),
+            paths: result
+                .changes
+                .iter()
+                .map(|change| change.path.clone())
+                .collect(),
             previous_branch: self.state().branch.clone(),
         };
-        let mut update = Update::new(TreeState { id: Some(ours), branch, merge: Some(merge) });
+        let mut update = Update::new(TreeState {
+            id: Some(ours),
+            branch,
+            merge: Some(merge),
+        });
         update.conflict_records = conflict_records;
         let changes = result.changes.into_iter();
-        update.overrides = changes.map(|change| (change.path, (change.new, Overwrite::Nothing))).collect();
+        update.overrides = changes
+            .map(|change| (change.path, (change.new, Overwrite::Nothing)))
+            .collect();
         let changed_file_count = self.apply_update(context, update)?;
-        Ok(MergeOutcome { id: ours, is_pending: true, conflicts: result.conflicts, changed_file_count })
+        Ok(MergeOutcome {
+            id: ours,
+            is_pending: true,
+            conflicts: result.conflicts,
+            changed_file_count,
+        })
     }
 }

@@ -29,13 +29,23 @@ impl RecordSink for MergeOutput {
 
 impl MergeOutput {
     /// Returns the records of the conflicted files of `merge`, and sends the others to `sink`.
-    pub fn take_conflict_records(self, merge: &TreeMerge, sink: &dyn RecordSink) -> Result<Vec<Record>> {
+    pub fn take_conflict_records(
+        self,
+        merge: &TreeMerge,
+        sink: &dyn RecordSink,
+    ) -> Result<Vec<Record>> {
         let find_content = |path: &Vec<u8>| {
-            let index = merge.changes.binary_search_by(|change| change.path.cmp(path)).ok()?;
+            let index = merge
+                .changes
+                .binary_search_by(|change| change.path.cmp(path))
+                .ok()?;
             Some(merge.changes[index].new?.content)
         };
-        let conflicted: HashSet<Reference> =
-            merge.conflicts.iter().filter_map(|conflict| find_content(&conflict.path)).collect();
+        let conflicted: HashSet<Reference> = merge
+            .conflicts
+            .iter()
+            .filter_map(|conflict| find_content(&conflict.path))
+            .collect();
         let (mut conflict_records, mut byte_count) = (Vec::new(), 0);
         for record in self.0.into_inner() {
             let is_blob = record.kind == Kind::Blob;

@@ -34,7 +34,11 @@ pub struct DirectoryCursor<'a> {
 
 impl<'a> DirectoryCursor<'a> {
     pub fn new(root: BorrowedFd<'a>) -> Self {
-        Self { root, prefix: Vec::new(), stack: Vec::new() }
+        Self {
+            root,
+            prefix: Vec::new(),
+            stack: Vec::new(),
+        }
     }
 
     /// Resolves `prefix`.
@@ -64,16 +68,26 @@ impl<'a> DirectoryCursor<'a> {
     /// Returns the metadata of `path`, or `None` if it does not exist.
     pub fn stat(&mut self, path: &[u8]) -> Result<Option<FileStat>> {
         let (prefix, name) = split_path(path);
-        let Some(directory) = self.find(prefix)? else { return Ok(None) };
+        let Some(directory) = self.find(prefix)? else {
+            return Ok(None);
+        };
         stat_at(directory, name).in_operation("stat", path)
     }
 
     fn descend(&mut self, prefix: &[u8], should_create: bool) -> Result<Lookup<'_>> {
-        while self.stack.pop_if(|(length, _)| !prefix.starts_with(&self.prefix[..*length])).is_some() {}
+        while self
+            .stack
+            .pop_if(|(length, _)| !prefix.starts_with(&self.prefix[..*length]))
+            .is_some()
+        {}
         let mut length = self.stack.last().map_or(0, |&(length, _)| length);
         self.prefix.clear();
         self.prefix.extend_from_slice(prefix);
-        if prefix[length..].iter().filter(|&&byte| byte == b'/').count() > 1
+        if prefix[length..]
+            .iter()
+            .filter(|&&byte| byte == b'/')
+            .count()
+            > 1
             && let Ok(directory) = open_descendant(self.get_top(), to_path(&prefix[length..]))
         {
             self.stack.truncate(MAX_OPEN_DIRECTORY_COUNT - 1);
@@ -86,15 +100,24 @@ impl<'a> DirectoryCursor<'a> {
             let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
             let open = || rustix::fs::openat(parent, name, flags, Mode::empty());
             let result = match open() {
-                Err(Errno::NOENT) if should_create => match rustix::fs::mkdirat(parent, name, 0o777.into()) {
-                    Ok(()) | Err(Errno::EXIST) => open(),
-                    Err(error) => return Err(error).in_operation("create directory", &prefix[..length - 1]),
-                },
+                Err(Errno::NOENT) if should_create => {
+                    match rustix::fs::mkdirat(parent, name, 0o777.into()) {
+                        Ok(()) | Err(Errno::EXIST) => open(),
+                        Err(error) => {
+                            return Err(error)
+                                .in_operation("create directory", &prefix[..length - 1]);
+                        }
+                    }
+                }
                 result => result,
             };
             let directory = match result {
                 Err(Errno::NOENT) => return Ok(Lookup::Absent),
-                Err(Errno::NOTDIR | Errno::LOOP) => return Ok(Lookup::Blocked { path_length: length - 1 }),
+                Err(Errno::NOTDIR | Errno::LOOP) => {
+                    return Ok(Lookup::Blocked {
+                        path_length: length - 1,
+                    });
+                }
                 result => result.in_operation("open directory", &prefix[..length - 1])?,
             };
             self.stack.truncate(MAX_OPEN_DIRECTORY_COUNT - 1);
@@ -104,7 +127,9 @@ impl<'a> DirectoryCursor<'a> {
     }
 
     fn get_top(&self) -> BorrowedFd<'_> {
-        self.stack.last().map_or(self.root, |(_, directory)| directory.as_fd())
+        self.stack
+            .last()
+            .map_or(self.root, |(_, directory)| directory.as_fd())
     }
 }
 
@@ -112,13 +137,24 @@ impl<'a> DirectoryCursor<'a> {
 /// goes one level at a time, which also finds the cause.
 fn open_descendant(ancestor: BorrowedFd<'_>, path: &[u8]) -> rustix::io::Result<OwnedFd> {
     let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
-    rustix::fs::openat2(ancestor, path, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS)
+    rustix::fs::openat2(
+        ancestor,
+        path,
+        flags,
+        Mode::empty(),
+        ResolveFlags::NO_SYMLINKS,
+    )
 }
 
 /// Opens the directory `name` in `parent` for listing or syncing. Returns `None` if it is not a directory.
 pub fn open_directory(parent: BorrowedFd<'_>, name: &[u8]) -> rustix::io::Result<Option<OwnedFd>> {
     let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-    match rustix::fs::openat(parent, if name.is_empty() { b"." } else { name }, flags, Mode::empty()) {
+    match rustix::fs::openat(
+        parent,
+        if name.is_empty() { b"." } else { name },
+        flags,
+        Mode::empty(),
+    ) {
         Err(Errno::NOENT | Errno::NOTDIR | Errno::LOOP) => Ok(None),
         result => result.map(Some),
     }

@@ -55,21 +55,29 @@ impl Read for OpenFile {
 /// Opens `name` in `directory`. A symlink fails with `ELOOP`.
 pub fn open_for_reading(directory: BorrowedFd<'_>, name: &[u8]) -> rustix::io::Result<OwnedFd> {
     // Without O_NONBLOCK, a FIFO that took the file's place would block the command.
-    let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
+    let flags =
+        OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
     rustix::fs::openat(directory, name, flags, rustix::fs::Mode::empty())
 }
 
 /// Opens `path`. Returns `None` if it is absent, a directory or a special file.
 pub fn open_file(cursor: &mut DirectoryCursor<'_>, path: &[u8]) -> Result<Option<OpenFile>> {
     let (prefix, name) = split_path(path);
-    let Some(directory) = cursor.find(prefix)? else { return Ok(None) };
+    let Some(directory) = cursor.find(prefix)? else {
+        return Ok(None);
+    };
     let (stat, source) = match open_for_reading(directory, name) {
-        Ok(file) => (rustix::fs::fstat(&file).in_operation("stat", path)?.into(), Source::File(file.into())),
+        Ok(file) => (
+            rustix::fs::fstat(&file).in_operation("stat", path)?.into(),
+            Source::File(file.into()),
+        ),
         Err(Errno::NOENT | Errno::NXIO) => return Ok(None),
         Err(Errno::LOOP) => {
-            let Some(stat) = stat_at(directory, name).in_operation("stat", path)? else { return Ok(None) };
-            let target =
-                rustix::fs::readlinkat(directory, name, Vec::new()).in_operation("read symlink", path)?;
+            let Some(stat) = stat_at(directory, name).in_operation("stat", path)? else {
+                return Ok(None);
+            };
+            let target = rustix::fs::readlinkat(directory, name, Vec::new())
+                .in_operation("read symlink", path)?;
             (stat, Source::Symlink(Cursor::new(target.into_bytes())))
         }
         Err(error) => return Err(error).in_operation("open", path),
@@ -94,10 +102,20 @@ pub fn read_path(
     read_time: Timestamp,
     compute_content: impl FnOnce(&mut OpenFile) -> Result<Reference, HistoryError>,
 ) -> Result<Option<(FileState, Option<Fingerprint>)>> {
-    let Some(mut file) = open_file(cursor, path)? else { return Ok(None) };
+    let Some(mut file) = open_file(cursor, path)? else {
+        return Ok(None);
+    };
     file.wait_for_running_write();
-    let fingerprint =
-        file.stat.get_fingerprint_after_read(read_time).filter(|_| !file.is_known_to_have_writer());
+    let fingerprint = file
+        .stat
+        .get_fingerprint_after_read(read_time)
+        .filter(|_| !file.is_known_to_have_writer());
     let content = compute_content(&mut file).map_err(|error| Error::from_file_read(path, error))?;
-    Ok(Some((FileState { mode: file.mode, content }, fingerprint)))
+    Ok(Some((
+        FileState {
+            mode: file.mode,
+            content,
+        },
+        fingerprint,
+    )))
 }

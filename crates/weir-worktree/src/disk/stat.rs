@@ -41,8 +41,10 @@ impl From<Stat> for FileStat {
             raw_mode: stat.st_mode,
             is_hard_linked: stat.st_nlink > 1,
             owner_id: stat.st_uid,
-            modified: stat.st_mtime as Timestamp * NANOSECONDS_PER_SECOND + stat.st_mtime_nsec as Timestamp,
-            changed: stat.st_ctime as Timestamp * NANOSECONDS_PER_SECOND + stat.st_ctime_nsec as Timestamp,
+            modified: stat.st_mtime as Timestamp * NANOSECONDS_PER_SECOND
+                + stat.st_mtime_nsec as Timestamp,
+            changed: stat.st_ctime as Timestamp * NANOSECONDS_PER_SECOND
+                + stat.st_ctime_nsec as Timestamp,
         };
         #[cfg(test)]
         let stat = Self {
@@ -81,7 +83,13 @@ impl FileStat {
     }
 
     pub fn get_fingerprint(&self) -> Fingerprint {
-        let fields = [self.inode, self.size, self.raw_mode.into(), self.modified as u64, self.changed as u64];
+        let fields = [
+            self.inode,
+            self.size,
+            self.raw_mode.into(),
+            self.modified as u64,
+            self.changed as u64,
+        ];
         let hash = xxhash_rust::xxh3::xxh3_64(fields.map(u64::to_le_bytes).as_flattened());
         Fingerprint(NonZeroU64::new(hash).unwrap_or(NonZeroU64::MIN))
     }
@@ -89,7 +97,11 @@ impl FileStat {
     /// Returns the fingerprint of a file whose content was read after the file system's clock showed `read_time`,
     /// unless a later edit could fall in the tick of the last one and leave the fingerprint as it is.
     pub fn get_fingerprint_after_read(&self, read_time: Timestamp) -> Option<Fingerprint> {
-        let tick = if self.changed % NANOSECONDS_PER_SECOND == 0 { COARSEST_TICK_NANOSECONDS } else { 0 };
+        let tick = if self.changed % NANOSECONDS_PER_SECOND == 0 {
+            COARSEST_TICK_NANOSECONDS
+        } else {
+            0
+        };
         (self.changed + tick + WRITE_MARGIN_NANOSECONDS < read_time).then(|| self.get_fingerprint())
     }
 
@@ -103,7 +115,11 @@ impl FileStat {
     pub fn is_unmodified(&self, later: &Self) -> bool {
         *self
             == if self.is_hard_linked {
-                Self { changed: self.changed, is_hard_linked: true, ..*later }
+                Self {
+                    changed: self.changed,
+                    is_hard_linked: true,
+                    ..*later
+                }
             } else {
                 *later
             }

@@ -21,8 +21,11 @@ pub fn list_subtree(cursor: &mut DirectoryCursor<'_>, path: &[u8]) -> Result<Sub
     let mut pending_paths = vec![path.to_vec()];
     while let Some(path) = pending_paths.pop() {
         let (parent_prefix, name) = split_path(&path);
-        let Some(parent) = cursor.find(parent_prefix)? else { continue };
-        let Some(directory) = open_directory(parent, name).in_operation("open directory", &path)? else {
+        let Some(parent) = cursor.find(parent_prefix)? else {
+            continue;
+        };
+        let Some(directory) = open_directory(parent, name).in_operation("open directory", &path)?
+        else {
             continue;
         };
         let prefix = to_prefix(&path);
@@ -30,13 +33,17 @@ pub fn list_subtree(cursor: &mut DirectoryCursor<'_>, path: &[u8]) -> Result<Sub
             let child_path = [&prefix, name].concat();
             let is_directory = match file_type {
                 FileType::Unknown => {
-                    let stat = stat_at(directory.as_fd(), name).in_operation("stat", &child_path)?;
+                    let stat =
+                        stat_at(directory.as_fd(), name).in_operation("stat", &child_path)?;
                     stat.is_some_and(|stat| stat.is_directory())
                 }
                 file_type => file_type == FileType::Directory,
             };
-            let paths =
-                if is_directory && !is_reserved(name) { &mut pending_paths } else { &mut subtree.file_paths };
+            let paths = if is_directory && !is_reserved(name) {
+                &mut pending_paths
+            } else {
+                &mut subtree.file_paths
+            };
             paths.push(child_path);
             Ok(())
         })?;

@@ -42,7 +42,11 @@ impl IndexFile {
             if apply_frame(&mut index, bytes.slice_ref(body)).is_err() {
                 return (Self::new(state_directory), Index::default());
             }
-            file.advance((bytes.len() - reader.get_remaining().len()) as u64, checksum, index.manifest);
+            file.advance(
+                (bytes.len() - reader.get_remaining().len()) as u64,
+                checksum,
+                index.manifest,
+            );
         }
         (file, index)
     }
@@ -50,7 +54,13 @@ impl IndexFile {
     /// Returns a position at which the next save rewrites the file.
     pub fn new(state_directory: &Path) -> Self {
         let path = state_directory.join("index");
-        Self { path, first_frame_length: 0, length: 0, checksum: FIRST_SEED, manifest: None }
+        Self {
+            path,
+            first_frame_length: 0,
+            length: 0,
+            checksum: FIRST_SEED,
+            manifest: None,
+        }
     }
 
     /// Encodes the changes of `index` since the last call, or all of it if the changes have piled up.
@@ -60,7 +70,8 @@ impl IndexFile {
             return None;
         }
         let body = if self.length == 0
-            || self.length - self.first_frame_length > MIN_COMPACTION_BYTES.max(self.first_frame_length)
+            || self.length - self.first_frame_length
+                > MIN_COMPACTION_BYTES.max(self.first_frame_length)
         {
             (self.length, self.checksum) = (0, FIRST_SEED);
             encode_directories(index, index.iterate_directories(b""))
@@ -70,7 +81,11 @@ impl IndexFile {
         let (frame, checksum) = encode_frame(&body, self.checksum);
         let offset = self.length;
         self.advance(offset + frame.len() as u64, checksum, index.manifest);
-        Some(IndexWrite { path: self.path.clone(), offset, frame })
+        Some(IndexWrite {
+            path: self.path.clone(),
+            offset,
+            frame,
+        })
     }
 
     fn advance(&mut self, length: u64, checksum: u64, manifest: Option<Id>) {
@@ -93,7 +108,8 @@ impl IndexWrite {
     pub fn run(&self) {
         let result = if self.offset == 0 {
             let temporary_path = self.path.with_extension("new");
-            fs::write(&temporary_path, &self.frame).and_then(|()| fs::rename(&temporary_path, &self.path))
+            fs::write(&temporary_path, &self.frame)
+                .and_then(|()| fs::rename(&temporary_path, &self.path))
         } else {
             let file = File::options().write(true).open(&self.path);
             file.and_then(|file| file.write_all_at(&self.frame, self.offset))
@@ -111,8 +127,17 @@ fn encode_directories<'a>(index: &Index, prefixes: impl Iterator<Item = &'a [u8]
     for prefix in prefixes {
         entries.clear();
         for (name, entry) in index.get_directory(prefix).into_iter().flatten() {
-            Entry { path: name, file: Some(entry.file) }.write_to(&mut entries);
-            entries.extend(entry.fingerprint.map_or(0, |fingerprint| fingerprint.0.get()).to_le_bytes());
+            Entry {
+                path: name,
+                file: Some(entry.file),
+            }
+            .write_to(&mut entries);
+            entries.extend(
+                entry
+                    .fingerprint
+                    .map_or(0, |fingerprint| fingerprint.0.get())
+                    .to_le_bytes(),
+            );
         }
         write_bytes(&mut body, prefix);
         write_bytes(&mut body, &entries);
@@ -129,9 +154,10 @@ fn apply_frame(index: &mut Index, body: Bytes) -> Result<(), FormatError> {
         if entries.is_empty() {
             index.directories.remove(prefix);
         } else {
-            index
-                .directories
-                .insert(prefix.into(), LazyLock::new(Box::new(move || decode_directory(&entries))));
+            index.directories.insert(
+                prefix.into(),
+                LazyLock::new(Box::new(move || decode_directory(&entries))),
+            );
         }
     }
     Ok(())
@@ -139,14 +165,17 @@ fn apply_frame(index: &mut Index, body: Bytes) -> Result<(), FormatError> {
 
 fn decode_directory(bytes: &[u8]) -> Directory {
     let mut reader = Reader::new(bytes);
-    let read_next =
-        || (!reader.is_empty()).then(|| read_entry(&mut reader).expect("the frame passed its checksum"));
+    let read_next = || {
+        (!reader.is_empty())
+            .then(|| read_entry(&mut reader).expect("the frame passed its checksum"))
+    };
     std::iter::from_fn(read_next).collect()
 }
 
 fn read_entry(reader: &mut Reader<'_>) -> Result<(Box<[u8]>, IndexEntry), FormatError> {
     let Entry { path: name, file } = Entry::read_from(reader)?;
     let file = file.ok_or_else(|| FormatError::malformed("index entry", "it is a deletion"))?;
-    let fingerprint = NonZeroU64::new(u64::from_le_bytes(reader.read_array("fingerprint")?)).map(Fingerprint);
+    let fingerprint =
+        NonZeroU64::new(u64::from_le_bytes(reader.read_array("fingerprint")?)).map(Fingerprint);
     Ok((name.into(), IndexEntry { file, fingerprint }))
 }

@@ -47,11 +47,16 @@ pub struct Index {
 
 impl Index {
     /// Returns the index of `manifest`, which only a new [`IndexFile`] saves whole. `entries` is in path order.
-    pub fn from_entries<'a>(manifest: Id, entries: impl Iterator<Item = (&'a [u8], IndexEntry)>) -> Self {
-        let entries: Vec<_> = entries.map(|(path, entry)| (split_path(path), entry)).collect();
+    pub fn from_entries<'a>(
+        manifest: Id,
+        entries: impl Iterator<Item = (&'a [u8], IndexEntry)>,
+    ) -> Self {
+        let entries: Vec<_> = entries
+            .map(|(path, entry)| (split_path(path), entry))
+            .collect();
         let mut directories: BTreeMap<&[u8], Vec<_>> = BTreeMap::new();
-        for run in
-            entries.chunk_by(|((left_prefix, _), _), ((right_prefix, _), _)| left_prefix == right_prefix)
+        for run in entries
+            .chunk_by(|((left_prefix, _), _), ((right_prefix, _), _)| left_prefix == right_prefix)
         {
             let ((prefix, _), _) = run[0];
             directories
@@ -60,7 +65,10 @@ impl Index {
                 .extend(run.iter().map(|&((_, name), entry)| (name.into(), entry)));
         }
         let directories = directories.into_iter().map(|(prefix, entries)| {
-            (prefix.into(), LazyDirectory::new(Box::new(|| entries.into_iter().collect())))
+            (
+                prefix.into(),
+                LazyDirectory::new(Box::new(|| entries.into_iter().collect())),
+            )
         });
         Self {
             manifest: Some(manifest),
@@ -94,8 +102,12 @@ impl Index {
 
     /// Iterates over the prefixes of the directories at and below `prefix` that directly hold a tracked file.
     pub fn iterate_directories<'a>(&'a self, prefix: &[u8]) -> impl Iterator<Item = &'a [u8]> {
-        let directories = self.directories.range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded));
-        directories.map(|(key, _)| &**key).take_while(move |key| key.starts_with(prefix))
+        let directories = self
+            .directories
+            .range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded));
+        directories
+            .map(|(key, _)| &**key)
+            .take_while(move |key| key.starts_with(prefix))
     }
 
     /// Whether any tracked file lies below `prefix`.
@@ -124,7 +136,8 @@ impl Index {
             },
             (None, Some(entry)) => {
                 let directory = Directory::from([(name.into(), entry)]);
-                self.directories.insert(prefix.into(), LazyLock::new(Box::new(|| directory)));
+                self.directories
+                    .insert(prefix.into(), LazyLock::new(Box::new(|| directory)));
             }
             (Some(directory), None) => {
                 directory.remove(name);
@@ -138,7 +151,10 @@ impl Index {
 
     /// Records that `path` held `file` when it had `fingerprint`, if `file` is its tracked state.
     pub fn confirm(&mut self, path: &[u8], file: FileState, fingerprint: Option<Fingerprint>) {
-        if self.get(path).is_some_and(|entry| entry.file == file && entry.fingerprint != fingerprint) {
+        if self
+            .get(path)
+            .is_some_and(|entry| entry.file == file && entry.fingerprint != fingerprint)
+        {
             self.set(path, Some(IndexEntry { file, fingerprint }));
         }
     }

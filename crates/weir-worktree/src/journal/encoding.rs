@@ -29,10 +29,14 @@ impl Journal {
             Phase::Undoing => (3, None),
         };
         output.push(tag);
-        previous.into_iter().for_each(|previous| write_state(output, previous));
+        previous
+            .into_iter()
+            .for_each(|previous| write_state(output, previous));
         write_varint(output, self.repaired_file_count as u64);
         write_bytes(output, &encode_records(&self.conflict_records));
-        self.transitions.iter().for_each(|transition| write_extension(output, transition));
+        self.transitions
+            .iter()
+            .for_each(|transition| write_extension(output, transition));
     }
 
     pub(super) fn read_from(reader: &mut Reader<'_>) -> Result<Self> {
@@ -44,35 +48,58 @@ impl Journal {
             cache_epoch: reader.read_varint("cache epoch")?,
             phase: match reader.read_byte("phase")? {
                 0 => Phase::Finished,
-                1 => Phase::Committing { previous: read_state(reader)? },
-                2 => Phase::Updating { previous: read_state(reader)? },
+                1 => Phase::Committing {
+                    previous: read_state(reader)?,
+                },
+                2 => Phase::Updating {
+                    previous: read_state(reader)?,
+                },
                 3 => Phase::Undoing,
-                tag => return Err(FormatError::malformed("phase", format!("unknown tag {tag}"))),
+                tag => {
+                    return Err(FormatError::malformed(
+                        "phase",
+                        format!("unknown tag {tag}"),
+                    ));
+                }
             },
         };
         // A journal of the first release ends here.
         if !reader.is_empty() {
             journal.repaired_file_count = reader.read_varint("repaired file count")? as usize;
             journal.conflict_records = read_records(reader)?;
-            journal.transitions.iter_mut().try_for_each(|transition| read_extension(reader, transition))?;
+            journal
+                .transitions
+                .iter_mut()
+                .try_for_each(|transition| read_extension(reader, transition))?;
         }
         Ok(journal)
     }
 }
 
 fn write_extension(output: &mut Vec<u8>, transition: &Transition) {
-    output.push(u8::from(transition.replaced_paths != ReplacedPaths::Unknown));
+    output.push(u8::from(
+        transition.replaced_paths != ReplacedPaths::Unknown,
+    ));
     if let ReplacedPaths::Listed(paths) = &transition.replaced_paths {
-        write_list(output, &Vec::from_iter(paths), |output, path| write_bytes(output, path));
+        write_list(output, &Vec::from_iter(paths), |output, path| {
+            write_bytes(output, path)
+        });
     }
-    write_list(output, &Vec::from_iter(&transition.edits), |output, &(path, &file)| {
-        Entry { path, file }.write_to(output)
-    });
+    write_list(
+        output,
+        &Vec::from_iter(&transition.edits),
+        |output, &(path, &file)| Entry { path, file }.write_to(output),
+    );
     write_bytes(output, &encode_records(&transition.conflict_records));
 }
 
 fn read_records(reader: &mut Reader<'_>) -> Result<Vec<Record>> {
-    parse_records(reader.read_bytes("conflict records", usize::MAX)?.to_vec().into())
+    parse_records(
+        reader
+            .read_bytes("conflict records", usize::MAX)?
+            .to_vec()
+            .into(),
+    )
 }
 
 fn read_extension(reader: &mut Reader<'_>, transition: &mut Transition) -> Result<()> {
@@ -80,8 +107,9 @@ fn read_extension(reader: &mut Reader<'_>, transition: &mut Transition) -> Resul
         transition.replaced_paths =
             ReplacedPaths::Listed(read_list(reader, read_path)?.into_iter().collect());
     }
-    let edits =
-        read_list(reader, |reader| Entry::read_from(reader).map(|entry| (entry.path.to_vec(), entry.file)))?;
+    let edits = read_list(reader, |reader| {
+        Entry::read_from(reader).map(|entry| (entry.path.to_vec(), entry.file))
+    })?;
     transition.edits = edits.into_iter().collect();
     transition.conflict_records = read_records(reader)?;
     Ok(())
@@ -100,19 +128,27 @@ fn write_state(output: &mut Vec<u8>, state: &TreeState) {
             write_bytes(output, &conflict.path);
             write_bytes(output, conflict.kind.as_str().as_bytes());
         });
-        write_list(output, &merge.paths, |output, path| write_bytes(output, path));
+        write_list(output, &merge.paths, |output, path| {
+            write_bytes(output, path)
+        });
         write_bytes(output, merge.previous_branch.as_bytes());
     });
 }
 
 fn read_state(reader: &mut Reader<'_>) -> Result<TreeState> {
-    let read_branch =
-        |reader: &mut Reader<'_>| reader.read_text("branch", MAX_BRANCH_BYTES).map(str::to_owned);
+    let read_branch = |reader: &mut Reader<'_>| {
+        reader
+            .read_text("branch", MAX_BRANCH_BYTES)
+            .map(str::to_owned)
+    };
     let read_merge = |reader: &mut Reader<'_>| {
         Ok(PendingMerge {
             parents: read_list(reader, |reader| reader.read_id("parent"))?,
             conflicts: read_list(reader, |reader| {
-                Ok(Conflict { path: read_path(reader)?, kind: read_conflict_kind(reader)? })
+                Ok(Conflict {
+                    path: read_path(reader)?,
+                    kind: read_conflict_kind(reader)?,
+                })
             })?,
             paths: read_list(reader, read_path)?,
             previous_branch: read_branch(reader)?,
@@ -137,10 +173,18 @@ fn write_transition(output: &mut Vec<u8>, transition: &Transition) {
     write_optional_id(output, transition.to);
     write_list(output, &transition.overrides, |output, change| {
         change.to_entry().write_to(output);
-        Entry { path: b"", file: change.old }.write_to(output);
+        Entry {
+            path: b"",
+            file: change.old,
+        }
+        .write_to(output);
     });
     write_list(output, &transition.discarded, |output, (path, file)| {
-        Entry { path, file: Some(*file) }.write_to(output)
+        Entry {
+            path,
+            file: Some(*file),
+        }
+        .write_to(output)
     });
 }
 
@@ -150,10 +194,17 @@ fn read_transition(reader: &mut Reader<'_>) -> Result<Transition> {
         to: read_optional_id(reader)?,
         overrides: read_list(reader, |reader| {
             let (new, old) = (Entry::read_from(reader)?, Entry::read_from(reader)?);
-            Ok(Change { path: new.path.to_vec(), old: old.file, new: new.file })
+            Ok(Change {
+                path: new.path.to_vec(),
+                old: old.file,
+                new: new.file,
+            })
         })?,
         discarded: read_list(reader, |reader| match Entry::read_from(reader)? {
-            Entry { path, file: Some(file) } => Ok((path.to_vec(), file)),
+            Entry {
+                path,
+                file: Some(file),
+            } => Ok((path.to_vec(), file)),
             _ => Err(FormatError::malformed("discarded file", "it is a deletion")),
         })?,
         replaced_paths: ReplacedPaths::Unknown,
@@ -161,7 +212,11 @@ fn read_transition(reader: &mut Reader<'_>) -> Result<Transition> {
     })
 }
 
-fn write_list<Item>(output: &mut Vec<u8>, items: &[Item], write_item: impl Fn(&mut Vec<u8>, &Item)) {
+fn write_list<Item>(
+    output: &mut Vec<u8>,
+    items: &[Item],
+    write_item: impl Fn(&mut Vec<u8>, &Item),
+) {
     write_varint(output, items.len() as u64);
     items.iter().for_each(|item| write_item(output, item));
 }
@@ -170,5 +225,7 @@ fn read_list<Item>(
     reader: &mut Reader<'_>,
     read_item: impl Fn(&mut Reader<'_>) -> Result<Item>,
 ) -> Result<Vec<Item>> {
-    (0..reader.read_count("item count", usize::MAX)?).map(|_| read_item(reader)).collect()
+    (0..reader.read_count("item count", usize::MAX)?)
+        .map(|_| read_item(reader))
+        .collect()
 }

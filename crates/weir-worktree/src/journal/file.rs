@@ -39,19 +39,34 @@ impl JournalFile {
 
     /// Returns the newest valid journal in `directory`, or `None` if there is none.
     pub fn open(directory: &Path) -> io::Result<Option<(Self, Journal)>> {
-        let [first, second] =
-            FILE_NAMES.map(|name| File::options().read(true).write(true).open(directory.join(name)));
+        let [first, second] = FILE_NAMES.map(|name| {
+            File::options()
+                .read(true)
+                .write(true)
+                .open(directory.join(name))
+        });
         let files = [first?, second?];
         let mut journals = Vec::new();
         for (file_index, file) in files.iter().enumerate() {
             let bytes = read_file(file)?;
             journals.extend(
-                decode_journal(&bytes).map(|(generation, journal)| (generation, file_index, journal)),
+                decode_journal(&bytes)
+                    .map(|(generation, journal)| (generation, file_index, journal)),
             );
         }
-        let newest = journals.into_iter().max_by_key(|&(generation, ..)| generation);
+        let newest = journals
+            .into_iter()
+            .max_by_key(|&(generation, ..)| generation);
         Ok(newest.map(|(generation, retained_index, journal)| {
-            (Self { files, generation, retained_index, is_retained_synced: false }, journal)
+            (
+                Self {
+                    files,
+                    generation,
+                    retained_index,
+                    is_retained_synced: false,
+                },
+                journal,
+            )
         }))
     }
 
@@ -70,7 +85,8 @@ impl JournalFile {
         self.generation += 1;
         #[cfg(test)]
         crate::tests::faults::reach_fault_point()?;
-        self.files[1 - self.retained_index].write_all_at(&encode_journal(journal, self.generation), 0)
+        self.files[1 - self.retained_index]
+            .write_all_at(&encode_journal(journal, self.generation), 0)
     }
 
     /// Makes the journal of the last [`Self::write`] durable.
@@ -111,5 +127,8 @@ fn encode_journal(journal: &Journal, generation: u64) -> Vec<u8> {
 
 fn decode_journal(bytes: &[u8]) -> Option<(u64, Journal)> {
     let mut reader = Reader::new(read_frame(&mut Reader::new(bytes), CHECKSUM_SEED)?.0);
-    Some((reader.read_varint("generation").ok()?, Journal::read_from(&mut reader).ok()?))
+    Some((
+        reader.read_varint("generation").ok()?,
+        Journal::read_from(&mut reader).ok()?,
+    ))
 }

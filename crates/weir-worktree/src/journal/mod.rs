@@ -76,7 +76,11 @@ impl Default for ReplacedPaths {
 impl ReplacedPaths {
     pub fn extend<'a>(&mut self, new_paths: impl Iterator<Item = &'a [u8]>) {
         if let Self::Listed(paths) = self {
-            paths.extend(new_paths.take(MAX_REPLACED_PATH_COUNT + 1).map(<[u8]>::to_vec));
+            paths.extend(
+                new_paths
+                    .take(MAX_REPLACED_PATH_COUNT + 1)
+                    .map(<[u8]>::to_vec),
+            );
             if paths.len() > MAX_REPLACED_PATH_COUNT {
                 *self = Self::Unknown;
             }
@@ -95,7 +99,10 @@ impl Transition {
     /// Returns the last state that [`Self::edits`] or [`Self::overrides`] gives `path`.
     pub fn find_listed_state(&self, path: &[u8]) -> Option<Option<FileState>> {
         self.edits.get(path).copied().or_else(|| {
-            let index = self.overrides.binary_search_by(|change| (*change.path).cmp(path)).ok()?;
+            let index = self
+                .overrides
+                .binary_search_by(|change| (*change.path).cmp(path))
+                .ok()?;
             Some(self.overrides[index].new)
         })
     }
@@ -104,7 +111,9 @@ impl Transition {
     pub fn reverse(&mut self) {
         std::mem::swap(&mut self.from, &mut self.to);
         self.discarded.clear();
-        self.overrides.iter_mut().for_each(|change| std::mem::swap(&mut change.old, &mut change.new));
+        self.overrides
+            .iter_mut()
+            .for_each(|change| std::mem::swap(&mut change.old, &mut change.new));
     }
 }
 

@@ -39,12 +39,17 @@ pub struct FileWatches {
 impl FileWatches {
     pub fn new() -> Self {
         let quota = WatchQuota::open().ok();
-        Self { files: HashMap::new(), descriptors: HashMap::new(), quota }
+        Self {
+            files: HashMap::new(),
+            descriptors: HashMap::new(),
+            quota,
+        }
     }
 
     /// Whether the file with `inode` has been watched as `path`, and no event has been read since.
     pub fn contains(&self, path: &[u8], inode: u64) -> bool {
-        self.descriptors.contains_key(&xxh3_64_with_seed(path, inode))
+        self.descriptors
+            .contains_key(&xxh3_64_with_seed(path, inode))
     }
 
     /// Watches `path`, which is in `directory`, if it has `fingerprint` and no writer.
@@ -55,20 +60,30 @@ impl FileWatches {
         path: &[u8],
         fingerprint: Fingerprint,
     ) -> WatchOutcome {
-        if !self.quota.as_mut().is_some_and(|quota| quota.try_reserve(self.files.len() + 1)) {
+        if !self
+            .quota
+            .as_mut()
+            .is_some_and(|quota| quota.try_reserve(self.files.len() + 1))
+        {
             return WatchOutcome::QuotaReached;
         }
         // The file is opened first, since that would fire the watch.
-        let Ok(file) = open_for_reading(directory, split_path(path).1) else { return WatchOutcome::Busy };
+        let Ok(file) = open_for_reading(directory, split_path(path).1) else {
+            return WatchOutcome::Busy;
+        };
         // A file that is opened often, such as a header in a build, queues one event instead of one each time.
-        let flags = WatchFlags::OPEN | WatchFlags::MODIFY | WatchFlags::ATTRIB | WatchFlags::ONESHOT;
+        let flags =
+            WatchFlags::OPEN | WatchFlags::MODIFY | WatchFlags::ATTRIB | WatchFlags::ONESHOT;
         let descriptor = match add_watch(inotify, file.as_fd(), flags) {
             Ok(descriptor) => descriptor,
             Err(Errno::NOSPC) => return WatchOutcome::LimitReached,
             Err(_) => return WatchOutcome::Unsupported,
         };
         // The metadata is read last: a writer may have come and gone before the watch existed.
-        let outcome = match (has_writer(file.as_fd()), rustix::fs::fstat(&file).map(FileStat::from)) {
+        let outcome = match (
+            has_writer(file.as_fd()),
+            rustix::fs::fstat(&file).map(FileStat::from),
+        ) {
             (Ok(false), Ok(stat)) if stat.get_fingerprint() == fingerprint => {
                 let key = xxh3_64_with_seed(path, stat.inode);
                 self.files.insert(descriptor, (path.into(), key));
@@ -100,7 +115,9 @@ impl FileWatches {
 
     /// Removes every watch, and from now on uses half as many, so that other programs get some.
     pub fn halve_quota(&mut self, inotify: BorrowedFd<'_>) {
-        self.quota.iter_mut().for_each(|quota| quota.restrict(self.files.len() / 2));
+        self.quota
+            .iter_mut()
+            .for_each(|quota| quota.restrict(self.files.len() / 2));
         for &descriptor in self.files.keys() {
             let _ = inotify::remove_watch(inotify, descriptor);
         }
@@ -116,5 +133,9 @@ pub fn add_watch(
 ) -> rustix::io::Result<i32> {
     #[cfg(test)]
     crate::tests::faults::consume_watch()?;
-    inotify::add_watch(inotify, format!("/proc/self/fd/{}", target.as_raw_fd()), flags)
+    inotify::add_watch(
+        inotify,
+        format!("/proc/self/fd/{}", target.as_raw_fd()),
+        flags,
+    )
 }

@@ -43,8 +43,10 @@ pub fn read_ignore_file(
     FormatError::check_limit("ignore file size", file.stat.size, MAX_IGNORE_FILE_BYTES)?;
     let mut text = Vec::new();
     file.read_to_end(&mut text).in_operation("read", path)?;
-    let version =
-        IgnoreFileVersion { inode: file.stat.inode, content_hash: xxhash_rust::xxh3::xxh3_64(&text) };
+    let version = IgnoreFileVersion {
+        inode: file.stat.inode,
+        content_hash: xxhash_rust::xxh3::xxh3_64(&text),
+    };
     Ok(Some((text, version)))
 }
 
@@ -90,7 +92,11 @@ pub struct IgnoreMatcher<'a> {
 
 impl<'a> IgnoreMatcher<'a> {
     pub fn new(root: BorrowedFd<'a>) -> Self {
-        Self { cursor: DirectoryCursor::new(root), rules_by_prefix: HashMap::new(), loaded_files: Vec::new() }
+        Self {
+            cursor: DirectoryCursor::new(root),
+            rules_by_prefix: HashMap::new(),
+            loaded_files: Vec::new(),
+        }
     }
 
     /// Whether `path` is ignored or belongs to a nested working tree.
@@ -113,7 +119,10 @@ impl<'a> IgnoreMatcher<'a> {
             None => false,
             Some(parent) => {
                 parent.is_ignored(to_path(prefix), true)
-                    || self.cursor.stat(&[prefix, NESTED_TREE_MARKER].concat())?.is_some()
+                    || self
+                        .cursor
+                        .stat(&[prefix, NESTED_TREE_MARKER].concat())?
+                        .is_some()
             }
         };
         let mut patterns = Vec::new();
@@ -122,16 +131,23 @@ impl<'a> IgnoreMatcher<'a> {
                 self.read_patterns(&[prefix, name].concat(), &mut patterns)?;
             }
         }
-        let rules = Rc::new(Rules { parent, prefix_length: prefix.len(), patterns, is_excluded });
-        self.rules_by_prefix.insert(prefix.to_vec(), Rc::clone(&rules));
+        let rules = Rc::new(Rules {
+            parent,
+            prefix_length: prefix.len(),
+            patterns,
+            is_excluded,
+        });
+        self.rules_by_prefix
+            .insert(prefix.to_vec(), Rc::clone(&rules));
         Ok(rules)
     }
 
     fn read_patterns(&mut self, path: &[u8], patterns: &mut Vec<Pattern>) -> Result<()> {
         if let Some((text, version)) = read_ignore_file(&mut self.cursor, path)? {
             self.loaded_files.push((path.to_vec(), version));
-            patterns
-                .extend(gix_ignore::parse(&normalize_encoding(&text), false).map(|(pattern, ..)| pattern));
+            patterns.extend(
+                gix_ignore::parse(&normalize_encoding(&text), false).map(|(pattern, ..)| pattern),
+            );
         }
         Ok(())
     }

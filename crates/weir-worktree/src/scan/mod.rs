@@ -76,12 +76,25 @@ impl<'root> Scanner<'root> {
     fn scan_and_watch(&self, scope: &Scope, watches: Option<&WatchRegistry>) -> Result<ScanResult> {
         let mut result = ScanResult::default();
         let mut state = self.create_thread_state();
-        let mut prefixes = self.run_wave(&self.plan_first_wave(scope), watches, &mut state, &mut result)?;
+        let mut prefixes = self.run_wave(
+            &self.plan_first_wave(scope),
+            watches,
+            &mut state,
+            &mut result,
+        )?;
         while !prefixes.is_empty() {
-            let tasks: Vec<Task<'_>> = prefixes.iter().map(|prefix| Task { prefix, names: None }).collect();
+            let tasks: Vec<Task<'_>> = prefixes
+                .iter()
+                .map(|prefix| Task {
+                    prefix,
+                    names: None,
+                })
+                .collect();
             prefixes = self.run_wave(&tasks, watches, &mut state, &mut result)?;
         }
-        result.candidates.sort_unstable_by(|left, right| left.path.cmp(&right.path));
+        result
+            .candidates
+            .sort_unstable_by(|left, right| left.path.cmp(&right.path));
         Ok(result)
     }
 
@@ -94,7 +107,10 @@ impl<'root> Scanner<'root> {
     }
 
     fn create_thread_state(&self) -> ThreadState<'root> {
-        (DirectoryCursor::new(self.root), IgnoreMatcher::new(self.root))
+        (
+            DirectoryCursor::new(self.root),
+            IgnoreMatcher::new(self.root),
+        )
     }
 
     fn plan_first_wave<'a>(&'a self, scope: &'a Scope) -> Vec<Task<'a>> {
@@ -105,13 +121,22 @@ impl<'root> Scanner<'root> {
             if !path.is_empty() {
                 names_by_prefix.entry(prefix).or_default().push(name);
             } else if self.index.get_directory(b"").is_none() {
-                tasks.push(Task { prefix, names: None });
+                tasks.push(Task {
+                    prefix,
+                    names: None,
+                });
             }
             let subtree_prefix = to_prefix(path);
             let directories = self.index.iterate_directories(&subtree_prefix);
-            tasks.extend(directories.map(|prefix| Task { prefix, names: None }));
+            tasks.extend(directories.map(|prefix| Task {
+                prefix,
+                names: None,
+            }));
         }
-        tasks.extend(names_by_prefix.into_iter().map(|(prefix, names)| Task { prefix, names: Some(names) }));
+        tasks.extend(names_by_prefix.into_iter().map(|(prefix, names)| Task {
+            prefix,
+            names: Some(names),
+        }));
         tasks
     }
 
@@ -125,7 +150,11 @@ impl<'root> Scanner<'root> {
         state: &mut ThreadState<'root>,
         result: &mut ScanResult,
     ) -> Result<Vec<Vec<u8>>> {
-        let tasks_per_thread = if self.should_stop.is_some() { usize::MAX } else { DIRECTORIES_PER_THREAD };
+        let tasks_per_thread = if self.should_stop.is_some() {
+            usize::MAX
+        } else {
+            DIRECTORIES_PER_THREAD
+        };
         let run_task = |(cursor, ignore): &mut ThreadState<'root>, task: &Task<'_>| {
             self.check_interruption()?;
             let mut scan = DirectoryScan {
@@ -142,14 +171,24 @@ impl<'root> Scanner<'root> {
                 None => scan.examine_all(cursor)?,
             }
             if !scan.unwatched_files.is_empty() {
-                scan.result.unwatched_files.push((task.prefix.to_vec(), scan.unwatched_files));
+                scan.result
+                    .unwatched_files
+                    .push((task.prefix.to_vec(), scan.unwatched_files));
             }
             scan.result.ignore_files = std::mem::take(&mut scan.ignore.loaded_files);
             Ok(scan.result)
         };
         let task_results: Vec<ScanResult> = match tasks.len() < DIRECTORIES_PER_THREAD {
-            true => tasks.iter().map(|task| run_task(state, task)).collect::<Result<_>>()?,
-            false => map_parallel(tasks, tasks_per_thread, || self.create_thread_state(), run_task)?,
+            true => tasks
+                .iter()
+                .map(|task| run_task(state, task))
+                .collect::<Result<_>>()?,
+            false => map_parallel(
+                tasks,
+                tasks_per_thread,
+                || self.create_thread_state(),
+                run_task,
+            )?,
         };
         let mut prefixes = Vec::new();
         for task_result in task_results {
@@ -177,9 +216,14 @@ impl DirectoryScan<'_, '_> {
     fn examine_names(&mut self, cursor: &mut DirectoryCursor<'_>, names: &[&[u8]]) -> Result<()> {
         let directory = cursor.find(self.prefix)?;
         for name in names {
-            match (self.tracked.and_then(|tracked| tracked.get(*name)), directory) {
+            match (
+                self.tracked.and_then(|tracked| tracked.get(*name)),
+                directory,
+            ) {
                 (Some(entry), _) => self.examine_tracked(directory, name, entry)?,
-                (None, Some(directory)) => self.examine_untracked(directory, name, FileType::Unknown)?,
+                (None, Some(directory)) => {
+                    self.examine_untracked(directory, name, FileType::Unknown)?
+                }
                 (None, None) => {}
             }
         }
@@ -199,7 +243,10 @@ impl DirectoryScan<'_, '_> {
                 watches.watch_directory(directory, self.prefix);
             }
             list_directory(directory, self.prefix, |name, file_type| {
-                if self.tracked.is_some_and(|tracked| tracked.contains_key(name)) {
+                if self
+                    .tracked
+                    .is_some_and(|tracked| tracked.contains_key(name))
+                {
                     return Ok(());
                 }
                 self.examine_untracked(directory, name, file_type)
@@ -226,9 +273,10 @@ impl DirectoryScan<'_, '_> {
             if stat.is_some_and(|stat| stat.is_directory()) {
                 self.examine_subdirectory(&path)?;
             }
-            self.result
-                .candidates
-                .push(Candidate { path, stat: stat.filter(|stat| stat.get_mode().is_some()) });
+            self.result.candidates.push(Candidate {
+                path,
+                stat: stat.filter(|stat| stat.get_mode().is_some()),
+            });
         }
         Ok(())
     }
@@ -237,7 +285,9 @@ impl DirectoryScan<'_, '_> {
         // A symlink cannot change in place.
         if let Some(watches) = self.watches
             && stat.get_mode() != Some(Mode::Symlink)
-            && !watches.files.contains(&[self.prefix, name].concat(), stat.inode)
+            && !watches
+                .files
+                .contains(&[self.prefix, name].concat(), stat.inode)
         {
             // An inode has one watch, which cannot stand for two paths.
             let file = UnwatchedFile {
@@ -265,14 +315,19 @@ impl DirectoryScan<'_, '_> {
         if file_type != FileType::Unknown && self.ignore.is_ignored(&path, false)? {
             return Ok(());
         }
-        let Some(stat) = self.stat_name(directory, name)? else { return Ok(()) };
+        let Some(stat) = self.stat_name(directory, name)? else {
+            return Ok(());
+        };
         if stat.is_directory() {
             return self.examine_subdirectory(&path);
         }
         if stat.get_mode().is_some()
             && (file_type != FileType::Unknown || !self.ignore.is_ignored(&path, false)?)
         {
-            self.result.candidates.push(Candidate { path, stat: Some(stat) });
+            self.result.candidates.push(Candidate {
+                path,
+                stat: Some(stat),
+            });
         }
         Ok(())
     }

@@ -16,7 +16,11 @@ impl Scope {
 
     /// The given paths, or the whole tree if there are none.
     pub fn from_arguments(paths: &[Vec<u8>]) -> Self {
-        if paths.is_empty() { Self::all() } else { paths.iter().cloned().collect() }
+        if paths.is_empty() {
+            Self::all()
+        } else {
+            paths.iter().cloned().collect()
+        }
     }
 
     pub fn is_all(&self) -> bool {
@@ -38,7 +42,10 @@ impl Scope {
 
     /// Iterates in order over the paths that are not below another.
     pub fn iterate_roots(&self) -> impl Iterator<Item = &[u8]> {
-        self.0.iter().map(Vec::as_slice).filter(|path| !self.contains_ancestor(path))
+        self.0
+            .iter()
+            .map(Vec::as_slice)
+            .filter(|path| !self.contains_ancestor(path))
     }
 
     fn contains_ancestor(&self, path: &[u8]) -> bool {

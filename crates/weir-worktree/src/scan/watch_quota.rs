@@ -94,10 +94,20 @@ impl WatchQuota {
         #[cfg(test)]
         tests::LOCK_COMMAND_COUNT.set(tests::LOCK_COMMAND_COUNT.get() + 1);
         let (l_type, l_whence) = (lock_type as libc::c_short, libc::SEEK_SET as libc::c_short);
-        let mut lock = libc::flock { l_type, l_whence, l_start: offset, l_len: 1, l_pid: 0 };
+        let mut lock = libc::flock {
+            l_type,
+            l_whence,
+            l_start: offset,
+            l_len: 1,
+            l_pid: 0,
+        };
         // SAFETY: the file is open, and the lock commands take a pointer to one `flock`.
         let status = unsafe { libc::fcntl(self.limit_file.as_raw_fd(), command, &raw mut lock) };
-        if status == 0 { Ok(lock) } else { Err(io::Error::last_os_error()) }
+        if status == 0 {
+            Ok(lock)
+        } else {
+            Err(io::Error::last_os_error())
+        }
     }
 }
 
@@ -112,7 +122,9 @@ mod tests {
     }
 
     fn reserve_up_to(quota: &mut WatchQuota, max_count: usize) -> usize {
-        (1..=max_count).take_while(|&count| quota.try_reserve(count)).count()
+        (1..=max_count)
+            .take_while(|&count| quota.try_reserve(count))
+            .count()
     }
 
     #[test]
@@ -136,8 +148,16 @@ mod tests {
         let mut quotas =
             [(); 24].map(|()| WatchQuota::from_limit_file(limit_file.reopen().unwrap()).unwrap());
         for watch_count in 1..=60_000 {
-            assert!(quotas.iter_mut().all(|quota| quota.try_reserve(watch_count)));
+            assert!(
+                quotas
+                    .iter_mut()
+                    .all(|quota| quota.try_reserve(watch_count))
+            );
         }
-        assert!(LOCK_COMMAND_COUNT.get() <= quotas.len() * MAX_BLOCK_COUNT, "{}", LOCK_COMMAND_COUNT.get());
+        assert!(
+            LOCK_COMMAND_COUNT.get() <= quotas.len() * MAX_BLOCK_COUNT,
+            "{}",
+            LOCK_COMMAND_COUNT.get()
+        );
     }
 }

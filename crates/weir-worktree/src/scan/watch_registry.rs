@@ -60,7 +60,11 @@ impl WatchRegistry {
 
     /// Adds the paths of the queued events to `dirty`.
     pub fn read_events(&mut self, dirty: &mut Scope) {
-        if poll(&mut [PollFd::new(&self.mount_table, PollFlags::PRI)], Some(&Timespec::default())) != Ok(0) {
+        if poll(
+            &mut [PollFd::new(&self.mount_table, PollFlags::PRI)],
+            Some(&Timespec::default()),
+        ) != Ok(0)
+        {
             dirty.insert(b"");
         }
         if self.try_read_events(dirty).is_err() {
@@ -83,13 +87,18 @@ impl WatchRegistry {
                 Err(Errno::AGAIN) => break,
                 event => event?,
             };
-            if event.events().intersects(ReadFlags::QUEUE_OVERFLOW | ReadFlags::UNMOUNT) {
+            if event
+                .events()
+                .intersects(ReadFlags::QUEUE_OVERFLOW | ReadFlags::UNMOUNT)
+            {
                 result = Err(Errno::OVERFLOW);
             } else if let Some(path) = self.files.take_path(event.wd()) {
                 dirty.insert(&path);
             } else if event.events().contains(ReadFlags::IGNORED) {
                 prefixes.remove(&event.wd());
-            } else if let (Some(prefix), Some(name)) = (prefixes.get(&event.wd()), event.file_name()) {
+            } else if let (Some(prefix), Some(name)) =
+                (prefixes.get(&event.wd()), event.file_name())
+            {
                 let name = name.to_bytes();
                 if affects_ignore_rules(name) {
                     dirty.insert(to_path(prefix));

@@ -52,7 +52,11 @@ impl Watcher {
     pub fn new(is_enabled: bool) -> Self {
         Self {
             watches: is_enabled
-                .then(|| WatchRegistry::open().inspect_err(|error| log_fallback(error)).ok())
+                .then(|| {
+                    WatchRegistry::open()
+                        .inspect_err(|error| log_fallback(error))
+                        .ok()
+                })
                 .flatten(),
             dirty: Scope::all(),
             unwatched_files: BTreeMap::new(),
@@ -65,7 +69,9 @@ impl Watcher {
     }
 
     pub fn has_queued_events(&self) -> bool {
-        self.watches.as_ref().is_some_and(|watches| rustix::io::ioctl_fionread(&watches.inotify) != Ok(0))
+        self.watches
+            .as_ref()
+            .is_some_and(|watches| rustix::io::ioctl_fionread(&watches.inotify) != Ok(0))
     }
 
     /// How many unchanged files every scan examines.
@@ -98,7 +104,9 @@ impl Watcher {
 
     /// Also marks the directories dirty whose ignore files changed without an event.
     fn read_events(&mut self, root: BorrowedFd<'_>) {
-        let Some(watches) = &mut self.watches else { return };
+        let Some(watches) = &mut self.watches else {
+            return;
+        };
         watches.read_events(&mut self.dirty);
         let mut cursor = DirectoryCursor::new(root);
         self.ignore_files.retain(|path, version| {
@@ -125,14 +133,23 @@ impl Watcher {
                     let stat = directory.and_then(|directory| stat_at(directory, name).ok()?);
                     stat.is_none_or(|stat| stat.get_fingerprint() != file.fingerprint)
                 });
-                Ok(changed_files.map(|(name, _)| [prefix, &**name].concat()).collect::<Vec<_>>())
+                Ok(changed_files
+                    .map(|(name, _)| [prefix, &**name].concat())
+                    .collect::<Vec<_>>())
             };
         let directories: Vec<_> = self.unwatched_files.iter().collect();
         let create_cursor = || DirectoryCursor::new(root);
-        let paths = map_parallel(&directories, DIRECTORIES_PER_THREAD, create_cursor, list_changed_paths)?;
+        let paths = map_parallel(
+            &directories,
+            DIRECTORIES_PER_THREAD,
+            create_cursor,
+            list_changed_paths,
+        )?;
         for path in paths.iter().flatten() {
             let (prefix, name) = split_path(path);
-            self.unwatched_files.get_mut(prefix).and_then(|files| files.remove(name));
+            self.unwatched_files
+                .get_mut(prefix)
+                .and_then(|files| files.remove(name));
             self.dirty.insert(path);
         }
         Ok(())
@@ -140,14 +157,25 @@ impl Watcher {
 
     fn scan_dirty_paths(&mut self, scanner: Scanner<'_>) -> Result<ScanResult> {
         let mut result = scanner.scan_and_watch(&self.dirty, self.watches.as_ref())?;
-        if let Some(error) = self.watches.as_ref().and_then(|watches| watches.failure.get()) {
+        if let Some(error) = self
+            .watches
+            .as_ref()
+            .and_then(|watches| watches.failure.get())
+        {
             log_fallback(error);
             *self = Self::new(false);
         }
         if self.is_enabled() {
-            self.dirty = result.candidates.iter().map(|candidate| candidate.path.clone()).collect();
+            self.dirty = result
+                .candidates
+                .iter()
+                .map(|candidate| candidate.path.clone())
+                .collect();
             for (prefix, mut files) in result.unwatched_files.drain(..) {
-                self.unwatched_files.entry(prefix).or_default().append(&mut files);
+                self.unwatched_files
+                    .entry(prefix)
+                    .or_default()
+                    .append(&mut files);
             }
             for (path, version) in result.ignore_files.drain(..) {
                 self.ignore_files.entry(path).or_insert(version);
@@ -157,31 +185,47 @@ impl Watcher {
     }
 
     fn watch_files(&mut self, scanner: Scanner<'_>, min_age: Duration) -> Result<()> {
-        let Some(watches) = &mut self.watches else { return Ok(()) };
+        let Some(watches) = &mut self.watches else {
+            return Ok(());
+        };
         let mut cursor = DirectoryCursor::new(scanner.root);
         let mut attempt_count = 0;
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let is_recent =
-            |file: &UnwatchedFile| file.changed > now.saturating_sub(min_age).as_nanos() as Timestamp;
-        let mut recent_files =
-            self.unwatched_files.values().flat_map(BTreeMap::values).filter(|file| is_recent(file));
+        let is_recent = |file: &UnwatchedFile| {
+            file.changed > now.saturating_sub(min_age).as_nanos() as Timestamp
+        };
+        let mut recent_files = self
+            .unwatched_files
+            .values()
+            .flat_map(BTreeMap::values)
+            .filter(|file| is_recent(file));
         let should_postpone = recent_files.nth(MAX_POSTPONED_FILE_COUNT).is_none();
         for (prefix, files) in &mut self.unwatched_files {
-            let watchable_files =
-                files.iter().filter(|(_, file)| file.is_watchable && !(should_postpone && is_recent(file)));
-            for name in watchable_files.map(|(name, _)| name.clone()).collect::<Vec<_>>() {
+            let watchable_files = files
+                .iter()
+                .filter(|(_, file)| file.is_watchable && !(should_postpone && is_recent(file)));
+            for name in watchable_files
+                .map(|(name, _)| name.clone())
+                .collect::<Vec<_>>()
+            {
                 scanner.check_interruption()?;
-                let (Some(directory), Some(file)) = (cursor.find(prefix)?, files.get_mut(&name)) else {
+                let (Some(directory), Some(file)) = (cursor.find(prefix)?, files.get_mut(&name))
+                else {
                     break;
                 };
                 let path = [prefix, &*name].concat();
-                match watches.files.add(watches.inotify.as_fd(), directory, &path, file.fingerprint) {
+                match watches
+                    .files
+                    .add(watches.inotify.as_fd(), directory, &path, file.fingerprint)
+                {
                     WatchOutcome::Added => drop(files.remove(&name)),
                     WatchOutcome::Busy => {}
                     WatchOutcome::Unsupported => file.is_watchable = false,
                     WatchOutcome::QuotaReached => return Ok(()),
                     WatchOutcome::LimitReached => {
-                        tracing::info!("fs.inotify.max_user_watches is used up, so fewer files are watched");
+                        tracing::info!(
+                            "fs.inotify.max_user_watches is used up, so fewer files are watched"
+                        );
                         watches.files.halve_quota(watches.inotify.as_fd());
                         self.dirty.insert(b"");
                         return Ok(());

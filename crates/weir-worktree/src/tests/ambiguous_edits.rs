@@ -28,7 +28,9 @@ fn read_report(fixture: &Fixture) -> BTreeMap<Vec<u8>, String> {
     }
     let report = fs::read_to_string(fixture.get_path(REPAIR_REPORT_PATH)).unwrap();
     let lines = report.lines().map(|line| line.split_once('\t').unwrap());
-    lines.map(|(path, found)| (path.into(), found.to_owned())).collect()
+    lines
+        .map(|(path, found)| (path.into(), found.to_owned()))
+        .collect()
 }
 
 /// Returns a tree whose `a` and `b` a checkout has just overwritten.
@@ -48,7 +50,10 @@ fn the_deletion_of_an_overwritten_file_survives_a_power_loss() {
     for _ in 0..2 {
         reboot(&mut fixture);
         assert_eq!(fixture.get_status_lines(), ["deleted a"]);
-        let expected = (b"b".to_vec(), format!("stored {}", Id::compute(Kind::Blob, b"old")));
+        let expected = (
+            b"b".to_vec(),
+            format!("stored {}", Id::compute(Kind::Blob, b"old")),
+        );
         assert_eq!(read_report(&fixture), [expected].into());
     }
     fixture.commit(&[]).unwrap();
@@ -57,8 +62,12 @@ fn the_deletion_of_an_overwritten_file_survives_a_power_loss() {
 
 #[test]
 fn the_deletion_of_a_file_that_was_edited_in_place_and_committed_survives_a_power_loss() {
-    let mut fixture = Fixture::with_files(false, &[("a/edited", "old"), ("b/replaced", "old"), ("c", "old")]);
-    let read_change_time = |name| FileStat::from(rustix::fs::stat(fixture.get_path(name)).unwrap()).changed;
+    let mut fixture = Fixture::with_files(
+        false,
+        &[("a/edited", "old"), ("b/replaced", "old"), ("c", "old")],
+    );
+    let read_change_time =
+        |name| FileStat::from(rustix::fs::stat(fixture.get_path(name)).unwrap()).changed;
     while fixture.tree.read_clock().unwrap() <= read_change_time("c") {}
     fixture.write("c", "new");
     fixture.commit(&[]).unwrap();
@@ -70,7 +79,10 @@ fn the_deletion_of_a_file_that_was_edited_in_place_and_committed_survives_a_powe
     fixture.remove(b"b/replaced");
     reboot(&mut fixture);
     assert_eq!(fixture.get_status_lines(), ["deleted a/edited"]);
-    assert_eq!(read_report(&fixture), [(b"b/replaced".to_vec(), "absent".to_owned())].into());
+    assert_eq!(
+        read_report(&fixture),
+        [(b"b/replaced".to_vec(), "absent".to_owned())].into()
+    );
 }
 
 #[test]
@@ -91,16 +103,24 @@ fn a_journal_of_the_first_release_is_read() {
     let mut fixture = create_overwritten_tree(false);
     // That release ended before the repair count, the conflict records and the four fields of the one transition.
     for name in ["journal-0", "journal-1"] {
-        let path = fixture.root.join(crate::open_tree::STATE_DIRECTORY).join(name);
+        let path = fixture
+            .root
+            .join(crate::open_tree::STATE_DIRECTORY)
+            .join(name);
         let (bytes, seed) = (fs::read(&path).unwrap(), u64::from_le_bytes(*b"WEIRJNL1"));
-        let body = crate::frame::read_frame(&mut weir_format::codec::Reader::new(&bytes), seed).unwrap().0;
+        let body = crate::frame::read_frame(&mut weir_format::codec::Reader::new(&bytes), seed)
+            .unwrap()
+            .0;
         let old_body = body.strip_suffix(&[0, 0, 1, 0, 0, 0]).unwrap();
         fs::write(path, crate::frame::encode_frame(old_body, seed).0).unwrap();
     }
     fixture.remove(b"a");
     reboot(&mut fixture);
     assert_eq!(fixture.get_status_lines(), [""; 0]);
-    assert_eq!(read_report(&fixture), [(b"a".to_vec(), "absent".to_owned())].into());
+    assert_eq!(
+        read_report(&fixture),
+        [(b"a".to_vec(), "absent".to_owned())].into()
+    );
 }
 
 /// An edit stays if a status saw it. Otherwise it stays, or is reversed and reported with its content. No damage stays.
@@ -113,11 +133,14 @@ fn an_edit_that_looks_like_damage_is_kept_or_reported() {
         simulation.track_writes(|fixture| drop(command.run(fixture)));
         let written_files = simulation.fixture.read_disk();
         for (path, versions) in simulation.unsynced_versions.clone() {
-            let is_blocked =
-                |other: &Vec<u8>| *other != path && (is_within(other, &path) || is_within(&path, other));
+            let is_blocked = |other: &Vec<u8>| {
+                *other != path && (is_within(other, &path) || is_within(&path, other))
+            };
             // An ignored file that is not tracked is in no status.
             let is_ignored = path.split(|&byte| byte == b'/').any(|name| name == b"a.o");
-            if random.random_bool(0.5) || is_ignored || simulation.fixture.read_disk().keys().any(is_blocked)
+            if random.random_bool(0.5)
+                || is_ignored
+                || simulation.fixture.read_disk().keys().any(is_blocked)
             {
                 continue;
             }
@@ -131,7 +154,10 @@ fn an_edit_that_looks_like_damage_is_kept_or_reported() {
                 true => simulation.fixture.remove(&path),
                 false => simulation.fixture.put(
                     &path,
-                    &(*mode, content[..length.unwrap_or(usize::MAX).min(content.len())].to_vec()),
+                    &(
+                        *mode,
+                        content[..length.unwrap_or(usize::MAX).min(content.len())].to_vec(),
+                    ),
                 ),
             }
             simulation.unsynced_versions.remove(&path);
@@ -143,7 +169,9 @@ fn an_edit_that_looks_like_damage_is_kept_or_reported() {
         }
         for _ in 0..2 {
             simulation.cut_power(&mut random);
-            simulation.inject(random.random_range(0..20), Fault::Kill, |fixture| drop(fixture.get_state()));
+            simulation.inject(random.random_range(0..20), Fault::Kill, |fixture| {
+                drop(fixture.get_state())
+            });
         }
         let (_, files, _) = simulation.observe();
         let report = read_report(&simulation.fixture);
@@ -155,11 +183,15 @@ fn an_edit_that_looks_like_damage_is_kept_or_reported() {
             let found = &report[&path];
             match edited_files.get(&path) {
                 None => assert_eq!(found, "absent", "{description}"),
-                Some((_, content)) if content.is_empty() => assert_eq!(found, "empty", "{description}"),
+                Some((_, content)) if content.is_empty() => {
+                    assert_eq!(found, "empty", "{description}")
+                }
                 Some((_, content)) => {
                     let id = Id::compute(Kind::Blob, content);
-                    let copy_path =
-                        simulation.fixture.get_path(REPAIR_REPORT_PATH).with_file_name(id.to_string());
+                    let copy_path = simulation
+                        .fixture
+                        .get_path(REPAIR_REPORT_PATH)
+                        .with_file_name(id.to_string());
                     let saved = match *found == format!("stored {id}") {
                         true => simulation.fixture.history.read_blob(id).unwrap().to_vec(),
                         false => fs::read(copy_path).unwrap(),

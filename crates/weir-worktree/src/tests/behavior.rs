@@ -27,7 +27,10 @@ fn a_missing_blob_is_named_and_changes_nothing() {
     fixture.repository.remove_artifact(Reference::blob(blob_id));
 
     let message = fixture.checkout(id).unwrap_err().to_string();
-    assert!(message.contains("z/missing") && message.contains(&blob_id.to_string()), "{message}");
+    assert!(
+        message.contains("z/missing") && message.contains(&blob_id.to_string()),
+        "{message}"
+    );
     assert_eq!((fixture.get_state(), fixture.read_disk()), before);
 
     fixture.store_files(None, &files);
@@ -55,7 +58,12 @@ fn a_symlink_is_replaced_and_never_followed() {
         let _ = fixture.checkout(ids[2]);
         let _ = fixture.checkout(ids[1]);
         assert_eq!(fixture.read_disk(), link);
-        Command::Checkout { id: ids[1], force: true }.run(&mut fixture).unwrap();
+        Command::Checkout {
+            id: ids[1],
+            force: true,
+        }
+        .run(&mut fixture)
+        .unwrap();
         assert_eq!(fixture.read_disk(), files);
         assert_eq!(read_directory(&sibling), make_files(&[("file", "outside")]));
     }
@@ -66,7 +74,15 @@ fn unsafe_path_arguments_are_refused_by_name() {
     let mut fixture = Fixture::with_files(false, &[("a", "")]);
     for path in ["../a", "/a", ".weir/worktree/index", "a/../a"] {
         let paths = vec![path.into()];
-        for command in [Command::Commit { paths: paths.clone() }, Command::Restore { paths, source: None }] {
+        for command in [
+            Command::Commit {
+                paths: paths.clone(),
+            },
+            Command::Restore {
+                paths,
+                source: None,
+            },
+        ] {
             let message = command.run(&mut fixture).unwrap_err().to_string();
             assert!(message.contains(path), "{message}");
         }
@@ -81,23 +97,58 @@ fn any_name_mode_and_size_survives_a_handoff_between_background_trees() {
     let mut files = Files::from([
         (b"large".to_vec(), (Mode::Executable, large_content)),
         (b"empty".to_vec(), (Mode::File, Vec::new())),
-        (b"dangling".to_vec(), (Mode::Symlink, b"/no/\xff\n".to_vec())),
+        (
+            b"dangling".to_vec(),
+            (Mode::Symlink, b"/no/\xff\n".to_vec()),
+        ),
         (vec![b'n'; 255], (Mode::File, b"long name".to_vec())),
-        ("d/".repeat(1500).into_bytes().into_iter().chain([b'f']).collect(), (Mode::File, b"deep".to_vec())),
+        (
+            "d/".repeat(1500)
+                .into_bytes()
+                .into_iter()
+                .chain([b'f'])
+                .collect(),
+            (Mode::File, b"deep".to_vec()),
+        ),
     ]);
-    let names = (1..=255).filter(|&byte| byte != b'/').map(|byte| vec![byte, b'x', byte]);
+    let names = (1..=255)
+        .filter(|&byte| byte != b'/')
+        .map(|byte| vec![byte, b'x', byte]);
     files.extend(names.map(|name| ([&name[..], &name].join(&b'/'), (Mode::File, name))));
-    files.iter().for_each(|(path, content)| source.put(path, content));
+    files
+        .iter()
+        .for_each(|(path, content)| source.put(path, content));
 
     let (repository, history) = MemoryRepository::create_with_history();
-    let context = Context { history: &history, sink: &*repository, progress: None, timings: None };
+    let context = Context {
+        history: &history,
+        sink: &*repository,
+        progress: None,
+        timings: None,
+    };
     let options = Options { background: true };
-    let request = CommitRequest { description: DESCRIPTION, branch: None, paths: &[] };
-    let id = WorkingTree::open(&source.root, options).unwrap().commit(context, request).unwrap().id;
+    let request = CommitRequest {
+        description: DESCRIPTION,
+        branch: None,
+        paths: &[],
+    };
+    let id = WorkingTree::open(&source.root, options)
+        .unwrap()
+        .commit(context, request)
+        .unwrap()
+        .id;
     let root = source.directory.path().join("copy");
     let tree = WorkingTree::create(&root, "main", options).unwrap();
     assert_eq!(
-        tree.checkout(context, CheckoutRequest { id, branch: None, force: false }).unwrap(),
+        tree.checkout(
+            context,
+            CheckoutRequest {
+                id,
+                branch: None,
+                force: false
+            }
+        )
+        .unwrap(),
         files.len()
     );
     assert_same_files(&read_directory(&root), &files, "the checkout");
@@ -111,7 +162,11 @@ fn a_path_longer_than_path_max_allows_is_checked_out() {
     assert_eq!(fixture.get_status_lines(), [""; 0]);
     let id = fixture.store_files(None, &Files::new());
     assert_eq!(fixture.checkout(id).unwrap(), 1);
-    assert_eq!(fs::read_dir(&fixture.root).unwrap().count(), 1, "only .weir is left");
+    assert_eq!(
+        fs::read_dir(&fixture.root).unwrap().count(),
+        1,
+        "only .weir is left"
+    );
 }
 
 #[test]
@@ -127,9 +182,15 @@ fn other_links_and_running_scripts_keep_their_content() {
     fs::hard_link(fixture.get_path("linked"), &backup_path).unwrap();
     let script = fs::File::open(fixture.get_path("script")).unwrap();
     fixture.checkout(ids[1]).unwrap();
-    assert_eq!(fixture.read_disk(), fixture.read_manifest_files(Some(ids[1])));
     assert_eq!(
-        [fs::read_to_string(backup_path).unwrap(), std::io::read_to_string(script).unwrap()],
+        fixture.read_disk(),
+        fixture.read_manifest_files(Some(ids[1]))
+    );
+    assert_eq!(
+        [
+            fs::read_to_string(backup_path).unwrap(),
+            std::io::read_to_string(script).unwrap()
+        ],
         ["old", "old"]
     );
 }
@@ -139,7 +200,9 @@ fn force_never_deletes_a_nested_repository() {
     let mut fixture = Fixture::new(false);
     fixture.write("a/.git/HEAD", "work");
     let id = fixture.store_files(None, &make_files(&[("a", "file")]));
-    let error = Command::Checkout { id, force: true }.run(&mut fixture).unwrap_err();
+    let error = Command::Checkout { id, force: true }
+        .run(&mut fixture)
+        .unwrap_err();
     assert!(matches!(error, Error::UncommittedChanges(paths) if paths == [b"a/.git"]));
 }
 
@@ -149,8 +212,13 @@ fn an_edit_during_a_checkout_is_kept_and_undoes_it() {
     let state = fixture.get_state();
     let id = fixture.store_files(None, &make_files(&[("a", "new"), ("b", "new")]));
     let path = fixture.get_path("b");
-    schedule_fault(1, Fault::Run(Box::new(move || fs::write(path, "own").unwrap())));
-    assert!(matches!(fixture.checkout(id), Err(Error::ConcurrentModification(path)) if path == b"b"));
+    schedule_fault(
+        1,
+        Fault::Run(Box::new(move || fs::write(path, "own").unwrap())),
+    );
+    assert!(
+        matches!(fixture.checkout(id), Err(Error::ConcurrentModification(path)) if path == b"b")
+    );
     assert_eq!(
         (fixture.get_state(), fixture.read_disk()),
         (state, make_files(&[("a", "old"), ("b", "own")]))
@@ -164,11 +232,17 @@ fn an_edit_after_a_killed_checkout_is_kept_and_undoes_it() {
     let id = fixture.store_files(None, &make_files(&[("a", "new"), ("b", "new")]));
     schedule_fault(3, Fault::Kill);
     assert!(catch_unwind(AssertUnwindSafe(|| fixture.checkout(id))).is_err());
-    assert_eq!(fixture.read_disk(), make_files(&[("a", "new"), ("b", "old")]));
+    assert_eq!(
+        fixture.read_disk(),
+        make_files(&[("a", "new"), ("b", "old")])
+    );
     fixture.write("b", "old, edited");
     fixture.reopen();
     assert_eq!(fixture.get_state(), state);
-    assert_eq!(fixture.read_disk(), make_files(&[("a", "old"), ("b", "old, edited")]));
+    assert_eq!(
+        fixture.read_disk(),
+        make_files(&[("a", "old"), ("b", "old, edited")])
+    );
 }
 
 #[test]
@@ -182,14 +256,27 @@ fn a_restart_without_a_power_loss_keeps_deletions_and_truncations() {
 
 #[test]
 fn a_power_loss_keeps_edits_and_repairs_damage() {
-    let mut fixture =
-        Fixture::with_files(false, &[("cut", "one\ntwo\n"), ("edited", "one\n"), ("zeroed", "one\n")]);
-    [("cut", "one\n"), ("edited", "two\n"), ("zeroed", "\0\0\0\0")]
-        .into_iter()
-        .for_each(|(path, text)| fixture.write(path, text));
+    let mut fixture = Fixture::with_files(
+        false,
+        &[
+            ("cut", "one\ntwo\n"),
+            ("edited", "one\n"),
+            ("zeroed", "one\n"),
+        ],
+    );
+    [
+        ("cut", "one\n"),
+        ("edited", "two\n"),
+        ("zeroed", "\0\0\0\0"),
+    ]
+    .into_iter()
+    .for_each(|(path, text)| fixture.write(path, text));
     FAULTS.with_borrow_mut(|faults| faults.boot_count += 1);
     fixture.reopen();
-    assert_eq!(fixture.get_status_lines(), ["modified cut", "modified edited"]);
+    assert_eq!(
+        fixture.get_status_lines(),
+        ["modified cut", "modified edited"]
+    );
 }
 
 #[test]
@@ -200,12 +287,23 @@ fn leftover_markers_are_refused_unless_a_parent_documents_them() {
     let other = fixture.store_files(base, &make_files(&[("a", &format!("{example}theirs\n"))]));
     fixture.write("a", &format!("{example}ours\n"));
     let ours = fixture.commit(&[]).unwrap();
-    Command::Merge { other, should_commit: true }.run(&mut fixture).unwrap();
+    Command::Merge {
+        other,
+        should_commit: true,
+    }
+    .run(&mut fixture)
+    .unwrap();
     fixture.reopen();
-    assert_eq!(fixture.get_state().merge.unwrap().conflicts[0].kind, ConflictKind::Content);
+    assert_eq!(
+        fixture.get_state().merge.unwrap().conflicts[0].kind,
+        ConflictKind::Content
+    );
     assert!(matches!(fixture.commit(&[]), Err(Error::ConflictMarkers(paths)) if paths == [b"a"]));
     fixture.write("a", &format!("{example}both\n>>>>>>> theirs\n"));
-    assert!(matches!(fixture.commit(&[]), Err(Error::ConflictMarkers(_))));
+    assert!(matches!(
+        fixture.commit(&[]),
+        Err(Error::ConflictMarkers(_))
+    ));
 
     fixture.write("a", &format!("{example}both\n"));
     let id = fixture.commit(&[]).unwrap();
@@ -219,13 +317,27 @@ fn leftover_markers_are_refused_unless_a_parent_documents_them() {
 fn conflict_markers_are_not_stored_and_survive_a_power_loss() {
     let make_text = |last_line: &str| format!("{}{last_line}\n", "unchanged line\n".repeat(100));
     let mut fixture = Fixture::with_files(false, &[("a", &make_text("base"))]);
-    let other = fixture.store_files(fixture.tree.state().id, &make_files(&[("a", &make_text("theirs"))]));
+    let other = fixture.store_files(
+        fixture.tree.state().id,
+        &make_files(&[("a", &make_text("theirs"))]),
+    );
     fixture.write("a", &make_text("ours"));
     fixture.commit(&[]).unwrap();
-    Command::Merge { other, should_commit: true }.run(&mut fixture).unwrap();
+    Command::Merge {
+        other,
+        should_commit: true,
+    }
+    .run(&mut fixture)
+    .unwrap();
     let merged_files = fixture.read_disk();
     let content = weir_history::hash_file(&*merged_files[&b"a"[..]].1).unwrap();
-    assert!(!fixture.history.repository().contains_artifact(content).unwrap());
+    assert!(
+        !fixture
+            .history
+            .repository()
+            .contains_artifact(content)
+            .unwrap()
+    );
 
     fixture.write("a", &make_text("ours"));
     FAULTS.with_borrow_mut(|faults| faults.boot_count += 1);
@@ -237,7 +349,13 @@ fn conflict_markers_are_not_stored_and_survive_a_power_loss() {
     fixture.put(b"b", &merged_files[&b"a"[..]]);
     fixture.write("a", &make_text("both"));
     fixture.commit(&[]).unwrap();
-    assert!(fixture.history.repository().contains_artifact(content).unwrap());
+    assert!(
+        fixture
+            .history
+            .repository()
+            .contains_artifact(content)
+            .unwrap()
+    );
 }
 
 #[test]
@@ -245,11 +363,17 @@ fn a_replaced_directory_is_opened_again() {
     let mut fixture = Fixture::with_files(true, &[("a", "old")]);
     assert_eq!(fixture.get_status_lines(), [""; 0]);
     fs::remove_dir_all(&fixture.root).unwrap();
-    assert!(matches!(fixture.commit(&[]), Err(Error::NotAWorkingTree(_))));
+    assert!(matches!(
+        fixture.commit(&[]),
+        Err(Error::NotAWorkingTree(_))
+    ));
     drop(WorkingTree::create(&fixture.root, "other", Options::default()).unwrap());
     fixture.write("b", "");
     assert_eq!(
-        (fixture.get_state().branch.as_str(), fixture.get_status_lines()),
+        (
+            fixture.get_state().branch.as_str(),
+            fixture.get_status_lines()
+        ),
         ("other", vec!["added b".into()])
     );
 }

@@ -30,29 +30,41 @@ fn check_every_step(failure: Failure) {
             let description = format!("seed {seed}, {failure:?} at step {step} of {command:?}");
             let mut random = ChaCha8Rng::seed_from_u64(seed << 16 | step as u64);
             let (mut simulation, _) = Simulation::prepare(seed);
-            let fault = if failure == Failure::DiskFull { Fault::DiskFull } else { Fault::Kill };
+            let fault = if failure == Failure::DiskFull {
+                Fault::DiskFull
+            } else {
+                Fault::Kill
+            };
             let was_reached = simulation.inject(step, fault, |fixture| drop(command.run(fixture)));
             // The recovery is itself killed, twice.
-            let power_loss_rounds =
-                *[[true, false], [false, true], [true, true]].choose(&mut random).unwrap();
+            let power_loss_rounds = *[[true, false], [false, true], [true, true]]
+                .choose(&mut random)
+                .unwrap();
             for has_power_loss in power_loss_rounds {
                 if failure == Failure::PowerLoss && has_power_loss {
                     simulation.cut_power(&mut random);
                 }
-                simulation
-                    .inject(random.random_range(0..20), Fault::Kill, |fixture| drop(fixture.get_state()));
+                simulation.inject(random.random_range(0..20), Fault::Kill, |fixture| {
+                    drop(fixture.get_state())
+                });
             }
             let (state, files, status_lines) = simulation.observe();
-            let is_undone = was_reached && state == before.0 && (state != after.0 || files != after.1);
-            *(if is_undone { &mut undone_count } else { &mut finished_count }) += 1;
+            let is_undone =
+                was_reached && state == before.0 && (state != after.0 || files != after.1);
+            *(if is_undone {
+                &mut undone_count
+            } else {
+                &mut finished_count
+            }) += 1;
             let expected = if is_undone { &before } else { &after };
             assert_eq!(state, expected.0, "{description}");
             if is_undone && failure == Failure::DiskFull && command.is_destructive() {
                 // What the command was told to discard may have become the tracked version.
                 let tracked = simulation.fixture.read_manifest_files(state.id);
                 let paths = list_different_paths(&files, &before.1);
-                let is_discarded =
-                    |path| files.get(path) == tracked.get(path) && before.1.get(path) != after.1.get(path);
+                let is_discarded = |path| {
+                    files.get(path) == tracked.get(path) && before.1.get(path) != after.1.get(path)
+                };
                 assert!(paths.iter().all(is_discarded), "{description}");
             } else {
                 assert_same_files(&files, &expected.1, &description);
@@ -88,14 +100,19 @@ fn a_power_loss_after_a_failed_fsync_of_the_journal_keeps_the_last_confirmed_sta
         for seed in 0..20 {
             let mut simulation = Simulation::new();
             simulation.fixture.tree.set_branch("confirmed").unwrap();
-            if !simulation.inject(step, Fault::DiskFull, |fixture| drop(fixture.tree.set_branch("failed"))) {
+            if !simulation.inject(step, Fault::DiskFull, |fixture| {
+                drop(fixture.tree.set_branch("failed"))
+            }) {
                 return;
             }
             simulation.fixture.reopen();
             simulation.fixture.tree.save_journal().unwrap();
             simulation.cut_power(&mut ChaCha8Rng::seed_from_u64(seed));
             let branch = simulation.fixture.get_state().branch;
-            assert!(["confirmed", "failed"].contains(&&*branch), "seed {seed}, step {step}: {branch}");
+            assert!(
+                ["confirmed", "failed"].contains(&&*branch),
+                "seed {seed}, step {step}: {branch}"
+            );
         }
     }
 }

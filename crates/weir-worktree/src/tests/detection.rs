@@ -14,11 +14,18 @@ fn an_edit_within_one_timestamp_tick_is_found() {
         let mut fixture = Fixture::new(false);
         FAULTS.with_borrow_mut(|faults| faults.tick_nanoseconds = Some(tick_nanoseconds));
         for round in 0..20 {
-            let id = fixture.store_files(None, &make_files(&[("a", &format!("{round:02} checked out"))]));
+            let id = fixture.store_files(
+                None,
+                &make_files(&[("a", &format!("{round:02} checked out"))]),
+            );
             fixture.checkout(id).unwrap();
             for text in ["first edit ", "second edit"] {
                 fixture.write("a", &format!("{round:02} {text}"));
-                assert_eq!(fixture.get_status_lines(), ["modified a"], "tick {tick_nanoseconds}");
+                assert_eq!(
+                    fixture.get_status_lines(),
+                    ["modified a"],
+                    "tick {tick_nanoseconds}"
+                );
                 fixture.commit(&[]).unwrap();
                 assert_eq!(fixture.get_status_lines(), NO_CHANGES);
             }
@@ -30,10 +37,16 @@ fn an_edit_within_one_timestamp_tick_is_found() {
 fn an_edit_that_keeps_size_and_mtime_is_found() {
     let mut fixture = Fixture::with_files(true, &[("a", "old")]);
     assert_eq!(fixture.get_status_lines(), NO_CHANGES);
-    let modified = fs::metadata(fixture.get_path("a")).unwrap().modified().unwrap();
+    let modified = fs::metadata(fixture.get_path("a"))
+        .unwrap()
+        .modified()
+        .unwrap();
     std::thread::sleep(std::time::Duration::from_millis(20));
     fixture.write("a", "new");
-    File::open(fixture.get_path("a")).unwrap().set_modified(modified).unwrap();
+    File::open(fixture.get_path("a"))
+        .unwrap()
+        .set_modified(modified)
+        .unwrap();
     assert_eq!(fixture.get_status_lines(), ["modified a"]);
 }
 
@@ -44,13 +57,21 @@ fn an_overflow_of_the_event_queue_loses_no_change() {
     let queue_limit = fs::read_to_string("/proc/sys/fs/inotify/max_queued_events").unwrap();
     let files = ["a", "b"].map(|path| File::open(fixture.get_path(path)).unwrap());
     for index in 0..=queue_limit.trim().parse::<usize>().unwrap().min(1 << 20) {
-        files[index % 2].set_modified(std::time::SystemTime::now()).unwrap();
+        files[index % 2]
+            .set_modified(std::time::SystemTime::now())
+            .unwrap();
     }
     fixture.write("directory/c", "new");
     fixture.write("new/d", "");
-    assert_eq!(fixture.get_status_lines(), ["modified directory/c", "added new/d"]);
+    assert_eq!(
+        fixture.get_status_lines(),
+        ["modified directory/c", "added new/d"]
+    );
     fixture.write("new/e", "");
-    assert_eq!(fixture.get_status_lines(), ["modified directory/c", "added new/d", "added new/e"]);
+    assert_eq!(
+        fixture.get_status_lines(),
+        ["modified directory/c", "added new/d", "added new/e"]
+    );
 }
 
 #[test]
@@ -61,7 +82,10 @@ fn running_out_of_watches_loses_no_change() {
     assert!(!fixture.tree.watcher.is_enabled());
     fixture.write("a/file", "new");
     fixture.write("b/file", "new");
-    assert_eq!(fixture.get_status_lines(), ["modified a/file", "modified b/file"]);
+    assert_eq!(
+        fixture.get_status_lines(),
+        ["modified a/file", "modified b/file"]
+    );
 }
 
 #[test]
@@ -86,26 +110,56 @@ fn a_tracked_file_in_an_ignored_directory_is_watched() {
     let mut fixture = Fixture::with_files(true, &[(".gitignore", "build/\n")]);
     fixture.write("build/deep/output", "");
     assert_eq!(fixture.get_status_lines(), NO_CHANGES);
-    let id =
-        fixture.store_files(None, &make_files(&[(".gitignore", "build/\n"), ("build/deep/kept", "old")]));
+    let id = fixture.store_files(
+        None,
+        &make_files(&[(".gitignore", "build/\n"), ("build/deep/kept", "old")]),
+    );
     fixture.checkout(id).unwrap();
     assert_eq!(fixture.get_status_lines(), NO_CHANGES);
-    fs::rename(fixture.get_path("build/deep"), fixture.get_path("build/moved")).unwrap();
+    fs::rename(
+        fixture.get_path("build/deep"),
+        fixture.get_path("build/moved"),
+    )
+    .unwrap();
     assert_eq!(fixture.get_status_lines(), ["deleted build/deep/kept"]);
 }
 
 #[test]
 fn ignore_rules_follow_git_and_weirignore_takes_precedence() {
     let rules = "*.log\n!keep.log\n/top\ncache/\n{a,b}\ndocs/**/*.tmp\n";
-    let tracked =
-        [(".gitignore", rules), (".weirignore", "!forced.log\nsecret\n"), ("sub/.gitignore", "!*.log\n")];
+    let tracked = [
+        (".gitignore", rules),
+        (".weirignore", "!forced.log\nsecret\n"),
+        ("sub/.gitignore", "!*.log\n"),
+    ];
     let mut fixture = Fixture::with_files(true, &tracked);
-    let ignored =
-        ["x.log", "top", "deep/cache/keep.log", "{a,b}", "docs/x/y/z.tmp", "sub/secret", "sub/.git/config"];
+    let ignored = [
+        "x.log",
+        "top",
+        "deep/cache/keep.log",
+        "{a,b}",
+        "docs/x/y/z.tmp",
+        "sub/secret",
+        "sub/.git/config",
+    ];
     let nested_tree = ["nested/.weir/state", "nested/file"];
-    let included = ["a", "cache", "forced.log", "keep.log", "sub/top", "sub/x.log"];
-    ignored.iter().chain(&nested_tree).chain(&included).for_each(|path| fixture.write(path, ""));
-    assert_eq!(fixture.get_status_lines(), included.map(|path| format!("added {path}")));
+    let included = [
+        "a",
+        "cache",
+        "forced.log",
+        "keep.log",
+        "sub/top",
+        "sub/x.log",
+    ];
+    ignored
+        .iter()
+        .chain(&nested_tree)
+        .chain(&included)
+        .for_each(|path| fixture.write(path, ""));
+    assert_eq!(
+        fixture.get_status_lines(),
+        included.map(|path| format!("added {path}"))
+    );
 }
 
 #[test]
@@ -133,6 +187,10 @@ fn a_damaged_index_changes_no_answer() {
         damaged[offset] ^= 0x10;
         fs::write(&index_path, damaged).unwrap();
         fixture.reopen();
-        assert_eq!(fixture.get_status_lines(), ["modified directory/b"], "offset {offset}");
+        assert_eq!(
+            fixture.get_status_lines(),
+            ["modified directory/b"],
+            "offset {offset}"
+        );
     }
 }

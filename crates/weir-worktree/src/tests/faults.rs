@@ -110,7 +110,10 @@ pub fn consume_watch() -> rustix::io::Result<()> {
 
 /// Returns a private copy, so that the machine's other working trees take nothing from a test's quota.
 pub fn copy_watch_limit_file(mut limit_file: File) -> io::Result<File> {
-    let mut copy = File::from(rustix::fs::memfd_create("watch-limit", rustix::fs::MemfdFlags::CLOEXEC)?);
+    let mut copy = File::from(rustix::fs::memfd_create(
+        "watch-limit",
+        rustix::fs::MemfdFlags::CLOEXEC,
+    )?);
     copy.write_all(io::read_to_string(&mut limit_file)?.as_bytes())?;
     io::Seek::rewind(&mut copy)?;
     Ok(copy)

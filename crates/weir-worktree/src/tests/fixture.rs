@@ -18,8 +18,11 @@ use crate::flush::FlushPriority;
 use crate::open_tree::OpenTree;
 use crate::{CheckoutRequest, CommitRequest, Context, Description, Result, TreeState};
 
-pub const DESCRIPTION: Description<'static> =
-    Description { author: "agent", message: "Test", time_microseconds: 0 };
+pub const DESCRIPTION: Description<'static> = Description {
+    author: "agent",
+    message: "Test",
+    time_microseconds: 0,
+};
 
 /// A file's mode and content.
 pub type Content = (Mode, Vec<u8>);
@@ -27,7 +30,10 @@ pub type Content = (Mode, Vec<u8>);
 pub type Files = BTreeMap<Vec<u8>, Content>;
 
 pub fn make_files(files: &[(&str, &str)]) -> Files {
-    files.iter().map(|&(path, text)| (path.into(), (Mode::File, text.into()))).collect()
+    files
+        .iter()
+        .map(|&(path, text)| (path.into(), (Mode::File, text.into())))
+        .collect()
 }
 
 /// Removes from `files` whatever a file at `path` excludes.
@@ -49,12 +55,21 @@ impl Fixture {
     pub fn new(should_watch: bool) -> Self {
         FAULTS.set(Faults::default());
         // Thousands of trees are created, which is far quicker in memory.
-        let directory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
+        let directory = tempfile::tempdir_in("/dev/shm")
+            .or_else(|_| tempfile::tempdir())
+            .unwrap();
         let root = directory.path().join("tree");
         OpenTree::create(&root, "main").unwrap();
         let (repository, history) = MemoryRepository::create_with_history();
         let tree = OpenTree::open(&root, should_watch).unwrap();
-        Self { directory, root, repository, history, tree, should_watch }
+        Self {
+            directory,
+            root,
+            repository,
+            history,
+            tree,
+            should_watch,
+        }
     }
 
     /// Creates a tree in which `files` are checked out.
@@ -69,9 +84,16 @@ impl Fixture {
         self.tree = OpenTree::open(&self.root, self.should_watch).unwrap();
     }
 
-    pub fn run<T>(&mut self, command: impl FnOnce(&mut OpenTree, Context<'_>) -> Result<T>) -> Result<T> {
-        let context =
-            Context { history: &self.history, sink: &*self.repository, progress: None, timings: None };
+    pub fn run<T>(
+        &mut self,
+        command: impl FnOnce(&mut OpenTree, Context<'_>) -> Result<T>,
+    ) -> Result<T> {
+        let context = Context {
+            history: &self.history,
+            sink: &*self.repository,
+            progress: None,
+            timings: None,
+        };
         self.tree.reopen_if_needed(self.should_watch)?;
         self.tree.recover(context)?;
         command(&mut self.tree, context)
@@ -82,11 +104,24 @@ impl Fixture {
     }
 
     pub fn checkout(&mut self, id: Id) -> Result<usize> {
-        self.run(|tree, context| tree.checkout(context, CheckoutRequest { id, branch: None, force: false }))
+        self.run(|tree, context| {
+            tree.checkout(
+                context,
+                CheckoutRequest {
+                    id,
+                    branch: None,
+                    force: false,
+                },
+            )
+        })
     }
 
     pub fn commit(&mut self, paths: &[Vec<u8>]) -> Result<Id> {
-        let request = CommitRequest { description: DESCRIPTION, branch: None, paths };
+        let request = CommitRequest {
+            description: DESCRIPTION,
+            branch: None,
+            paths,
+        };
         self.run(|tree, context| Ok(tree.commit(context, request)?.id))
     }
 
@@ -109,23 +144,42 @@ impl Fixture {
     /// Stores a manifest of exactly `files`.
     pub fn store_files(&self, parent: Option<Id>, files: &Files) -> Id {
         let entries = files.iter().map(|(path, (mode, content))| {
-            let content =
-                self.history.write_content(content.clone().into(), None, &*self.repository).unwrap();
-            Entry { path, file: Some(FileState { mode: *mode, content }) }
+            let content = self
+                .history
+                .write_content(content.clone().into(), None, &*self.repository)
+                .unwrap();
+            Entry {
+                path,
+                file: Some(FileState {
+                    mode: *mode,
+                    content,
+                }),
+            }
         });
-        let header = DESCRIPTION.to_header(parent.into_iter().collect(), "main").unwrap();
+        let header = DESCRIPTION
+            .to_header(parent.into_iter().collect(), "main")
+            .unwrap();
         let manifest = self.history.build_manifest(header, None, entries).unwrap();
         self.repository.write_manifest(&manifest).unwrap();
         manifest.id()
     }
 
     pub fn read_content(&self, file: FileState) -> Content {
-        (file.mode, self.history.read_content(file.content, usize::MAX).unwrap().unwrap().to_vec())
+        (
+            file.mode,
+            self.history
+                .read_content(file.content, usize::MAX)
+                .unwrap()
+                .unwrap()
+                .to_vec(),
+        )
     }
 
     pub fn read_manifest_files(&self, id: Option<Id>) -> Files {
         let tree = self.history.load_tree(id).unwrap();
-        tree.iterate_files().map(|(path, file)| (path.to_vec(), self.read_content(file))).collect()
+        tree.iterate_files()
+            .map(|(path, file)| (path.to_vec(), self.read_content(file)))
+            .collect()
     }
 
     pub fn read_disk(&self) -> Files {
@@ -139,7 +193,8 @@ impl Fixture {
     /// Removes the file or directory at `path`, unless the path leads through a symlink.
     pub fn remove(&self, path: &[u8]) {
         if !iterate_ancestors(path).any(|ancestor| self.get_path(ancestor).is_symlink()) {
-            let _ = fs::remove_file(self.get_path(path)).or_else(|_| fs::remove_dir_all(self.get_path(path)));
+            let _ = fs::remove_file(self.get_path(path))
+                .or_else(|_| fs::remove_dir_all(self.get_path(path)));
         }
     }
 
@@ -160,7 +215,11 @@ impl Fixture {
             return symlink(OsStr::from_bytes(content), path).unwrap();
         }
         fs::write(&path, content).unwrap();
-        let permissions = if *mode == Mode::Executable { 0o755 } else { 0o644 };
+        let permissions = if *mode == Mode::Executable {
+            0o755
+        } else {
+            0o644
+        };
         fs::set_permissions(path, fs::Permissions::from_mode(permissions)).unwrap();
     }
 
@@ -177,17 +236,33 @@ pub fn read_directory(root: &Path) -> Files {
     let mut pending_paths = vec![root.to_owned()];
     while let Some(path) = pending_paths.pop() {
         let metadata = fs::symlink_metadata(&path).unwrap();
-        let relative_path = path.strip_prefix(root).unwrap().as_os_str().as_bytes().to_vec();
+        let relative_path = path
+            .strip_prefix(root)
+            .unwrap()
+            .as_os_str()
+            .as_bytes()
+            .to_vec();
         if metadata.is_symlink() {
             files.insert(
                 relative_path,
-                (Mode::Symlink, fs::read_link(&path).unwrap().into_os_string().into_vec()),
+                (
+                    Mode::Symlink,
+                    fs::read_link(&path).unwrap().into_os_string().into_vec(),
+                ),
             );
         } else if metadata.is_file() {
-            let mode = if metadata.permissions().mode() & 0o100 == 0 { Mode::File } else { Mode::Executable };
+            let mode = if metadata.permissions().mode() & 0o100 == 0 {
+                Mode::File
+            } else {
+                Mode::Executable
+            };
             files.insert(relative_path, (mode, fs::read(&path).unwrap()));
         } else if metadata.is_dir() && relative_path != b".weir" {
-            pending_paths.extend(fs::read_dir(&path).unwrap().map(|entry| entry.unwrap().path()));
+            pending_paths.extend(
+                fs::read_dir(&path)
+                    .unwrap()
+                    .map(|entry| entry.unwrap().path()),
+            );
         }
     }
     files
@@ -196,17 +271,34 @@ pub fn read_directory(root: &Path) -> Files {
 /// Returns the paths at which `left` and `right` differ.
 pub fn list_different_paths(left: &Files, right: &Files) -> Vec<Vec<u8>> {
     let paths: std::collections::BTreeSet<_> = left.keys().chain(right.keys()).collect();
-    paths.into_iter().filter(|&path| left.get(path) != right.get(path)).cloned().collect()
+    paths
+        .into_iter()
+        .filter(|&path| left.get(path) != right.get(path))
+        .cloned()
+        .collect()
 }
 
 /// Compares without printing the content.
 #[track_caller]
 pub fn assert_same_files(actual: &Files, expected: &Files, description: &str) {
-    let describe = |files: &Files, path| files.get(path).map(|(mode, content)| (*mode, content.len()));
+    let describe = |files: &Files, path| {
+        files
+            .get(path)
+            .map(|(mode, content)| (*mode, content.len()))
+    };
     let paths = list_different_paths(actual, expected);
     let differences: Vec<_> = paths
         .iter()
-        .map(|path| (path.escape_ascii().to_string(), describe(actual, path), describe(expected, path)))
+        .map(|path| {
+            (
+                path.escape_ascii().to_string(),
+                describe(actual, path),
+                describe(expected, path),
+            )
+        })
         .collect();
-    assert!(differences.is_empty(), "{description}: (path, actual, expected) = {differences:?}");
+    assert!(
+        differences.is_empty(),
+        "{description}: (path, actual, expected) = {differences:?}"
+    );
 }

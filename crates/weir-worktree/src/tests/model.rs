@@ -23,7 +23,11 @@ struct Model {
 impl Model {
     fn read(fixture: &mut Fixture) -> Self {
         let state = fixture.get_state();
-        Self { tracked: fixture.read_manifest_files(state.id), disk: fixture.read_disk(), state }
+        Self {
+            tracked: fixture.read_manifest_files(state.id),
+            disk: fixture.read_disk(),
+            state,
+        }
     }
 
     fn get_merged_paths(&self) -> &[Vec<u8>] {
@@ -36,9 +40,14 @@ impl Model {
                 .get(&[prefix, b".gitignore"].concat())
                 .is_some_and(|(_, content)| content == IGNORE_RULE)
         };
-        iterate_ancestors(path).chain([path]).filter(|path| path.ends_with(b".o")).any(|path| {
-            iterate_ancestors(path).chain([path]).any(|component| has_rule(split_path(component).0))
-        })
+        iterate_ancestors(path)
+            .chain([path])
+            .filter(|path| path.ends_with(b".o"))
+            .any(|path| {
+                iterate_ancestors(path)
+                    .chain([path])
+                    .any(|component| has_rule(split_path(component).0))
+            })
     }
 
     /// The tree that a commit of everything has.
@@ -48,7 +57,11 @@ impl Model {
                 || self.get_merged_paths().contains(path)
                 || !self.is_ignored(path)
         };
-        self.disk.clone().into_iter().filter(|(path, _)| is_included(path)).collect()
+        self.disk
+            .clone()
+            .into_iter()
+            .filter(|(path, _)| is_included(path))
+            .collect()
     }
 
     fn get_status_lines(&self) -> Vec<String> {
@@ -61,7 +74,10 @@ impl Model {
             };
             format!("{kind} {}", path.escape_ascii())
         };
-        list_different_paths(&self.tracked, &files).into_iter().map(describe).collect()
+        list_different_paths(&self.tracked, &files)
+            .into_iter()
+            .map(describe)
+            .collect()
     }
 
     /// Returns the disk after `paths` are set as in `target`, or `None` if that must be refused.
@@ -71,15 +87,24 @@ impl Model {
         paths: &[Vec<u8>],
         may_overwrite: impl Fn(&Vec<u8>) -> bool,
     ) -> Option<Files> {
-        let is_safe =
-            |path| [&self.tracked, target].iter().any(|files| files.get(path) == self.disk.get(path));
-        if !paths.iter().all(|path| is_safe(path) || may_overwrite(path)) {
+        let is_safe = |path| {
+            [&self.tracked, target]
+                .iter()
+                .any(|files| files.get(path) == self.disk.get(path))
+        };
+        if !paths
+            .iter()
+            .all(|path| is_safe(path) || may_overwrite(path))
+        {
             return None;
         }
         let mut disk = self.disk.clone();
         disk.retain(|path, _| !paths.contains(path));
         for path in paths.iter().filter(|&path| target.contains_key(path)) {
-            if disk.keys().any(|other| is_within(other, path) || is_within(path, other)) {
+            if disk
+                .keys()
+                .any(|other| is_within(other, path) || is_within(path, other))
+            {
                 return None;
             }
             disk.insert(path.clone(), target[path].clone());
@@ -88,22 +113,29 @@ impl Model {
     }
 
     fn update_to(&self, target: &Files) -> Option<Files> {
-        self.update(target, &list_different_paths(&self.tracked, target), |_| false)
+        self.update(target, &list_different_paths(&self.tracked, target), |_| {
+            false
+        })
     }
 
     fn apply_merge(&self, fixture: &Fixture, result: &TreeMerge) -> Option<Files> {
         let mut target = self.tracked.clone();
         for change in &result.changes {
             target.remove(&change.path);
-            target.extend(change.new.map(|file| (change.path.clone(), fixture.read_content(file))));
+            target.extend(
+                change
+                    .new
+                    .map(|file| (change.path.clone(), fixture.read_content(file))),
+            );
         }
         self.update_to(&target)
     }
 
     /// Returns the disk after `command`, or `None` if it must be refused.
     fn predict_disk(&self, fixture: &Fixture, command: &Command) -> Option<Files> {
-        let is_versioned =
-            |path: &Vec<u8>| self.tracked.contains_key(path) || self.get_merged_paths().contains(path);
+        let is_versioned = |path: &Vec<u8>| {
+            self.tracked.contains_key(path) || self.get_merged_paths().contains(path)
+        };
         match command {
             Command::Commit { paths } => self.predict_commit(paths).map(|_| self.disk.clone()),
             Command::Checkout { id, force: true } => {
@@ -118,8 +150,10 @@ impl Model {
             Command::AbortMerge => self.update(&self.tracked, self.get_merged_paths(), |_| true),
             Command::Restore { paths, source } => {
                 let source = fixture.read_manifest_files(source.or(self.state.id));
-                let merged_paths =
-                    self.get_merged_paths().iter().filter(|&path| self.disk.contains_key(path));
+                let merged_paths = self
+                    .get_merged_paths()
+                    .iter()
+                    .filter(|&path| self.disk.contains_key(path));
                 let known_paths = self.tracked.keys().chain(source.keys()).chain(merged_paths);
                 let mut selected: Vec<Vec<u8>> = known_paths
                     .filter(|known| paths.iter().any(|path| is_within(known, path)))
@@ -127,21 +161,38 @@ impl Model {
                     .collect();
                 selected.sort();
                 selected.dedup();
-                let are_all_known =
-                    paths.iter().all(|path| selected.iter().any(|known| is_within(known, path)));
-                self.update(&source, &selected, |path| is_versioned(path) || paths.contains(path))
-                    .filter(|_| are_all_known)
+                let are_all_known = paths
+                    .iter()
+                    .all(|path| selected.iter().any(|known| is_within(known, path)));
+                self.update(&source, &selected, |path| {
+                    is_versioned(path) || paths.contains(path)
+                })
+                .filter(|_| are_all_known)
             }
             _ if self.state.merge.is_some() => None,
             Command::Checkout { id, .. } => self.update_to(&fixture.read_manifest_files(Some(*id))),
             Command::Merge { other, .. } => {
-                let request =
-                    MergeRequest { ours: self.state.id?, others: &[*other], keep_all_parents: false };
-                self.apply_merge(fixture, &fixture.history.merge(request, &*fixture.repository).unwrap().tree)
+                let request = MergeRequest {
+                    ours: self.state.id?,
+                    others: &[*other],
+                    keep_all_parents: false,
+                };
+                self.apply_merge(
+                    fixture,
+                    &fixture
+                        .history
+                        .merge(request, &*fixture.repository)
+                        .unwrap()
+                        .tree,
+                )
             }
             Command::Revert { target } => {
-                let result = fixture.history.revert(self.state.id?, *target, &*fixture.repository).ok()?;
-                self.apply_merge(fixture, &result).filter(|_| result != TreeMerge::default())
+                let result = fixture
+                    .history
+                    .revert(self.state.id?, *target, &*fixture.repository)
+                    .ok()?;
+                self.apply_merge(fixture, &result)
+                    .filter(|_| result != TreeMerge::default())
             }
         }
     }
@@ -153,7 +204,12 @@ impl Model {
             return (files != self.tracked || self.state.merge.is_some()).then_some(files);
         }
         let is_selected = |file_path: &[u8]| paths.iter().any(|path| is_within(file_path, path));
-        let is_known = |path| files.keys().chain(self.tracked.keys()).any(|known| is_within(known, path));
+        let is_known = |path| {
+            files
+                .keys()
+                .chain(self.tracked.keys())
+                .any(|known| is_within(known, path))
+        };
         let mut committed = self.tracked.clone();
         committed.retain(|path, _| !is_selected(path));
         for (path, content) in files.iter().filter(|(path, _)| is_selected(path)) {
@@ -172,7 +228,8 @@ fn check_command(fixture: &mut Fixture, command: &Command, description: &str) ->
     let result = command.run(fixture);
     let state = fixture.get_state();
     if let Err(error) = &result {
-        let is_marked = |path| model.disk[path].0 != Mode::Symlink && model.disk[path].1.contains(&b'>');
+        let is_marked =
+            |path| model.disk[path].0 != Mode::Symlink && model.disk[path].1.contains(&b'>');
         let is_expected = match error {
             Error::ConflictMarkers(paths) => paths.iter().all(is_marked),
             Error::History(HistoryError::AmbiguousRevert(_)) => expected_disk.is_none(),
@@ -184,7 +241,8 @@ fn check_command(fixture: &mut Fixture, command: &Command, description: &str) ->
         assert_same_files(&fixture.read_disk(), &model.disk, description);
         return "refused";
     }
-    let expected_disk = expected_disk.unwrap_or_else(|| panic!("{description}: it must be refused"));
+    let expected_disk =
+        expected_disk.unwrap_or_else(|| panic!("{description}: it must be refused"));
     assert_same_files(&fixture.read_disk(), &expected_disk, description);
     match command {
         Command::Commit { paths } => {
@@ -213,7 +271,8 @@ fn random_commands_match_the_model() {
         let mut fixture = Fixture::new(seed % 3 != 0);
         FAULTS.with_borrow_mut(|faults| {
             faults.is_simulating = true;
-            faults.tick_nanoseconds = [None, Some(4_000_000), Some(1_000_000_000), None][seed as usize % 4];
+            faults.tick_nanoseconds =
+                [None, Some(4_000_000), Some(1_000_000_000), None][seed as usize % 4];
             faults.remaining_watch_count = (seed % 7 == 0).then_some(10);
         });
         store_random_commit(&mut random, &fixture);
@@ -225,7 +284,11 @@ fn random_commands_match_the_model() {
                 9 => fixture.flush(),
                 10..13 => {
                     let expected_lines = Model::read(&mut fixture).get_status_lines();
-                    assert_eq!(fixture.get_status_lines(), expected_lines, "seed {seed}, step {step}");
+                    assert_eq!(
+                        fixture.get_status_lines(),
+                        expected_lines,
+                        "seed {seed}, step {step}"
+                    );
                 }
                 _ => {
                     let command = Command::generate(&mut random, &mut fixture);

@@ -22,12 +22,19 @@ pub fn get_seed_count(default_count: u64) -> u64 {
 
 fn generate_path(random: &mut impl Rng) -> Vec<u8> {
     let depth = *[1, 2, 2, 3, 3, 3].choose(random).unwrap();
-    (0..depth).map(|_| *NAMES.choose(random).unwrap()).collect::<Vec<_>>().join("/").into_bytes()
+    (0..depth)
+        .map(|_| *NAMES.choose(random).unwrap())
+        .collect::<Vec<_>>()
+        .join("/")
+        .into_bytes()
 }
 
 /// Prefers a path that exists in `files`.
 fn choose_path(random: &mut impl Rng, files: &Files) -> Vec<u8> {
-    let paths: Vec<_> = files.keys().filter(|path| !path.ends_with(b"ignore")).collect();
+    let paths: Vec<_> = files
+        .keys()
+        .filter(|path| !path.ends_with(b"ignore"))
+        .collect();
     match paths.choose(random) {
         Some(&path) if random.random_bool(0.6) => path.clone(),
         _ => generate_path(random),
@@ -35,14 +42,29 @@ fn choose_path(random: &mut impl Rng, files: &Files) -> Vec<u8> {
 }
 
 fn generate_content(random: &mut impl Rng) -> Content {
-    let mode = *[Mode::File, Mode::File, Mode::File, Mode::File, Mode::Executable, Mode::Symlink]
-        .choose(random)
-        .unwrap();
+    let mode = *[
+        Mode::File,
+        Mode::File,
+        Mode::File,
+        Mode::File,
+        Mode::Executable,
+        Mode::Symlink,
+    ]
+    .choose(random)
+    .unwrap();
     if mode == Mode::Symlink {
-        return (mode, format!("../missing-{:x}", random.random::<u64>()).into_bytes());
+        return (
+            mode,
+            format!("../missing-{:x}", random.random::<u64>()).into_bytes(),
+        );
     }
     let line_count = *[1, 1, 3, 300, 600].choose(random).unwrap();
-    (mode, (0..line_count).flat_map(|_| format!("{:016x}\n", random.random::<u64>()).into_bytes()).collect())
+    (
+        mode,
+        (0..line_count)
+            .flat_map(|_| format!("{:016x}\n", random.random::<u64>()).into_bytes())
+            .collect(),
+    )
 }
 
 /// Stores another agent's commit on a random manifest.
@@ -77,10 +99,14 @@ impl Edit {
             (0..4, Some((Mode::File, content))) if content.len() >= 16 => {
                 Self::Overwrite(path, random.random())
             }
-            (4, Some((Mode::File, content))) => Self::Put(path, (Mode::Executable, content.clone())),
+            (4, Some((Mode::File, content))) => {
+                Self::Put(path, (Mode::Executable, content.clone()))
+            }
             (5, _) => Self::Remove(path),
             (6, _) => Self::Rename(generate_path(random), generate_path(random)),
-            (7, _) if files.contains_key(ignore_path.as_bytes()) => Self::Remove(ignore_path.into()),
+            (7, _) if files.contains_key(ignore_path.as_bytes()) => {
+                Self::Remove(ignore_path.into())
+            }
             (7, _) => Self::Put(ignore_path.into(), (Mode::File, IGNORE_RULE.to_vec())),
             _ => Self::Put(path, generate_content(random)),
         }
@@ -89,8 +115,12 @@ impl Edit {
     pub fn apply(&self, fixture: &Fixture) {
         match self {
             Self::Overwrite(path, value) => {
-                let file = fs::File::options().write(true).open(fixture.get_path(path)).unwrap();
-                file.write_all_at(format!("{value:016x}").as_bytes(), 0).unwrap();
+                let file = fs::File::options()
+                    .write(true)
+                    .open(fixture.get_path(path))
+                    .unwrap();
+                file.write_all_at(format!("{value:016x}").as_bytes(), 0)
+                    .unwrap();
             }
             Self::Put(path, content) => fixture.put(path, content),
             Self::Remove(path) => fixture.remove(path),
@@ -107,12 +137,25 @@ impl Edit {
 
 #[derive(Debug)]
 pub enum Command {
-    Commit { paths: Vec<Vec<u8>> },
-    Checkout { id: Id, force: bool },
-    Merge { other: Id, should_commit: bool },
-    Revert { target: Id },
+    Commit {
+        paths: Vec<Vec<u8>>,
+    },
+    Checkout {
+        id: Id,
+        force: bool,
+    },
+    Merge {
+        other: Id,
+        should_commit: bool,
+    },
+    Revert {
+        target: Id,
+    },
     AbortMerge,
-    Restore { paths: Vec<Vec<u8>>, source: Option<Id> },
+    Restore {
+        paths: Vec<Vec<u8>>,
+        source: Option<Id>,
+    },
 }
 
 impl Command {
@@ -120,39 +163,71 @@ impl Command {
         let state = fixture.get_state();
         let id = *fixture.repository.list_manifests().choose(random).unwrap();
         let files = fixture.read_disk();
-        let paths = (0..random.random_range(1..3)).map(|_| choose_path(random, &files)).collect();
+        let paths = (0..random.random_range(1..3))
+            .map(|_| choose_path(random, &files))
+            .collect();
         match random.random_range(0..14) {
             _ if state.id.is_none() => Self::Checkout { id, force: true },
             0..6 if state.merge.is_some() => Self::AbortMerge,
             0..3 | 6 => Self::Commit { paths: Vec::new() },
             3 => Self::Commit { paths },
-            4..9 => Self::Checkout { id, force: random.random_bool(0.3) },
-            9..12 => Self::Merge { other: id, should_commit: random.random_bool(0.7) },
+            4..9 => Self::Checkout {
+                id,
+                force: random.random_bool(0.3),
+            },
+            9..12 => Self::Merge {
+                other: id,
+                should_commit: random.random_bool(0.7),
+            },
             12 => Self::Revert { target: id },
-            _ => Self::Restore { paths, source: random.random_bool(0.5).then_some(id) },
+            _ => Self::Restore {
+                paths,
+                source: random.random_bool(0.5).then_some(id),
+            },
         }
     }
 
     /// Whether the command is meant to destroy uncommitted work.
     pub fn is_destructive(&self) -> bool {
-        matches!(self, Self::Checkout { force: true, .. } | Self::AbortMerge | Self::Restore { .. })
+        matches!(
+            self,
+            Self::Checkout { force: true, .. } | Self::AbortMerge | Self::Restore { .. }
+        )
     }
 
     pub fn run(&self, fixture: &mut Fixture) -> Result<()> {
         match *self {
             Self::Commit { ref paths } => fixture.commit(paths).map(drop),
             Self::Checkout { id, force } => fixture.run(|tree, context| {
-                tree.checkout(context, CheckoutRequest { id, branch: None, force }).map(drop)
+                tree.checkout(
+                    context,
+                    CheckoutRequest {
+                        id,
+                        branch: None,
+                        force,
+                    },
+                )
+                .map(drop)
             }),
-            Self::Merge { other, should_commit } => {
-                let commit = if should_commit { MergeCommit::Deterministic } else { MergeCommit::Pending };
-                let request =
-                    MergeRequest { others: &[other], keep_all_parents: false, branch: None, commit };
+            Self::Merge {
+                other,
+                should_commit,
+            } => {
+                let commit = if should_commit {
+                    MergeCommit::Deterministic
+                } else {
+                    MergeCommit::Pending
+                };
+                let request = MergeRequest {
+                    others: &[other],
+                    keep_all_parents: false,
+                    branch: None,
+                    commit,
+                };
                 fixture.run(|tree, context| tree.merge(context, request).map(drop))
             }
-            Self::Revert { target } => {
-                fixture.run(|tree, context| tree.revert(context, target, Some(DESCRIPTION)).map(drop))
-            }
+            Self::Revert { target } => fixture
+                .run(|tree, context| tree.revert(context, target, Some(DESCRIPTION)).map(drop)),
             Self::AbortMerge => fixture.run(|tree, context| tree.abort_merge(context).map(drop)),
             Self::Restore { ref paths, source } => {
                 fixture.run(|tree, context| tree.restore(context, paths, source).map(drop))

@@ -17,7 +17,11 @@ const NO_CHANGES: [&str; 0] = [];
 
 /// Returns a shared mapping of `path`, whose descriptor is closed.
 fn map_file(fixture: &Fixture, path: &str) -> MmapMut {
-    let file = File::options().read(true).write(true).open(fixture.get_path(path)).unwrap();
+    let file = File::options()
+        .read(true)
+        .write(true)
+        .open(fixture.get_path(path))
+        .unwrap();
     // SAFETY: only the test's thread uses the file, and it never truncates a mapped one.
     unsafe { MmapMut::map_mut(&file) }.unwrap()
 }
@@ -38,7 +42,10 @@ fn watch_files(fixture: &mut Fixture, expected_unwatched_count: usize) {
     wait_for_timestamps_to_age();
     assert_eq!(fixture.get_status_lines(), NO_CHANGES);
     refresh_watcher(fixture);
-    assert_eq!(fixture.tree.watcher.count_unwatched_files(), expected_unwatched_count);
+    assert_eq!(
+        fixture.tree.watcher.count_unwatched_files(),
+        expected_unwatched_count
+    );
 }
 
 fn write_through_new_link(fixture: &Fixture, path: &str, text: &str) {
@@ -55,9 +62,16 @@ fn a_write_through_a_new_link_outside_the_tree_is_committed_with_other_edits() {
         watch_files(&mut fixture, 0);
         fixture.write("a", text);
         write_through_new_link(&fixture, "directory/b", text);
-        assert_eq!(fixture.get_status_lines(), ["modified a", "modified directory/b"]);
+        assert_eq!(
+            fixture.get_status_lines(),
+            ["modified a", "modified directory/b"]
+        );
         let id = fixture.commit(&[]).unwrap();
-        assert_same_files(&fixture.read_manifest_files(Some(id)), &fixture.read_disk(), text);
+        assert_same_files(
+            &fixture.read_manifest_files(Some(id)),
+            &fixture.read_disk(),
+            text,
+        );
     }
 }
 
@@ -80,7 +94,10 @@ fn a_write_through_a_mapping_is_found_whether_it_was_made_before_or_after_the_wa
     watch_files(&mut fixture, 2);
     early_mapping[0] = b'x';
     late_mapping[0] = b'x';
-    assert_eq!(fixture.get_status_lines(), ["modified after", "modified before"]);
+    assert_eq!(
+        fixture.get_status_lines(),
+        ["modified after", "modified before"]
+    );
     drop((early_mapping, late_mapping));
     fixture.commit(&[]).unwrap();
     watch_files(&mut fixture, 0);
@@ -97,7 +114,11 @@ fn a_write_through_a_mapping_that_changes_no_timestamp_is_found() {
             wait_for_timestamps_to_age();
             assert_eq!(fixture.get_status_lines(), ["modified a"]);
             let id = fixture.commit(&[]).unwrap();
-            assert_same_files(&fixture.read_manifest_files(Some(id)), &fixture.read_disk(), "commit");
+            assert_same_files(
+                &fixture.read_manifest_files(Some(id)),
+                &fixture.read_disk(),
+                "commit",
+            );
             watch_files(&mut fixture, 0);
         }
         // The checkout overwrites the file in place, so the mapping stays valid.
@@ -120,15 +141,27 @@ fn a_silent_write_to_an_ignore_file_changes_what_is_ignored() {
     assert_eq!(fixture.get_status_lines(), ["added cache/file"]);
     let mut mapping = map_file(&fixture, ".gitignore");
     mapping[2] = b'b';
-    assert_eq!(fixture.get_status_lines(), ["modified .gitignore", "added cache/file", "added deep/file.a"]);
+    assert_eq!(
+        fixture.get_status_lines(),
+        [
+            "modified .gitignore",
+            "added cache/file",
+            "added deep/file.a"
+        ]
+    );
 }
 
 #[test]
 fn recently_changed_files_are_left_unwatched_unless_they_are_many() {
     for (file_count, expected_unwatched_count) in [(10, 10), (5000, 0)] {
         let paths: Vec<String> = (0..file_count).map(|index| index.to_string()).collect();
-        let mut fixture =
-            Fixture::with_files(true, &paths.iter().map(|path| (path.as_str(), "old")).collect::<Vec<_>>());
+        let mut fixture = Fixture::with_files(
+            true,
+            &paths
+                .iter()
+                .map(|path| (path.as_str(), "old"))
+                .collect::<Vec<_>>(),
+        );
         wait_for_timestamps_to_age();
         assert_eq!(fixture.get_status_lines(), NO_CHANGES);
         let (scanner, watcher) = fixture.tree.create_scanner();
@@ -149,32 +182,52 @@ fn files_that_get_no_watch_are_examined_by_every_command() {
     FAULTS.with_borrow_mut(|faults| faults.remaining_watch_count = None);
     // The tree has returned half of the four watches that it got.
     watch_files(&mut fixture, 4);
-    paths.iter().for_each(|path| write_through_new_link(&fixture, path, "new"));
-    assert_eq!(fixture.get_status_lines(), paths.map(|path| format!("modified {path}")));
+    paths
+        .iter()
+        .for_each(|path| write_through_new_link(&fixture, path, "new"));
+    assert_eq!(
+        fixture.get_status_lines(),
+        paths.map(|path| format!("modified {path}"))
+    );
 }
 
 #[test]
 fn reading_more_files_than_the_queue_holds_loses_no_watch_and_no_write() {
     let queue_limit = fs::read_to_string("/proc/sys/fs/inotify/max_queued_events").unwrap();
     let file_count = queue_limit.trim().parse::<usize>().unwrap().min(1 << 15) / 2 + 100;
-    let paths: Vec<String> = (0..file_count).map(|index| format!("{}/{index}", index / 500)).collect();
-    let mut fixture =
-        Fixture::with_files(true, &paths.iter().map(|path| (path.as_str(), "old")).collect::<Vec<_>>());
+    let paths: Vec<String> = (0..file_count)
+        .map(|index| format!("{}/{index}", index / 500))
+        .collect();
+    let mut fixture = Fixture::with_files(
+        true,
+        &paths
+            .iter()
+            .map(|path| (path.as_str(), "old"))
+            .collect::<Vec<_>>(),
+    );
     refresh_watcher(&mut fixture);
     let last_path = paths.last().unwrap();
-    paths.iter().for_each(|path| drop(fs::read(fixture.get_path(path)).unwrap()));
+    paths
+        .iter()
+        .for_each(|path| drop(fs::read(fixture.get_path(path)).unwrap()));
     let mut mapping = map_file(&fixture, last_path);
     refresh_watcher(&mut fixture);
     wait_for_timestamps_to_age();
     mapping[0] = b'x';
     write_through_new_link(&fixture, "0/0", "new");
-    assert_eq!(fixture.get_status_lines(), ["modified 0/0".to_owned(), format!("modified {last_path}")]);
+    assert_eq!(
+        fixture.get_status_lines(),
+        ["modified 0/0".to_owned(), format!("modified {last_path}")]
+    );
 }
 
 #[test]
 fn a_writer_that_opens_a_file_during_a_probe_succeeds_and_the_process_survives() {
     let fixture = Fixture::with_files(false, &[("a", "old")]);
-    let (path, deadline) = (fixture.get_path("a"), Instant::now() + Duration::from_millis(300));
+    let (path, deadline) = (
+        fixture.get_path("a"),
+        Instant::now() + Duration::from_millis(300),
+    );
     let file = File::open(&path).unwrap();
     std::thread::scope(|scope| {
         scope.spawn(|| {
@@ -200,14 +253,23 @@ fn random_silent_writes_match_the_content_on_disk() {
         let mut mappings: Vec<MmapMut> = Vec::new();
         let swap_paths = |fixture: &Fixture, first: &str, second: &str| {
             let (cwd, flags) = (rustix::fs::CWD, rustix::fs::RenameFlags::EXCHANGE);
-            rustix::fs::renameat_with(cwd, fixture.get_path(first), cwd, fixture.get_path(second), flags)
-                .unwrap();
+            rustix::fs::renameat_with(
+                cwd,
+                fixture.get_path(first),
+                cwd,
+                fixture.get_path(second),
+                flags,
+            )
+            .unwrap();
         };
         for step in 1..60 {
             let (path, text) = (*PATHS.choose(&mut random).unwrap(), format!("{step:08}"));
             match random.random_range(0..13) {
                 0 => mappings.push(map_file(&fixture, path)),
-                1 | 2 => mappings.last_mut().into_iter().for_each(|mapping| mapping[7] = b'A' + step),
+                1 | 2 => mappings
+                    .last_mut()
+                    .into_iter()
+                    .for_each(|mapping| mapping[7] = b'A' + step),
                 3 => mappings.clear(),
                 4 => write_through_new_link(&fixture, path, &text),
                 5 => drop(fs::read(fixture.get_path(path)).unwrap()),
@@ -223,10 +285,14 @@ fn random_silent_writes_match_the_content_on_disk() {
                 }
                 _ => {
                     let actual = fixture.get_status_lines();
-                    let paths =
-                        list_different_paths(&fixture.read_manifest_files(Some(id)), &fixture.read_disk());
-                    let expected: Vec<_> =
-                        paths.iter().map(|path| format!("modified {}", path.escape_ascii())).collect();
+                    let paths = list_different_paths(
+                        &fixture.read_manifest_files(Some(id)),
+                        &fixture.read_disk(),
+                    );
+                    let expected: Vec<_> = paths
+                        .iter()
+                        .map(|path| format!("modified {}", path.escape_ascii()))
+                        .collect();
                     assert_eq!(actual, expected, "seed {seed}, step {step}");
                 }
             }

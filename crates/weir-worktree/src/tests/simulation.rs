@@ -55,7 +55,10 @@ impl Simulation {
         (0..4).for_each(|_| store_random_commit(&mut random, &simulation.fixture));
         for _ in 0..random.random_range(1..12) {
             if random.random_bool(0.35) {
-                simulation.apply_edit(&Edit::generate(&mut random, &simulation.fixture.read_disk()));
+                simulation.apply_edit(&Edit::generate(
+                    &mut random,
+                    &simulation.fixture.read_disk(),
+                ));
             } else {
                 let command = Command::generate(&mut random, &mut simulation.fixture);
                 simulation.track_writes(|fixture| drop(command.run(fixture)));
@@ -77,12 +80,16 @@ impl Simulation {
         }
         let old_inodes = self.read_inodes();
         edit.apply(&self.fixture);
-        self.agent_replaced_paths.extend(self.list_replacements(&old_inodes));
-        // No flush covers an uncommitted change, so a file that the agent replaced stays at risk when it is committed.
-        let tracked = self.fixture.read_manifest_files(self.fixture.tree.state().id);
-        let changed_paths = list_different_paths(&tracked, &self.fixture.read_disk());
         self.agent_replaced_paths
-            .retain(|path| changed_paths.contains(path) || self.unsynced_versions.contains_key(path));
+            .extend(self.list_replacements(&old_inodes));
+        // No flush covers an uncommitted change, so a file that the agent replaced stays at risk when it is committed.
+        let tracked = self
+            .fixture
+            .read_manifest_files(self.fixture.tree.state().id);
+        let changed_paths = list_different_paths(&tracked, &self.fixture.read_disk());
+        self.agent_replaced_paths.retain(|path| {
+            changed_paths.contains(path) || self.unsynced_versions.contains_key(path)
+        });
     }
 
     fn read_inodes(&self) -> Inodes {
@@ -90,13 +97,20 @@ impl Simulation {
             let metadata = fs::symlink_metadata(self.fixture.get_path(&path)).unwrap();
             (path, (metadata.ino(), metadata.created().ok()))
         };
-        self.fixture.read_disk().into_keys().map(read_inode).collect()
+        self.fixture
+            .read_disk()
+            .into_keys()
+            .map(read_inode)
+            .collect()
     }
 
     fn list_replacements(&self, old_inodes: &Inodes) -> Vec<Vec<u8>> {
         let new_inodes = self.read_inodes();
         let paths = old_inodes.keys().chain(new_inodes.keys());
-        paths.filter(|&path| old_inodes.get(path) != new_inodes.get(path)).cloned().collect()
+        paths
+            .filter(|&path| old_inodes.get(path) != new_inodes.get(path))
+            .cloned()
+            .collect()
     }
 
     /// Runs `function`, and records what it wrote. The files of a finished commit count as unsynced too.
@@ -116,36 +130,59 @@ impl Simulation {
         let (old_disk, old_tracked, old_manifests) = read_trees(&self.fixture);
         let old_inodes = self.read_inodes();
         function(&mut self.fixture);
-        self.conflict_ids.extend(self.fixture.tree.journal.conflict_records.iter().map(|record| record.id));
-        self.replaced_paths.extend(self.list_replacements(&old_inodes));
+        self.conflict_ids.extend(
+            self.fixture
+                .tree
+                .journal
+                .conflict_records
+                .iter()
+                .map(|record| record.id),
+        );
+        self.replaced_paths
+            .extend(self.list_replacements(&old_inodes));
         let (new_disk, new_tracked, new_manifests) = read_trees(&self.fixture);
         let mut pairs = vec![(old_disk.clone(), new_disk.clone())];
-        if self.fixture.tree.is_recovered && old_disk == new_disk && old_manifests != new_manifests {
+        if self.fixture.tree.is_recovered && old_disk == new_disk && old_manifests != new_manifests
+        {
             pairs.extend(old_tracked.zip(new_tracked));
         }
         for (old_files, new_files) in pairs {
             for path in list_different_paths(&old_files, &new_files) {
                 if new_files.get(&path) == new_disk.get(&path) {
-                    let versions =
-                        [old_files.get(&path), new_files.get(&path)].into_iter().flatten().cloned();
-                    self.unsynced_versions.entry(path).or_default().extend(versions);
+                    let versions = [old_files.get(&path), new_files.get(&path)]
+                        .into_iter()
+                        .flatten()
+                        .cloned();
+                    self.unsynced_versions
+                        .entry(path)
+                        .or_default()
+                        .extend(versions);
                 }
             }
         }
     }
 
     /// Runs `function` with `fault` at the fault point `index`, and returns whether that point was reached.
-    pub fn inject(&mut self, index: usize, fault: Fault, function: impl FnOnce(&mut Fixture)) -> bool {
+    pub fn inject(
+        &mut self,
+        index: usize,
+        fault: Fault,
+        function: impl FnOnce(&mut Fixture),
+    ) -> bool {
         FAULTS.with_borrow_mut(|faults| faults.scheduled = Some((index, fault)));
         let mut was_killed = false;
-        self.track_writes(|fixture| match catch_unwind(AssertUnwindSafe(|| function(fixture))) {
-            Err(panic) if !panic.is::<Killed>() => std::panic::resume_unwind(panic),
-            result => was_killed = result.is_err(),
-        });
+        self.track_writes(
+            |fixture| match catch_unwind(AssertUnwindSafe(|| function(fixture))) {
+                Err(panic) if !panic.is::<Killed>() => std::panic::resume_unwind(panic),
+                result => was_killed = result.is_err(),
+            },
+        );
         if was_killed {
             self.fixture.reopen();
         }
-        FAULTS.with_borrow_mut(|faults| faults.scheduled.take()).is_none()
+        FAULTS
+            .with_borrow_mut(|faults| faults.scheduled.take())
+            .is_none()
     }
 
     fn read_state_file(&self, name: &str) -> Vec<u8> {
@@ -153,8 +190,9 @@ impl Simulation {
     }
 
     fn mark_journals_synced(&self) {
-        let synced_journals =
-            ["journal-0", "journal-1"].map(|name| (name, self.read_state_file(name))).into();
+        let synced_journals = ["journal-0", "journal-1"]
+            .map(|name| (name, self.read_state_file(name)))
+            .into();
         FAULTS.with_borrow_mut(|faults| faults.synced_journals = synced_journals);
     }
 
@@ -165,19 +203,30 @@ impl Simulation {
         for (name, synced) in FAULTS.with_borrow(|faults| faults.synced_journals.clone()) {
             let written = self.read_state_file(name);
             if written != synced {
-                write_state_file(name, [&written[..], &synced, &written[..20]].choose(random).unwrap());
+                write_state_file(
+                    name,
+                    [&written[..], &synced, &written[..20]]
+                        .choose(random)
+                        .unwrap(),
+                );
             }
         }
         let index = self.read_state_file("index");
-        write_state_file("index", &index[..index.len().min(random.random_range(0..=2 * index.len()))]);
+        write_state_file(
+            "index",
+            &index[..index.len().min(random.random_range(0..=2 * index.len()))],
+        );
         for (path, versions) in &self.unsynced_versions {
-            let is_blocked =
-                |other: &Vec<u8>| other != path && (is_within(other, path) || is_within(path, other));
+            let is_blocked = |other: &Vec<u8>| {
+                other != path && (is_within(other, path) || is_within(path, other))
+            };
             if random.random_bool(0.3) || self.fixture.read_disk().keys().any(is_blocked) {
                 continue;
             }
             match random.random_range(0..4) {
-                0 if self.replaced_paths.contains(path) || self.agent_replaced_paths.contains(path) => {
+                0 if self.replaced_paths.contains(path)
+                    || self.agent_replaced_paths.contains(path) =>
+                {
                     self.fixture.remove(path)
                 }
                 1 => self.fixture.put(path, versions.choose(random).unwrap()),
@@ -196,13 +245,25 @@ impl Simulation {
     fn mix_versions(&self, random: &mut impl Rng, versions: &[Content]) -> Option<Content> {
         let is_stored = |content: &[u8]| {
             let id = Id::compute(Kind::Blob, content);
-            self.fixture.repository.contains_artifact(Reference::blob(id)).unwrap()
+            self.fixture
+                .repository
+                .contains_artifact(Reference::blob(id))
+                .unwrap()
                 || self.conflict_ids.contains(&id)
         };
-        let versions: Vec<_> =
-            versions.iter().filter(|(mode, content)| *mode != Mode::Symlink && is_stored(content)).collect();
+        let versions: Vec<_> = versions
+            .iter()
+            .filter(|(mode, content)| *mode != Mode::Symlink && is_stored(content))
+            .collect();
         let (mode, sized_version) = versions.choose(random)?;
-        let mut content = vec![0; if random.random_bool(0.2) { 0 } else { sized_version.len() }];
+        let mut content = vec![
+            0;
+            if random.random_bool(0.2) {
+                0
+            } else {
+                sized_version.len()
+            }
+        ];
         for (page_index, page) in content.chunks_mut(PAGE_BYTES).enumerate() {
             if let Some(source) = versions
                 .choose(random)?
@@ -219,6 +280,10 @@ impl Simulation {
     }
 
     pub fn observe(&mut self) -> (TreeState, Files, Vec<String>) {
-        (self.fixture.get_state(), self.fixture.read_disk(), self.fixture.get_status_lines())
+        (
+            self.fixture.get_state(),
+            self.fixture.read_disk(),
+            self.fixture.get_status_lines(),
+        )
     }
 }

@@ -13,7 +13,12 @@ use super::simulation::Simulation;
 use crate::{Context, Result, StagedCheckout};
 
 fn make_tree_files() -> Files {
-    let mut files = make_files(&[("a.txt", "top"), ("a/b", "one"), ("a/c/d", "two"), ("a/e", "three")]);
+    let mut files = make_files(&[
+        ("a.txt", "top"),
+        ("a/b", "one"),
+        ("a/c/d", "two"),
+        ("a/e", "three"),
+    ]);
     files.insert(b"run".into(), (Mode::Executable, b"#!/bin/sh\n".into()));
     files.insert(b"z/link".into(), (Mode::Symlink, b"../run".into()));
     files
@@ -37,7 +42,10 @@ fn staged_files_appear_only_when_they_are_adopted() {
     let id = fixture.store_files(None, &files);
     let staged = stage(&mut fixture, id).unwrap();
     fixture.reopen();
-    assert_eq!((fixture.get_state().id, fixture.get_status_lines()), (None, Vec::new()));
+    assert_eq!(
+        (fixture.get_state().id, fixture.get_status_lines()),
+        (None, Vec::new())
+    );
     assert_eq!(adopt(&mut fixture, staged).unwrap(), Some(files.len()));
     assert_same_files(&fixture.read_disk(), &files, "adopted");
     assert!(fixture.get_status_lines().is_empty() && !has_staging_directory(&fixture));
@@ -58,13 +66,22 @@ fn a_tree_that_has_a_file_or_lacks_the_manifest_adopts_nothing() {
     let id = fixture.store_files(None, &make_tree_files());
     let staged = stage(&mut fixture, id).unwrap();
     let (empty_repository, history) = MemoryRepository::create_with_history();
-    let context = Context { history: &history, sink: &*empty_repository, progress: None, timings: None };
+    let context = Context {
+        history: &history,
+        sink: &*empty_repository,
+        progress: None,
+        timings: None,
+    };
     assert_eq!(fixture.tree.adopt_checkout(context, staged).unwrap(), None);
 
     let staged = stage(&mut fixture, id).unwrap();
     fixture.write("run", "the agent's");
     assert_eq!(adopt(&mut fixture, staged).unwrap(), None);
-    assert_same_files(&fixture.read_disk(), &make_files(&[("run", "the agent's")]), "refused");
+    assert_same_files(
+        &fixture.read_disk(),
+        &make_files(&[("run", "the agent's")]),
+        "refused",
+    );
     assert!(fixture.get_state().id.is_none() && !has_staging_directory(&fixture));
 }
 
@@ -84,7 +101,11 @@ fn a_failure_at_any_step_leaves_every_file_or_none() {
         for step in 0.. {
             let mut simulation = Simulation::new();
             let id = simulation.fixture.store_files(None, &files);
-            let fault = if is_kill { Fault::Kill } else { Fault::DiskFull };
+            let fault = if is_kill {
+                Fault::Kill
+            } else {
+                Fault::DiskFull
+            };
             let was_reached = simulation.inject(step, fault, |fixture| {
                 drop(stage(fixture, id).and_then(|staged| adopt(fixture, staged)))
             });
@@ -93,15 +114,25 @@ fn a_failure_at_any_step_leaves_every_file_or_none() {
             }
             let (state, actual_files, status_lines) = simulation.observe();
             let description = format!("kill {is_kill}, power loss {has_power_loss}, step {step}");
-            let expected_files = if state.id.is_some() { files.clone() } else { Files::new() };
+            let expected_files = if state.id.is_some() {
+                files.clone()
+            } else {
+                Files::new()
+            };
             assert_same_files(&actual_files, &expected_files, &description);
             assert!(status_lines.is_empty(), "{description}");
-            assert_eq!(fs::read_dir(&simulation.fixture.root).unwrap().count() > 1, state.id.is_some());
+            assert_eq!(
+                fs::read_dir(&simulation.fixture.root).unwrap().count() > 1,
+                state.id.is_some()
+            );
             outcome_counts[usize::from(state.id.is_some())] += 1;
             if !was_reached {
                 break;
             }
         }
-        assert!(outcome_counts.iter().all(|&count| count > 1), "{outcome_counts:?}");
+        assert!(
+            outcome_counts.iter().all(|&count| count > 1),
+            "{outcome_counts:?}"
+        );
     }
 }

@@ -68,10 +68,21 @@ impl Update<'_> {
     }
 
     fn list_steps(&self) -> Vec<Step<'_>> {
-        let changes = self.changes.iter().filter(|change| !self.overrides.contains_key(&change.path));
+        let changes = self
+            .changes
+            .iter()
+            .filter(|change| !self.overrides.contains_key(&change.path));
         let mut steps: Vec<Step<'_>> = changes
-            .map(|change| Step { path: &change.path, new: change.new, overwrite: self.overwrite })
-            .chain(self.overrides.iter().map(|(path, &(new, overwrite))| Step { path, new, overwrite }))
+            .map(|change| Step {
+                path: &change.path,
+                new: change.new,
+                overwrite: self.overwrite,
+            })
+            .chain(self.overrides.iter().map(|(path, &(new, overwrite))| Step {
+                path,
+                new,
+                overwrite,
+            }))
             .collect();
         steps.sort_by_key(|step| step.path);
         steps
@@ -85,34 +96,54 @@ impl OpenTree {
             return Ok(0);
         }
         if self.state().merge.is_none() {
-            self.journal.conflict_records.clone_from(&update.conflict_records);
+            self.journal
+                .conflict_records
+                .clone_from(&update.conflict_records);
         }
-        let history = context.history.with_local_blobs(&self.journal.conflict_records);
-        let (plain_context, context) = (context, Context { history: &history, ..context });
+        let history = context
+            .history
+            .with_local_blobs(&self.journal.conflict_records);
+        let (plain_context, context) = (
+            context,
+            Context {
+                history: &history,
+                ..context
+            },
+        );
         let (plan, mut prefetched) = context.measure("plan", || -> Result<_> {
-            let plan = self.plan_update(context, &update.list_steps(), update.new_manifest.is_none())?;
+            let plan =
+                self.plan_update(context, &update.list_steps(), update.new_manifest.is_none())?;
             if update.new_manifest.is_some() {
                 return Ok((plan, Prefetched::new()));
             }
             let is_small = plan.actions.len() <= MAX_SMALL_UPDATE_FILE_COUNT;
-            let prefetched =
-                if is_small { prefetch_content(context, &plan, || false)? } else { Prefetched::new() };
+            let prefetched = if is_small {
+                prefetch_content(context, &plan, || false)?
+            } else {
+                Prefetched::new()
+            };
             Ok((plan, prefetched))
         })?;
         let transition = self.describe_transition(&update, &plan);
         let is_first_checkout = transition.from.is_none();
-        self.begin_transition(update.state.clone(), transition, |previous| Phase::Updating { previous })?;
+        self.begin_transition(update.state.clone(), transition, |previous| {
+            Phase::Updating { previous }
+        })?;
         context.measure("sync", || match update.new_manifest {
             Some(manifest) => self.sync_journal_and_store(context, manifest),
             None if prefetched.len() == plan.actions.len() => self.sync_saved_journal(),
-            None => self.sync_journal_and_prefetch(context, &plan).map(|blobs| prefetched = blobs),
+            None => self
+                .sync_journal_and_prefetch(context, &plan)
+                .map(|blobs| prefetched = blobs),
         })?;
 
-        let outcomes =
-            context.measure("files", || execute_plan(context, self.root.as_fd(), &plan, &prefetched));
+        let outcomes = context.measure("files", || {
+            execute_plan(context, self.root.as_fd(), &plan, &prefetched)
+        });
         let outcomes = outcomes.map_err(|error| self.undo_failed_update(plain_context, error))?;
         let paths = plan.actions.iter().map(|action| &*action.path);
-        self.unsynced_paths.extend(paths.zip(outcomes.iter().map(|outcome| !outcome.was_overwritten)));
+        self.unsynced_paths
+            .extend(paths.zip(outcomes.iter().map(|outcome| !outcome.was_overwritten)));
         context.measure("index", || self.update_index(&update, &plan, &outcomes));
         self.finish_transition()?;
         if is_first_checkout {
@@ -130,37 +161,70 @@ impl OpenTree {
         fingerprints: &[Option<Fingerprint>],
     ) -> Result<()> {
         let id = Some(manifest.id());
-        let state = TreeState { id, branch: manifest.header().branch.clone(), merge: None };
+        let state = TreeState {
+            id,
+            branch: manifest.header().branch.clone(),
+            merge: None,
+        };
         // A merged file that the agent reset is in no diff, and a recovery must not bring the merge's version back.
         let merged_paths = self.state().merge.iter().flat_map(|merge| &merge.paths);
         let overrides: Vec<Change> = merged_paths
-            .filter(|&path| changes.binary_search_by(|change| change.path.cmp(path)).is_err())
-            .map(|path| Change { path: path.clone(), old: None, new: self.index.get_file(path) })
+            .filter(|&path| {
+                changes
+                    .binary_search_by(|change| change.path.cmp(path))
+                    .is_err()
+            })
+            .map(|path| Change {
+                path: path.clone(),
+                old: None,
+                new: self.index.get_file(path),
+            })
             .collect();
-        self.unsynced_paths
-            .extend(changes.iter().chain(&overrides).map(|change| (change.path.as_slice(), true)));
+        self.unsynced_paths.extend(
+            changes
+                .iter()
+                .chain(&overrides)
+                .map(|change| (change.path.as_slice(), true)),
+        );
         let replaced_paths = self.list_replaced_paths(changes);
-        let transition =
-            Transition { from: self.state().id, to: id, overrides, replaced_paths, ..Transition::default() };
+        let transition = Transition {
+            from: self.state().id,
+            to: id,
+            overrides,
+            replaced_paths,
+            ..Transition::default()
+        };
         self.begin_transition(state, transition, |previous| Phase::Committing { previous })?;
         context.measure("sync", || self.sync_journal_and_store(context, manifest))?;
         self.move_index(id, changes.iter().zip(fingerprints.iter().copied()));
-        self.modified_files
-            .retain(|path, _| changes.binary_search_by(|change| change.path.cmp(path)).is_err());
+        self.modified_files.retain(|path, _| {
+            changes
+                .binary_search_by(|change| change.path.cmp(path))
+                .is_err()
+        });
         self.journal.repaired_file_count = 0;
         self.finish_transition()
     }
 
     /// Lists what recovery cannot derive from the diff of the two manifests.
     fn describe_transition(&self, update: &Update<'_>, plan: &Plan<'_>) -> Transition {
-        let mut transition =
-            Transition { from: self.state().id, to: update.state.id, ..Transition::default() };
+        let mut transition = Transition {
+            from: self.state().id,
+            to: update.state.id,
+            ..Transition::default()
+        };
         // A file that is not the tracked version may have been replaced by the agent.
-        let modifications = plan.actions.iter().filter(|action| action.old.is_some() && action.new.is_some());
+        let modifications = plan
+            .actions
+            .iter()
+            .filter(|action| action.old.is_some() && action.new.is_some());
         let replacements = modifications.filter(|action| {
-            action.old != self.index.get_file(&action.path) || action.is_needed() && !action.must_overwrite()
+            action.old != self.index.get_file(&action.path)
+                || action.is_needed() && !action.must_overwrite()
         });
-        transition.replaced_paths.extend(replacements.map(|action| &*action.path));
+        transition
+            .replaced_paths
+            .extend(replacements.map(|action| &*action.path));
         let mut changes = update.changes.iter().peekable();
         for action in &plan.actions {
             let is_override = match changes.next_if(|change| *change.path == *action.path) {
@@ -174,7 +238,9 @@ impl OpenTree {
                     new: action.new,
                 });
             }
-            if let PathState::File { file: Some(file), .. } = action.found
+            if let PathState::File {
+                file: Some(file), ..
+            } = action.found
                 && action.old != Some(file)
             {
                 transition.discarded.push((action.path.to_vec(), file));
@@ -193,8 +259,15 @@ impl OpenTree {
     ) -> Result<()> {
         self.is_recovered = false;
         let has_merge = state.merge.is_some() || self.state().merge.is_some();
-        let conflict_records = if has_merge { self.journal.conflict_records.clone() } else { Vec::new() };
-        self.journal.transitions.push(Transition { conflict_records, ..transition });
+        let conflict_records = if has_merge {
+            self.journal.conflict_records.clone()
+        } else {
+            Vec::new()
+        };
+        self.journal.transitions.push(Transition {
+            conflict_records,
+            ..transition
+        });
         self.journal.phase = make_phase(std::mem::replace(&mut self.journal.state, state));
         self.save_journal()
     }
@@ -202,13 +275,22 @@ impl OpenTree {
     /// The journal is written first, so a kill cannot separate the two. A power loss can keep only the manifest. The
     /// tree is then as it was, and the command has not reported success.
     fn sync_journal_and_store(&mut self, context: Context<'_>, manifest: &Manifest) -> Result<()> {
-        let store_manifest = || context.sink.write_manifest(manifest).and_then(|()| context.sink.flush());
+        let store_manifest = || {
+            context
+                .sink
+                .write_manifest(manifest)
+                .and_then(|()| context.sink.flush())
+        };
         let (stored, synced) = run_concurrently(store_manifest, || self.sync_saved_journal());
         synced.and(Ok(stored?))
     }
 
     /// Reads blobs for as long as the fsync takes. If one is unreadable, writing its file reports that.
-    fn sync_journal_and_prefetch(&mut self, context: Context<'_>, plan: &Plan<'_>) -> Result<Prefetched> {
+    fn sync_journal_and_prefetch(
+        &mut self,
+        context: Context<'_>,
+        plan: &Plan<'_>,
+    ) -> Result<Prefetched> {
         let is_synced = AtomicBool::new(false);
         let sync_journal = || {
             let result = self.sync_saved_journal();
@@ -244,17 +326,24 @@ impl OpenTree {
             let result = results.find(|(action, _)| *action.path == *change.path);
             (
                 change,
-                result.and_then(|(action, outcome)| outcome.fingerprint.filter(|_| action.new == change.new)),
+                result.and_then(|(action, outcome)| {
+                    outcome.fingerprint.filter(|_| action.new == change.new)
+                }),
             )
         });
         self.move_index(update.state.id, changes);
         for (action, outcome) in plan.actions.iter().zip(outcomes) {
-            if let Some(file) = action.new.filter(|_| update.overrides.contains_key(&*action.path)) {
+            if let Some(file) = action
+                .new
+                .filter(|_| update.overrides.contains_key(&*action.path))
+            {
                 self.index.confirm(&action.path, file, outcome.fingerprint);
-                let modified =
-                    outcome.fingerprint.filter(|_| self.index.get_file(&action.path) != Some(file));
-                self.modified_files
-                    .extend(modified.map(|fingerprint| (action.path.to_vec(), (file, fingerprint))));
+                let modified = outcome
+                    .fingerprint
+                    .filter(|_| self.index.get_file(&action.path) != Some(file));
+                self.modified_files.extend(
+                    modified.map(|fingerprint| (action.path.to_vec(), (file, fingerprint))),
+                );
             }
         }
     }

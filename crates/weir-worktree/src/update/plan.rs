@@ -62,7 +62,11 @@ pub struct Action<'a> {
 impl PathState {
     /// Returns the regular file or symlink that was found.
     pub fn get_file(&self) -> Option<FileState> {
-        if let Self::File { file, .. } = self { *file } else { None }
+        if let Self::File { file, .. } = self {
+            *file
+        } else {
+            None
+        }
     }
 }
 
@@ -81,7 +85,15 @@ impl Action<'_> {
     /// (journal/checkout-writes.md). A running script or another hard link would see it, so those are replaced.
     /// So is content that the repository lacks, since recovery could not recognize its remains.
     pub fn may_overwrite(&self) -> bool {
-        let (PathState::File { stat, file: Some(found), .. }, Some(new)) = (self.found, self.new) else {
+        let (
+            PathState::File {
+                stat,
+                file: Some(found),
+                ..
+            },
+            Some(new),
+        ) = (self.found, self.new)
+        else {
             return false;
         };
         let is_plain = new.mode == Mode::File && found.mode == Mode::File && !stat.is_hard_linked();
@@ -90,7 +102,8 @@ impl Action<'_> {
 
     /// Whether the journal says that the file is overwritten in place, so that it must not be replaced.
     pub fn must_overwrite(&self) -> bool {
-        self.may_overwrite() && matches!(self.found, PathState::File { stat, .. } if stat.is_writable_as_owner())
+        self.may_overwrite()
+            && matches!(self.found, PathState::File { stat, .. } if stat.is_writable_as_owner())
     }
 }
 
@@ -101,16 +114,25 @@ pub struct Plan<'a> {
 
 impl Plan<'_> {
     pub fn count_changed_files(&self) -> usize {
-        self.actions.iter().filter(|action| action.is_needed()).count()
+        self.actions
+            .iter()
+            .filter(|action| action.is_needed())
+            .count()
     }
 }
 
 pub fn check_is_stored(history: &History, content: Reference) -> Result<(), HistoryError> {
     let repository = history.repository();
     if content.kind == Kind::Blob {
-        return repository.contains_artifact(content)?.then_some(()).ok_or(HistoryError::Missing(content));
+        return repository
+            .contains_artifact(content)?
+            .then_some(())
+            .ok_or(HistoryError::Missing(content));
     }
-    repository.read_artifact(content)?.references().try_for_each(|chunk| check_is_stored(history, chunk))
+    repository
+        .read_artifact(content)?
+        .references()
+        .try_for_each(|chunk| check_is_stored(history, chunk))
 }
 
 impl OpenTree {
@@ -125,7 +147,10 @@ impl OpenTree {
         let read_time = self.read_clock()?;
         let plan_step = |cursor: &mut _, step| {
             let (action, is_allowed) = self.plan_step(context, cursor, step, read_time)?;
-            if let Some(file) = action.new.filter(|_| is_content_stored && is_allowed && action.is_needed()) {
+            if let Some(file) = action
+                .new
+                .filter(|_| is_content_stored && is_allowed && action.is_needed())
+            {
                 check_is_stored(context.history, file.content)
                     .map_err(|error| Error::from_content(&action.path, error))?;
             }
@@ -137,25 +162,41 @@ impl OpenTree {
             .filter(|(_, is_allowed)| !is_allowed)
             .map(|(action, _)| action.path.to_vec())
             .collect();
-        let mut plan = Plan { actions: planned.into_iter().map(|(action, _)| action).collect() };
+        let mut plan = Plan {
+            actions: planned.into_iter().map(|(action, _)| action).collect(),
+        };
 
         let mut forced_paths = BTreeSet::new();
         for (action, step) in plan.actions.iter().zip(steps) {
             for path in self.list_conflicting_paths(&plan, action)? {
-                let may_delete = step.overwrite == Overwrite::Anything && !is_reserved(split_path(&path).1);
-                if may_delete { &mut forced_paths } else { &mut refused_paths }.insert(path);
+                let may_delete =
+                    step.overwrite == Overwrite::Anything && !is_reserved(split_path(&path).1);
+                if may_delete {
+                    &mut forced_paths
+                } else {
+                    &mut refused_paths
+                }
+                .insert(path);
             }
         }
         if !refused_paths.is_empty() {
-            return Err(Error::UncommittedChanges(refused_paths.into_iter().collect()));
+            return Err(Error::UncommittedChanges(
+                refused_paths.into_iter().collect(),
+            ));
         }
         if !forced_paths.is_empty() {
             let mut cursor = self.create_cursor();
             for path in forced_paths {
                 let found = inspect_path(&mut cursor, &path, read_time, |_| None)?;
-                plan.actions.push(Action { path: path.into(), found, old: None, new: None });
+                plan.actions.push(Action {
+                    path: path.into(),
+                    found,
+                    old: None,
+                    new: None,
+                });
             }
-            plan.actions.sort_by(|left, right| left.path.cmp(&right.path));
+            plan.actions
+                .sort_by(|left, right| left.path.cmp(&right.path));
         }
         Ok(plan)
     }
@@ -170,11 +211,17 @@ impl OpenTree {
     ) -> Result<(Action<'a>, bool)> {
         let entry = self.index.get(step.path);
         let tracked = entry.map(|entry| entry.file);
-        let identify = |stat: &FileStat| entry.filter(|entry| entry.matches(stat)).map(|entry| entry.file);
+        let identify = |stat: &FileStat| {
+            entry
+                .filter(|entry| entry.matches(stat))
+                .map(|entry| entry.file)
+        };
         let found = inspect_path(cursor, step.path, read_time, identify)?;
         let (old, is_clean) = match found {
             PathState::File { file: None, .. } => (tracked, false),
-            PathState::File { file: Some(file), .. } => {
+            PathState::File {
+                file: Some(file), ..
+            } => {
                 let is_clean = [tracked, step.new].contains(&Some(file));
                 let is_stored = is_clean || check_is_stored(context.history, file.content).is_ok();
                 (if is_stored { Some(file) } else { tracked }, is_clean)
@@ -182,19 +229,34 @@ impl OpenTree {
             // Writing a tracked file that was deleted would undo the deletion.
             _ => (None, tracked.is_none() || step.new.is_none()),
         };
-        let action = Action { path: step.path.into(), found, old, new: step.new };
+        let action = Action {
+            path: step.path.into(),
+            found,
+            old,
+            new: step.new,
+        };
         Ok((action, is_clean || step.overwrite != Overwrite::Nothing))
     }
 
     /// Returns the files above or below the path of `action` that prevent it and that `plan` does not delete.
-    pub(super) fn list_conflicting_paths(&self, plan: &Plan<'_>, action: &Action<'_>) -> Result<Vec<Vec<u8>>> {
+    pub(super) fn list_conflicting_paths(
+        &self,
+        plan: &Plan<'_>,
+        action: &Action<'_>,
+    ) -> Result<Vec<Vec<u8>>> {
         let mut paths = match (action.new, action.found) {
-            (Some(_), PathState::Blocked { path_length }) => vec![action.path[..path_length].to_vec()],
-            (Some(_), PathState::Directory) => list_subtree(&mut self.create_cursor(), &action.path)?.file_paths,
+            (Some(_), PathState::Blocked { path_length }) => {
+                vec![action.path[..path_length].to_vec()]
+            }
+            (Some(_), PathState::Directory) => {
+                list_subtree(&mut self.create_cursor(), &action.path)?.file_paths
+            }
             _ => Vec::new(),
         };
         paths.retain(|path| {
-            let index = plan.actions.binary_search_by(|other| (*other.path).cmp(path));
+            let index = plan
+                .actions
+                .binary_search_by(|other| (*other.path).cmp(path));
             !index.is_ok_and(|index| plan.actions[index].new.is_none())
         });
         Ok(paths)
@@ -214,14 +276,28 @@ pub fn inspect_path(
         Lookup::Absent => None,
         Lookup::Blocked { path_length } => return Ok(PathState::Blocked { path_length }),
     };
-    let Some(stat) = stat else { return Ok(PathState::Absent) };
+    let Some(stat) = stat else {
+        return Ok(PathState::Absent);
+    };
     if stat.is_directory() {
         return Ok(PathState::Directory);
     }
     if let Some(file) = identify(&stat) {
-        return Ok(PathState::File { stat, file: Some(file), fingerprint: Some(stat.get_fingerprint()) });
+        return Ok(PathState::File {
+            stat,
+            file: Some(file),
+            fingerprint: Some(stat.get_fingerprint()),
+        });
     }
-    let hashed = if stat.get_mode().is_some() { hash_path(cursor, path, read_time)? } else { None };
+    let hashed = if stat.get_mode().is_some() {
+        hash_path(cursor, path, read_time)?
+    } else {
+        None
+    };
     let fingerprint = hashed.and_then(|(_, fingerprint)| fingerprint);
-    Ok(PathState::File { stat, file: hashed.map(|(file, _)| file), fingerprint })
+    Ok(PathState::File {
+        stat,
+        file: hashed.map(|(file, _)| file),
+        fingerprint,
+    })
 }

@@ -37,7 +37,8 @@ impl OpenTree {
             return Ok(());
         }
         let cache_epoch = self.read_cache_epoch();
-        let was_cache_lost = self.journal.cache_epoch != cache_epoch && !self.journal.transitions.is_empty();
+        let was_cache_lost =
+            self.journal.cache_epoch != cache_epoch && !self.journal.transitions.is_empty();
         let needs_save = self.journal.phase != Phase::Finished || was_cache_lost;
         if needs_save {
             self.sync_opened_journal()?;
@@ -68,9 +69,15 @@ impl OpenTree {
 
     /// Durably replaces the unfinished update with its reverse.
     pub(super) fn begin_undo(&mut self) -> Result<()> {
-        if let Phase::Updating { previous } = std::mem::replace(&mut self.journal.phase, Phase::Undoing) {
+        if let Phase::Updating { previous } =
+            std::mem::replace(&mut self.journal.phase, Phase::Undoing)
+        {
             self.journal.state = previous;
-            self.journal.transitions.last_mut().into_iter().for_each(Transition::reverse);
+            self.journal
+                .transitions
+                .last_mut()
+                .into_iter()
+                .for_each(Transition::reverse);
         }
         self.save_journal_durably()
     }
@@ -80,7 +87,13 @@ impl OpenTree {
         if let Phase::Committing { previous } | Phase::Updating { previous } = &self.journal.phase
             && let Some(id) = self.journal.state.id
         {
-            let is_visible = || context.history.repository().get_graph_node(id).map(|node| node.is_some());
+            let is_visible = || {
+                context
+                    .history
+                    .repository()
+                    .get_graph_node(id)
+                    .map(|node| node.is_some())
+            };
             // The manifest may still be on its way to the disk, if the command that wrote it timed out.
             if !is_visible()? && !context.sink.flush().and_then(|()| is_visible())? {
                 self.journal.state = previous.clone();
@@ -94,19 +107,34 @@ impl OpenTree {
     fn repair_files(&mut self, context: Context<'_>, was_cache_lost: bool) -> Result<()> {
         let transitions = match self.journal.phase {
             _ if was_cache_lost => &self.journal.transitions[..],
-            Phase::Updating { .. } | Phase::Undoing => {
-                self.journal.transitions.rchunks(1).next().unwrap_or_default()
-            }
+            Phase::Updating { .. } | Phase::Undoing => self
+                .journal
+                .transitions
+                .rchunks(1)
+                .next()
+                .unwrap_or_default(),
             Phase::Finished | Phase::Committing { .. } => return Ok(()),
         };
-        let conflict_records = transitions.iter().flat_map(|transition| &transition.conflict_records);
+        let conflict_records = transitions
+            .iter()
+            .flat_map(|transition| &transition.conflict_records);
         let history = context.history.with_local_blobs(conflict_records);
-        let (plain_context, context) = (context, Context { history: &history, ..context });
-        let histories: Vec<_> = collect_path_histories(context, transitions)?.into_iter().collect();
+        let (plain_context, context) = (
+            context,
+            Context {
+                history: &history,
+                ..context
+            },
+        );
+        let histories: Vec<_> = collect_path_histories(context, transitions)?
+            .into_iter()
+            .collect();
         let (plan, edited_paths) = self.plan_repairs(context, &histories)?;
         // An edit after the kill may be based on the old version. On top of the new manifest it would revert others'
         // changes, so the update is refused, as it would have been if the edit had come first.
-        if matches!(self.journal.phase, Phase::Updating { .. }) && !was_cache_lost && !edited_paths.is_empty()
+        if matches!(self.journal.phase, Phase::Updating { .. })
+            && !was_cache_lost
+            && !edited_paths.is_empty()
         {
             return Err(Error::UncommittedChanges(edited_paths));
         }
@@ -114,7 +142,11 @@ impl OpenTree {
             self.begin_repairs(plain_context, &plan, was_cache_lost)?;
         }
         let outcomes = execute_plan(context, self.root.as_fd(), &plan, &[])?;
-        tracing::info!(file_count = plan.count_changed_files(), was_cache_lost, "repaired the working tree");
+        tracing::info!(
+            file_count = plan.count_changed_files(),
+            was_cache_lost,
+            "repaired the working tree"
+        );
         self.catch_up_index(context)?;
         for (action, outcome) in plan.actions.iter().zip(outcomes) {
             action
@@ -126,11 +158,20 @@ impl OpenTree {
     }
 
     /// Durably records that `plan` replaces its files. After a power loss it also reports them.
-    fn begin_repairs(&mut self, context: Context<'_>, plan: &Plan<'_>, was_cache_lost: bool) -> Result<()> {
+    fn begin_repairs(
+        &mut self,
+        context: Context<'_>,
+        plan: &Plan<'_>,
+        was_cache_lost: bool,
+    ) -> Result<()> {
         if was_cache_lost {
             self.report_repairs(context, plan)?;
         }
-        let paths = plan.actions.iter().filter(|action| action.is_needed()).map(|action| &*action.path);
+        let paths = plan
+            .actions
+            .iter()
+            .filter(|action| action.is_needed())
+            .map(|action| &*action.path);
         if let Some(transition) = self.journal.transitions.last_mut() {
             transition.replaced_paths.extend(paths);
         }
@@ -147,14 +188,28 @@ impl OpenTree {
         let plan_repair = |cursor: &mut _, (path, history): &'a (Vec<u8>, _)| {
             self.plan_repair(context, cursor, path, history, read_time)
         };
-        let actions = map_parallel(histories, PATHS_PER_THREAD, || self.create_cursor(), plan_repair)?;
-        let edited = histories.iter().zip(&actions).filter(|(_, action)| action.is_none());
+        let actions = map_parallel(
+            histories,
+            PATHS_PER_THREAD,
+            || self.create_cursor(),
+            plan_repair,
+        )?;
+        let edited = histories
+            .iter()
+            .zip(&actions)
+            .filter(|(_, action)| action.is_none());
         let mut edited_paths: Vec<Vec<u8>> = edited.map(|((path, _), _)| path.clone()).collect();
-        let mut plan = Plan { actions: actions.into_iter().flatten().collect() };
-        let conflicting_paths = plan.actions.iter().map(|action| self.list_conflicting_paths(&plan, action));
+        let mut plan = Plan {
+            actions: actions.into_iter().flatten().collect(),
+        };
+        let conflicting_paths = plan
+            .actions
+            .iter()
+            .map(|action| self.list_conflicting_paths(&plan, action));
         let conflicting_paths = conflicting_paths.collect::<Result<Vec<_>>>()?;
         let mut is_unobstructed = conflicting_paths.iter().map(Vec::is_empty);
-        plan.actions.retain(|_| is_unobstructed.next() == Some(true));
+        plan.actions
+            .retain(|_| is_unobstructed.next() == Some(true));
         edited_paths.extend(conflicting_paths.into_iter().flatten());
         Ok((plan, edited_paths))
     }
@@ -174,14 +229,26 @@ impl OpenTree {
             PathState::File { file: None, .. } => false,
             _ if found.get_file() == history.target => true,
             _ if history.edit == Some(found.get_file()) => false,
-            PathState::File { file: Some(file), stat, .. } => {
+            PathState::File {
+                file: Some(file),
+                stat,
+                ..
+            } => {
                 history.versions.contains(&file)
-                    || self.index.get(path).is_some_and(|entry| entry.matches(&stat))
+                    || self
+                        .index
+                        .get(path)
+                        .is_some_and(|entry| entry.matches(&stat))
                     || is_torn(context.history, cursor, path, &history.versions)?
             }
             _ => history.is_entry_changed,
         };
-        Ok(is_repairable.then_some(Action { path: path.into(), found, old: None, new: history.target }))
+        Ok(is_repairable.then_some(Action {
+            path: path.into(),
+            found,
+            old: None,
+            new: history.target,
+        }))
     }
 }
 
@@ -192,22 +259,35 @@ fn collect_path_histories(
     let mut histories: BTreeMap<Vec<u8>, PathHistory> = BTreeMap::new();
     for transition in transitions {
         let changes = context.history.diff(transition.from, transition.to)?;
-        for change in changes.into_iter().chain(transition.overrides.iter().cloned()) {
+        for change in changes
+            .into_iter()
+            .chain(transition.overrides.iter().cloned())
+        {
             let history = histories.entry(change.path).or_default();
-            history.versions.extend([change.old, change.new].into_iter().flatten());
+            history
+                .versions
+                .extend([change.old, change.new].into_iter().flatten());
             history.is_entry_changed |= change.old.is_none() || change.new.is_none();
             (history.target, history.edit) = (change.new, None);
         }
         for (path, file) in &transition.edits {
-            histories.get_mut(path).into_iter().for_each(|history| history.edit = Some(*file));
+            histories
+                .get_mut(path)
+                .into_iter()
+                .for_each(|history| history.edit = Some(*file));
         }
         for (path, file) in &transition.discarded {
-            histories.entry(path.clone()).or_default().versions.push(*file);
+            histories
+                .entry(path.clone())
+                .or_default()
+                .versions
+                .push(*file);
         }
     }
     for (path, history) in &mut histories {
-        history.is_entry_changed |=
-            transitions.iter().any(|transition| transition.replaced_paths.may_contain(path));
+        history.is_entry_changed |= transitions
+            .iter()
+            .any(|transition| transition.replaced_paths.may_contain(path));
         history.versions.sort_unstable();
         history.versions.dedup();
     }

@@ -34,12 +34,19 @@ impl OpenTree {
         let mut lines = BTreeMap::new();
         let mut cursor = self.create_cursor();
         for action in plan.actions.iter().filter(|action| action.is_needed()) {
-            lines
-                .insert(escape_path(&action.path), save_found_file(context, &mut cursor, action, directory)?);
+            lines.insert(
+                escape_path(&action.path),
+                save_found_file(context, &mut cursor, action, directory)?,
+            );
         }
-        let earlier_lines = earlier_report.lines().filter_map(|line| line.rsplit_once('\t'));
+        let earlier_lines = earlier_report
+            .lines()
+            .filter_map(|line| line.rsplit_once('\t'));
         lines.extend(earlier_lines.map(|(path, found)| (path.into(), found.to_owned())));
-        let report: String = lines.iter().map(|(path, found)| format!("{path}\t{found}\n")).collect();
+        let report: String = lines
+            .iter()
+            .map(|(path, found)| format!("{path}\t{found}\n"))
+            .collect();
         write_atomically(&report_path, |output| output.write_all(report.as_bytes()))
             .and_then(|()| directory.ancestors().take(2).try_for_each(sync_directory))
             .in_operation("write", path_bytes)?;
@@ -55,7 +62,14 @@ fn save_found_file(
     action: &Action<'_>,
     directory: &Path,
 ) -> Result<String> {
-    let PathState::File { file: Some(file), stat, .. } = action.found else { return Ok("absent".to_owned()) };
+    let PathState::File {
+        file: Some(file),
+        stat,
+        ..
+    } = action.found
+    else {
+        return Ok("absent".to_owned());
+    };
     let id = file.content.id;
     if stat.size == 0 {
         return Ok("empty".to_owned());
@@ -64,13 +78,18 @@ fn save_found_file(
         return Ok(format!("stored {id}"));
     }
     if let Some(mut input) = open_file(cursor, &action.path)? {
-        write_atomically(&directory.join(id.to_string()), |output| io::copy(&mut input, output).map(drop))
-            .in_operation("save a copy of", &action.path)?;
+        write_atomically(&directory.join(id.to_string()), |output| {
+            io::copy(&mut input, output).map(drop)
+        })
+        .in_operation("save a copy of", &action.path)?;
     }
     Ok(format!("saved {id}"))
 }
 
 /// The file is durable once its directory is synced.
-fn write_atomically(path: &Path, write: impl FnOnce(&mut File) -> io::Result<()>) -> io::Result<()> {
+fn write_atomically(
+    path: &Path,
+    write: impl FnOnce(&mut File) -> io::Result<()>,
+) -> io::Result<()> {
     replace_file(path, &path.with_file_name("temporary"), 0o666, write)
 }

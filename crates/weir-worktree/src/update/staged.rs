@@ -44,14 +44,38 @@ impl StagedCheckout {
             old: None,
             new: change.new,
         });
-        let outcomes =
-            execute_plan(context, directory.file.as_fd(), &Plan { actions: actions.collect() }, &[])?;
-        let entries = changes.iter().zip(outcomes).filter_map(|(change, outcome)| {
-            Some((change.path.as_slice(), IndexEntry { file: change.new?, fingerprint: outcome.fingerprint }))
-        });
+        let outcomes = execute_plan(
+            context,
+            directory.file.as_fd(),
+            &Plan {
+                actions: actions.collect(),
+            },
+            &[],
+        )?;
+        let entries = changes
+            .iter()
+            .zip(outcomes)
+            .filter_map(|(change, outcome)| {
+                Some((
+                    change.path.as_slice(),
+                    IndexEntry {
+                        file: change.new?,
+                        fingerprint: outcome.fingerprint,
+                    },
+                ))
+            });
         let index = Index::from_entries(id, entries);
         let paths = changes.into_iter().map(|change| change.path).collect();
-        Ok(Self { directory, state: TreeState { id: Some(id), branch, merge: None }, index, paths })
+        Ok(Self {
+            directory,
+            state: TreeState {
+                id: Some(id),
+                branch,
+                merge: None,
+            },
+            index,
+            paths,
+        })
     }
 }
 
@@ -66,7 +90,10 @@ impl StagingDirectory {
         remove_abandoned_staging_directory(root);
         let path = root.join(STAGING_DIRECTORY);
         let file = fs::create_dir(&path).and_then(|()| lock_directory(&path));
-        Ok(Self { file: file.in_operation("create", STAGING_DIRECTORY.as_bytes())?, path })
+        Ok(Self {
+            file: file.in_operation("create", STAGING_DIRECTORY.as_bytes())?,
+            path,
+        })
     }
 }
 
@@ -91,30 +118,54 @@ pub fn remove_abandoned_staging_directory(root: &Path) {
 
 fn list_names(directory_path: &Path) -> Result<Vec<Vec<u8>>> {
     fs::read_dir(directory_path)
-        .and_then(|entries| entries.map(|entry| Ok(entry?.file_name().as_bytes().to_vec())).collect())
+        .and_then(|entries| {
+            entries
+                .map(|entry| Ok(entry?.file_name().as_bytes().to_vec()))
+                .collect()
+        })
         .in_operation("list directory", directory_path.as_os_str().as_bytes())
 }
 
 impl OpenTree {
-    pub fn adopt_checkout(&mut self, context: Context<'_>, staged: StagedCheckout) -> Result<Option<usize>> {
-        let StagedCheckout { directory, state, index, paths } = staged;
+    pub fn adopt_checkout(
+        &mut self,
+        context: Context<'_>,
+        staged: StagedCheckout,
+    ) -> Result<Option<usize>> {
+        let StagedCheckout {
+            directory,
+            state,
+            index,
+            paths,
+        } = staged;
         let is_visible =
             |id| Ok::<_, HistoryError>(context.history.repository().get_graph_node(id)?.is_some());
         if self.state().id.is_some()
             || self.state().merge.is_some()
-            || !list_names(&self.root_path)?.iter().all(|name| is_reserved(name))
+            || !list_names(&self.root_path)?
+                .iter()
+                .all(|name| is_reserved(name))
             || !state.id.map_or(Ok(false), is_visible)?
         {
             return Ok(None);
         }
         let names = list_names(&directory.path)?;
-        let transition = Transition { to: state.id, ..Transition::default() };
+        let transition = Transition {
+            to: state.id,
+            ..Transition::default()
+        };
         self.begin_transition(state, transition, |previous| Phase::Updating { previous })?;
         self.sync_saved_journal()?;
         let move_entry = |name: &Vec<u8>| {
             reach_fault_point(name)?;
-            rustix::fs::renameat_with(&directory.file, &**name, &*self.root, &**name, RenameFlags::NOREPLACE)
-                .in_operation("create", name)
+            rustix::fs::renameat_with(
+                &directory.file,
+                &**name,
+                &*self.root,
+                &**name,
+                RenameFlags::NOREPLACE,
+            )
+            .in_operation("create", name)
         };
         if names.iter().try_for_each(move_entry).is_err() {
             // Recovery writes the remaining files or undoes the update. Some file systems have no `NOREPLACE`.
@@ -122,8 +173,10 @@ impl OpenTree {
             self.recover(context)?;
             return Ok(self.state().id.map(|_| paths.len()));
         }
-        self.unsynced_paths.extend(paths.iter().map(|path| (path.as_slice(), true)));
-        (self.index, self.index_file) = (index, IndexFile::new(&self.root_path.join(STATE_DIRECTORY)));
+        self.unsynced_paths
+            .extend(paths.iter().map(|path| (path.as_slice(), true)));
+        (self.index, self.index_file) =
+            (index, IndexFile::new(&self.root_path.join(STATE_DIRECTORY)));
         self.watcher.mark_dirty(b"");
         self.finish_transition()?;
         self.clean_time = self.read_clock().ok();

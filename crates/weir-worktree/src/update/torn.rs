@@ -22,41 +22,60 @@ pub fn is_torn(
     path: &[u8],
     versions: &[FileState],
 ) -> Result<bool> {
-    let Some(file) = open_file(cursor, path)? else { return Ok(false) };
+    let Some(file) = open_file(cursor, path)? else {
+        return Ok(false);
+    };
     if file.mode == Mode::Symlink || versions.iter().all(|version| version.mode != file.mode) {
         return Ok(false);
     }
     let size = file.stat.size;
     let to_error = |error| Error::from_content(path, error);
-    let readers = versions.iter().map(|version| VersionReader::open(history, version));
+    let readers = versions
+        .iter()
+        .map(|version| VersionReader::open(history, version));
     let mut readers = readers.collect::<Result<Vec<_>, _>>().map_err(to_error)?;
     let mut input = BufReader::with_capacity(64 << 10, file);
     let mut sector = Vec::with_capacity(SECTOR_BYTES);
     loop {
         sector.clear();
-        input.by_ref().take(SECTOR_BYTES as u64).read_to_end(&mut sector).in_operation("read", path)?;
+        input
+            .by_ref()
+            .take(SECTOR_BYTES as u64)
+            .read_to_end(&mut sector)
+            .in_operation("read", path)?;
         if sector.is_empty() {
             return Ok(true);
         }
-        readers.iter_mut().try_for_each(VersionReader::read_sector).map_err(to_error)?;
+        readers
+            .iter_mut()
+            .try_for_each(VersionReader::read_sector)
+            .map_err(to_error)?;
         if !is_torn_sector(&sector, &readers) {
             return Ok(false);
         }
         if sector.len() < SECTOR_BYTES {
             // A write ends at a page, at the end of a chunk or at the end of a version.
-            return Ok(readers.iter().any(|reader| reader.chunk_ends.contains(&size)));
+            return Ok(readers
+                .iter()
+                .any(|reader| reader.chunk_ends.contains(&size)));
         }
     }
 }
 
 /// A sector is zeros or one version's. Where that version ends, the rest is zeros or another version's.
 fn is_torn_sector(sector: &[u8], readers: &[VersionReader]) -> bool {
-    let version_sectors = || readers.iter().map(|reader| reader.sector.as_slice()).chain([&[][..]]);
+    let version_sectors = || {
+        readers
+            .iter()
+            .map(|reader| reader.sector.as_slice())
+            .chain([&[][..]])
+    };
     version_sectors().any(|first| {
         let length = first.len().min(sector.len());
         sector[..length] == first[..length]
             && version_sectors().any(|second| {
-                (length..sector.len()).all(|index| sector[index] == second.get(index).copied().unwrap_or(0))
+                (length..sector.len())
+                    .all(|index| sector[index] == second.get(index).copied().unwrap_or(0))
             })
     })
 }
@@ -73,8 +92,15 @@ impl VersionReader {
     fn open(history: &History, version: &FileState) -> Result<Self, HistoryError> {
         // Nothing was written from or over a version that the repository does not hold.
         let is_stored = history.repository().contains_artifact(version.content)?;
-        let chunks = is_stored.then(|| history.read_chunks(version.content)).transpose()?;
-        Ok(Self { chunks, chunk: Bytes::new(), chunk_ends: Vec::new(), sector: Vec::new() })
+        let chunks = is_stored
+            .then(|| history.read_chunks(version.content))
+            .transpose()?;
+        Ok(Self {
+            chunks,
+            chunk: Bytes::new(),
+            chunk_ends: Vec::new(),
+            sector: Vec::new(),
+        })
     }
 
     fn read_sector(&mut self) -> Result<(), HistoryError> {
@@ -90,7 +116,8 @@ impl VersionReader {
                     }
                     Some(Err(error)) => return Err(error),
                 };
-                self.chunk_ends.push(self.chunk_ends.last().unwrap_or(&0) + self.chunk.len() as u64);
+                self.chunk_ends
+                    .push(self.chunk_ends.last().unwrap_or(&0) + self.chunk.len() as u64);
             }
             let length = self.chunk.len().min(SECTOR_BYTES - self.sector.len());
             self.sector.extend_from_slice(&self.chunk[..length]);

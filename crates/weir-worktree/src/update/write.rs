@@ -36,8 +36,12 @@ pub fn prefetch_content(
         if should_stop() || byte_count.load(Ordering::Relaxed) > MAX_PREFETCH_BYTES {
             return Ok(None);
         }
-        let file = action.new.filter(|file| file.content.kind == Kind::Blob && action.is_needed());
-        let blob = file.map(|file| read_blob(context, &action.path, file)).transpose()?;
+        let file = action
+            .new
+            .filter(|file| file.content.kind == Kind::Blob && action.is_needed());
+        let blob = file
+            .map(|file| read_blob(context, &action.path, file))
+            .transpose()?;
         byte_count.fetch_add(blob.as_ref().map_or(0, Bytes::len), Ordering::Relaxed);
         Ok(blob)
     };
@@ -55,7 +59,10 @@ pub struct Outcome {
 
 impl Outcome {
     fn new(fingerprint: Option<Fingerprint>) -> Self {
-        Self { fingerprint, was_overwritten: false }
+        Self {
+            fingerprint,
+            was_overwritten: false,
+        }
     }
 }
 
@@ -67,37 +74,59 @@ pub fn execute_plan(
     prefetched: &[Option<Bytes>],
 ) -> Result<Vec<Outcome>> {
     let create_cursor = || DirectoryCursor::new(root);
-    let deletions: Vec<&Action<'_>> = plan.actions.iter().filter(|action| action.new.is_none()).collect();
-    map_parallel(&deletions, FILES_PER_THREAD, create_cursor, |cursor, action| {
-        match (action.found, cursor.find(split_path(&action.path).0)?) {
-            (PathState::File { stat, .. }, Some(directory)) => unlink_file(directory, &action.path, &stat),
+    let deletions: Vec<&Action<'_>> = plan
+        .actions
+        .iter()
+        .filter(|action| action.new.is_none())
+        .collect();
+    map_parallel(
+        &deletions,
+        FILES_PER_THREAD,
+        create_cursor,
+        |cursor, action| match (action.found, cursor.find(split_path(&action.path).0)?) {
+            (PathState::File { stat, .. }, Some(directory)) => {
+                unlink_file(directory, &action.path, &stat)
+            }
             _ => Ok(()),
-        }
-    })?;
+        },
+    )?;
     remove_directories(&mut create_cursor(), plan)?;
 
     let report_progress = context.start_progress(plan.actions.len());
     let indexed_actions: Vec<(usize, &Action<'_>)> = plan.actions.iter().enumerate().collect();
-    map_parallel(&indexed_actions, FILES_PER_THREAD, create_cursor, |cursor, &(index, action)| {
-        report_progress();
-        match (action.new, action.found) {
-            (None, _) => Ok(Outcome::default()),
-            (Some(_), PathState::File { fingerprint, .. }) if !action.is_needed() => {
-                Ok(Outcome::new(fingerprint))
+    map_parallel(
+        &indexed_actions,
+        FILES_PER_THREAD,
+        create_cursor,
+        |cursor, &(index, action)| {
+            report_progress();
+            match (action.new, action.found) {
+                (None, _) => Ok(Outcome::default()),
+                (Some(_), PathState::File { fingerprint, .. }) if !action.is_needed() => {
+                    Ok(Outcome::new(fingerprint))
+                }
+                (Some(file), _) => write_file(
+                    context,
+                    cursor,
+                    action,
+                    file,
+                    prefetched.get(index).cloned().flatten(),
+                ),
             }
-            (Some(file), _) => {
-                write_file(context, cursor, action, file, prefetched.get(index).cloned().flatten())
-            }
-        }
-    })
+        },
+    )
 }
 
 /// Removes the directories that deletions left empty, and those that files replace.
 fn remove_directories(cursor: &mut DirectoryCursor<'_>, plan: &Plan<'_>) -> Result<()> {
     let is_refilled = |path: &[u8]| {
         let prefix = to_prefix(path);
-        let start = plan.actions.partition_point(|action| *action.path < *prefix);
-        let mut below = plan.actions[start..].iter().take_while(|action| action.path.starts_with(&prefix));
+        let start = plan
+            .actions
+            .partition_point(|action| *action.path < *prefix);
+        let mut below = plan.actions[start..]
+            .iter()
+            .take_while(|action| action.path.starts_with(&prefix));
         below.any(|action| action.new.is_some())
     };
     let mut replaced_paths = Vec::new();
@@ -137,18 +166,26 @@ fn write_file(
         blob => blob,
     };
     let directory = cursor.create(split_path(path).0)?;
-    if let PathState::File { stat, fingerprint, .. } = action.found {
+    if let PathState::File {
+        stat, fingerprint, ..
+    } = action.found
+    {
         if let Some(blob) = blob.as_ref().filter(|_| action.may_overwrite()) {
             match open_for_writing(directory, path, OFlags::NONBLOCK, 0) {
                 Ok(output) => {
                     // A file without a fingerprint may have a writer, whose mapping stays valid.
                     let fingerprint = fingerprint.and(overwrite_file(output, path, &stat, blob)?);
-                    return Ok(Outcome { fingerprint, was_overwritten: true });
+                    return Ok(Outcome {
+                        fingerprint,
+                        was_overwritten: true,
+                    });
                 }
                 Err(Errno::NOENT | Errno::LOOP | Errno::ISDIR | Errno::NXIO) => {
                     return Err(Error::ConcurrentModification(path.to_vec()));
                 }
-                Err(error) if action.must_overwrite() => return Err(error).in_operation("open", path),
+                Err(error) if action.must_overwrite() => {
+                    return Err(error).in_operation("open", path);
+                }
                 Err(_) => {}
             }
         }
@@ -158,16 +195,25 @@ fn write_file(
     if let (Mode::Symlink, Some(target)) = (file.mode, &blob) {
         return create_symlink(directory, path, target).map(Outcome::new);
     }
-    let permissions = if file.mode == Mode::Executable { 0o777 } else { 0o666 };
-    let mut output = match open_for_writing(directory, path, OFlags::CREATE | OFlags::EXCL, permissions) {
-        Err(Errno::EXIST) => return Err(Error::ConcurrentModification(path.to_vec())),
-        result => result.in_operation("create", path)?,
+    let permissions = if file.mode == Mode::Executable {
+        0o777
+    } else {
+        0o666
     };
+    let mut output =
+        match open_for_writing(directory, path, OFlags::CREATE | OFlags::EXCL, permissions) {
+            Err(Errno::EXIST) => return Err(Error::ConcurrentModification(path.to_vec())),
+            result => result.in_operation("create", path)?,
+        };
     match blob {
         Some(blob) => write_bytes(&mut output, path, &blob)?,
         None => {
             let to_error = |error| Error::from_content(path, error);
-            for chunk in context.history.read_chunks(file.content).map_err(to_error)? {
+            for chunk in context
+                .history
+                .read_chunks(file.content)
+                .map_err(to_error)?
+            {
                 write_bytes(&mut output, path, &chunk.map_err(to_error)?)?;
             }
         }
@@ -176,7 +222,10 @@ fn write_file(
 }
 
 fn read_blob(context: Context<'_>, path: &[u8], file: FileState) -> Result<Bytes> {
-    context.history.read_blob(file.content.id).map_err(|error| Error::from_content(path, error))
+    context
+        .history
+        .read_blob(file.content.id)
+        .map_err(|error| Error::from_content(path, error))
 }
 
 fn open_for_writing(
@@ -196,18 +245,27 @@ fn overwrite_file(
     planned: &FileStat,
     content: &[u8],
 ) -> Result<Option<Fingerprint>> {
-    check_unmodified(path, planned, &rustix::fs::fstat(&output).in_operation("stat", path)?.into())?;
+    check_unmodified(
+        path,
+        planned,
+        &rustix::fs::fstat(&output)
+            .in_operation("stat", path)?
+            .into(),
+    )?;
     write_bytes(&mut output, path, content)?;
     if planned.size > content.len() as u64 {
         reach_fault_point(path)?;
-        output.set_len(content.len() as u64).in_operation("truncate", path)?;
+        output
+            .set_len(content.len() as u64)
+            .in_operation("truncate", path)?;
     }
     finish_file(&output, path)
 }
 
 fn write_bytes(output: &mut File, path: &[u8], content: &[u8]) -> Result<()> {
     #[cfg(test)]
-    let content = crate::tests::faults::write_first_page(output, content).in_operation("write", path)?;
+    let content =
+        crate::tests::faults::write_first_page(output, content).in_operation("write", path)?;
     output.write_all(content).in_operation("write", path)
 }
 
@@ -218,14 +276,28 @@ fn finish_file(output: &File, path: &[u8]) -> Result<Option<Fingerprint>> {
     if rustix::fs::futimens(output, &get_precise_timestamps()).is_err() {
         return Ok(None);
     }
-    Ok(FileStat::from(rustix::fs::fstat(output).in_operation("stat", path)?).get_fingerprint_after_write())
+    Ok(
+        FileStat::from(rustix::fs::fstat(output).in_operation("stat", path)?)
+            .get_fingerprint_after_write(),
+    )
 }
 
-fn create_symlink(directory: BorrowedFd<'_>, path: &[u8], target: &[u8]) -> Result<Option<Fingerprint>> {
+fn create_symlink(
+    directory: BorrowedFd<'_>,
+    path: &[u8],
+    target: &[u8],
+) -> Result<Option<Fingerprint>> {
     let name = split_path(path).1;
     weir_format::validate_symlink_target(path, target)?;
     rustix::fs::symlinkat(target, directory, name).in_operation("create symlink", path)?;
-    if rustix::fs::utimensat(directory, name, &get_precise_timestamps(), AtFlags::SYMLINK_NOFOLLOW).is_err() {
+    if rustix::fs::utimensat(
+        directory,
+        name,
+        &get_precise_timestamps(),
+        AtFlags::SYMLINK_NOFOLLOW,
+    )
+    .is_err()
+    {
         return Ok(None);
     }
     Ok(stat_at(directory, name)
@@ -234,20 +306,32 @@ fn create_symlink(directory: BorrowedFd<'_>, path: &[u8], target: &[u8]) -> Resu
 }
 
 fn get_precise_timestamps() -> Timestamps {
-    let last_access = Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT };
-    Timestamps { last_access, last_modification: clock_gettime(ClockId::Realtime) }
+    let last_access = Timespec {
+        tv_sec: 0,
+        tv_nsec: UTIME_OMIT,
+    };
+    Timestamps {
+        last_access,
+        last_modification: clock_gettime(ClockId::Realtime),
+    }
 }
 
 fn unlink_file(directory: BorrowedFd<'_>, path: &[u8], planned: &FileStat) -> Result<()> {
     reach_fault_point(path)?;
     let name = split_path(path).1;
-    let Some(current) = stat_at(directory, name).in_operation("stat", path)? else { return Ok(()) };
+    let Some(current) = stat_at(directory, name).in_operation("stat", path)? else {
+        return Ok(());
+    };
     check_unmodified(path, planned, &current)?;
     rustix::fs::unlinkat(directory, name, AtFlags::empty()).in_operation("delete", path)
 }
 
 fn check_unmodified(path: &[u8], planned: &FileStat, current: &FileStat) -> Result<()> {
-    if planned.is_unmodified(current) { Ok(()) } else { Err(Error::ConcurrentModification(path.to_vec())) }
+    if planned.is_unmodified(current) {
+        Ok(())
+    } else {
+        Err(Error::ConcurrentModification(path.to_vec()))
+    }
 }
 
 /// Marks a point at which tests inject a crash or an I/O error.

@@ -12,8 +12,8 @@ use serde_json::json;
 use weir_api::{ApiError, ApiResult, ErrorCode, VisibleSummary};
 use weir_http::HubClient;
 use weir_node::{
-    ClientConfig, Connectivity, HubConfig, IoContext, LEAF_CONFIG_FILE, LEAF_STORE_DIRECTORY, LeafHandle,
-    NodeError, ScopeConfig, lock_directory, write_private_file,
+    ClientConfig, Connectivity, HubConfig, IoContext, LEAF_CONFIG_FILE, LEAF_STORE_DIRECTORY,
+    LeafHandle, NodeError, ScopeConfig, lock_directory, write_private_file,
 };
 use weir_store::disk::FileDisk;
 use weir_sync::{HubAddress, NodeState, Request};
@@ -52,13 +52,21 @@ pub enum BackupCommand {
 
 pub(super) fn run_backup_command(command: BackupCommand, context: &Context) -> ApiResult<()> {
     match command {
-        BackupCommand::Create { client_config, backup_directory } => {
+        BackupCommand::Create {
+            client_config,
+            backup_directory,
+        } => {
             let config = ClientConfig::load(&context.resolve_path(&client_config))?;
             create_backup(config, &context.resolve_path(&backup_directory), context)
         }
-        BackupCommand::Restore { backup_directory, hub } => {
-            restore_backup(&context.resolve_path(&backup_directory), &hub.load_config(context)?, context)
-        }
+        BackupCommand::Restore {
+            backup_directory,
+            hub,
+        } => restore_backup(
+            &context.resolve_path(&backup_directory),
+            &hub.load_config(context)?,
+            context,
+        ),
     }
 }
 
@@ -74,13 +82,22 @@ fn create_backup(mut config: ClientConfig, directory: &Path, context: &Context) 
     } else {
         check_empty(directory)?;
     }
-    config = ClientConfig { relay: None, scope: ScopeConfig::default(), ..config };
+    config = ClientConfig {
+        relay: None,
+        scope: ScopeConfig::default(),
+        ..config
+    };
     let (mut store_status, mut pulled_count) = (Default::default(), 0);
     while let Some(name) = hub_names.get(pulled_count) {
         let (preferred_hub, hubs) = (Some(name.clone()), asked_hubs.clone());
         LeafHandle::create(
             directory,
-            &ClientConfig { token: String::new(), preferred_hub, hubs, ..config.clone() },
+            &ClientConfig {
+                token: String::new(),
+                preferred_hub,
+                hubs,
+                ..config.clone()
+            },
         )?;
         let leaf = LeafHandle::open(directory, Connectivity::Client, Some(&config.token))?;
         pull_while_progressing(&leaf, context)?;
@@ -98,22 +115,35 @@ fn create_backup(mut config: ClientConfig, directory: &Path, context: &Context) 
     document["log_bytes"] = json!(store_status.log_bytes);
     document["hubs"] = json!(hub_names);
     document["time"] = json!(format!("{:.0}", jiff::Timestamp::now()));
-    write_private_file(&directory.join(SUMMARY_FILE), format!("{document:#}\n").as_bytes())?;
+    write_private_file(
+        &directory.join(SUMMARY_FILE),
+        format!("{document:#}\n").as_bytes(),
+    )?;
     context.print_result(&document, || {
         let manifests = format_count(store_status.visible_count, "manifest");
-        format!("{} holds {manifests}, from {}", directory.display(), hub_names.join(", "))
+        format!(
+            "{} holds {manifests}, from {}",
+            directory.display(),
+            hub_names.join(", ")
+        )
     })
 }
 
 /// Fails if none of `hubs` serves.
 fn find_serving_hubs(config: &ClientConfig, hubs: &[HubAddress]) -> ApiResult<Vec<String>> {
-    let results =
-        map_hubs(hubs, |hub| HubClient::connect_to_address(config, hub.clone(), PROBE_TIMEOUT)?.get_status());
-    let serving = results.iter().flatten().filter(|status| status.node.state == NodeState::Serving);
+    let results = map_hubs(hubs, |hub| {
+        HubClient::connect_to_address(config, hub.clone(), PROBE_TIMEOUT)?.get_status()
+    });
+    let serving = results
+        .iter()
+        .flatten()
+        .filter(|status| status.node.state == NodeState::Serving);
     let names: Vec<_> = serving.map(|status| status.node.name.clone()).collect();
     if names.is_empty() {
         let error = results.into_iter().find_map(Result::err);
-        return Err(error.unwrap_or_else(|| ApiError::new(ErrorCode::Unavailable, "no hub is serving")));
+        return Err(
+            error.unwrap_or_else(|| ApiError::new(ErrorCode::Unavailable, "no hub is serving"))
+        );
     }
     Ok(names)
 }
@@ -133,16 +163,23 @@ fn pull_while_progressing(leaf: &LeafHandle, context: &Context) -> ApiResult<()>
         }
         progress.update(log_bytes / 1_000_000, 0);
         if Instant::now() >= deadline {
-            let cause = detail.map(|detail| format!(": {detail}")).unwrap_or_default();
-            return Err(ApiError::new(ErrorCode::Timeout, format!("the backup timed out{cause}"))
-                .with_hint("run the same command again; it continues where it stopped"));
+            let cause = detail
+                .map(|detail| format!(": {detail}"))
+                .unwrap_or_default();
+            return Err(
+                ApiError::new(ErrorCode::Timeout, format!("the backup timed out{cause}"))
+                    .with_hint("run the same command again; it continues where it stopped"),
+            );
         }
     }
 }
 
 fn restore_backup(directory: &Path, config: &HubConfig, context: &Context) -> ApiResult<()> {
     if !directory.join(SUMMARY_FILE).exists() {
-        let message = format!("{} is not a finished backup: it has no {SUMMARY_FILE}", directory.display());
+        let message = format!(
+            "{} is not a finished backup: it has no {SUMMARY_FILE}",
+            directory.display()
+        );
         return Err(ApiError::new(ErrorCode::NotFound, message));
     }
     check_repository(directory, &config.repository)?;
@@ -153,7 +190,9 @@ fn restore_backup(directory: &Path, config: &HubConfig, context: &Context) -> Ap
     check_empty(destination)?;
     let files = list_files(&directory.join(LEAF_STORE_DIRECTORY))?;
     let report = copy_and_verify(&files, directory, destination, context).inspect_err(|_| {
-        files.iter().for_each(|file| drop(fs::remove_file(destination.join(file))));
+        files
+            .iter()
+            .for_each(|file| drop(fs::remove_file(destination.join(file))));
     })?;
     let document = json!({
         "data_directory": escape_local_path(destination),
@@ -178,8 +217,10 @@ fn copy_and_verify(
     let progress = Progress::start(context, "Copying files");
     for (index, file) in files.iter().enumerate() {
         progress.update(index as u64, files.len() as u64);
-        let (source, target) =
-            (backup_directory.join(LEAF_STORE_DIRECTORY).join(file), destination.join(file));
+        let (source, target) = (
+            backup_directory.join(LEAF_STORE_DIRECTORY).join(file),
+            destination.join(file),
+        );
         let copy = || {
             let mut target_file = File::create_new(&target)?;
             std::io::copy(&mut File::open(&source)?, &mut target_file)?;
@@ -194,13 +235,17 @@ fn copy_and_verify(
     let expected_count = summary["visible_count"].as_u64().unwrap_or(u64::MAX);
     let violation = report.violations.first().cloned().or_else(|| {
         (report.visible_count < expected_count).then(|| {
-            format!("its log has {} manifests, fewer than {SUMMARY_FILE} states", report.visible_count)
+            format!(
+                "its log has {} manifests, fewer than {SUMMARY_FILE} states",
+                report.visible_count
+            )
         })
     });
     match violation {
-        Some(violation) => {
-            Err(ApiError::new(ErrorCode::VerificationFailed, format!("the backup is damaged: {violation}")))
-        }
+        Some(violation) => Err(ApiError::new(
+            ErrorCode::VerificationFailed,
+            format!("the backup is damaged: {violation}"),
+        )),
         None => Ok(report),
     }
 }
@@ -221,16 +266,22 @@ fn check_empty(directory: &Path) -> ApiResult<()> {
     if list_files(directory)?.is_empty() {
         return Ok(());
     }
-    Err(ApiError::new(ErrorCode::AlreadyExists, format!("{} is not empty", directory.display()))
-        .with_hint("move its content away, or choose another directory"))
+    Err(ApiError::new(
+        ErrorCode::AlreadyExists,
+        format!("{} is not empty", directory.display()),
+    )
+    .with_hint("move its content away, or choose another directory"))
 }
 
 /// Returns the names in `directory`, without the `lost+found` of a mount point.
 fn list_files(directory: &Path) -> ApiResult<Vec<PathBuf>> {
     let list = || {
-        fs::read_dir(directory)?.map(|entry| Ok(entry?.file_name().into())).collect::<std::io::Result<_>>()
+        fs::read_dir(directory)?
+            .map(|entry| Ok(entry?.file_name().into()))
+            .collect::<std::io::Result<_>>()
     };
-    let mut names: Vec<PathBuf> = list().with_operation(|| format!("list {}", directory.display()))?;
+    let mut names: Vec<PathBuf> =
+        list().with_operation(|| format!("list {}", directory.display()))?;
     names.retain(|name| name != Path::new("lost+found"));
     Ok(names)
 }

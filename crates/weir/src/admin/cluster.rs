@@ -11,7 +11,9 @@ use weir_format::limits::{MAX_HUB_COUNT, MIN_HUB_COUNT};
 use weir_sync::{HubAddress, NodeState};
 
 use super::directory::{ClusterDirectory, DirectoryOption};
-use super::process::{POLL_INTERVAL, SpawnedHub, find_free_addresses, find_hub_process, stop_hub_processes};
+use super::process::{
+    POLL_INTERVAL, SpawnedHub, find_free_addresses, find_hub_process, stop_hub_processes,
+};
 use super::reconfigure::{NewHub, Reconfiguration, parse_new_hub};
 use super::status::{ClusterStatus, HubState, map_hubs, report_hub};
 use crate::context::Context;
@@ -83,13 +85,20 @@ pub struct RemovalArguments {
 
 impl RemovalArguments {
     fn apply(self, added: Option<NewHub>, context: &Context) -> ApiResult<ClusterStatus> {
-        Reconfiguration { added, removed_name: Some(self.name), force: self.force }
-            .apply(&self.directory.resolve(context), context)
+        Reconfiguration {
+            added,
+            removed_name: Some(self.name),
+            force: self.force,
+        }
+        .apply(&self.directory.resolve(context), context)
     }
 }
 
 fn parse_hub_count(text: &str) -> Result<usize, String> {
-    let count = text.parse().ok().filter(|count| (MIN_HUB_COUNT..=MAX_HUB_COUNT).contains(count));
+    let count = text
+        .parse()
+        .ok()
+        .filter(|count| (MIN_HUB_COUNT..=MAX_HUB_COUNT).contains(count));
     count.ok_or_else(|| {
         format!("expected {MIN_HUB_COUNT} to {MAX_HUB_COUNT}; an acknowledgement needs two hubs")
     })
@@ -97,9 +106,15 @@ fn parse_hub_count(text: &str) -> Result<usize, String> {
 
 pub(super) fn parse_hub(text: &str) -> Result<HubAddress, String> {
     let (name, address) = text.split_once('=').ok_or("expected NAME=HOST:PORT")?;
-    let hub = HubAddress { name: name.to_owned(), address: address.to_owned() };
+    let hub = HubAddress {
+        name: name.to_owned(),
+        address: address.to_owned(),
+    };
     weir_node::validate_hubs(std::slice::from_ref(&hub)).map_err(|error| error.to_string())?;
-    if address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified()) {
+    if address
+        .parse::<SocketAddr>()
+        .is_ok_and(|address| address.ip().is_unspecified())
+    {
         return Err(format!(
             "other machines cannot connect to {address}; give the address at which they reach {name}"
         ));
@@ -109,7 +124,10 @@ pub(super) fn parse_hub(text: &str) -> Result<HubAddress, String> {
 
 pub(super) fn run_cluster_command(command: ClusterCommand, context: &Context) -> ApiResult<()> {
     let status = match command {
-        ClusterCommand::Up { directory, hub_count } => {
+        ClusterCommand::Up {
+            directory,
+            hub_count,
+        } => {
             let status = start_local_cluster(&directory.resolve(context), hub_count, context)?;
             let next_step = format!("Next: weir clone {} DIR", status.client_config);
             return context.print_result(&status, || status.format_table() + &next_step);
@@ -117,14 +135,17 @@ pub(super) fn run_cluster_command(command: ClusterCommand, context: &Context) ->
         ClusterCommand::Status(directory) => {
             ClusterStatus::collect(&ClusterDirectory::open(&directory.resolve(context))?)?
         }
-        ClusterCommand::Down(directory) => stop_local_cluster(&directory.resolve(context), context)?,
+        ClusterCommand::Down(directory) => {
+            stop_local_cluster(&directory.resolve(context), context)?
+        }
         ClusterCommand::Init { directory, hubs } => {
             return run_init(&directory.resolve(context), hubs, context);
         }
-        ClusterCommand::AddHub { hub, directory } => {
-            Reconfiguration { added: Some(hub), ..Default::default() }
-                .apply(&directory.resolve(context), context)?
+        ClusterCommand::AddHub { hub, directory } => Reconfiguration {
+            added: Some(hub),
+            ..Default::default()
         }
+        .apply(&directory.resolve(context), context)?,
         ClusterCommand::RemoveHub { removal } => removal.apply(None, context)?,
         ClusterCommand::ReplaceHub { removal, hub } => removal.apply(Some(hub), context)?,
     };
@@ -139,15 +160,18 @@ fn run_init(path: &Path, hubs: Vec<HubAddress>, context: &Context) -> ApiResult<
     };
     let hubs: Vec<_> = cluster.get_hubs().iter().map(describe_hub).collect();
     let client_config = escape_local_path(&cluster.get_client_config_path());
-    context.print_result(&json!({ "hubs": hubs, "client_config": client_config }), || {
-        format!(
-            "Wrote the cluster's files to {}.\n\
+    context.print_result(
+        &json!({ "hubs": hubs, "client_config": client_config }),
+        || {
+            format!(
+                "Wrote the cluster's files to {}.\n\
              NAME.toml    copy to that hub's machine, and run `weir hub --config NAME.toml`\n\
              client.toml  give to agents, for `weir clone`\n\
              admin.toml   the root keys; keep it secret, and keep a copy",
-            path.display()
-        )
-    })
+                path.display()
+            )
+        },
+    )
 }
 
 /// Creates a loopback cluster in `path` or restarts its stopped hubs, and returns when all serve.
@@ -159,9 +183,13 @@ pub fn start_local_cluster(
     let cluster = open_or_create_cluster(path, hub_count.unwrap_or(DEFAULT_HUB_COUNT), context)?;
     let actual_count = cluster.get_hubs().len();
     if let Some(hub_count) = hub_count.filter(|&hub_count| hub_count != actual_count) {
-        let message = format!("the cluster in {} has {actual_count} hubs, not {hub_count}", path.display());
-        return Err(ApiError::new(ErrorCode::InvalidState, message)
-            .with_hint("omit `--hubs`; `weir cluster add-hub` and `remove-hub` change the number"));
+        let message = format!(
+            "the cluster in {} has {actual_count} hubs, not {hub_count}",
+            path.display()
+        );
+        return Err(ApiError::new(ErrorCode::InvalidState, message).with_hint(
+            "omit `--hubs`; `weir cluster add-hub` and `remove-hub` change the number",
+        ));
     }
     let spawned_hubs = spawn_stopped_hubs(&cluster, cluster.get_hubs())?;
     wait_until_serving(&cluster, cluster.get_hubs(), spawned_hubs, context)?;
@@ -175,13 +203,21 @@ pub fn stop_local_cluster(path: &Path, context: &Context) -> ApiResult<ClusterSt
     ClusterStatus::collect(&cluster)
 }
 
-fn open_or_create_cluster(path: &Path, hub_count: usize, context: &Context) -> ApiResult<ClusterDirectory> {
+fn open_or_create_cluster(
+    path: &Path,
+    hub_count: usize,
+    context: &Context,
+) -> ApiResult<ClusterDirectory> {
     if !ClusterDirectory::exists(path) {
         let addresses = find_free_addresses(hub_count)?.into_iter().zip(1..);
-        let hubs = addresses.map(|(address, number)| HubAddress { name: format!("hub-{number}"), address });
+        let hubs = addresses.map(|(address, number)| HubAddress {
+            name: format!("hub-{number}"),
+            address,
+        });
         match ClusterDirectory::create(path, hubs.collect(), context) {
             // A concurrent command created it first.
-            Err(error) if error.code == ErrorCode::AlreadyExists && ClusterDirectory::exists(path) => {}
+            Err(error)
+                if error.code == ErrorCode::AlreadyExists && ClusterDirectory::exists(path) => {}
             result => return result,
         }
     }
@@ -195,21 +231,35 @@ pub(super) fn spawn_stopped_hubs(
 ) -> ApiResult<Vec<SpawnedHub>> {
     let mut stopped_paths = Vec::new();
     for hub in hubs {
-        let config = cluster.load_hub_config(&hub.name)?.filter(|config| config.listen.ip().is_loopback());
+        let config = cluster
+            .load_hub_config(&hub.name)?
+            .filter(|config| config.listen.ip().is_loopback());
         let Some(config) = config else {
-            let message = format!("{} at {} has no loopback configuration here", hub.name, hub.address);
-            return Err(ApiError::new(ErrorCode::InvalidState, message)
-                .with_hint(format!("run `weir hub --config {}.toml` on its machine", hub.name)));
+            let message = format!(
+                "{} at {} has no loopback configuration here",
+                hub.name, hub.address
+            );
+            return Err(
+                ApiError::new(ErrorCode::InvalidState, message).with_hint(format!(
+                    "run `weir hub --config {}.toml` on its machine",
+                    hub.name
+                )),
+            );
         };
         if find_hub_process(&config).is_none() {
             stopped_paths.push(cluster.get_hub_config_path(&hub.name));
         }
     }
-    stopped_paths.iter().map(|path| SpawnedHub::spawn(path)).collect()
+    stopped_paths
+        .iter()
+        .map(|path| SpawnedHub::spawn(path))
+        .collect()
 }
 
 pub(super) fn stop_hubs(cluster: &ClusterDirectory, hubs: &[HubAddress]) -> ApiResult<()> {
-    let configs = hubs.iter().filter_map(|hub| cluster.load_hub_config(&hub.name).transpose());
+    let configs = hubs
+        .iter()
+        .filter_map(|hub| cluster.load_hub_config(&hub.name).transpose());
     stop_hub_processes(&configs.collect::<ApiResult<Vec<_>>>()?)
 }
 
@@ -239,18 +289,33 @@ pub(super) fn wait_until_serving(
         if reports.is_empty() {
             return Ok(());
         }
-        spawned_hubs.iter_mut().try_for_each(SpawnedHub::check_running)?;
-        let backlog: u64 = reports.iter().filter_map(|report| report.backlog_batch_count).sum();
+        spawned_hubs
+            .iter_mut()
+            .try_for_each(SpawnedHub::check_running)?;
+        let backlog: u64 = reports
+            .iter()
+            .filter_map(|report| report.backlog_batch_count)
+            .sum();
         if backlog < std::mem::replace(&mut last_backlog, backlog) {
             deadline = Instant::now() + context.get_timeout();
         }
         largest_backlog = largest_backlog.max(backlog);
         progress.update(largest_backlog - backlog, largest_backlog);
         if Instant::now() >= deadline {
-            let states: Vec<_> = reports.iter().map(|report| report.describe_state()).collect();
-            return Err(ApiError::new(ErrorCode::Timeout, format!("timed out while {}", states.join(", ")))
-                .with_hint(CONTINUE_HINT));
+            let states: Vec<_> = reports
+                .iter()
+                .map(|report| report.describe_state())
+                .collect();
+            return Err(ApiError::new(
+                ErrorCode::Timeout,
+                format!("timed out while {}", states.join(", ")),
+            )
+            .with_hint(CONTINUE_HINT));
         }
-        std::thread::sleep(if backlog > 0 { CATCH_UP_POLL_INTERVAL } else { POLL_INTERVAL });
+        std::thread::sleep(if backlog > 0 {
+            CATCH_UP_POLL_INTERVAL
+        } else {
+            POLL_INTERVAL
+        });
     }
 }

@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use clap::Args;
 use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_node::provision::{generate_cluster, generate_hub_config};
-use weir_node::{AdminConfig, HubConfig, keep_known_addresses, lock_directory, update_configured_hubs};
+use weir_node::{
+    AdminConfig, HubConfig, keep_known_addresses, lock_directory, update_configured_hubs,
+};
 use weir_sync::{HubAddress, Membership};
 
 use crate::context::Context;
@@ -45,16 +47,25 @@ impl ClusterDirectory {
                 ErrorCode::NotFound,
                 format!("{} has no {ADMIN_FILE}", path.display()),
             )
-            .with_hint("pass the directory that `weir cluster up` or `weir cluster init` created"));
+            .with_hint(
+                "pass the directory that `weir cluster up` or `weir cluster init` created",
+            ));
         }
-        Ok(Self { path: path.to_owned(), admin: AdminConfig::load(&path.join(ADMIN_FILE))?, _lock: None })
+        Ok(Self {
+            path: path.to_owned(),
+            admin: AdminConfig::load(&path.join(ADMIN_FILE))?,
+            _lock: None,
+        })
     }
 
     /// Opens the cluster in `path` for a change, after other changes have finished.
     pub fn open_locked(path: &Path, context: &Context) -> ApiResult<Self> {
         Self::open(path)?;
         let lock = lock_directory(path, context.get_timeout())?;
-        Ok(Self { _lock: Some(lock), ..Self::open(path)? })
+        Ok(Self {
+            _lock: Some(lock),
+            ..Self::open(path)?
+        })
     }
 
     /// Whether `path` holds a cluster.
@@ -67,13 +78,25 @@ impl ClusterDirectory {
         hubs.iter().try_for_each(|hub| check_file_name(&hub.name))?;
         let (admin, client) = generate_cluster(hubs)?;
         let lock = lock_directory(path, context.get_timeout())?;
-        let cluster = Self { path: path.to_owned(), admin, _lock: Some(lock) };
-        let hub_paths = cluster.get_hubs().iter().map(|hub| cluster.get_hub_config_path(&hub.name));
-        let paths: Vec<_> =
-            [path.join(ADMIN_FILE), cluster.get_client_config_path()].into_iter().chain(hub_paths).collect();
+        let cluster = Self {
+            path: path.to_owned(),
+            admin,
+            _lock: Some(lock),
+        };
+        let hub_paths = cluster
+            .get_hubs()
+            .iter()
+            .map(|hub| cluster.get_hub_config_path(&hub.name));
+        let paths: Vec<_> = [path.join(ADMIN_FILE), cluster.get_client_config_path()]
+            .into_iter()
+            .chain(hub_paths)
+            .collect();
         if let Some(existing) = paths.iter().find(|path| path.exists()) {
-            return Err(ApiError::new(ErrorCode::AlreadyExists, format!("{} exists", existing.display()))
-                .with_hint("choose another directory; a cluster's keys are never overwritten"));
+            return Err(ApiError::new(
+                ErrorCode::AlreadyExists,
+                format!("{} exists", existing.display()),
+            )
+            .with_hint("choose another directory; a cluster's keys are never overwritten"));
         }
         if std::fs::read_dir(path)?.next().is_none() {
             exclude_from_commits(path)?;
@@ -132,8 +155,12 @@ impl ClusterDirectory {
 
     /// Lists `members` in `client.toml` and in their own configurations, for nodes that start with an empty disk.
     pub fn update_configs(&self, members: &[HubAddress]) -> ApiResult<()> {
-        let hub_paths = members.iter().map(|hub| self.get_hub_config_path(&hub.name));
-        let mut paths = hub_paths.chain([self.get_client_config_path()]).filter(|path| path.exists());
+        let hub_paths = members
+            .iter()
+            .map(|hub| self.get_hub_config_path(&hub.name));
+        let mut paths = hub_paths
+            .chain([self.get_client_config_path()])
+            .filter(|path| path.exists());
         Ok(paths.try_for_each(|path| update_configured_hubs(&path, members))?)
     }
 }
@@ -141,7 +168,10 @@ impl ClusterDirectory {
 /// Refuses a hub name whose configuration would replace another file of the directory.
 pub fn check_file_name(hub_name: &str) -> ApiResult<()> {
     if [ADMIN_FILE, CLIENT_FILE].contains(&format!("{hub_name}.toml").as_str()) {
-        return Err(ApiError::new(ErrorCode::InvalidInput, format!("the hub name {hub_name:?} is reserved")));
+        return Err(ApiError::new(
+            ErrorCode::InvalidInput,
+            format!("the hub name {hub_name:?} is reserved"),
+        ));
     }
     Ok(())
 }

@@ -50,11 +50,17 @@ pub(super) fn run_hub_command(arguments: HubArguments, context: &Context) -> Api
     let result = runtime.block_on(run_until_signal(&config, context.json));
     runtime.shutdown_background();
     result?;
-    context.print_result(&json!({ "name": config.name, "state": "stopped" }), String::new)
+    context.print_result(
+        &json!({ "name": config.name, "state": "stopped" }),
+        String::new,
+    )
 }
 
 async fn run_until_signal(config: &HubConfig, json: bool) -> ApiResult<()> {
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let (mut terminate, mut interrupt) = (
+        signal(SignalKind::terminate())?,
+        signal(SignalKind::interrupt())?,
+    );
     // With a handler, a write past `ulimit -f` fails like any other instead of ending the process.
     let _file_size_signal = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
     lock_pid_file(config)?;

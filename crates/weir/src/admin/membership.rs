@@ -35,7 +35,10 @@ impl ClusterView {
         let mut hubs = cluster.get_hubs().to_vec();
         let (mut asked_names, mut errors) = (Vec::new(), Vec::new());
         while !hubs.is_empty() {
-            for (hub, result) in hubs.iter().zip(map_hubs(&hubs, |hub| fetch_membership(cluster, hub))) {
+            for (hub, result) in hubs
+                .iter()
+                .zip(map_hubs(&hubs, |hub| fetch_membership(cluster, hub)))
+            {
                 asked_names.push(hub.name.clone());
                 match result {
                     Ok((membership, state)) => {
@@ -49,15 +52,18 @@ impl ClusterView {
             hubs.retain(|hub| !asked_names.contains(&hub.name));
         }
         asked_names.retain(|name| {
-            view.states.get(name).is_none_or(|&state| state == NodeState::Recovering)
+            view.states
+                .get(name)
+                .is_none_or(|&state| state == NodeState::Recovering)
                 && view.membership.get_generation(name) != REVOKED_GENERATION
         });
         view.absent_names.extend(asked_names);
         match errors.first() {
-            Some(error) if view.states.is_empty() => {
-                Err(ApiError::new(ErrorCode::Unavailable, format!("no hub answers: {error}"))
-                    .with_hint("run `weir cluster status`, and start the hubs"))
-            }
+            Some(error) if view.states.is_empty() => Err(ApiError::new(
+                ErrorCode::Unavailable,
+                format!("no hub answers: {error}"),
+            )
+            .with_hint("run `weir cluster status`, and start the hubs")),
             _ => Ok(view),
         }
     }
@@ -67,11 +73,19 @@ impl ClusterView {
         if self.absent_names.len() < 2 {
             return Ok(());
         }
-        let is_recovering = self.states.values().all(|&state| state == NodeState::Recovering);
-        let code = if is_recovering { ErrorCode::Recovering } else { ErrorCode::Unavailable };
+        let is_recovering = self
+            .states
+            .values()
+            .all(|&state| state == NodeState::Recovering);
+        let code = if is_recovering {
+            ErrorCode::Recovering
+        } else {
+            ErrorCode::Unavailable
+        };
         let names = Vec::from_iter(self.absent_names.iter().map(String::as_str)).join(", ");
-        let message =
-            format!("the hubs {names} are down or recovering, and may hold changes that the others lack");
+        let message = format!(
+            "the hubs {names} are down or recovering, and may hold changes that the others lack"
+        );
         Err(ApiError::new(code, message).with_hint(
             "run `weir cluster status`; start those hubs or remove them, then run the same command again",
         ))
@@ -89,7 +103,10 @@ pub fn connect_as_admin(cluster: &ClusterDirectory, hub: &HubAddress) -> ApiResu
     HubClient::connect_to_address(&cluster.admin.client, hub.clone(), PROBE_TIMEOUT)
 }
 
-fn fetch_membership(cluster: &ClusterDirectory, hub: &HubAddress) -> ApiResult<(Membership, NodeState)> {
+fn fetch_membership(
+    cluster: &ClusterDirectory,
+    hub: &HubAddress,
+) -> ApiResult<(Membership, NodeState)> {
     let client = connect_as_admin(cluster, hub)?;
     let state = client.get_status()?.node.state;
     Ok((client.get_membership()?, state))
@@ -106,15 +123,23 @@ pub fn publish_changes(
     context: &Context,
 ) -> ApiResult<Vec<String>> {
     let key = AdminKey::from_seed(&cluster.admin.admin_private_key);
-    let records = changes.iter().map(|change| key.sign_change(change)).collect::<Result<Vec<_>, _>>()?;
+    let records = changes
+        .iter()
+        .map(|change| key.sign_change(change))
+        .collect::<Result<Vec<_>, _>>()?;
     let deadline = Instant::now() + context.get_timeout();
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
     let push = push_to_all(&cluster.admin.client, hubs, &records);
     let result = runtime.block_on(async { tokio::time::timeout_at(deadline.into(), push).await });
     runtime.shutdown_background();
     result.map_err(|_| {
-        ApiError::new(ErrorCode::OutcomeUnknown, "two hubs did not acknowledge the change in time")
-            .with_hint("run `weir cluster status`; once two hubs serve, run the same command again")
+        ApiError::new(
+            ErrorCode::OutcomeUnknown,
+            "two hubs did not acknowledge the change in time",
+        )
+        .with_hint("run `weir cluster status`; once two hubs serve, run the same command again")
     })??;
 
     let wait_until_applied = |hub: &HubAddress| -> ApiResult<bool> {
@@ -130,13 +155,18 @@ pub fn publish_changes(
         Ok(false)
     };
     let results = hubs.iter().zip(map_hubs(hubs, wait_until_applied));
-    Ok(results.filter(|(_, is_applied)| *is_applied != Ok(true)).map(|(hub, _)| hub.name.clone()).collect())
+    Ok(results
+        .filter(|(_, is_applied)| *is_applied != Ok(true))
+        .map(|(hub, _)| hub.name.clone())
+        .collect())
 }
 
 /// Returns `membership` as it is after `changes`.
 pub fn apply_changes(membership: &Membership, changes: &[AdminChange]) -> Membership {
     let mut membership = membership.clone();
-    changes.iter().for_each(|change| membership.apply_change(change.clone()));
+    changes
+        .iter()
+        .for_each(|change| membership.apply_change(change.clone()));
     membership
 }
 
@@ -166,12 +196,15 @@ async fn push_until_acknowledged(
 ) -> Result<(), NodeError> {
     loop {
         let push = async {
-            let (mut client, _) = WireClient::connect(&config, &hub, ADMIN_TOKEN_NAME, Lane::Small).await?;
+            let (mut client, _) =
+                WireClient::connect(&config, &hub, ADMIN_TOKEN_NAME, Lane::Small).await?;
             client.push(&records, false).await
         };
         match push.await {
             Ok(_) => return Ok(()),
-            Err(NodeError::Refused(error)) if !error.code.is_retryable() => return Err(error.into()),
+            Err(NodeError::Refused(error)) if !error.code.is_retryable() => {
+                return Err(error.into());
+            }
             Err(_) => tokio::time::sleep(PUSH_RETRY_DELAY).await,
         }
     }

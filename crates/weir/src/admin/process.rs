@@ -29,13 +29,19 @@ const LOOPBACK_PORTS: std::ops::Range<u16> = 10_000..32_768;
 const PORT_ATTEMPT_COUNT: usize = 1000;
 
 fn get_pid_file(config: &HubConfig) -> PathBuf {
-    config.position_file.with_file_name(format!("{}.pid", config.name))
+    config
+        .position_file
+        .with_file_name(format!("{}.pid", config.name))
 }
 
 /// Marks this process as the hub of `config`, until it exits.
 pub fn lock_pid_file(config: &HubConfig) -> ApiResult<()> {
     let path = get_pid_file(config);
-    let file = OpenOptions::new().create(true).write(true).truncate(false).open(&path);
+    let file = OpenOptions::new()
+        .create(true)
+        .write(true)
+        .truncate(false)
+        .open(&path);
     let mut file = file.with_operation(|| format!("open {}", path.display()))?;
     let deadline = Instant::now() + PREDECESSOR_TIMEOUT;
     while let Err(error) = fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive) {
@@ -51,7 +57,9 @@ pub fn lock_pid_file(config: &HubConfig) -> ApiResult<()> {
         std::thread::sleep(POLL_INTERVAL);
     }
     // The content is only for operators, so a full disk does not prevent the start.
-    let _ = file.set_len(0).and_then(|()| writeln!(file, "{}", std::process::id()));
+    let _ = file
+        .set_len(0)
+        .and_then(|()| writeln!(file, "{}", std::process::id()));
     std::mem::forget(file);
     Ok(())
 }
@@ -62,7 +70,9 @@ pub fn find_hub_process(config: &HubConfig) -> Option<Pid> {
 }
 
 fn get_lock_holder(file: &File) -> Option<Pid> {
-    fcntl_getlk(file, &Flock::from(FlockType::WriteLock)).ok()??.pid
+    fcntl_getlk(file, &Flock::from(FlockType::WriteLock))
+        .ok()??
+        .pid
 }
 
 /// A hub that this command started. It outlives the command.
@@ -76,35 +86,49 @@ impl SpawnedHub {
     pub fn spawn(config_path: &Path) -> ApiResult<Self> {
         let log_path = config_path.with_extension("log");
         let spawn = || {
-            let log = OpenOptions::new().create(true).append(true).open(&log_path)?;
+            let log = OpenOptions::new()
+                .create(true)
+                .append(true)
+                .open(&log_path)?;
             build_detached_command()?
                 .args(["hub".as_ref(), "--config".as_ref(), config_path])
                 .stdout(log.try_clone()?)
                 .stderr(log)
                 .spawn()
         };
-        let child = spawn().with_operation(|| format!("start the hub of {}", config_path.display()))?;
+        let child =
+            spawn().with_operation(|| format!("start the hub of {}", config_path.display()))?;
         Ok(Self { child, log_path })
     }
 
     /// Fails with the hub's own error if it has exited.
     pub fn check_running(&mut self) -> ApiResult<()> {
-        let Some(exit_status) = self.child.try_wait()? else { return Ok(()) };
+        let Some(exit_status) = self.child.try_wait()? else {
+            return Ok(());
+        };
         let code = classify_exit(exit_status, ErrorCode::Io);
         let log = read_log_tail(&self.log_path).unwrap_or_default();
         // If the hub was killed, an error in its log is that of an earlier start.
-        let logged_error =
-            log.lines().rev().find_map(|line| line.strip_prefix("error: ")).filter(|_| code == ErrorCode::Io);
+        let logged_error = log
+            .lines()
+            .rev()
+            .find_map(|line| line.strip_prefix("error: "))
+            .filter(|_| code == ErrorCode::Io);
         let cause = logged_error.unwrap_or("no error was logged");
-        Err(ApiError::new(code, format!("a hub stopped while starting ({exit_status}): {cause}"))
-            .with_hint(format!("see {}", self.log_path.display())))
+        Err(ApiError::new(
+            code,
+            format!("a hub stopped while starting ({exit_status}): {cause}"),
+        )
+        .with_hint(format!("see {}", self.log_path.display())))
     }
 }
 
 fn read_log_tail(path: &Path) -> io::Result<String> {
     const TAIL_BYTES: u64 = 4096;
     let mut file = File::open(path)?;
-    file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(TAIL_BYTES)))?;
+    file.seek(SeekFrom::Start(
+        file.metadata()?.len().saturating_sub(TAIL_BYTES),
+    ))?;
     let mut tail = Vec::new();
     file.read_to_end(&mut tail)?;
     Ok(String::from_utf8_lossy(&tail).into_owned())
@@ -112,7 +136,12 @@ fn read_log_tail(path: &Path) -> io::Result<String> {
 
 /// Stops the hubs of `configs` that run on this machine, with SIGKILL if SIGTERM is not enough.
 pub fn stop_hub_processes(configs: &[HubConfig]) -> ApiResult<()> {
-    let list_processes = || configs.iter().filter_map(find_hub_process).collect::<Vec<_>>();
+    let list_processes = || {
+        configs
+            .iter()
+            .filter_map(find_hub_process)
+            .collect::<Vec<_>>()
+    };
     for signal in [Signal::TERM, Signal::KILL] {
         for pid in list_processes() {
             // A paused process handles SIGTERM only after SIGCONT. One that has just exited needs neither.
@@ -127,7 +156,10 @@ pub fn stop_hub_processes(configs: &[HubConfig]) -> ApiResult<()> {
         }
     }
     let pids: Vec<_> = list_processes().iter().map(ToString::to_string).collect();
-    Err(ApiError::new(ErrorCode::Timeout, format!("the hub processes {} did not exit", pids.join(", "))))
+    Err(ApiError::new(
+        ErrorCode::Timeout,
+        format!("the hub processes {} did not exit", pids.join(", ")),
+    ))
 }
 
 /// Returns `count` distinct loopback addresses that are free, and that no other cluster takes for a minute.
@@ -139,7 +171,10 @@ pub fn find_free_addresses(count: usize) -> ApiResult<Vec<String>> {
         .take(count)
         .collect();
     if addresses.len() < count {
-        return Err(ApiError::new(ErrorCode::Io, format!("cannot find {count} free loopback ports")));
+        return Err(ApiError::new(
+            ErrorCode::Io,
+            format!("cannot find {count} free loopback ports"),
+        ));
     }
     Ok(addresses)
 }
@@ -147,8 +182,12 @@ pub fn find_free_addresses(count: usize) -> ApiResult<Vec<String>> {
 /// Leaves a connection on `address` in `TIME_WAIT`. That fails the next call, which binds without
 /// `SO_REUSEADDR`, but not a hub, which binds with it. Clusters that start together then never collide.
 fn reserve_address(address: SocketAddr) -> io::Result<()> {
-    let socket =
-        net::socket_with(net::AddressFamily::INET, net::SocketType::STREAM, net::SocketFlags::CLOEXEC, None)?;
+    let socket = net::socket_with(
+        net::AddressFamily::INET,
+        net::SocketType::STREAM,
+        net::SocketFlags::CLOEXEC,
+        None,
+    )?;
     net::bind(&socket, &address)?;
     net::sockopt::set_socket_reuseaddr(&socket, true)?;
     net::listen(&socket, 1)?;
@@ -164,7 +203,10 @@ mod tests {
     #[test]
     fn reserved_address_is_refused_to_other_clusters_but_not_to_a_hub() {
         let address = find_free_addresses(1).unwrap()[0].parse().unwrap();
-        assert_eq!(reserve_address(address).unwrap_err().kind(), io::ErrorKind::AddrInUse);
+        assert_eq!(
+            reserve_address(address).unwrap_err().kind(),
+            io::ErrorKind::AddrInUse
+        );
         TcpListener::bind(address).unwrap();
     }
 }

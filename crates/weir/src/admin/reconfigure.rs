@@ -32,9 +32,15 @@ pub struct NewHub {
 /// Parses `NAME` or `NAME=HOST:PORT`.
 pub fn parse_new_hub(text: &str) -> Result<NewHub, String> {
     if !text.contains('=') {
-        return Ok(NewHub { name: text.to_owned(), address: None });
+        return Ok(NewHub {
+            name: text.to_owned(),
+            address: None,
+        });
     }
-    parse_hub(text).map(|hub| NewHub { name: hub.name, address: Some(hub.address) })
+    parse_hub(text).map(|hub| NewHub {
+        name: hub.name,
+        address: Some(hub.address),
+    })
 }
 
 /// One change to the list of hubs.
@@ -54,10 +60,18 @@ impl Reconfiguration {
         let mut view = ClusterView::fetch(&cluster)?;
         // A live hub is removed only after its replacement has caught up. A dead one must go at once, because
         // the replacement would wait for it (I9).
-        let is_live = |name: &String| view.states.contains_key(name) && view.membership.is_member(name);
-        if let Some(added) = self.added.as_ref().filter(|_| self.removed_name.as_ref().is_some_and(is_live)) {
+        let is_live =
+            |name: &String| view.states.contains_key(name) && view.membership.is_member(name);
+        if let Some(added) = self
+            .added
+            .as_ref()
+            .filter(|_| self.removed_name.as_ref().is_some_and(is_live))
+        {
             let hub = self.resolve_added_hub(added, &cluster, &view)?;
-            let addition = Self { added: Some(added.clone()), ..Self::default() };
+            let addition = Self {
+                added: Some(added.clone()),
+                ..Self::default()
+            };
             addition.apply_step(&mut cluster, &view, context)?;
             let hub = cluster.admin.client.find_hub(&hub.name)?;
             wait_until_serving(&cluster, slice::from_ref(hub), Vec::new(), context)?;
@@ -73,17 +87,36 @@ impl Reconfiguration {
         view: &ClusterView,
         context: &Context,
     ) -> ApiResult<()> {
-        let added = self.added.as_ref().map(|hub| self.resolve_added_hub(hub, cluster, view)).transpose()?;
+        let added = self
+            .added
+            .as_ref()
+            .map(|hub| self.resolve_added_hub(hub, cluster, view))
+            .transpose()?;
         let mut changes = Vec::new();
-        changes.extend(added.clone().map(|hub| AdminChange::AddHub { hub, generation: ADDED_GENERATION }));
+        changes.extend(added.clone().map(|hub| AdminChange::AddHub {
+            hub,
+            generation: ADDED_GENERATION,
+        }));
         // The name is never used again, because the old certificate still has it.
-        let make_removal =
-            |generation| self.removed_name.clone().map(|name| AdminChange::RemoveHub { name, generation });
-        let is_live = self.removed_name.as_ref().is_some_and(|name| view.states.contains_key(name));
-        changes.extend(make_removal(if is_live { DRAINING_GENERATION } else { REVOKED_GENERATION }));
+        let make_removal = |generation| {
+            self.removed_name
+                .clone()
+                .map(|name| AdminChange::RemoveHub { name, generation })
+        };
+        let is_live = self
+            .removed_name
+            .as_ref()
+            .is_some_and(|name| view.states.contains_key(name));
+        changes.extend(make_removal(if is_live {
+            DRAINING_GENERATION
+        } else {
+            REVOKED_GENERATION
+        }));
         let members = cluster.list_members(&apply_changes(&view.membership, &changes));
-        let removed =
-            self.removed_name.as_ref().map(|name| self.check_removal(name, cluster, view, &members));
+        let removed = self
+            .removed_name
+            .as_ref()
+            .map(|name| self.check_removal(name, cluster, view, &members));
         let removed = removed.transpose()?.flatten();
         let draining = removed.clone().filter(|_| is_live);
         // A draining hub stays listed, so that `cluster status` shows it and a repeated command finds it.
@@ -98,9 +131,13 @@ impl Reconfiguration {
         }
         cluster.save_listed_hubs(listed_hubs.clone())?;
         // The new hub starts first, because it may be the second hub that the acknowledgement needs.
-        let local_hub = added.filter(|_| self.added.as_ref().is_some_and(|hub| hub.address.is_none()));
+        let local_hub =
+            added.filter(|_| self.added.as_ref().is_some_and(|hub| hub.address.is_none()));
         let spawned_hubs = spawn_stopped_hubs(cluster, local_hub.as_slice())?;
-        if let Some(NewHub { name, address: Some(address) }) = &self.added
+        if let Some(NewHub {
+            name,
+            address: Some(address),
+        }) = &self.added
             && !view.states.contains_key(name)
         {
             let config_path = cluster.get_hub_config_path(name);
@@ -114,7 +151,12 @@ impl Reconfiguration {
         wait_until_serving(cluster, local_hub.as_slice(), spawned_hubs, context)?;
         if let Some(hub) = &draining {
             wait_until_drained(cluster, hub, &members, context)?;
-            publish_changes(cluster, &members, make_removal(REVOKED_GENERATION).as_slice(), context)?;
+            publish_changes(
+                cluster,
+                &members,
+                make_removal(REVOKED_GENERATION).as_slice(),
+                context,
+            )?;
             stop_hubs(cluster, slice::from_ref(hub))?;
         }
         cluster.save_listed_hubs(members)
@@ -131,14 +173,22 @@ impl Reconfiguration {
         if view.membership.get_generation(name) >= DRAINING_GENERATION
             || self.removed_name.as_ref() == Some(name)
         {
-            let message =
-                format!("the name {name} cannot be used again: the removed hub's certificate has it");
-            return Err(ApiError::new(ErrorCode::InvalidInput, message).with_hint("choose a new name"));
+            let message = format!(
+                "the name {name} cannot be used again: the removed hub's certificate has it"
+            );
+            return Err(
+                ApiError::new(ErrorCode::InvalidInput, message).with_hint("choose a new name")
+            );
         }
         let members = cluster.list_members(&view.membership);
-        let known_hub = members.iter().chain(cluster.get_hubs()).find(|known| known.name == *name);
+        let known_hub = members
+            .iter()
+            .chain(cluster.get_hubs())
+            .find(|known| known.name == *name);
         let address = match (&hub.address, known_hub) {
-            (Some(address), Some(known)) if *address != known.address && view.membership.is_member(name) => {
+            (Some(address), Some(known))
+                if *address != known.address && view.membership.is_member(name) =>
+            {
                 return Err(ApiError::new(
                     ErrorCode::AlreadyExists,
                     format!("{name} is a member at {}", known.address),
@@ -148,11 +198,17 @@ impl Reconfiguration {
             (Some(address), _) | (None, Some(HubAddress { address, .. })) => address.clone(),
             (None, None) if members.iter().all(is_loopback) => find_free_addresses(1)?.remove(0),
             (None, None) => {
-                return Err(ApiError::new(ErrorCode::InvalidInput, "the cluster is not on loopback")
-                    .with_hint(format!("give the new hub's address: {name}=HOST:PORT")));
+                return Err(ApiError::new(
+                    ErrorCode::InvalidInput,
+                    "the cluster is not on loopback",
+                )
+                .with_hint(format!("give the new hub's address: {name}=HOST:PORT")));
             }
         };
-        Ok(HubAddress { name: name.clone(), address })
+        Ok(HubAddress {
+            name: name.clone(),
+            address,
+        })
     }
 
     /// Returns the hub to remove, or `None` if an earlier command has removed it completely.
@@ -164,7 +220,11 @@ impl Reconfiguration {
         remaining_hubs: &[HubAddress],
     ) -> ApiResult<Option<HubAddress>> {
         let members = cluster.list_members(&view.membership);
-        let hub = members.iter().chain(cluster.get_hubs()).find(|hub| hub.name == name).cloned();
+        let hub = members
+            .iter()
+            .chain(cluster.get_hubs())
+            .find(|hub| hub.name == name)
+            .cloned();
         let is_draining = view.membership.is_draining(name);
         if view.membership.get_generation(name) == REVOKED_GENERATION
             || (is_draining && view.states.contains_key(name))
@@ -176,12 +236,13 @@ impl Reconfiguration {
             cluster.admin.client.find_hub(name)?;
         }
         if remaining_hubs.len() < MIN_HUB_COUNT {
-            let message = format!("without {name}, fewer than {MIN_HUB_COUNT} hubs could acknowledge a push");
-            return Err(
-                ApiError::new(ErrorCode::InvalidState, message).with_hint("run `weir cluster replace-hub`")
-            );
+            let message =
+                format!("without {name}, fewer than {MIN_HUB_COUNT} hubs could acknowledge a push");
+            return Err(ApiError::new(ErrorCode::InvalidState, message)
+                .with_hint("run `weir cluster replace-hub`"));
         }
-        let is_recovering = |hub: &&HubAddress| view.states.get(&hub.name) == Some(&NodeState::Recovering);
+        let is_recovering =
+            |hub: &&HubAddress| view.states.get(&hub.name) == Some(&NodeState::Recovering);
         if let Some(recovering) = remaining_hubs
             .iter()
             .find(is_recovering)
@@ -191,15 +252,27 @@ impl Reconfiguration {
                 "{} is recovering, and {name} may hold the only copy of what it lost",
                 recovering.name
             );
-            return Err(ApiError::new(ErrorCode::Recovering, message).with_hint("retry when it serves"));
+            return Err(
+                ApiError::new(ErrorCode::Recovering, message).with_hint("retry when it serves")
+            );
         }
-        let names = members.iter().map(|hub| hub.name.as_str()).chain(is_draining.then_some(name));
-        let down_names: Vec<_> = names.filter(|name| !view.states.contains_key(*name)).collect();
+        let names = members
+            .iter()
+            .map(|hub| hub.name.as_str())
+            .chain(is_draining.then_some(name));
+        let down_names: Vec<_> = names
+            .filter(|name| !view.states.contains_key(*name))
+            .collect();
         if down_names.contains(&name) && down_names.len() > 1 && !self.force {
-            let message =
-                format!("{} are down, and may hold the only copies of a push", down_names.join(" and "));
-            return Err(ApiError::new(ErrorCode::Unavailable, message)
-                .with_hint(format!("start the others first; if {name} is lost permanently, add `--force`")));
+            let message = format!(
+                "{} are down, and may hold the only copies of a push",
+                down_names.join(" and ")
+            );
+            return Err(
+                ApiError::new(ErrorCode::Unavailable, message).with_hint(format!(
+                    "start the others first; if {name} is lost permanently, add `--force`"
+                )),
+            );
         }
         Ok(hub)
     }
@@ -212,11 +285,18 @@ fn wait_until_drained(
     members: &[HubAddress],
     context: &Context,
 ) -> ApiResult<()> {
-    let fetch_status =
-        |hub: &HubAddress| connect_as_admin(cluster, hub).and_then(|client| client.get_status()).ok();
+    let fetch_status = |hub: &HubAddress| {
+        connect_as_admin(cluster, hub)
+            .and_then(|client| client.get_status())
+            .ok()
+    };
     let is_replicated = |member: &HubAddress| {
         fetch_status(member).is_some_and(|status| {
-            let mut peers = status.node.peers.iter().filter(|peer| peer.name != hub.name);
+            let mut peers = status
+                .node
+                .peers
+                .iter()
+                .filter(|peer| peer.name != hub.name);
             status.node.state == NodeState::Serving
                 && peers.any(|peer| peer.connected && peer.lag_batch_count == 0)
         })
@@ -235,7 +315,10 @@ fn wait_until_drained(
             return Ok(());
         }
         if Instant::now() >= deadline {
-            let message = format!("timed out while {} is copying its data to two other hubs", hub.name);
+            let message = format!(
+                "timed out while {} is copying its data to two other hubs",
+                hub.name
+            );
             return Err(ApiError::new(ErrorCode::Timeout, message).with_hint(CONTINUE_HINT));
         }
         std::thread::sleep(POLL_INTERVAL);
@@ -248,5 +331,7 @@ fn has_config(cluster: &ClusterDirectory, hub: &HubAddress) -> bool {
 }
 
 fn is_loopback(hub: &HubAddress) -> bool {
-    hub.address.parse::<std::net::SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
+    hub.address
+        .parse::<std::net::SocketAddr>()
+        .is_ok_and(|address| address.ip().is_loopback())
 }

@@ -65,11 +65,22 @@ impl ClusterStatus {
 
     /// Formats one line for each hub.
     pub(super) fn format_table(&self) -> String {
-        let name_width = self.hubs.iter().map(|hub| hub.name.len()).max().unwrap_or(0);
+        let name_width = self
+            .hubs
+            .iter()
+            .map(|hub| hub.name.len())
+            .max()
+            .unwrap_or(0);
         let format_line = |hub: &HubReport| {
-            let pid = hub.pid.map(|pid| format!("  pid {pid}")).unwrap_or_default();
-            let detail =
-                hub.detail.as_deref().map(|detail| format!("  {}", escape_text(detail))).unwrap_or_default();
+            let pid = hub
+                .pid
+                .map(|pid| format!("  pid {pid}"))
+                .unwrap_or_default();
+            let detail = hub
+                .detail
+                .as_deref()
+                .map(|detail| format!("  {}", escape_text(detail)))
+                .unwrap_or_default();
             format!(
                 "{:name_width$}  {:11}  {}{pid}{detail}\n",
                 hub.name,
@@ -84,24 +95,38 @@ impl ClusterStatus {
 impl HubReport {
     /// Describes the hub's state in a clause, for an error message.
     pub(super) fn describe_state(&self) -> String {
-        let detail = self.detail.as_ref().map(|detail| format!(" ({detail})")).unwrap_or_default();
+        let detail = self
+            .detail
+            .as_ref()
+            .map(|detail| format!(" ({detail})"))
+            .unwrap_or_default();
         format!("{} is {}{detail}", self.name, format_variant(self.state))
     }
 }
 
 /// Calls `operation` for each of `hubs` on a thread of its own, so that dead hubs cost one timeout in all.
-pub(super) fn map_hubs<T: Send>(hubs: &[HubAddress], operation: impl Fn(&HubAddress) -> T + Sync) -> Vec<T> {
+pub(super) fn map_hubs<T: Send>(
+    hubs: &[HubAddress],
+    operation: impl Fn(&HubAddress) -> T + Sync,
+) -> Vec<T> {
     std::thread::scope(|scope| {
-        let threads: Vec<_> = hubs.iter().map(|hub| scope.spawn(|| operation(hub))).collect();
+        let threads: Vec<_> = hubs
+            .iter()
+            .map(|hub| scope.spawn(|| operation(hub)))
+            .collect();
         let results = threads.into_iter().map(|thread| thread.join());
-        results.map(|result| result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))).collect()
+        results
+            .map(|result| result.unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+            .collect()
     })
 }
 
 pub(super) fn report_hub(cluster: &ClusterDirectory, hub: &HubAddress) -> ApiResult<HubReport> {
     let config = cluster.load_hub_config(&hub.name)?;
     let pid = config.as_ref().and_then(find_hub_process);
-    let is_loopback = config.as_ref().is_some_and(|config| config.listen.ip().is_loopback());
+    let is_loopback = config
+        .as_ref()
+        .is_some_and(|config| config.listen.ip().is_loopback());
     let (state, detail, backlog_batch_count) = if is_loopback && pid.is_none() {
         (HubState::Stopped, None, None)
     } else {

@@ -77,26 +77,37 @@ impl TokenReport {
             Some(time) if time <= get_unix_time() => TokenState::Expired,
             _ => TokenState::Active,
         };
-        let convert_time =
-            |time: u64| time.try_into().ok().and_then(|time| Timestamp::from_second(time).ok());
-        let expiry_time =
-            token.expiry_time.map(|time| convert_time(time).unwrap_or(Timestamp::MAX).to_string());
-        Self { name: token.name.clone(), access: token.access, state, expiry_time }
+        let convert_time = |time: u64| {
+            time.try_into()
+                .ok()
+                .and_then(|time| Timestamp::from_second(time).ok())
+        };
+        let expiry_time = token
+            .expiry_time
+            .map(|time| convert_time(time).unwrap_or(Timestamp::MAX).to_string());
+        Self {
+            name: token.name.clone(),
+            access: token.access,
+            state,
+            expiry_time,
+        }
     }
 }
 
 fn parse_token_name(text: &str) -> Result<String, String> {
     let is_valid = (1..=MAX_NAME_BYTES).contains(&text.len())
-        && !text
-            .chars()
-            .any(|character| character.is_control() || character.is_whitespace() || character == '/');
-    is_valid
-        .then(|| text.to_owned())
-        .ok_or(format!("expected 1 to {MAX_NAME_BYTES} bytes, without spaces or slashes"))
+        && !text.chars().any(|character| {
+            character.is_control() || character.is_whitespace() || character == '/'
+        });
+    is_valid.then(|| text.to_owned()).ok_or(format!(
+        "expected 1 to {MAX_NAME_BYTES} bytes, without spaces or slashes"
+    ))
 }
 
 fn parse_lifetime(text: &str) -> Result<Duration, String> {
-    let span: jiff::Span = text.parse().map_err(|_| "expected a duration such as 90m, 12h or 30d")?;
+    let span: jiff::Span = text
+        .parse()
+        .map_err(|_| "expected a duration such as 90m, 12h or 30d")?;
     let duration = span.to_duration(jiff::SpanRelativeTo::days_are_24_hours());
     let duration = duration.map_err(|_| "months and years vary in length; give days instead")?;
     Duration::try_from(duration)
@@ -109,7 +120,9 @@ pub(super) fn run_token_command(command: TokenCommand, context: &Context) -> Api
     match command {
         TokenCommand::Create(arguments) => create_token(arguments, context),
         TokenCommand::List(directory) => list_tokens(&directory.resolve(context), context),
-        TokenCommand::Revoke { name, directory } => revoke_token(&name, &directory.resolve(context), context),
+        TokenCommand::Revoke { name, directory } => {
+            revoke_token(&name, &directory.resolve(context), context)
+        }
     }
 }
 
@@ -117,52 +130,74 @@ fn create_token(arguments: CreateArguments, context: &Context) -> ApiResult<()> 
     let cluster = ClusterDirectory::open_locked(&arguments.directory.resolve(context), context)?;
     let output_path = arguments.output.map(|path| context.resolve_path(&path));
     if let Some(path) = output_path.as_ref().filter(|path| path.exists()) {
-        return Err(ApiError::new(ErrorCode::AlreadyExists, format!("{} exists", path.display())));
+        return Err(ApiError::new(
+            ErrorCode::AlreadyExists,
+            format!("{} exists", path.display()),
+        ));
     }
     output_path.as_deref().map(check_secret_path).transpose()?;
     let membership = ClusterView::fetch_complete(&cluster)?;
-    let mut reports = membership.list_tokens().map(|(token, is_revoked)| TokenReport::new(token, is_revoked));
+    let mut reports = membership
+        .list_tokens()
+        .map(|(token, is_revoked)| TokenReport::new(token, is_revoked));
     if reports.any(|report| report.name == arguments.name && report.state == TokenState::Active) {
         let message = format!("an active token is already named {:?}", arguments.name);
         return Err(ApiError::new(ErrorCode::AlreadyExists, message)
             .with_hint("choose another name, or revoke that token first"));
     }
-    let access = if arguments.read_only { Access::Read } else { Access::Write };
-    let expiry_time = arguments.expires_in.map(|lifetime| get_unix_time() + lifetime.as_secs());
+    let access = if arguments.read_only {
+        Access::Read
+    } else {
+        Access::Write
+    };
+    let expiry_time = arguments
+        .expires_in
+        .map(|lifetime| get_unix_time() + lifetime.as_secs());
     let (token, secret) = generate_token(&arguments.name, access, expiry_time);
     let hubs = cluster.list_members(&membership);
     // The secret is saved first: an unwritable path must not leave an active token that nobody has.
     if let Some(path) = &output_path {
-        ClientConfig { token: secret.clone(), hubs: hubs.clone(), ..cluster.admin.client.clone() }
-            .save(path)?;
+        ClientConfig {
+            token: secret.clone(),
+            hubs: hubs.clone(),
+            ..cluster.admin.client.clone()
+        }
+        .save(path)?;
     }
     let mut document = json!(TokenReport::new(&token, false));
-    let pending_hubs =
-        publish_changes(&cluster, &hubs, &[AdminChange::AddToken(token)], context).map_err(|error| {
-            let _ = output_path.as_ref().map(std::fs::remove_file);
-            error.with_hint(
-                "once two hubs serve, run it again; if `token list` shows the name, revoke it first",
-            )
-        })?;
+    let pending_hubs = publish_changes(&cluster, &hubs, &[AdminChange::AddToken(token)], context)
+        .map_err(|error| {
+        let _ = output_path.as_ref().map(std::fs::remove_file);
+        error.with_hint(
+            "once two hubs serve, run it again; if `token list` shows the name, revoke it first",
+        )
+    })?;
     document["pending_hubs"] = json!(pending_hubs);
     match &output_path {
         Some(path) => document["client_config"] = json!(escape_local_path(path)),
         None => document["token"] = json!(secret),
     }
     report_pending_hubs(&pending_hubs, context);
-    context.print_result(&document, || output_path.map_or(secret, |path| format!("Wrote {}", path.display())))
+    context.print_result(&document, || {
+        output_path.map_or(secret, |path| format!("Wrote {}", path.display()))
+    })
 }
 
 fn list_tokens(path: &Path, context: &Context) -> ApiResult<()> {
     let membership = ClusterView::fetch_complete(&ClusterDirectory::open(path)?)?;
-    let mut reports: Vec<_> =
-        membership.list_tokens().map(|(token, is_revoked)| TokenReport::new(token, is_revoked)).collect();
+    let mut reports: Vec<_> = membership
+        .list_tokens()
+        .map(|(token, is_revoked)| TokenReport::new(token, is_revoked))
+        .collect();
     reports.sort_by(|left, right| left.name.cmp(&right.name));
     context.print_result(&json!({ "tokens": reports }), || {
         let format_line = |report: &TokenReport| {
             let (state, access) = (format_variant(report.state), format_variant(report.access));
             let expiry_time = report.expiry_time.as_deref().unwrap_or("no expiry");
-            format!("{state:7}  {access:5}  {expiry_time:20}  {}\n", escape_text(&report.name))
+            format!(
+                "{state:7}  {access:5}  {expiry_time:20}  {}\n",
+                escape_text(&report.name)
+            )
         };
         reports.iter().map(format_line).collect()
     })
@@ -170,32 +205,50 @@ fn list_tokens(path: &Path, context: &Context) -> ApiResult<()> {
 
 fn revoke_token(name: &str, path: &Path, context: &Context) -> ApiResult<()> {
     if name == ADMIN_TOKEN_NAME {
-        let message = "the token \"admin\" cannot be revoked: administration commands connect with it";
+        let message =
+            "the token \"admin\" cannot be revoked: administration commands connect with it";
         return Err(ApiError::new(ErrorCode::InvalidInput, message));
     }
     let cluster = ClusterDirectory::open_locked(path, context)?;
     let view = ClusterView::fetch(&cluster)?;
-    let tokens = view.membership.list_tokens().filter(|(token, _)| token.name == name);
-    let changes: Vec<_> = tokens.map(|(token, _)| AdminChange::RevokeToken { hash: token.hash }).collect();
+    let tokens = view
+        .membership
+        .list_tokens()
+        .filter(|(token, _)| token.name == name);
+    let changes: Vec<_> = tokens
+        .map(|(token, _)| AdminChange::RevokeToken { hash: token.hash })
+        .collect();
     if changes.is_empty() {
         view.check_complete()?;
-        return Err(ApiError::new(ErrorCode::NotFound, format!("no token is named {name:?}"))
-            .with_hint("run `weir token list`"));
+        return Err(
+            ApiError::new(ErrorCode::NotFound, format!("no token is named {name:?}"))
+                .with_hint("run `weir token list`"),
+        );
     }
-    let pending_hubs = publish_changes(&cluster, &cluster.list_members(&view.membership), &changes, context)?;
+    let pending_hubs = publish_changes(
+        &cluster,
+        &cluster.list_members(&view.membership),
+        &changes,
+        context,
+    )?;
     // A leaked token must not wait for absent hubs, so this check comes after the revocation.
     view.check_complete().map_err(|error| {
-        error.with_context(format!("revoked the known tokens named {name:?}, but there may be a newer one"))
+        error.with_context(format!(
+            "revoked the known tokens named {name:?}, but there may be a newer one"
+        ))
     })?;
     report_pending_hubs(&pending_hubs, context);
-    let document = json!({ "name": name, "state": TokenState::Revoked, "pending_hubs": pending_hubs });
+    let document =
+        json!({ "name": name, "state": TokenState::Revoked, "pending_hubs": pending_hubs });
     context.print_result(&document, || format!("Revoked {}", escape_text(name)))
 }
 
 fn report_pending_hubs(names: &[String], context: &Context) {
     if !names.is_empty() {
-        context
-            .print_notice(&format!("These hubs apply the change when they catch up: {}", names.join(", ")));
+        context.print_notice(&format!(
+            "These hubs apply the change when they catch up: {}",
+            names.join(", ")
+        ));
     }
 }
 
@@ -205,7 +258,10 @@ mod tests {
 
     #[test]
     fn lifetime_needs_a_unit_and_a_fixed_positive_length() {
-        assert_eq!(parse_lifetime("1d 90m"), Ok(Duration::from_secs(86_400 + 5400)));
+        assert_eq!(
+            parse_lifetime("1d 90m"),
+            Ok(Duration::from_secs(86_400 + 5400))
+        );
         for text in ["30", "-1h", "0s", "1y", ""] {
             assert!(parse_lifetime(text).is_err(), "{text}");
         }

@@ -27,18 +27,28 @@ const DISK_SPACE_FACTOR: f64 = 1.1;
 const DISK_CHECK_DELAY_SECONDS: f64 = 0.3;
 
 /// Runs `clone` and returns the exit status. A clone that fails leaves nothing behind.
-pub fn run_clone(arguments: &CloneArguments, context: &Context, command_line: &[OsString]) -> ApiResult<u8> {
+pub fn run_clone(
+    arguments: &CloneArguments,
+    context: &Context,
+    command_line: &[OsString],
+) -> ApiResult<u8> {
     let config = build_config(arguments, context)?;
-    let directory =
-        NewDirectory::claim(&context.resolve_path(&arguments.directory), config.repository.as_bytes())?;
+    let directory = NewDirectory::claim(
+        &context.resolve_path(&arguments.directory),
+        config.repository.as_bytes(),
+    )?;
     let location = Location::from_clone_root(directory.root.clone());
     let result = create_leaf(&location, &config).and_then(|()| {
         if !arguments.no_daemon {
             daemon::start_daemon(&location, context)?;
         }
-        run_on_leaf(&location, Connectivity::Client, context, command_line, |session| {
-            populate_leaf(arguments, session, context)
-        })
+        run_on_leaf(
+            &location,
+            Connectivity::Client,
+            context,
+            command_line,
+            |session| populate_leaf(arguments, session, context),
+        )
     });
     if matches!(result, Ok(0)) {
         directory.finish()?;
@@ -57,7 +67,8 @@ fn build_config(arguments: &CloneArguments, context: &Context) -> ApiResult<Clie
         ApiError::from(error).with_hint(match nested_path.is_file() {
             true => format!("pass {}", nested_path.display()),
             false => {
-                "pass the client.toml that `weir cluster up` or `weir cluster init` has written".to_owned()
+                "pass the client.toml that `weir cluster up` or `weir cluster init` has written"
+                    .to_owned()
             }
         })
     })?;
@@ -72,16 +83,30 @@ fn build_config(arguments: &CloneArguments, context: &Context) -> ApiResult<Clie
         config.preferred_hub = Some(config.find_hub(hub_name)?.name.clone());
     }
     let options = &arguments.scope;
-    let scope =
-        ScopeConfig { branches: options.branches.clone(), depth: options.depth, rev: options.revision };
+    let scope = ScopeConfig {
+        branches: options.branches.clone(),
+        depth: options.depth,
+        rev: options.revision,
+    };
     if !scope.is_full() {
         config.scope = scope;
     }
     if let Some(relay) = &arguments.relay {
-        let relay = Location::find(&context.resolve_path(relay).canonicalize().with_path(relay)?)?;
-        if ClientConfig::load(&relay.leaf_directory.join(LEAF_CONFIG_FILE))?.repository != config.repository {
-            let message = format!("the relay {} is a leaf of another repository", relay.tree_root.display());
-            return Err(ApiError::new(ErrorCode::Incompatible, message).with_hint("clone without `--relay`"));
+        let relay = Location::find(
+            &context
+                .resolve_path(relay)
+                .canonicalize()
+                .with_path(relay)?,
+        )?;
+        if ClientConfig::load(&relay.leaf_directory.join(LEAF_CONFIG_FILE))?.repository
+            != config.repository
+        {
+            let message = format!(
+                "the relay {} is a leaf of another repository",
+                relay.tree_root.display()
+            );
+            return Err(ApiError::new(ErrorCode::Incompatible, message)
+                .with_hint("clone without `--relay`"));
         }
         config.relay = Some(relay.get_clone_root().to_owned());
     }
@@ -90,36 +115,59 @@ fn build_config(arguments: &CloneArguments, context: &Context) -> ApiResult<Clie
 
 fn create_leaf(location: &Location, config: &ClientConfig) -> ApiResult<()> {
     if !WorkingTree::exists(&location.tree_root) {
-        WorkingTree::create(&location.tree_root, select_branch(&config.scope), Default::default())?;
+        WorkingTree::create(
+            &location.tree_root,
+            select_branch(&config.scope),
+            Default::default(),
+        )?;
     }
     Ok(LeafHandle::create(&location.leaf_directory, config)?)
 }
 
 /// Returns `main`, unless the scope names other branches: then the first that is not a pattern.
 fn select_branch(scope: &ScopeConfig) -> &str {
-    let names = scope.branches.iter().map(String::as_str).filter(|name| !name.contains(['*', '?']));
-    names.min_by_key(|name| *name != DEFAULT_BRANCH).unwrap_or(DEFAULT_BRANCH)
+    let names = scope
+        .branches
+        .iter()
+        .map(String::as_str)
+        .filter(|name| !name.contains(['*', '?']));
+    names
+        .min_by_key(|name| *name != DEFAULT_BRANCH)
+        .unwrap_or(DEFAULT_BRANCH)
 }
 
 /// Fetches the repository into a new leaf, checks it out, and prints the result.
-pub fn populate_leaf(arguments: &CloneArguments, session: &Session, context: &Context) -> ApiResult<()> {
+pub fn populate_leaf(
+    arguments: &CloneArguments,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<()> {
     let leaf = session.leaf;
     let scope = leaf.node.get_config().scope;
     let download = || download_scope(leaf, &scope, context);
     let staged = if scope.is_full() || arguments.no_checkout {
         download().map(|()| None)?
     } else {
-        let expected = scope
-            .rev
-            .map_or(ExpectedManifest::HeadOf { branch: select_branch(&scope) }, ExpectedManifest::Revision);
+        let expected = scope.rev.map_or(
+            ExpectedManifest::HeadOf {
+                branch: select_branch(&scope),
+            },
+            ExpectedManifest::Revision,
+        );
         stage_during_download(session, expected, download)?
     };
     let id = match scope.rev {
         Some(id) => Some(id),
-        None => leaf.queries.find_branch_head(select_branch(&scope))?.map(|head| head.id),
+        None => leaf
+            .queries
+            .find_branch_head(select_branch(&scope))?
+            .map(|head| head.id),
     };
     let id = id.filter(|_| !arguments.no_checkout);
-    let file_count = id.map(|id| check_out(id, staged, session, context)).transpose()?.unwrap_or(0);
+    let file_count = id
+        .map(|id| check_out(id, staged, session, context))
+        .transpose()?
+        .unwrap_or(0);
     let visible_count = leaf.node.store().get_visible_count();
     let document = json!({
         "directory": escape_local_path(session.tree_root),
@@ -128,9 +176,18 @@ pub fn populate_leaf(arguments: &CloneArguments, session: &Session, context: &Co
         "visible_count": visible_count,
     });
     context.print_result(&document, || {
-        let checkout = id.map(|id| format!("\nChecked out {id:.12}: {}.", format_count(file_count, "file")));
+        let checkout = id.map(|id| {
+            format!(
+                "\nChecked out {id:.12}: {}.",
+                format_count(file_count, "file")
+            )
+        });
         let manifests = format_count(visible_count, "manifest");
-        format!("Cloned {manifests} into {}.{}", session.tree_root.display(), checkout.unwrap_or_default())
+        format!(
+            "Cloned {manifests} into {}.{}",
+            session.tree_root.display(),
+            checkout.unwrap_or_default()
+        )
     })
 }
 
@@ -150,7 +207,9 @@ fn download_scope(leaf: &Leaf, scope: &ScopeConfig, context: &Context) -> ApiRes
         }
         Err(error)
     })?;
-    scope.rev.map_or(Ok(()), |id| leaf.wait_until_visible(id, context))
+    scope
+        .rev
+        .map_or(Ok(()), |id| leaf.wait_until_visible(id, context))
 }
 
 /// Checks out `id` and returns its file count. `staged` is another manifest if the branch moved during the download.
@@ -161,8 +220,9 @@ fn check_out(
     context: &Context,
 ) -> ApiResult<usize> {
     let adopt = |staged| {
-        session
-            .use_tree(context, "Moving files", |tree, tree_context| tree.adopt_checkout(tree_context, staged))
+        session.use_tree(context, "Moving files", |tree, tree_context| {
+            tree.adopt_checkout(tree_context, staged)
+        })
     };
     let Some(staged_file_count) = staged.map(adopt).transpose()?.flatten() else {
         return update_tree(id, None, false, session, context);
@@ -171,14 +231,25 @@ fn check_out(
         return Ok(staged_file_count);
     }
     update_tree(id, None, false, session, context)?;
-    Ok(session.leaf.queries.history().load_tree(id)?.iterate_files().count())
+    Ok(session
+        .leaf
+        .queries
+        .history()
+        .load_tree(id)?
+        .iterate_files()
+        .count())
 }
 
 /// Fails if the hub's log cannot fit on the leaf's disk. Returns whether the leaf has a hub to ask yet.
 fn check_repository_size(leaf: &Leaf, context: &Context) -> ApiResult<bool> {
-    let Some(hub_name) = leaf.node.get_status()?.hub else { return Ok(false) };
+    let Some(hub_name) = leaf.node.get_status()?.hub else {
+        return Ok(false);
+    };
     // Without an answer the clone goes on, and fails if the disk does fill up.
-    if let Ok(hub_status) = leaf.connect_to_hub(&hub_name, context).and_then(|hub| hub.get_status()) {
+    if let Ok(hub_status) = leaf
+        .connect_to_hub(&hub_name, context)
+        .and_then(|hub| hub.get_status())
+    {
         let file_system = rustix::fs::statvfs(&leaf.directory).map_err(std::io::Error::from)?;
         let available_bytes =
             file_system.f_bavail * file_system.f_frsize + leaf.node.store().get_status().log_bytes;
@@ -198,8 +269,9 @@ fn check_capacity(log_bytes: u64, available_bytes: u64, directory: &Path) -> Api
         directory.display(),
         available_bytes / 1_000_000
     );
-    Err(ApiError::new(ErrorCode::DiskFull, message)
-        .with_hint("clone with `--depth 1 --branch main`, or share a leaf with `weir worktree add`"))
+    Err(ApiError::new(ErrorCode::DiskFull, message).with_hint(
+        "clone with `--depth 1 --branch main`, or share a leaf with `weir worktree add`",
+    ))
 }
 
 #[cfg(test)]
@@ -208,8 +280,12 @@ mod tests {
 
     #[test]
     fn repository_larger_than_the_disk_is_refused_with_both_sizes() {
-        let error = check_capacity(2_000_000_000_000, 50_000_000_000, Path::new("/leaf")).unwrap_err();
-        assert_eq!(error.message, "a full replica needs 2200000 MB, and the disk of /leaf has 50000 MB");
+        let error =
+            check_capacity(2_000_000_000_000, 50_000_000_000, Path::new("/leaf")).unwrap_err();
+        assert_eq!(
+            error.message,
+            "a full replica needs 2200000 MB, and the disk of /leaf has 50000 MB"
+        );
         assert!(check_capacity(100, 200, Path::new("/leaf")).is_ok());
     }
 }

@@ -24,24 +24,38 @@ pub fn run_close(
 ) -> ApiResult<()> {
     let start_id = session.get_current_id(context)?;
     // A retry must not close a head that the branch has gained since the first attempt.
-    let revision = match record.read_attempt().filter(|attempt| attempt.start_id == start_id) {
-        Some(Attempt { target_id: Some(id), .. }) => {
+    let revision = match record
+        .read_attempt()
+        .filter(|attempt| attempt.start_id == start_id)
+    {
+        Some(Attempt {
+            target_id: Some(id),
+            ..
+        }) => {
             context.print_notice(&format!(
                 "notice: finishing an interrupted run of this command, which chose {id:.12}"
             ));
-            Revision { id, head_count: None }
+            Revision {
+                id,
+                head_count: None,
+            }
         }
         _ => wait_for_revision(&arguments.revision, session, context)?,
     };
     session.leaf.check_caller(context)?;
     let start_time = Instant::now();
-    let attempt = Attempt { start_id, target_id: Some(revision.id) };
+    let attempt = Attempt {
+        start_id,
+        target_id: Some(revision.id),
+    };
     let id = record.run_attempt(attempt, || close_head(revision, session, context))?;
-    CommitOutcome { verb: "Closed with", id, changed_file_count: 0, start_time }.finish(
-        arguments.push,
-        session,
-        context,
-    )
+    CommitOutcome {
+        verb: "Closed with",
+        id,
+        changed_file_count: 0,
+        start_time,
+    }
+    .finish(arguments.push, session, context)
 }
 
 /// Returns the manifest that closes `revision`, and writes it if there is none.
@@ -53,10 +67,18 @@ fn close_head(revision: Revision, session: &Session, context: &Context) -> ApiRe
         let message = format!("{branch} has {head_count} open heads");
         return Err(ApiError::new(ErrorCode::AmbiguousRevision, message).with_hint(hint));
     }
-    let heads = store.list_heads(HeadQuery { branch: Some(&branch), ..HeadQuery::default() }, usize::MAX)?;
+    let heads = store.list_heads(
+        HeadQuery {
+            branch: Some(&branch),
+            ..HeadQuery::default()
+        },
+        usize::MAX,
+    )?;
     let mut closing_id = None;
     for head in heads.iter().filter(|head| head.closed) {
-        if head.id == revision.id || history.read_manifest(head.id)?.header().parents == [revision.id] {
+        if head.id == revision.id
+            || history.read_manifest(head.id)?.header().parents == [revision.id]
+        {
             closing_id = Some(head.id);
         }
     }
@@ -66,7 +88,10 @@ fn close_head(revision: Revision, session: &Session, context: &Context) -> ApiRe
             write_closing_manifest(revision.id, branch, session, context)
         }
         None => {
-            let message = format!("{:.12} is not a head: it has a child on {branch}", revision.id);
+            let message = format!(
+                "{:.12} is not a head: it has a child on {branch}",
+                revision.id
+            );
             Err(ApiError::new(ErrorCode::InvalidState, message).with_hint(hint))
         }
     }
@@ -89,7 +114,11 @@ fn write_closing_manifest(
         message: message.clone(),
         ..ManifestHeader::default()
     };
-    let manifest = session.leaf.queries.history().build_manifest(header, Some(head_id), [])?;
+    let manifest = session
+        .leaf
+        .queries
+        .history()
+        .build_manifest(header, Some(head_id), [])?;
     session.sink.write_manifest(&manifest)?;
     session.sink.flush()?;
     Ok(manifest.id())

@@ -26,20 +26,28 @@ pub fn run_commit(
     context: &Context,
 ) -> ApiResult<()> {
     let start_time = Instant::now();
-    arguments.branch.as_deref().map(validate_new_branch).transpose()?;
+    arguments
+        .branch
+        .as_deref()
+        .map(validate_new_branch)
+        .transpose()?;
     let paths = session.to_tree_paths(&arguments.paths, context)?;
     if arguments.dry_run {
         let changes = session.use_tree(context, "Reading files", |tree, tree_context| {
             tree.preview_commit(tree_context, &paths)
         })?;
-        return context.print_result(&json!({ "changes": build_change_records(&changes) }), || {
-            format_changes(&changes)
-        });
+        return context.print_result(
+            &json!({ "changes": build_change_records(&changes) }),
+            || format_changes(&changes),
+        );
     }
     // With `--push`, a repeat always has work to do, so it needs no record to be told from a new command.
     let is_repeatable = arguments.push || record.read_attempt().is_some();
     if !is_repeatable {
-        record.write_attempt(Attempt { start_id: None, target_id: None })?;
+        record.write_attempt(Attempt {
+            start_id: None,
+            target_id: None,
+        })?;
     }
     let result = select_message(arguments, session, context).and_then(|message| {
         // The commit would be a new root with none of the repository's files, and the newest head of its branch.
@@ -56,7 +64,9 @@ pub fn run_commit(
             branch: arguments.branch.as_deref(),
             paths: &paths,
         };
-        session.use_tree(context, "Reading files", |tree, tree_context| tree.commit(tree_context, request))
+        session.use_tree(context, "Reading files", |tree, tree_context| {
+            tree.commit(tree_context, request)
+        })
     });
     let (id, changed_file_count) = match result {
         Ok(commit) => Ok((commit.id, commit.changes.len())),
@@ -72,21 +82,30 @@ pub fn run_commit(
         Err(error) => Err(error),
     }
     .inspect_err(|error| record.remove_after(error))?;
-    CommitOutcome { verb: "Committed", id, changed_file_count, start_time }.finish(
-        arguments.push,
-        session,
-        context,
-    )
+    CommitOutcome {
+        verb: "Committed",
+        id,
+        changed_file_count,
+        start_time,
+    }
+    .finish(arguments.push, session, context)
 }
 
-fn select_message(arguments: &CommitArguments, session: &Session, context: &Context) -> ApiResult<String> {
+fn select_message(
+    arguments: &CommitArguments,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<String> {
     if let Some(message) = arguments.message.join_paragraphs()? {
         return Ok(message);
     }
     let merge = session.get_tree_state(context)?.merge;
-    merge.map(|merge| format_resolution_message(&merge.parents)).ok_or_else(|| {
-        ApiError::new(ErrorCode::Usage, "a commit needs a message").with_hint("run `weir commit -m MESSAGE`")
-    })
+    merge
+        .map(|merge| format_resolution_message(&merge.parents))
+        .ok_or_else(|| {
+            ApiError::new(ErrorCode::Usage, "a commit needs a message")
+                .with_hint("run `weir commit -m MESSAGE`")
+        })
 }
 
 /// Returns the default message of the commit that concludes a merge or a revert.
@@ -106,14 +125,21 @@ fn find_repeated_commit(
     session: &Session,
     context: &Context,
 ) -> ApiResult<Option<(Id, usize)>> {
-    let Some(id) = session.get_current_id(context)? else { return Ok(None) };
+    let Some(id) = session.get_current_id(context)? else {
+        return Ok(None);
+    };
     let history = session.leaf.queries.history();
     let manifest = history.read_manifest(id)?;
     let header = manifest.header();
-    let message =
-        arguments.message.join_paragraphs()?.unwrap_or_else(|| format_resolution_message(&header.parents));
+    let message = arguments
+        .message
+        .join_paragraphs()?
+        .unwrap_or_else(|| format_resolution_message(&header.parents));
     if (&header.author, &header.message) != (&context.environment.author, &message)
-        || arguments.branch.as_ref().is_some_and(|branch| *branch != header.branch)
+        || arguments
+            .branch
+            .as_ref()
+            .is_some_and(|branch| *branch != header.branch)
     {
         return Ok(None);
     }

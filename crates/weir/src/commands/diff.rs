@@ -33,7 +33,11 @@ impl Diff {
         paths: &[Vec<u8>],
         session: &Session,
     ) -> ApiResult<Self> {
-        Ok(Self::combine(session.leaf.queries.history().diff(old_id, Some(new_id))?, Vec::new(), paths))
+        Ok(Self::combine(
+            session.leaf.queries.history().diff(old_id, Some(new_id))?,
+            Vec::new(),
+            paths,
+        ))
     }
 
     /// Compares `old_id`, or else the checked-out manifest, with the working tree at and below `paths`.
@@ -45,23 +49,41 @@ impl Diff {
     ) -> ApiResult<Self> {
         let (current_id, uncommitted_changes) =
             session.use_tree(context, "Reading files", |tree, tree_context| {
-                Ok((tree.get_state(tree_context)?.id, tree.list_changes(tree_context, paths)?))
+                Ok((
+                    tree.get_state(tree_context)?.id,
+                    tree.list_changes(tree_context, paths)?,
+                ))
             })?;
-        let committed_changes = session.leaf.queries.history().diff(old_id.or(current_id), current_id)?;
+        let committed_changes = session
+            .leaf
+            .queries
+            .history()
+            .diff(old_id.or(current_id), current_id)?;
         Ok(Self::combine(committed_changes, uncommitted_changes, paths))
     }
 
-    fn combine(committed_changes: Vec<Change>, uncommitted_changes: Vec<Change>, paths: &[Vec<u8>]) -> Self {
+    fn combine(
+        committed_changes: Vec<Change>,
+        uncommitted_changes: Vec<Change>,
+        paths: &[Vec<u8>],
+    ) -> Self {
         let mut changes: BTreeMap<Vec<u8>, Change> = BTreeMap::new();
         for change in committed_changes.iter().chain(&uncommitted_changes) {
             if paths.is_empty() || paths.iter().any(|path| is_within(&change.path, path)) {
-                changes.entry(change.path.clone()).or_insert_with(|| change.clone()).new = change.new;
+                changes
+                    .entry(change.path.clone())
+                    .or_insert_with(|| change.clone())
+                    .new = change.new;
             }
         }
-        let uncommitted_paths =
-            uncommitted_changes.into_iter().filter_map(|change| Some((change.new?.content, change.path)));
+        let uncommitted_paths = uncommitted_changes
+            .into_iter()
+            .filter_map(|change| Some((change.new?.content, change.path)));
         Diff {
-            changes: changes.into_values().filter(|change| change.old != change.new).collect(),
+            changes: changes
+                .into_values()
+                .filter(|change| change.old != change.new)
+                .collect(),
             uncommitted_paths: uncommitted_paths.collect(),
         }
     }
@@ -71,11 +93,17 @@ impl Diff {
 pub fn run_diff(arguments: &DiffArguments, session: &Session, context: &Context) -> ApiResult<()> {
     let paths = session.to_tree_paths(&arguments.options.paths, context)?;
     let resolve = |text: &Option<String>| {
-        let revision =
-            text.as_ref().map(|text| resolve_revision(text, &session.leaf.queries, session, context));
-        revision.transpose().map(|revision| revision.map(|revision| revision.id))
+        let revision = text
+            .as_ref()
+            .map(|text| resolve_revision(text, &session.leaf.queries, session, context));
+        revision
+            .transpose()
+            .map(|revision| revision.map(|revision| revision.id))
     };
-    let diff = match (resolve(&arguments.old_revision)?, resolve(&arguments.new_revision)?) {
+    let diff = match (
+        resolve(&arguments.old_revision)?,
+        resolve(&arguments.new_revision)?,
+    ) {
         (old_id, Some(new_id)) => Diff::between_manifests(old_id, new_id, &paths, session)?,
         (old_id, None) => Diff::to_working_tree(old_id, &paths, session, context)?,
     };
@@ -122,12 +150,20 @@ pub fn print_diff(
     context.print_result(&document, String::new)
 }
 
-fn write_diff(diff: &Diff, session: &Session, context: &Context, output: &mut dyn Write) -> ApiResult<()> {
+fn write_diff(
+    diff: &Diff,
+    session: &Session,
+    context: &Context,
+    output: &mut dyn Write,
+) -> ApiResult<()> {
     for change in &diff.changes {
         let mut contents = HashMap::new();
         if change.old.map(|file| file.content) != change.new.map(|file| file.content) {
             for file in change.old.iter().chain(&change.new) {
-                contents.insert(file.content, read_content(file.content, diff, session, context)?);
+                contents.insert(
+                    file.content,
+                    read_content(file.content, diff, session, context)?,
+                );
             }
         }
         if contents.values().all(Option::is_some) {
@@ -141,10 +177,16 @@ fn write_diff(diff: &Diff, session: &Session, context: &Context, output: &mut dy
             // `git apply` refuses this form instead of skipping the file.
             let [old_name, new_name] =
                 [b"a/", b"b/"].map(|prefix| quote_path(&[prefix, &change.path[..]].concat()));
-            writeln!(output, "diff --git {old_name} {new_name}\nindex 0000000..1111111")?;
+            writeln!(
+                output,
+                "diff --git {old_name} {new_name}\nindex 0000000..1111111"
+            )?;
             writeln!(output, "Binary files {old_name} and {new_name} differ")?;
             let path = escape_path(&change.path);
-            context.print_notice(&format!("notice: {} is too large for a patch", escape_text(&path)));
+            context.print_notice(&format!(
+                "notice: {} is too large for a patch",
+                escape_text(&path)
+            ));
         }
     }
     Ok(())
@@ -158,10 +200,15 @@ fn read_content(
     context: &Context,
 ) -> ApiResult<Option<Bytes>> {
     let Some(path) = diff.uncommitted_paths.get(&content) else {
-        return Ok(session.leaf.queries.history().read_content(content, MAX_PATCH_FILE_BYTES)?);
+        return Ok(session
+            .leaf
+            .queries
+            .history()
+            .read_content(content, MAX_PATCH_FILE_BYTES)?);
     };
     let mut bytes = Vec::new();
     let file = session.use_tree(context, "Reading files", |tree, _| tree.open_file(path))?;
-    file.take(MAX_PATCH_FILE_BYTES as u64 + 1).read_to_end(&mut bytes)?;
+    file.take(MAX_PATCH_FILE_BYTES as u64 + 1)
+        .read_to_end(&mut bytes)?;
     Ok((bytes.len() <= MAX_PATCH_FILE_BYTES).then(|| bytes.into()))
 }

@@ -55,16 +55,28 @@ pub fn run_command(command: GitCommand, session: &Session, context: &Context) ->
     let progress = Progress::start(context, "Converting commits");
     let report_progress = |commit_count| {
         progress.update(commit_count, 0);
-        session.leaf.check_caller(context).map_err(|error| HistoryError::Storage(error.into()))
+        session
+            .leaf
+            .check_caller(context)
+            .map_err(|error| HistoryError::Storage(error.into()))
     };
     let (store, history) = (session.leaf.node.store(), session.leaf.queries.history());
-    let bridge = Bridge { store, history, report_progress: &report_progress };
+    let bridge = Bridge {
+        store,
+        history,
+        report_progress: &report_progress,
+    };
     let (document, text, warnings) = match command {
         GitCommand::Import(arguments) => run_import(arguments, bridge, session, context)?,
         GitCommand::Export(arguments) => run_export(&arguments, bridge, context)?,
     };
     drop(progress);
-    for Warning { kind, name, message } in warnings.iter().filter(|_| !context.json) {
+    for Warning {
+        kind,
+        name,
+        message,
+    } in warnings.iter().filter(|_| !context.json)
+    {
         let kind = format_variant(kind);
         context.print_notice(&escape_text(&format!("warning: {kind} {name}: {message}")));
     }
@@ -80,13 +92,19 @@ fn run_import(
     session: &Session,
     context: &Context,
 ) -> ApiResult<Outcome> {
-    let options = ImportOptions { main_branch: arguments.main_branch };
+    let options = ImportOptions {
+        main_branch: arguments.main_branch,
+    };
     let path = context.resolve_path(&arguments.source);
-    refuse_url(&arguments.source, "run `git clone --bare URL DIR`, and import DIR")?;
+    refuse_url(
+        &arguments.source,
+        "run `git clone --bare URL DIR`, and import DIR",
+    )?;
     let result = if arguments.source != Path::new("-") && path.is_dir() {
         bridge.import_repository(&path, &options, &session.sink)
     } else {
-        let mut input = BufReader::with_capacity(STREAM_BUFFER_BYTES, context.open_input(&arguments.source)?);
+        let mut input =
+            BufReader::with_capacity(STREAM_BUFFER_BYTES, context.open_input(&arguments.source)?);
         bridge.import_stream(&mut input, &options, &session.sink)
     };
     let report = result.map_err(convert_error)?;
@@ -108,10 +126,17 @@ fn run_import(
     Ok((document, text, report.warnings))
 }
 
-fn run_export(arguments: &ExportArguments, bridge: Bridge<'_>, context: &Context) -> ApiResult<Outcome> {
+fn run_export(
+    arguments: &ExportArguments,
+    bridge: Bridge<'_>,
+    context: &Context,
+) -> ApiResult<Outcome> {
     let branches = &arguments.branches;
     if let Some(destination) = &arguments.destination {
-        refuse_url(destination, "export to a directory, and run `git push` there")?;
+        refuse_url(
+            destination,
+            "export to a directory, and run `git push` there",
+        )?;
         let path = context.resolve_path(destination);
         let report = bridge
             .export_repository(branches, &path)
@@ -125,12 +150,15 @@ fn run_export(arguments: &ExportArguments, bridge: Bridge<'_>, context: &Context
     }
     if !context.json {
         let mut output = BufWriter::with_capacity(STREAM_BUFFER_BYTES, context.get_stdout());
-        let report = bridge.export_stream(branches, &mut output).map_err(convert_error)?;
+        let report = bridge
+            .export_stream(branches, &mut output)
+            .map_err(convert_error)?;
         return Ok((Map::new(), String::new(), report.warnings));
     }
     let (mut content, mut document) = (JsonContent::default(), Map::new());
-    let result =
-        bridge.export_stream(branches, &mut content).map(|report| document = to_json_object(&report));
+    let result = bridge
+        .export_stream(branches, &mut content)
+        .map(|report| document = to_json_object(&report));
     content.insert_into(result.map_err(convert_error), "stream", &mut document)?;
     Ok((document, String::new(), Vec::new()))
 }
@@ -139,8 +167,11 @@ fn run_export(arguments: &ExportArguments, bridge: Bridge<'_>, context: &Context
 fn refuse_url(argument: &Path, hint: &str) -> ApiResult<()> {
     let text = argument.to_string_lossy();
     if text.contains("://") || (text.starts_with("git@") && text.contains(':')) {
-        return Err(ApiError::new(ErrorCode::InvalidInput, format!("{text} is a URL, not a local path"))
-            .with_hint(hint));
+        return Err(ApiError::new(
+            ErrorCode::InvalidInput,
+            format!("{text} is a URL, not a local path"),
+        )
+        .with_hint(hint));
     }
     Ok(())
 }
@@ -148,9 +179,11 @@ fn refuse_url(argument: &Path, hint: &str) -> ApiResult<()> {
 fn convert_error(error: GitError) -> ApiError {
     let invalid_input = ApiError::new(ErrorCode::InvalidInput, error.to_string());
     match error {
-        GitError::Stream { line_number, .. } => invalid_input
-            .with_detail("line", line_number)
-            .with_hint("no commit was imported; run the import again with a whole, corrected stream"),
+        GitError::Stream { line_number, .. } => {
+            invalid_input.with_detail("line", line_number).with_hint(
+                "no commit was imported; run the import again with a whole, corrected stream",
+            )
+        }
         GitError::Commit { .. } => {
             invalid_input.with_hint("no commit was imported; rewrite that commit in git first")
         }
@@ -158,7 +191,10 @@ fn convert_error(error: GitError) -> ApiError {
         GitError::Interrupted(message) => {
             ApiError::new(ErrorCode::Unavailable, message).with_hint("run the same command again")
         }
-        GitError::UnknownBranch(_) => ApiError { code: ErrorCode::NotFound, ..invalid_input },
+        GitError::UnknownBranch(_) => ApiError {
+            code: ErrorCode::NotFound,
+            ..invalid_input
+        },
         GitError::History(error) => error.into(),
     }
 }

@@ -16,9 +16,17 @@ use crate::leaf::Session;
 pub fn pull_branch(branch: &str, session: &Session, context: &Context) -> ApiResult<()> {
     session.leaf.pull(context, || Ok(()))?;
     match session.leaf.node.get_status()?.scope {
-        Some(scope) if !scope.branches.iter().any(|pattern| pattern == "*" || pattern == branch) => {
-            let addition =
-                Scope { branches: vec![branch.to_owned()], depth: scope.depth, revisions: Vec::new() };
+        Some(scope)
+            if !scope
+                .branches
+                .iter()
+                .any(|pattern| pattern == "*" || pattern == branch) =>
+        {
+            let addition = Scope {
+                branches: vec![branch.to_owned()],
+                depth: scope.depth,
+                revisions: Vec::new(),
+            };
             session.leaf.widen_scope(addition, context)
         }
         _ => Ok(()),
@@ -26,8 +34,19 @@ pub fn pull_branch(branch: &str, session: &Session, context: &Context) -> ApiRes
 }
 
 fn list_open_heads(branch: &str, session: &Session) -> ApiResult<Vec<Id>> {
-    let query = HeadQuery { branch: Some(branch), open_only: true, after: None };
-    Ok(session.leaf.node.store().list_heads(query, usize::MAX)?.into_iter().map(|head| head.id).collect())
+    let query = HeadQuery {
+        branch: Some(branch),
+        open_only: true,
+        after: None,
+    };
+    Ok(session
+        .leaf
+        .node
+        .store()
+        .list_heads(query, usize::MAX)?
+        .into_iter()
+        .map(|head| head.id)
+        .collect())
 }
 
 /// Returns the open heads of `branch`, or the newest ones if one merge cannot have them all as parents.

@@ -23,7 +23,10 @@ const INTENT_LINK: &str = "commit-intent";
 
 /// Returns the wall clock as a manifest's time.
 pub fn get_time_microseconds() -> i64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64
+    SystemTime::UNIX_EPOCH
+        .elapsed()
+        .unwrap_or_default()
+        .as_micros() as i64
 }
 
 /// A commit that is about to be made. Its record on disk outlives this value only if the process is killed.
@@ -36,20 +39,33 @@ impl<'a> CommitIntent<'a> {
     /// Takes the time of a killed attempt with the same parent, author and message, or else records the present.
     pub fn record(message: &'a str, session: &Session, context: &'a Context) -> ApiResult<Self> {
         let author = &context.environment.author;
-        let parent = session.get_current_id(context)?.map(|id| id.to_string()).unwrap_or_default();
-        let prefix =
-            format!("{:.16}:", Id::compute(Kind::Blob, [&parent, author, message].join("\0").as_bytes()));
+        let parent = session
+            .get_current_id(context)?
+            .map(|id| id.to_string())
+            .unwrap_or_default();
+        let prefix = format!(
+            "{:.16}:",
+            Id::compute(Kind::Blob, [&parent, author, message].join("\0").as_bytes())
+        );
         let link_path = session.tree_root.join(LEAF_DIRECTORY).join(INTENT_LINK);
         let recorded_target = fs::read_link(&link_path).ok();
-        let recorded_time =
-            recorded_target.as_ref().and_then(|target| target.to_str()?.strip_prefix(&prefix)?.parse().ok());
+        let recorded_time = recorded_target
+            .as_ref()
+            .and_then(|target| target.to_str()?.strip_prefix(&prefix)?.parse().ok());
         let time_microseconds = recorded_time.unwrap_or_else(|| {
             let now = get_time_microseconds();
             let _ = recorded_target.map(|_| fs::remove_file(&link_path));
             let _ = symlink(format!("{prefix}{now}"), &link_path);
             now
         });
-        Ok(CommitIntent { description: Description { author, message, time_microseconds }, link_path })
+        Ok(CommitIntent {
+            description: Description {
+                author,
+                message,
+                time_microseconds,
+            },
+            link_path,
+        })
     }
 }
 

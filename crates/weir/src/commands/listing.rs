@@ -34,11 +34,21 @@ impl<R: Serialize> Listing<'_, R> {
         let limit = options.limit.map_or(usize::MAX, |limit| limit as usize);
         let mut cursor = options.cursor.clone();
         let mut printed_count = 0;
-        let mut page_size = if context.json { MAX_PAGE_SIZE } else { FIRST_TEXT_PAGE_SIZE };
-        let mut output =
-            if context.json { format!("{{\"{}\":[", self.field).into_bytes() } else { Vec::new() };
+        let mut page_size = if context.json {
+            MAX_PAGE_SIZE
+        } else {
+            FIRST_TEXT_PAGE_SIZE
+        };
+        let mut output = if context.json {
+            format!("{{\"{}\":[", self.field).into_bytes()
+        } else {
+            Vec::new()
+        };
         loop {
-            let request = PageRequest { limit: Some((limit - printed_count).min(page_size)), cursor };
+            let request = PageRequest {
+                limit: Some((limit - printed_count).min(page_size)),
+                cursor,
+            };
             page_size = MAX_PAGE_SIZE.min(page_size * PAGE_GROWTH_FACTOR);
             let records;
             (records, cursor) = fetch_page(&request)?.into_parts();
@@ -55,7 +65,9 @@ impl<R: Serialize> Listing<'_, R> {
                 break;
             }
             context.mark_json_array_open();
-            context.get_stdout().write_all(&std::mem::take(&mut output))?;
+            context
+                .get_stdout()
+                .write_all(&std::mem::take(&mut output))?;
         }
         if context.json {
             let mut fields = self.extra_fields;

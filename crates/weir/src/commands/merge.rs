@@ -38,12 +38,27 @@ pub fn run_merge(
     }
     let message = arguments.message.join_paragraphs()?;
     if let Some(outcome) = find_pending_outcome(record, session, context)? {
-        return finish_merge(outcome, "Merged as", Instant::now(), arguments.push, session, context);
+        return finish_merge(
+            outcome,
+            "Merged as",
+            Instant::now(),
+            arguments.push,
+            session,
+            context,
+        );
     }
     let resolve = |text: &String| Ok(wait_for_revision(text, session, context)?.id);
-    let mut others = arguments.revisions.iter().map(resolve).collect::<ApiResult<Vec<Id>>>()?;
+    let mut others = arguments
+        .revisions
+        .iter()
+        .map(resolve)
+        .collect::<ApiResult<Vec<Id>>>()?;
     if arguments.all_heads {
-        others.extend(select_heads(&session.get_tree_state(context)?.branch, session, context)?);
+        others.extend(select_heads(
+            &session.get_tree_state(context)?.branch,
+            session,
+            context,
+        )?);
     }
     let start_time = Instant::now();
     let previous_id = session.get_current_id(context)?;
@@ -52,10 +67,18 @@ pub fn run_merge(
         true => MergeCommit::Pending,
         false => select_merge_commit(intent.as_ref()),
     };
-    let request =
-        MergeRequest { others: &others, keep_all_parents: arguments.all_heads, branch: None, commit };
+    let request = MergeRequest {
+        others: &others,
+        keep_all_parents: arguments.all_heads,
+        branch: None,
+        commit,
+    };
     let outcome = apply_merge(request, record, session, context)?;
-    let verb = if previous_id == Some(outcome.id) { "Already merged in" } else { "Merged as" };
+    let verb = if previous_id == Some(outcome.id) {
+        "Already merged in"
+    } else {
+        "Merged as"
+    };
     finish_merge(outcome, verb, start_time, arguments.push, session, context)
 }
 
@@ -83,7 +106,12 @@ pub fn run_land(
     let start_time = Instant::now();
     let intent = record_intent(message.as_deref(), session, context)?;
     let commit = select_merge_commit(intent.as_ref());
-    let request = MergeRequest { others: &heads, keep_all_parents: true, branch: Some(branch), commit };
+    let request = MergeRequest {
+        others: &heads,
+        keep_all_parents: true,
+        branch: Some(branch),
+        commit,
+    };
     let outcome = apply_merge(request, record, session, context)?;
     finish_merge(outcome, "Landed as", start_time, true, session, context)
 }
@@ -94,9 +122,17 @@ fn apply_merge(
     session: &Session,
     context: &Context,
 ) -> ApiResult<MergeOutcome> {
-    record.run_attempt(Attempt { start_id: session.get_current_id(context)?, target_id: None }, || {
-        run_with_history(session, context, |tree, tree_context| tree.merge(tree_context, request))
-    })
+    record.run_attempt(
+        Attempt {
+            start_id: session.get_current_id(context)?,
+            target_id: None,
+        },
+        || {
+            run_with_history(session, context, |tree, tree_context| {
+                tree.merge(tree_context, request)
+            })
+        },
+    )
 }
 
 /// Returns the outcome of an earlier attempt that left its result in the files, conflicted or uncommitted.
@@ -105,23 +141,32 @@ pub fn find_pending_outcome(
     session: &Session,
     context: &Context,
 ) -> ApiResult<Option<MergeOutcome>> {
-    let Some(attempt) = record.read_attempt() else { return Ok(None) };
+    let Some(attempt) = record.read_attempt() else {
+        return Ok(None);
+    };
     let state = session.get_tree_state(context)?;
-    Ok(state.id.zip(state.merge).filter(|_| attempt.start_id == state.id).map(|(id, merge)| MergeOutcome {
-        id,
-        is_pending: true,
-        changed_file_count: merge.count_changed_files(),
-        conflicts: merge.conflicts,
-    }))
+    Ok(state
+        .id
+        .zip(state.merge)
+        .filter(|_| attempt.start_id == state.id)
+        .map(|(id, merge)| MergeOutcome {
+            id,
+            is_pending: true,
+            changed_file_count: merge.count_changed_files(),
+            conflicts: merge.conflicts,
+        }))
 }
 
 fn abort_merge(session: &Session, context: &Context) -> ApiResult<()> {
-    let file_count =
-        session.use_tree(context, "Writing files", |tree, tree_context| tree.abort_merge(tree_context))?;
-    let document =
-        json!({ "id": session.get_current_id(context)?, "conflicts": [], "changed_file_count": file_count });
+    let file_count = session.use_tree(context, "Writing files", |tree, tree_context| {
+        tree.abort_merge(tree_context)
+    })?;
+    let document = json!({ "id": session.get_current_id(context)?, "conflicts": [], "changed_file_count": file_count });
     context.print_result(&document, || {
-        format!("Aborted the merge: {} restored.", format_count(file_count, "file"))
+        format!(
+            "Aborted the merge: {} restored.",
+            format_count(file_count, "file")
+        )
     })
 }
 
@@ -131,11 +176,15 @@ fn record_intent<'a>(
     session: &Session,
     context: &'a Context,
 ) -> ApiResult<Option<CommitIntent<'a>>> {
-    message.map(|message| CommitIntent::record(message, session, context)).transpose()
+    message
+        .map(|message| CommitIntent::record(message, session, context))
+        .transpose()
 }
 
 fn select_merge_commit<'a>(intent: Option<&CommitIntent<'a>>) -> MergeCommit<'a> {
-    intent.map_or(MergeCommit::Deterministic, |intent| MergeCommit::Described(intent.description))
+    intent.map_or(MergeCommit::Deterministic, |intent| {
+        MergeCommit::Described(intent.description)
+    })
 }
 
 /// Runs `operation`, and on a scoped leaf fetches the older history that it turns out to need.
@@ -146,24 +195,35 @@ pub fn run_with_history(
 ) -> ApiResult<MergeOutcome> {
     let mut depth = INITIAL_FETCH_DEPTH;
     loop {
-        let result = session.use_tree(context, "Writing files", |tree, tree_context| {
-            match operation(tree, tree_context) {
-                Err(weir_worktree::Error::History(HistoryError::HistoryMissing { missing })) => {
-                    Ok(Err(missing))
-                }
-                result => result.map(Ok),
-            }
-        })?;
+        let result =
+            session.use_tree(
+                context,
+                "Writing files",
+                |tree, tree_context| match operation(tree, tree_context) {
+                    Err(weir_worktree::Error::History(HistoryError::HistoryMissing {
+                        missing,
+                    })) => Ok(Err(missing)),
+                    result => result.map(Ok),
+                },
+            )?;
         let missing = match result {
             Ok(outcome) => return Ok(outcome),
             Err(missing) => missing,
         };
-        let scope = Scope { branches: Vec::new(), depth: Some(depth), revisions: missing.clone() };
+        let scope = Scope {
+            branches: Vec::new(),
+            depth: Some(depth),
+            revisions: missing.clone(),
+        };
         // An error keeps its code: a hub that lacks these manifests is behind the one that sent their descendants.
         session
             .leaf
             .widen_scope(scope, context)
-            .and_then(|()| missing.iter().try_for_each(|&id| session.leaf.queries.require_visible(id)))
+            .and_then(|()| {
+                missing
+                    .iter()
+                    .try_for_each(|&id| session.leaf.queries.require_visible(id))
+            })
             .map_err(|error| error.with_context(HistoryError::HistoryMissing { missing }))?;
         depth = depth.saturating_mul(4);
     }
@@ -178,18 +238,29 @@ pub fn finish_merge(
     session: &Session,
     context: &Context,
 ) -> ApiResult<()> {
-    let MergeOutcome { id, is_pending, conflicts, changed_file_count } = outcome;
+    let MergeOutcome {
+        id,
+        is_pending,
+        conflicts,
+        changed_file_count,
+    } = outcome;
     if !conflicts.is_empty() {
         let listed = format_conflicts(&conflicts[..conflicts.len().min(LISTED_CONFLICT_COUNT)]);
-        let message =
-            format!("conflicts in {}\n{}", format_count(conflicts.len(), "file"), listed.trim_end());
+        let message = format!(
+            "conflicts in {}\n{}",
+            format_count(conflicts.len(), "file"),
+            listed.trim_end()
+        );
         let option = if push { " --push" } else { "" };
         return Err(ApiError::new(ErrorCode::MergeConflict, message)
-            .with_hint(format!("edit the files, then run `weir commit{option}`; or run `weir merge --abort`"))
+            .with_hint(format!(
+                "edit the files, then run `weir commit{option}`; or run `weir merge --abort`"
+            ))
             .with_detail("conflicts", build_conflict_records(&conflicts)));
     }
     if is_pending {
-        let document = json!({ "id": null, "conflicts": [], "changed_file_count": changed_file_count });
+        let document =
+            json!({ "id": null, "conflicts": [], "changed_file_count": changed_file_count });
         return context.print_result(&document, || {
             format!(
                 "Merged {}. Run `weir commit` to record the merge.",
@@ -197,7 +268,13 @@ pub fn finish_merge(
             )
         });
     }
-    CommitOutcome { verb, id, changed_file_count, start_time }.finish(push, session, context)
+    CommitOutcome {
+        verb,
+        id,
+        changed_file_count,
+        start_time,
+    }
+    .finish(push, session, context)
 }
 
 /// Returns the JSON form of `conflicts`.
@@ -211,7 +288,11 @@ pub fn build_conflict_records(conflicts: &[Conflict]) -> Value {
 /// Returns an indented line for each conflict.
 pub fn format_conflicts(conflicts: &[Conflict]) -> String {
     let format_line = |conflict: &Conflict| {
-        format!("  {} ({})\n", escape_text(&escape_path(&conflict.path)), conflict.kind.as_str())
+        format!(
+            "  {} ({})\n",
+            escape_text(&escape_path(&conflict.path)),
+            conflict.kind.as_str()
+        )
     };
     conflicts.iter().map(format_line).collect()
 }

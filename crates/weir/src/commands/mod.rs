@@ -69,11 +69,14 @@ pub fn submit_leaf_command(
     let location = Location::find(&context.environment.working_directory)?;
     let record = RetryRecord::is_kept_by(&command)
         .then(|| RetryRecord::locate(&command, &location.tree_root, context));
-    let exit_status =
-        run_on_leaf(&location, select_connectivity(&command), context, command_line, |session| {
-            run_leaf_command(command, session, context)
-        })
-        .unwrap_or_else(|error| context.report_error(&error));
+    let exit_status = run_on_leaf(
+        &location,
+        select_connectivity(&command),
+        context,
+        command_line,
+        |session| run_leaf_command(command, session, context),
+    )
+    .unwrap_or_else(|error| context.report_error(&error));
     if [0, ErrorCode::MergeConflict.get_exit_status()].contains(&exit_status) {
         record.inspect(|record| record.remove());
     }
@@ -83,7 +86,10 @@ pub fn submit_leaf_command(
 /// Returns whether `command` only reads what the leaf holds, or what the hub of its `--hub` option answers.
 pub fn is_query(command: &LeafCommand) -> bool {
     use LeafCommand::*;
-    matches!(command, Status(_) | Log(_) | Show(_) | Leaves(_) | Files(_) | Cat(_) | Diff(_) | Deferred(_))
+    matches!(
+        command,
+        Status(_) | Log(_) | Show(_) | Leaves(_) | Files(_) | Cat(_) | Diff(_) | Deferred(_)
+    )
 }
 
 /// Returns whether `command` may need a hub when there is no daemon. The others connect to nothing.
@@ -101,9 +107,16 @@ fn select_connectivity(command: &LeafCommand) -> Connectivity {
 ///
 /// A command that reads a damaged artifact waits for the good copy, since without a daemon nothing would fetch it
 /// afterwards. It then runs again if a failed attempt prints and commits nothing.
-pub fn run_leaf_command(command: LeafCommand, session: &Session, context: &Context) -> ApiResult<()> {
+pub fn run_leaf_command(
+    command: LeafCommand,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<()> {
     use LeafCommand::{Checkout, Land, Merge, Restore, Worktree};
-    let is_repeatable = matches!(command, Checkout(_) | Restore(_) | Merge(_) | Land(_) | Worktree(_));
+    let is_repeatable = matches!(
+        command,
+        Checkout(_) | Restore(_) | Merge(_) | Land(_) | Worktree(_)
+    );
     let deadline = Instant::now() + context.get_timeout();
     loop {
         let error = match dispatch_command(&command, session, context) {
@@ -111,9 +124,9 @@ pub fn run_leaf_command(command: LeafCommand, session: &Session, context: &Conte
             result => return result,
         };
         if session.leaf.connectivity == Connectivity::Offline {
-            return Err(
-                error.with_hint("run `weir daemon start`, so that a good copy can be fetched, and retry")
-            );
+            return Err(error.with_hint(
+                "run `weir daemon start`, so that a good copy can be fetched, and retry",
+            ));
         }
         if !(session.leaf.wait_for_repairs(deadline, context) && is_repeatable) {
             return Err(error);
@@ -125,18 +138,28 @@ fn dispatch_command(command: &LeafCommand, session: &Session, context: &Context)
     let locate_record = || RetryRecord::locate(command, session.tree_root, context);
     match command {
         LeafCommand::Status(hub) => status::run_status(hub, session, context),
-        LeafCommand::Commit(arguments) => commit::run_commit(arguments, &locate_record(), session, context),
+        LeafCommand::Commit(arguments) => {
+            commit::run_commit(arguments, &locate_record(), session, context)
+        }
         LeafCommand::Push => sync::run_push(session, context),
         LeafCommand::Pull => sync::run_pull(session, context),
         LeafCommand::Wait { id } => sync::run_wait(id, session, context),
         LeafCommand::Checkout(arguments) => {
             checkout::run_checkout(arguments, &locate_record(), session, context)
         }
-        LeafCommand::Merge(arguments) => merge::run_merge(arguments, &locate_record(), session, context),
-        LeafCommand::Land(arguments) => merge::run_land(arguments, &locate_record(), session, context),
-        LeafCommand::Revert(arguments) => revert::run_revert(arguments, &locate_record(), session, context),
+        LeafCommand::Merge(arguments) => {
+            merge::run_merge(arguments, &locate_record(), session, context)
+        }
+        LeafCommand::Land(arguments) => {
+            merge::run_land(arguments, &locate_record(), session, context)
+        }
+        LeafCommand::Revert(arguments) => {
+            revert::run_revert(arguments, &locate_record(), session, context)
+        }
         LeafCommand::Restore(arguments) => checkout::run_restore(arguments, session, context),
-        LeafCommand::Close(arguments) => close::run_close(arguments, &locate_record(), session, context),
+        LeafCommand::Close(arguments) => {
+            close::run_close(arguments, &locate_record(), session, context)
+        }
         LeafCommand::Log(arguments) => query::run_log(arguments, session, context),
         LeafCommand::Show(arguments) => show::run_show(arguments, session, context),
         LeafCommand::Leaves(arguments) => query::run_leaves(arguments, session, context),
@@ -144,9 +167,13 @@ fn dispatch_command(command: &LeafCommand, session: &Session, context: &Context)
         LeafCommand::Cat(arguments) => query::run_cat(arguments, session, context),
         LeafCommand::Diff(arguments) => diff::run_diff(arguments, session, context),
         LeafCommand::Deferred(arguments) => query::run_deferred(arguments, session, context),
-        LeafCommand::Blob(BlobCommand::Put { files }) => sync::run_blob_put(files, session, context),
+        LeafCommand::Blob(BlobCommand::Put { files }) => {
+            sync::run_blob_put(files, session, context)
+        }
         LeafCommand::Worktree(command) => worktree::run_worktree(command, session, context),
-        LeafCommand::Scope(ScopeCommand::Widen(options)) => sync::run_scope_widen(options, session, context),
+        LeafCommand::Scope(ScopeCommand::Widen(options)) => {
+            sync::run_scope_widen(options, session, context)
+        }
         LeafCommand::Git(command) => git::run_command(command.clone(), session, context),
     }
 }

@@ -43,7 +43,10 @@ impl NewDirectory {
         };
         if directory.is_file() {
             let message = format!("{} is a file", directory.display());
-            return Err(ApiError { message, ..build_error() });
+            return Err(ApiError {
+                message,
+                ..build_error()
+            });
         }
         let was_absent = !directory.exists();
         fs::create_dir_all(directory).with_path(directory)?;
@@ -60,9 +63,16 @@ impl NewDirectory {
                 Err(error) if error.kind() == ErrorKind::AlreadyExists => return Err(build_error()),
                 result => result.with_path(&metadata_directory)?,
             }
-            if was_absent { Origin::Created } else { Origin::Empty }
+            if was_absent {
+                Origin::Created
+            } else {
+                Origin::Empty
+            }
         };
-        let marker = File::options().append(true).create(origin != Origin::Interrupted).open(&marker_path);
+        let marker = File::options()
+            .append(true)
+            .create(origin != Origin::Interrupted)
+            .open(&marker_path);
         let marker = marker.map_err(|_| build_error())?;
         // The owner deletes the marker before it unlocks it, and writes the purpose only after it has locked it.
         if marker.try_lock().is_err() || !marker_path.exists() {
@@ -70,7 +80,11 @@ impl NewDirectory {
         }
         fs::write(&marker_path, purpose).with_path(&marker_path)?;
         exclude_from_commits(&metadata_directory)?;
-        Ok(NewDirectory { root, origin, _marker: marker })
+        Ok(NewDirectory {
+            root,
+            origin,
+            _marker: marker,
+        })
     }
 
     /// Declares the working tree complete.
@@ -82,7 +96,9 @@ impl NewDirectory {
     /// Returns the directory to its state before the claim, as far as possible. One that an earlier command left
     /// is kept, since someone may have worked in it.
     pub fn discard(self) {
-        let Ok(entries) = fs::read_dir(&self.root) else { return };
+        let Ok(entries) = fs::read_dir(&self.root) else {
+            return;
+        };
         if self.origin == Origin::Interrupted {
             return;
         }

@@ -25,11 +25,23 @@ pub struct CommitOutcome {
 impl CommitOutcome {
     /// Waits for the acknowledgement if `push` is set, and prints the result.
     pub fn finish(self, push: bool, session: &Session, context: &Context) -> ApiResult<()> {
-        let CommitOutcome { verb, id, changed_file_count, start_time } = self;
+        let CommitOutcome {
+            verb,
+            id,
+            changed_file_count,
+            start_time,
+        } = self;
         let local_duration = start_time.elapsed();
         let flush_duration = session.sink.get_flush_duration();
         context.get_console().announce_commit(id);
-        let branch = session.leaf.queries.history().read_manifest(id)?.header().branch.clone();
+        let branch = session
+            .leaf
+            .queries
+            .history()
+            .read_manifest(id)?
+            .header()
+            .branch
+            .clone();
         let mut document = json!({
             "id": id,
             "branch": branch,
@@ -42,9 +54,14 @@ impl CommitOutcome {
         });
         session.add_tree_timings(&mut document["timings"]);
         let files = format_count(changed_file_count, "file");
-        let mut text = format!("{verb} {id} on {}: {files} changed.\n", escape_text(&branch));
+        let mut text = format!(
+            "{verb} {id} on {}: {files} changed.\n",
+            escape_text(&branch)
+        );
         if push {
-            let hubs = session.push_manifest(id, context).map_err(|error| describe_push_error(error, id))?;
+            let hubs = session
+                .push_manifest(id, context)
+                .map_err(|error| describe_push_error(error, id))?;
             text += &format_acknowledgement(&hubs);
             document["acknowledged_by"] = json!(hubs);
             document["timings"]["acknowledged"] =
@@ -55,7 +72,9 @@ impl CommitOutcome {
 }
 
 fn describe_push_error(error: ApiError, id: Id) -> ApiError {
-    let error = error.with_context(format!("{id:.12} is committed")).with_detail("id", id);
+    let error = error
+        .with_context(format!("{id:.12} is committed"))
+        .with_detail("id", id);
     match error.code {
         ErrorCode::OutcomeUnknown => {
             error.with_hint("run the same command again, or `weir push`, to keep waiting")

@@ -36,7 +36,10 @@ impl RetryRecord {
     pub fn is_kept_by(command: &LeafCommand) -> bool {
         use LeafCommand::{Checkout, Close, Commit, Land, Merge, Revert};
         match command {
-            Checkout(arguments) => arguments.revision.as_deref().is_some_and(is_relative_to_current),
+            Checkout(arguments) => arguments
+                .revision
+                .as_deref()
+                .is_some_and(is_relative_to_current),
             Commit(arguments) => !arguments.push,
             _ => matches!(command, Revert(_) | Close(_) | Merge(_) | Land(_)),
         }
@@ -44,19 +47,33 @@ impl RetryRecord {
 
     /// Locates the record of `command`. Global options, such as a longer `--timeout`, do not make it another command.
     pub fn locate(command: &LeafCommand, tree_root: &Path, context: &Context) -> Self {
-        let key = Id::compute(Kind::Blob, format!("{}\0{command:?}", context.environment.author).as_bytes());
-        RetryRecord { link_path: tree_root.join(LEAF_DIRECTORY).join(format!("retry-{key:.16}")) }
+        let key = Id::compute(
+            Kind::Blob,
+            format!("{}\0{command:?}", context.environment.author).as_bytes(),
+        );
+        RetryRecord {
+            link_path: tree_root
+                .join(LEAF_DIRECTORY)
+                .join(format!("retry-{key:.16}")),
+        }
     }
 
     /// Returns the earlier attempt whose outcome the caller has not seen, if there is one.
     pub fn read_attempt(&self) -> Option<Attempt> {
         let target = fs::read_link(&self.link_path).ok()?;
         let (start_id, target_id) = target.to_str()?.split_once(':')?;
-        Some(Attempt { start_id: start_id.parse().ok(), target_id: target_id.parse().ok() })
+        Some(Attempt {
+            start_id: start_id.parse().ok(),
+            target_id: target_id.parse().ok(),
+        })
     }
 
     /// Records `attempt`, then runs `operation`, which makes the command's change.
-    pub fn run_attempt<T>(&self, attempt: Attempt, operation: impl FnOnce() -> ApiResult<T>) -> ApiResult<T> {
+    pub fn run_attempt<T>(
+        &self,
+        attempt: Attempt,
+        operation: impl FnOnce() -> ApiResult<T>,
+    ) -> ApiResult<T> {
         self.write_attempt(attempt)?;
         operation().inspect_err(|error| self.remove_after(error))
     }
@@ -64,7 +81,11 @@ impl RetryRecord {
     /// Records `attempt`.
     pub fn write_attempt(&self, attempt: Attempt) -> ApiResult<()> {
         let format_id = |id: Option<Id>| id.map(|id| id.to_string()).unwrap_or_default();
-        let target = format!("{}:{}", format_id(attempt.start_id), format_id(attempt.target_id));
+        let target = format!(
+            "{}:{}",
+            format_id(attempt.start_id),
+            format_id(attempt.target_id)
+        );
         if fs::read_link(&self.link_path).ok().as_deref() != Some(Path::new(&target)) {
             let _ = fs::remove_file(&self.link_path);
             symlink(target, &self.link_path).with_path(&self.link_path)?;
@@ -89,7 +110,10 @@ impl RetryRecord {
     }
 
     fn sync_directory(&self) -> ApiResult<()> {
-        let directory = self.link_path.parent().expect("the record is in the metadata directory");
+        let directory = self
+            .link_path
+            .parent()
+            .expect("the record is in the metadata directory");
         weir_os::files::sync_directory(directory).with_path(directory)
     }
 }

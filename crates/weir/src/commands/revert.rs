@@ -31,8 +31,10 @@ pub fn run_revert(
     if let Some(outcome) = find_pending_outcome(record, session, context)? {
         return finish_merge(outcome, VERB, start_time, false, session, context);
     }
-    if let Some(Attempt { start_id: earlier_start_id, target_id: Some(earlier_target_id) }) =
-        record.read_attempt()
+    if let Some(Attempt {
+        start_id: earlier_start_id,
+        target_id: Some(earlier_target_id),
+    }) = record.read_attempt()
     {
         let history = session.leaf.queries.history();
         if earlier_start_id == start_id {
@@ -43,21 +45,33 @@ pub fn run_revert(
             if header.parents == earlier_start_id.as_slice()
                 && header.message == format_revert_message(arguments, earlier_target_id, session)?
             {
-                context
-                    .print_notice("notice: an interrupted run of this command has made the revert already");
+                context.print_notice(
+                    "notice: an interrupted run of this command has made the revert already",
+                );
                 let changed_file_count = history.diff(earlier_start_id, start_id)?.len();
-                return CommitOutcome { verb: VERB, id, changed_file_count, start_time }
-                    .finish(false, session, context);
+                return CommitOutcome {
+                    verb: VERB,
+                    id,
+                    changed_file_count,
+                    start_time,
+                }
+                .finish(false, session, context);
             }
         }
     }
     let message = format_revert_message(arguments, target_id, session)?;
     let intent = CommitIntent::record(&message, session, context)?;
-    let outcome = record.run_attempt(Attempt { start_id, target_id: Some(target_id) }, || {
-        run_with_history(session, context, |tree, tree_context| {
-            tree.revert(tree_context, target_id, Some(intent.description))
-        })
-    });
+    let outcome = record.run_attempt(
+        Attempt {
+            start_id,
+            target_id: Some(target_id),
+        },
+        || {
+            run_with_history(session, context, |tree, tree_context| {
+                tree.revert(tree_context, target_id, Some(intent.description))
+            })
+        },
+    );
     let outcome = outcome.map_err(|error| match error.code {
         ErrorCode::NothingToCommit => ApiError::new(
             error.code,
@@ -69,9 +83,16 @@ pub fn run_revert(
     finish_merge(outcome, VERB, start_time, false, session, context)
 }
 
-fn format_revert_message(arguments: &RevertArguments, target_id: Id, session: &Session) -> ApiResult<String> {
+fn format_revert_message(
+    arguments: &RevertArguments,
+    target_id: Id,
+    session: &Session,
+) -> ApiResult<String> {
     let target = session.leaf.queries.history().read_manifest(target_id)?;
     let subject = target.header().message.lines().next().unwrap_or_default();
     let default_message = format!("Revert \"{subject:.200}\"\n\nThis reverts {target_id}.");
-    Ok(arguments.message.join_paragraphs()?.unwrap_or(default_message))
+    Ok(arguments
+        .message
+        .join_paragraphs()?
+        .unwrap_or(default_message))
 }

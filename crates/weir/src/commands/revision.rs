@@ -1,6 +1,8 @@
 //! Turning a `REV` argument into a visible manifest.
 
-use weir_api::{ApiError, ApiResult, ErrorCode, LogQuery, ManifestRecord, PageRequest, Queries, Revision};
+use weir_api::{
+    ApiError, ApiResult, ErrorCode, LogQuery, ManifestRecord, PageRequest, Queries, Revision,
+};
 use weir_format::{FormatError, Id, validate_branch};
 use weir_node::Connectivity;
 
@@ -18,13 +20,25 @@ pub fn resolve_revision(
     session: &Session,
     context: &Context,
 ) -> ApiResult<Revision> {
-    Resolver { queries, wait_for_id: &|_| Ok(()), session, context }.resolve(text)
+    Resolver {
+        queries,
+        wait_for_id: &|_| Ok(()),
+        session,
+        context,
+    }
+    .resolve(text)
 }
 
 /// Resolves `text` on this leaf. A full id that is not visible yet is waited for, within the timeout.
 pub fn wait_for_revision(text: &str, session: &Session, context: &Context) -> ApiResult<Revision> {
     let wait_for_id = &|id| session.leaf.wait_until_visible(id, context);
-    Resolver { queries: &session.leaf.queries, wait_for_id, session, context }.resolve(text)
+    Resolver {
+        queries: &session.leaf.queries,
+        wait_for_id,
+        session,
+        context,
+    }
+    .resolve(text)
 }
 
 /// Returns whether `text` is an ancestor of `HEAD`, and so means another manifest after it has been checked out.
@@ -36,7 +50,11 @@ pub fn is_relative_to_current(text: &str) -> bool {
 pub fn validate_new_branch(branch: &str) -> ApiResult<()> {
     if split_ancestor_suffix(branch).0 == CURRENT_REVISION || branch.parse::<Id>().is_ok() {
         let reason = "as a revision it means a manifest, not a branch";
-        return Err(FormatError::InvalidBranch { branch: branch.to_owned(), reason }.into());
+        return Err(FormatError::InvalidBranch {
+            branch: branch.to_owned(),
+            reason,
+        }
+        .into());
     }
     Ok(validate_branch(branch)?)
 }
@@ -44,8 +62,11 @@ pub fn validate_new_branch(branch: &str) -> ApiResult<()> {
 /// Returns the checked-out manifest, or fails if the working tree has none yet.
 pub fn require_current_id(session: &Session, context: &Context) -> ApiResult<Id> {
     session.get_current_id(context)?.ok_or_else(|| {
-        ApiError::new(ErrorCode::InvalidState, "this working tree has no revision checked out")
-            .with_hint("run `weir checkout REV`, or `weir commit -m MESSAGE` in a new repository")
+        ApiError::new(
+            ErrorCode::InvalidState,
+            "this working tree has no revision checked out",
+        )
+        .with_hint("run `weir checkout REV`, or `weir commit -m MESSAGE` in a new repository")
     })
 }
 
@@ -67,14 +88,19 @@ impl Resolver<'_> {
                 result => return result,
             }
         }
-        let revision = self.resolve_name(name).map_err(|error| self.add_hint(error, name))?;
+        let revision = self
+            .resolve_name(name)
+            .map_err(|error| self.add_hint(error, name))?;
         let id = (0..generation_count).try_fold(revision.id, |id, _| self.find_parent(id))?;
         Ok(Revision { id, ..revision })
     }
 
     fn resolve_name(&self, name: &str) -> ApiResult<Revision> {
         if name == CURRENT_REVISION {
-            return Ok(Revision { id: require_current_id(self.session, self.context)?, head_count: None });
+            return Ok(Revision {
+                id: require_current_id(self.session, self.context)?,
+                head_count: None,
+            });
         }
         name.parse().map_or(Ok(()), self.wait_for_id)?;
         let revision = self.queries.resolve_revision(name)?;
@@ -93,15 +119,18 @@ impl Resolver<'_> {
         let manifest = self.read_manifest(id)?;
         let mut parents = Vec::new();
         for &parent_id in &manifest.parents {
-            if self.read_manifest(parent_id)?.branch == manifest.branch || manifest.parents.len() == 1 {
+            if self.read_manifest(parent_id)?.branch == manifest.branch
+                || manifest.parents.len() == 1
+            {
                 parents.push(parent_id);
             }
         }
         match parents[..] {
             [parent_id] => Ok(parent_id),
-            _ if manifest.parents.is_empty() => {
-                Err(ApiError::new(ErrorCode::NotFound, format!("{id:.12} has no parent")))
-            }
+            _ if manifest.parents.is_empty() => Err(ApiError::new(
+                ErrorCode::NotFound,
+                format!("{id:.12} has no parent"),
+            )),
             _ => {
                 let message = format!(
                     "{id:.12} is a merge with {} of its parents on {}",
@@ -119,10 +148,19 @@ impl Resolver<'_> {
 
     fn read_manifest(&self, id: Id) -> ApiResult<ManifestRecord> {
         (self.wait_for_id)(id)?;
-        let (query, page) =
-            (LogQuery { start: Some(id), path: None }, PageRequest { limit: Some(1), cursor: None });
+        let (query, page) = (
+            LogQuery {
+                start: Some(id),
+                path: None,
+            },
+            PageRequest {
+                limit: Some(1),
+                cursor: None,
+            },
+        );
         let manifest = self.queries.list_manifests(&query, &page)?.manifests.pop();
-        manifest.ok_or_else(|| ApiError::new(ErrorCode::Internal, format!("the log of {id} is empty")))
+        manifest
+            .ok_or_else(|| ApiError::new(ErrorCode::Internal, format!("the log of {id} is empty")))
     }
 
     /// Explains the likeliest reason why nothing is called `name`.
@@ -134,7 +172,13 @@ impl Resolver<'_> {
             "there are no remote branches: leave out `origin/`"
         } else if name.contains("..") && !name.contains("../") {
             "there are no ranges: `weir diff A B` compares two revisions"
-        } else if !name.is_empty() && self.context.resolve_path(name.as_ref()).symlink_metadata().is_ok() {
+        } else if !name.is_empty()
+            && self
+                .context
+                .resolve_path(name.as_ref())
+                .symlink_metadata()
+                .is_ok()
+        {
             "for a file, run `weir diff -- PATH`, `weir log -- PATH` or `weir restore PATH`"
         } else if !leaf.node.get_config().scope.is_full() {
             "if it is a branch outside this leaf's scope, run `weir scope widen --branch NAME`"
@@ -153,9 +197,13 @@ fn split_ancestor_suffix(text: &str) -> (&str, usize) {
     loop {
         let suffix = match name.strip_suffix(['^', '~']) {
             Some(rest) => Some((rest, 1)),
-            None => name.rsplit_once('~').and_then(|(rest, digits)| Some((rest, digits.parse().ok()?))),
+            None => name
+                .rsplit_once('~')
+                .and_then(|(rest, digits)| Some((rest, digits.parse().ok()?))),
         };
-        let Some((rest, count)) = suffix else { return (name, generation_count) };
+        let Some((rest, count)) = suffix else {
+            return (name, generation_count);
+        };
         (name, generation_count) = (rest, generation_count.saturating_add(count));
     }
 }

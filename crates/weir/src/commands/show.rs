@@ -16,13 +16,16 @@ use crate::terminal::escape_text;
 pub fn run_show(arguments: &ShowArguments, session: &Session, context: &Context) -> ApiResult<()> {
     let queries = &session.leaf.queries;
     let text = arguments.revision.as_deref().unwrap_or(CURRENT_REVISION);
-    let manifest = queries.describe_manifest(resolve_revision(text, queries, session, context)?.id)?;
+    let manifest =
+        queries.describe_manifest(resolve_revision(text, queries, session, context)?.id)?;
     let parent_id = match manifest.parents.first() {
         None => None,
-        Some(&first_id) => match resolve_revision(&format!("{}^", manifest.id), queries, session, context) {
-            Err(error) if error.code == ErrorCode::AmbiguousRevision => Some(first_id),
-            result => Some(result?.id),
-        },
+        Some(&first_id) => {
+            match resolve_revision(&format!("{}^", manifest.id), queries, session, context) {
+                Err(error) if error.code == ErrorCode::AmbiguousRevision => Some(first_id),
+                result => Some(result?.id),
+            }
+        }
     };
     let paths = session.to_tree_paths(&arguments.options.paths, context)?;
     let diff = Diff::between_manifests(parent_id, manifest.id, &paths, session)?;
@@ -35,13 +38,24 @@ pub fn run_show(arguments: &ShowArguments, session: &Session, context: &Context)
 }
 
 fn format_header(manifest: &ManifestRecord) -> String {
-    let ManifestRecord { id, parents, branch, author, time, message, .. } = manifest;
+    let ManifestRecord {
+        id,
+        parents,
+        branch,
+        author,
+        time,
+        message,
+        ..
+    } = manifest;
     let mut text = format!("Manifest: {id}\n");
     for parent in parents {
         let _ = writeln!(text, "Parent:   {parent}");
     }
     let (branch, author) = (escape_text(branch), escape_text(author));
-    let _ = writeln!(text, "Branch:   {branch}\nAuthor:   {author}\nTime:     {time:.0}\n");
+    let _ = writeln!(
+        text,
+        "Branch:   {branch}\nAuthor:   {author}\nTime:     {time:.0}\n"
+    );
     for line in message.lines() {
         let _ = writeln!(text, "    {}", escape_text(&line.replace('\t', "    ")));
     }

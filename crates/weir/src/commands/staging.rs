@@ -35,13 +35,20 @@ pub fn stage_during_download(
     let stage_files = || {
         let id = repository.wait_for_manifest(expected)?;
         let history = History::new(repository.clone());
-        let context = weir_worktree::Context { history: &history, sink, progress: None, timings: None };
+        let context = weir_worktree::Context {
+            history: &history,
+            sink,
+            progress: None,
+            timings: None,
+        };
         StagedCheckout::write(root, context, id)
             .inspect_err(|error| tracing::info!(%error, "cannot stage the checkout"))
             .ok()
     };
     std::thread::scope(|scope| {
-        let thread = std::thread::Builder::new().name("staging".to_owned()).spawn_scoped(scope, stage_files);
+        let thread = std::thread::Builder::new()
+            .name("staging".to_owned())
+            .spawn_scoped(scope, stage_files);
         let _guard = DownloadGuard(&repository);
         download()?;
         let _ = repository.was_downloaded.set(true);
@@ -95,7 +102,9 @@ impl Repository for IncomingRepository {
         loop {
             match self.was_downloaded.get() {
                 Some(false) => return Err(HistoryError::Missing(reference)),
-                None if !self.store.contains_artifact(reference)? => std::thread::sleep(POLL_INTERVAL),
+                None if !self.store.contains_artifact(reference)? => {
+                    std::thread::sleep(POLL_INTERVAL)
+                }
                 _ => return Repository::read_artifact(&self.store, reference),
             }
         }

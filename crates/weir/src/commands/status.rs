@@ -19,7 +19,10 @@ use crate::terminal::escape_text;
 /// Runs `status`.
 pub fn run_status(hub: &HubOption, session: &Session, context: &Context) -> ApiResult<()> {
     if let Some(hub_name) = &hub.hub_name {
-        let status = session.leaf.connect_to_hub(hub_name, context)?.get_status()?;
+        let status = session
+            .leaf
+            .connect_to_hub(hub_name, context)?
+            .get_status()?;
         return context.print_result(&status, || format_hub_status(&status));
     }
     let tree_status = read_tree_status(session, context)?;
@@ -55,15 +58,22 @@ pub fn run_status(hub: &HubOption, session: &Session, context: &Context) -> ApiR
     context.print_result(&document, || {
         let connection = match has_daemon {
             true => format_connection(&node),
-            false => "No daemon is running, so nothing syncs by itself. Run `weir daemon start`.".to_owned(),
+            false => "No daemon is running, so nothing syncs by itself. Run `weir daemon start`."
+                .to_owned(),
         };
         let counts = format_counts(&summary, &node, store_status.damaged_count);
-        format!("{}{}\n{counts}", format_tree_status(&tree_status), escape_text(&connection))
+        format!(
+            "{}{}\n{counts}",
+            format_tree_status(&tree_status),
+            escape_text(&connection)
+        )
     })
 }
 
 fn read_tree_status(session: &Session, context: &Context) -> ApiResult<Status> {
-    session.use_tree(context, "Reading files", |tree, tree_context| tree.get_status(tree_context))
+    session.use_tree(context, "Reading files", |tree, tree_context| {
+        tree.get_status(tree_context)
+    })
 }
 
 /// Fails with `hint` if the working tree has uncommitted changes or a pending merge.
@@ -72,9 +82,14 @@ pub fn require_clean_tree(session: &Session, hint: &str, context: &Context) -> A
     if state.merge.is_some() {
         return Err(weir_worktree::Error::MergeInProgress("do this").into());
     }
-    let Some(first) = changes.first() else { return Ok(()) };
+    let Some(first) = changes.first() else {
+        return Ok(());
+    };
     let count = format_count(changes.len(), "uncommitted change");
-    let message = format!("the working tree has {count}, starting with {}", escape_path(&first.path));
+    let message = format!(
+        "the working tree has {count}, starting with {}",
+        escape_path(&first.path)
+    );
     Err(ApiError::new(ErrorCode::UncommittedChanges, message).with_hint(hint))
 }
 
@@ -89,23 +104,37 @@ pub fn build_change_records(changes: &[PathChange]) -> Value {
 /// Returns an indented line for each change.
 pub fn format_changes(changes: &[PathChange]) -> String {
     let format_line = |change: &PathChange| {
-        format!("  {:8}  {}\n", change.kind.as_str(), escape_text(&escape_path(&change.path)))
+        format!(
+            "  {:8}  {}\n",
+            change.kind.as_str(),
+            escape_text(&escape_path(&change.path))
+        )
     };
     changes.iter().map(format_line).collect()
 }
 
 fn format_tree_status(Status { state, changes }: &Status) -> String {
-    let position =
-        state.id.map_or_else(|| "with no commit checked out".to_owned(), |id| format!("at {id:.12}"));
+    let position = state.id.map_or_else(
+        || "with no commit checked out".to_owned(),
+        |id| format!("at {id:.12}"),
+    );
     let mut text = format!("On {}, {position}.\n", escape_text(&state.branch));
     if let Some(merge) = &state.merge {
-        text += "A merge is in progress. Finish it with `weir commit`, or run `weir merge --abort`.\n";
+        text +=
+            "A merge is in progress. Finish it with `weir commit`, or run `weir merge --abort`.\n";
         if !merge.conflicts.is_empty() {
-            let _ = write!(text, "It had conflicts in:\n{}", format_conflicts(&merge.conflicts));
+            let _ = write!(
+                text,
+                "It had conflicts in:\n{}",
+                format_conflicts(&merge.conflicts)
+            );
         }
     }
-    text + if changes.is_empty() { "No uncommitted changes.\n" } else { "Uncommitted changes:\n" }
-        + &format_changes(changes)
+    text + if changes.is_empty() {
+        "No uncommitted changes.\n"
+    } else {
+        "Uncommitted changes:\n"
+    } + &format_changes(changes)
 }
 
 fn format_connection(node: &weir_sync::Status) -> String {
@@ -121,8 +150,15 @@ fn format_connection(node: &weir_sync::Status) -> String {
 
 fn format_state(node: &weir_sync::Status) -> String {
     let state = format_variant(node.state).replace('_', " ");
-    let detail = node.detail.as_ref().map(|detail| format!(": {}", detail.trim_end_matches('.')));
-    format!("{state} (for {:.0} s){}", node.state_age_seconds, detail.unwrap_or_default())
+    let detail = node
+        .detail
+        .as_ref()
+        .map(|detail| format!(": {}", detail.trim_end_matches('.')));
+    format!(
+        "{state} (for {:.0} s){}",
+        node.state_age_seconds,
+        detail.unwrap_or_default()
+    )
 }
 
 fn format_counts(summary: &VisibleSummary, node: &weir_sync::Status, damaged_count: u64) -> String {
@@ -136,7 +172,11 @@ fn format_counts(summary: &VisibleSummary, node: &weir_sync::Status, damaged_cou
         text += "Run `weir deferred` to see what is missing.\n";
     }
     if damaged_count > 0 {
-        let _ = writeln!(text, "Fetching {} again.", format_count(damaged_count, "damaged artifact"));
+        let _ = writeln!(
+            text,
+            "Fetching {} again.",
+            format_count(damaged_count, "damaged artifact")
+        );
     }
     if node.digest_alarm {
         text += "Another node with the same batches shows other manifests. A reconciliation is running.\n";
@@ -153,9 +193,15 @@ fn format_hub_status(status: &HubStatus) -> String {
         format_count(node.client_count, "client")
     )];
     lines.extend(node.peers.iter().map(|peer| match peer.connected {
-        true => format!("  {}: connected, lag {} batches", peer.name, peer.lag_batch_count),
+        true => format!(
+            "  {}: connected, lag {} batches",
+            peer.name, peer.lag_batch_count
+        ),
         false => format!("  {}: silent for {:.0} s", peer.name, peer.silence_seconds),
     }));
-    let text: String = lines.iter().map(|line| format!("{}\n", escape_text(line))).collect();
+    let text: String = lines
+        .iter()
+        .map(|line| format!("{}\n", escape_text(line)))
+        .collect();
     text + &format_counts(&status.summary, node, status.damaged_count)
 }

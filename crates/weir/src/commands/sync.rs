@@ -17,9 +17,11 @@ use crate::terminal::escape_text;
 /// Runs `push`.
 pub fn run_push(session: &Session, context: &Context) -> ApiResult<()> {
     let hubs = session.leaf.push(context)?;
-    context.print_result(&json!({ "acknowledged_by": hubs }), || match hubs.is_empty() {
-        true => "This leaf has nothing to push.".to_owned(),
-        false => format_acknowledgement(&hubs),
+    context.print_result(&json!({ "acknowledged_by": hubs }), || {
+        match hubs.is_empty() {
+            true => "This leaf has nothing to push.".to_owned(),
+            false => format_acknowledgement(&hubs),
+        }
     })
 }
 
@@ -44,22 +46,32 @@ fn print_summary(session: &Session, context: &Context) -> ApiResult<()> {
     document["detail"] = json!(status.detail);
     if status.state != NodeState::Serving {
         let cause = status.detail.as_deref().unwrap_or("it has no feed");
-        context.print_notice(&format!("notice: this leaf may lack recent commits: {}", escape_text(cause)));
+        context.print_notice(&format!(
+            "notice: this leaf may lack recent commits: {}",
+            escape_text(cause)
+        ));
     }
     context.print_result(&document, || {
         let visible = format_count(summary.visible_count, "manifest");
-        format!("This leaf has {visible} visible, and {} deferred.", summary.deferred_count)
+        format!(
+            "This leaf has {visible} visible, and {} deferred.",
+            summary.deferred_count
+        )
     })
 }
 
 /// Runs `wait`. A prefix names only a manifest that has arrived, visible or deferred.
 pub fn run_wait(id_text: &str, session: &Session, context: &Context) -> ApiResult<()> {
-    let id = session.leaf.queries.resolve_id(id_text).map_err(|error| match error.code {
-        ErrorCode::NotFound => {
-            error.with_hint("to wait for a manifest that has not arrived, pass all 64 digits of its id")
-        }
-        _ => error,
-    })?;
+    let id = session
+        .leaf
+        .queries
+        .resolve_id(id_text)
+        .map_err(|error| match error.code {
+            ErrorCode::NotFound => error.with_hint(
+                "to wait for a manifest that has not arrived, pass all 64 digits of its id",
+            ),
+            _ => error,
+        })?;
     session.leaf.wait_until_visible(id, context)?;
     context.print_result(&json!({ "id": id }), || format!("{id} is visible."))
 }
@@ -73,29 +85,48 @@ pub fn run_blob_put(paths: &[PathBuf], session: &Session, context: &Context) -> 
     for path in paths {
         let file = context.open_input(path)?;
         let content = empty_history.write_file(file, None, sink);
-        ids.push(content.map_err(|error| ApiError::from(error).with_context(path.display()))?.id);
+        ids.push(
+            content
+                .map_err(|error| ApiError::from(error).with_context(path.display()))?
+                .id,
+        );
     }
     sink.flush()?;
-    let hubs = session.leaf.push(context).map_err(|error| error.with_detail("ids", &ids))?;
+    let hubs = session
+        .leaf
+        .push(context)
+        .map_err(|error| error.with_detail("ids", &ids))?;
     context.print_result(&json!({ "ids": ids, "acknowledged_by": hubs }), || {
-        ids.iter().zip(paths).map(|(id, path)| format!("{id}  {}\n", path.display())).collect()
+        ids.iter()
+            .zip(paths)
+            .map(|(id, path)| format!("{id}  {}\n", path.display()))
+            .collect()
     })
 }
 
 /// Runs `scope widen`. What the options leave out is taken from the current scope.
-pub fn run_scope_widen(options: &ScopeOptions, session: &Session, context: &Context) -> ApiResult<()> {
+pub fn run_scope_widen(
+    options: &ScopeOptions,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<()> {
     if options.branches.is_empty() && options.depth.is_none() && options.revision.is_none() {
-        return Err(ApiError::new(ErrorCode::Usage, "`scope widen` needs `--branch`, `--depth` or `--rev`")
-            .with_hint("run `weir scope widen --branch '*'` to add every branch"));
+        return Err(ApiError::new(
+            ErrorCode::Usage,
+            "`scope widen` needs `--branch`, `--depth` or `--rev`",
+        )
+        .with_hint("run `weir scope widen --branch '*'` to add every branch"));
     }
     // A full replica already holds whatever the options name.
     if let Some(current) = session.leaf.node.get_status()?.scope {
         let depth = options.depth.or(current.depth);
         let scope = match (&options.branches[..], options.revision) {
             ([], None) => Scope { depth, ..current },
-            (branches, revision) => {
-                Scope { branches: branches.to_vec(), depth, revisions: Vec::from_iter(revision) }
-            }
+            (branches, revision) => Scope {
+                branches: branches.to_vec(),
+                depth,
+                revisions: Vec::from_iter(revision),
+            },
         };
         session.leaf.widen_scope(scope, context)?;
     }

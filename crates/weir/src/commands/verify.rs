@@ -33,10 +33,20 @@ pub fn run_verify(data_directory: Option<&Path>, context: &Context) -> ApiResult
         )
         .with_hint("`weir cluster status` lists each hub's data directory"));
     };
-    let report = weir_store::verify_log(&FileDisk::open(store_directory).with_path(store_directory)?)?;
+    let report =
+        weir_store::verify_log(&FileDisk::open(store_directory).with_path(store_directory)?)?;
     if !report.violations.is_empty() {
-        let mut lines = vec![format!("found {}", format_count(report.violations.len(), "violation"))];
-        lines.extend(report.violations.iter().take(LISTED_VIOLATION_COUNT).map(|line| format!("  {line}")));
+        let mut lines = vec![format!(
+            "found {}",
+            format_count(report.violations.len(), "violation")
+        )];
+        lines.extend(
+            report
+                .violations
+                .iter()
+                .take(LISTED_VIOLATION_COUNT)
+                .map(|line| format!("  {line}")),
+        );
         return Err(ApiError::new(ErrorCode::VerificationFailed, lines.join("\n"))
             .with_hint(
                 "a running, connected node fetches damaged artifacts again; verify once more after that",

@@ -30,15 +30,28 @@ use crate::terminal::escape_text;
 const REGISTRY_DIRECTORY: &str = "worktrees";
 
 /// Runs a `worktree` subcommand.
-pub fn run_worktree(command: &WorktreeCommand, session: &Session, context: &Context) -> ApiResult<()> {
+pub fn run_worktree(
+    command: &WorktreeCommand,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<()> {
     match command {
-        WorktreeCommand::Add { directory, revision } => {
-            add_worktree(&context.resolve_path(directory), revision.as_deref(), session, context)
-        }
+        WorktreeCommand::Add {
+            directory,
+            revision,
+        } => add_worktree(
+            &context.resolve_path(directory),
+            revision.as_deref(),
+            session,
+            context,
+        ),
         WorktreeCommand::List => list_worktrees(session.leaf, context),
-        WorktreeCommand::Remove { directory, force } => {
-            remove_worktree(&context.resolve_path(directory), *force, session.leaf, context)
-        }
+        WorktreeCommand::Remove { directory, force } => remove_worktree(
+            &context.resolve_path(directory),
+            *force,
+            session.leaf,
+            context,
+        ),
     }
 }
 
@@ -51,7 +64,10 @@ fn add_worktree(
     let leaf = session.leaf;
     let id = match revision {
         Some(text) => Some(wait_for_revision(text, session, context)?.id),
-        None => leaf.queries.find_branch_head(DEFAULT_BRANCH)?.map(|head| head.id),
+        None => leaf
+            .queries
+            .find_branch_head(DEFAULT_BRANCH)?
+            .map(|head| head.id),
     };
     let directory = NewDirectory::claim(directory, leaf.directory.as_os_str().as_bytes())?;
     let root = directory.root.clone();
@@ -62,20 +78,29 @@ fn add_worktree(
             return Err(error);
         }
     };
-    let document =
-        json!({ "directory": escape_local_path(&root), "id": id, "changed_file_count": file_count });
+    let document = json!({ "directory": escape_local_path(&root), "id": id, "changed_file_count": file_count });
     context.print_result(&document, || {
-        format!("Created {} with {}.", root.display(), format_count(file_count, "file"))
+        format!(
+            "Created {} with {}.",
+            root.display(),
+            format_count(file_count, "file")
+        )
     })
 }
 
-fn populate_worktree(root: &Path, id: Option<Id>, leaf: &Leaf, context: &Context) -> ApiResult<usize> {
+fn populate_worktree(
+    root: &Path,
+    id: Option<Id>,
+    leaf: &Leaf,
+    context: &Context,
+) -> ApiResult<usize> {
     create_link(&leaf.directory, &root.join(LEAF_DIRECTORY).join(LEAF_LINK))?;
     if !WorkingTree::exists(root) {
         WorkingTree::create(root, DEFAULT_BRANCH, Default::default())?;
     }
-    let file_count =
-        id.map(|id| update_tree(id, None, false, &Session::new(leaf, root), context)).transpose()?;
+    let file_count = id
+        .map(|id| update_tree(id, None, false, &Session::new(leaf, root), context))
+        .transpose()?;
     let registry = leaf.directory.join(REGISTRY_DIRECTORY);
     fs::create_dir_all(&registry).with_path(&registry)?;
     create_link(root, &get_registry_entry(leaf, root))?;
@@ -91,18 +116,27 @@ fn create_link(target: &Path, link: &Path) -> ApiResult<()> {
 }
 
 fn get_registry_entry(leaf: &Leaf, root: &Path) -> PathBuf {
-    let name = format!("{:.32}", Id::compute(Kind::Blob, root.as_os_str().as_bytes()));
+    let name = format!(
+        "{:.32}",
+        Id::compute(Kind::Blob, root.as_os_str().as_bytes())
+    );
     leaf.directory.join(REGISTRY_DIRECTORY).join(name)
 }
 
 fn is_linked_tree(leaf: &Leaf, root: &Path) -> bool {
-    fs::read_link(root.join(LEAF_DIRECTORY).join(LEAF_LINK)).is_ok_and(|target| target == leaf.directory)
+    fs::read_link(root.join(LEAF_DIRECTORY).join(LEAF_LINK))
+        .is_ok_and(|target| target == leaf.directory)
 }
 
 /// Returns the tree that `clone` created, and then the linked trees that still exist, sorted.
 fn find_roots(leaf: &Leaf) -> Vec<PathBuf> {
-    let entries = fs::read_dir(leaf.directory.join(REGISTRY_DIRECTORY)).into_iter().flatten().flatten();
-    let mut roots: Vec<PathBuf> = entries.filter_map(|entry| fs::read_link(entry.path()).ok()).collect();
+    let entries = fs::read_dir(leaf.directory.join(REGISTRY_DIRECTORY))
+        .into_iter()
+        .flatten()
+        .flatten();
+    let mut roots: Vec<PathBuf> = entries
+        .filter_map(|entry| fs::read_link(entry.path()).ok())
+        .collect();
     roots.retain(|root| is_linked_tree(leaf, root) && WorkingTree::exists(root));
     roots.sort();
     roots.splice(0..0, leaf.directory.parent().map(Path::to_owned));
@@ -113,7 +147,9 @@ fn list_worktrees(leaf: &Leaf, context: &Context) -> ApiResult<()> {
     let (mut records, mut text) = (Vec::new(), String::new());
     for root in find_roots(leaf) {
         let state = Session::new(leaf, &root).get_tree_state(context)?;
-        let id_text = state.id.map_or_else(|| "(no commit) ".to_owned(), |id| format!("{id:.12}"));
+        let id_text = state
+            .id
+            .map_or_else(|| "(no commit) ".to_owned(), |id| format!("{id:.12}"));
         text += &escape_text(&format!("{id_text}  {}  {}", state.branch, root.display()));
         text.push('\n');
         records
@@ -140,7 +176,9 @@ fn find_nested_tree(root: &Path) -> Option<PathBuf> {
 }
 
 fn remove_worktree(directory: &Path, force: bool, leaf: &Leaf, context: &Context) -> ApiResult<()> {
-    let root = directory.canonicalize().unwrap_or_else(|_| directory.to_owned());
+    let root = directory
+        .canonicalize()
+        .unwrap_or_else(|_| directory.to_owned());
     if leaf.directory.starts_with(&root) && WorkingTree::exists(&root) {
         return Err(ApiError::new(
             ErrorCode::InvalidState,
@@ -150,18 +188,32 @@ fn remove_worktree(directory: &Path, force: bool, leaf: &Leaf, context: &Context
     }
     if !is_linked_tree(leaf, &root) {
         let message = format!("{} is not a working tree of this leaf", root.display());
-        return Err(ApiError::new(ErrorCode::NotFound, message).with_hint("run `weir worktree list`"));
+        return Err(
+            ApiError::new(ErrorCode::NotFound, message).with_hint("run `weir worktree list`")
+        );
     }
-    if let Some(inner) = find_roots(leaf).iter().find(|other| **other != root && other.starts_with(&root)) {
-        let message = format!("{} contains the working tree {}", root.display(), inner.display());
-        return Err(ApiError::new(ErrorCode::InvalidState, message).with_hint("remove that one first"));
+    if let Some(inner) = find_roots(leaf)
+        .iter()
+        .find(|other| **other != root && other.starts_with(&root))
+    {
+        let message = format!(
+            "{} contains the working tree {}",
+            root.display(),
+            inner.display()
+        );
+        return Err(
+            ApiError::new(ErrorCode::InvalidState, message).with_hint("remove that one first")
+        );
     }
     if !force {
         let hint = "commit them, or pass `--force` to discard them";
         require_clean_tree(&Session::new(leaf, &root), hint, context)?;
         if let Some(inner) = find_nested_tree(&root) {
-            let message =
-                format!("{} contains {}, which may have unpushed work", root.display(), inner.display());
+            let message = format!(
+                "{} contains {}, which may have unpushed work",
+                root.display(),
+                inner.display()
+            );
             return Err(ApiError::new(ErrorCode::InvalidState, message)
                 .with_hint("move or delete that working tree first, or pass `--force`"));
         }

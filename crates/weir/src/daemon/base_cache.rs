@@ -25,7 +25,10 @@ impl BaseCacheSizer {
 
     /// Returns whether the cache was shrunk.
     pub fn shrink_if_idle(&mut self, store: &Store) -> bool {
-        let is_due = self.last_command_time.take_if(|time| time.elapsed() >= IDLE_DELAY).is_some();
+        let is_due = self
+            .last_command_time
+            .take_if(|time| time.elapsed() >= IDLE_DELAY)
+            .is_some();
         if is_due {
             store.set_base_cache_capacity(StoreOptions::for_leaf().base_cache_bytes);
         }

@@ -49,9 +49,13 @@ pub fn forward_or_lock(
             return Ok(Dispatch::Locked(lock));
         }
         if Instant::now() >= deadline {
-            let message = format!("another command is still using {}", location.leaf_directory.display());
-            return Err(ApiError::new(ErrorCode::Timeout, message)
-                .with_hint("run the command again; with `weir daemon start`, commands run concurrently"));
+            let message = format!(
+                "another command is still using {}",
+                location.leaf_directory.display()
+            );
+            return Err(ApiError::new(ErrorCode::Timeout, message).with_hint(
+                "run the command again; with `weir daemon start`, commands run concurrently",
+            ));
         }
         std::thread::sleep(retry_interval);
         retry_interval = MAX_LOCK_RETRY_INTERVAL.min(retry_interval * 2);
@@ -76,14 +80,18 @@ pub fn forward_command(
         environment: context.environment.clone(),
         command_line: command_line.to_vec(),
     };
-    let mut exchange = Exchange { is_started: false, committed_id: None };
+    let mut exchange = Exchange {
+        is_started: false,
+        committed_id: None,
+    };
     let error = match exchange.run(&stream, &request, context) {
         Ok(exit_status) => return Ok(Some(exit_status)),
         Err(error) if is_daemon_absent(&error) && !exchange.is_started => return Ok(None),
-        Err(error) if is_daemon_absent(&error) => {
-            ApiError::new(ErrorCode::Unavailable, "the daemon exited while it was running the command")
-                .with_hint("run `weir daemon start`, then the same command again")
-        }
+        Err(error) if is_daemon_absent(&error) => ApiError::new(
+            ErrorCode::Unavailable,
+            "the daemon exited while it was running the command",
+        )
+        .with_hint("run `weir daemon start`, then the same command again"),
         Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
             let pid_path = location.get_pid_path();
             ApiError::new(ErrorCode::Timeout, "the daemon does not respond; it may be paused").with_hint(format!(
@@ -101,7 +109,10 @@ pub fn forward_command(
 
 fn is_daemon_absent(error: &io::Error) -> bool {
     use io::ErrorKind::*;
-    matches!(error.kind(), NotFound | ConnectionRefused | ConnectionReset | BrokenPipe | UnexpectedEof)
+    matches!(
+        error.kind(),
+        NotFound | ConnectionRefused | ConnectionReset | BrokenPipe | UnexpectedEof
+    )
 }
 
 /// What the client has learned about its command, for the error if the connection fails.

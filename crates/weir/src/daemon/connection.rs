@@ -27,7 +27,10 @@ pub struct Connection {
 impl Connection {
     /// Wraps an accepted socket.
     pub fn new(stream: UnixStream) -> Self {
-        Connection { stream, is_started: Mutex::new(false) }
+        Connection {
+            stream,
+            is_started: Mutex::new(false),
+        }
     }
 
     /// Reads the client's request and tells the client that it has started. This fails if the client has
@@ -53,12 +56,18 @@ impl Connection {
     pub fn send_heartbeat(&self) {
         if let Some(_guard) = self.is_started.try_lock().filter(|is_started| **is_started) {
             // A frame this small is sent whole or not at all.
-            let _ = send(&self.stream, &encode_frame(Tag::Heartbeat, &[]), SendFlags::DONTWAIT);
+            let _ = send(
+                &self.stream,
+                &encode_frame(Tag::Heartbeat, &[]),
+                SendFlags::DONTWAIT,
+            );
         }
     }
 
     fn send_stream(&self, tag: Tag, bytes: &[u8]) -> io::Result<()> {
-        bytes.chunks(STREAM_FRAME_BYTES).try_for_each(|chunk| self.send_frame(tag, chunk))
+        bytes
+            .chunks(STREAM_FRAME_BYTES)
+            .try_for_each(|chunk| self.send_frame(tag, chunk))
     }
 }
 
@@ -74,7 +83,10 @@ impl Console for Connection {
     fn read_stdin(&self, buffer: &mut [u8]) -> io::Result<usize> {
         // The client's stdin may be a slow producer.
         self.stream.set_read_timeout(None)?;
-        self.send_frame(Tag::Stdin, &(buffer.len().min(STREAM_FRAME_BYTES) as u32).to_le_bytes())?;
+        self.send_frame(
+            Tag::Stdin,
+            &(buffer.len().min(STREAM_FRAME_BYTES) as u32).to_le_bytes(),
+        )?;
         match read_frame(&self.stream)? {
             (Tag::Stdin, bytes) if bytes.len() <= buffer.len() => {
                 buffer[..bytes.len()].copy_from_slice(&bytes);

@@ -25,11 +25,17 @@ use crate::process::{build_detached_command, classify_exit};
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Runs `daemon start`, `stop` or `run`, and returns the exit status.
-pub fn run_command(command: DaemonCommand, context: &Context, command_line: &[OsString]) -> ApiResult<u8> {
+pub fn run_command(
+    command: DaemonCommand,
+    context: &Context,
+    command_line: &[OsString],
+) -> ApiResult<u8> {
     let location = Location::find(&context.environment.working_directory)?;
     if let DaemonCommand::Stop = command {
         stop_daemon(&location, context)?;
-        context.print_result(&json!({ "running": false }), || "The daemon is stopped.".to_owned())?;
+        context.print_result(&json!({ "running": false }), || {
+            "The daemon is stopped.".to_owned()
+        })?;
         return Ok(0);
     }
     match (command, forward_or_lock(&location, context, command_line)?) {
@@ -41,8 +47,11 @@ pub fn run_command(command: DaemonCommand, context: &Context, command_line: &[Os
             drop(lock);
             start_daemon(&location, context)?;
             forward_command(&location, context, command_line)?.ok_or_else(|| {
-                ApiError::new(ErrorCode::Unavailable, "the daemon exited right after it had started")
-                    .with_hint(format!("see {}", location.get_log_path().display()))
+                ApiError::new(
+                    ErrorCode::Unavailable,
+                    "the daemon exited right after it had started",
+                )
+                .with_hint(format!("see {}", location.get_log_path().display()))
             })
         }
     }
@@ -51,9 +60,19 @@ pub fn run_command(command: DaemonCommand, context: &Context, command_line: &[Os
 /// Starts `weir daemon run` in a session of its own, and returns when it or another daemon accepts commands.
 pub fn start_daemon(location: &Location, context: &Context) -> ApiResult<()> {
     let log_path = location.get_log_path();
-    let log_file = File::options().create(true).append(true).open(&log_path).with_path(&log_path)?;
+    let log_file = File::options()
+        .create(true)
+        .append(true)
+        .open(&log_path)
+        .with_path(&log_path)?;
     let mut command = build_detached_command()?;
-    command.args(["daemon", "run", "--json", "--timeout", &context.get_timeout().as_secs_f64().to_string()]);
+    command.args([
+        "daemon",
+        "run",
+        "--json",
+        "--timeout",
+        &context.get_timeout().as_secs_f64().to_string(),
+    ]);
     command.arg("-C").arg(location.get_clone_root());
     let mut child = command.stdout(Stdio::piped()).stderr(log_file).spawn()?;
 
@@ -65,8 +84,10 @@ pub fn start_daemon(location: &Location, context: &Context) -> ApiResult<()> {
         _ if document.is_empty() => {
             let exit_status = child.wait()?;
             let message = format!("the daemon ended while starting ({exit_status})");
-            Err(ApiError::new(classify_exit(exit_status, ErrorCode::Internal), message)
-                .with_hint(format!("see {}", log_path.display())))
+            Err(
+                ApiError::new(classify_exit(exit_status, ErrorCode::Internal), message)
+                    .with_hint(format!("see {}", log_path.display())),
+            )
         }
         _ => Ok(()),
     }
@@ -74,16 +95,21 @@ pub fn start_daemon(location: &Location, context: &Context) -> ApiResult<()> {
 
 /// Asks the daemon to stop, if one is running, and returns when it has released the leaf.
 pub fn stop_daemon(location: &Location, context: &Context) -> ApiResult<()> {
-    if let Dispatch::Locked(_) =
-        forward_or_lock(location, context, &["weir", "daemon", "stop"].map(OsString::from))?
-    {
+    if let Dispatch::Locked(_) = forward_or_lock(
+        location,
+        context,
+        &["weir", "daemon", "stop"].map(OsString::from),
+    )? {
         return Ok(());
     }
     let deadline = Instant::now() + context.get_timeout();
     while LeafLock::try_acquire(&location.leaf_directory)?.is_none() {
         if Instant::now() >= deadline {
-            return Err(ApiError::new(ErrorCode::Timeout, "the daemon is still finishing its commands")
-                .with_hint("run `weir daemon stop` again"));
+            return Err(ApiError::new(
+                ErrorCode::Timeout,
+                "the daemon is still finishing its commands",
+            )
+            .with_hint("run `weir daemon stop` again"));
         }
         std::thread::sleep(STOP_POLL_INTERVAL);
     }

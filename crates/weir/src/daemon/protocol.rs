@@ -43,7 +43,12 @@ pub enum Tag {
 
 /// Returns the bytes of a frame.
 pub fn encode_frame(tag: Tag, payload: &[u8]) -> Vec<u8> {
-    [&[tag as u8][..], &(payload.len() as u32).to_le_bytes(), payload].concat()
+    [
+        &[tag as u8][..],
+        &(payload.len() as u32).to_le_bytes(),
+        payload,
+    ]
+    .concat()
 }
 
 /// Writes one frame.
@@ -58,7 +63,9 @@ pub fn read_frame(mut stream: impl Read) -> io::Result<(Tag, Vec<u8>)> {
     stream.read_exact(&mut header)?;
     let [tag, length @ ..] = header;
     let length = u32::from_le_bytes(length) as usize;
-    let tag = [Request, Heartbeat, Stdout, Stderr, Stdin, Committed, Exit].get(usize::from(tag)).copied();
+    let tag = [Request, Heartbeat, Stdout, Stderr, Stdin, Committed, Exit]
+        .get(usize::from(tag))
+        .copied();
     let (Some(tag), ..=MAX_COMMAND_FRAME_BYTES) = (tag, length) else {
         return Err(build_malformed_error("frame header"));
     };
@@ -69,7 +76,10 @@ pub fn read_frame(mut stream: impl Read) -> io::Result<(Tag, Vec<u8>)> {
 
 /// Returns the error for a malformed `part` of the protocol.
 pub fn build_malformed_error(part: &str) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, format!("malformed {part} on the daemon's socket"))
+    io::Error::new(
+        io::ErrorKind::InvalidData,
+        format!("malformed {part} on the daemon's socket"),
+    )
 }
 
 /// A command to run. The command line travels unparsed, so paths that are not UTF-8 arrive intact.
@@ -93,7 +103,11 @@ impl Request {
             environment.working_directory.as_os_str().as_bytes(),
             environment.author.as_bytes(),
             environment.token.as_deref().unwrap_or_default().as_bytes(),
-            if environment.stderr_is_terminal { b"terminal" } else { b"" },
+            if environment.stderr_is_terminal {
+                b"terminal"
+            } else {
+                b""
+            },
         ];
         fields.extend(self.command_line.iter().map(|argument| argument.as_bytes()));
         fields.join(&0)
@@ -102,7 +116,15 @@ impl Request {
     /// Reverses [`Request::encode`].
     pub fn decode(payload: &[u8]) -> io::Result<Self> {
         let fields: Vec<&[u8]> = payload.split(|byte| *byte == 0).collect();
-        let [version, tree_root, working_directory, author, token, terminal, command_line @ ..] = &fields[..]
+        let [
+            version,
+            tree_root,
+            working_directory,
+            author,
+            token,
+            terminal,
+            command_line @ ..,
+        ] = &fields[..]
         else {
             return Err(build_malformed_error("request"));
         };
@@ -117,7 +139,10 @@ impl Request {
                 token: (!token.is_empty()).then(|| to_text(token)),
                 stderr_is_terminal: !terminal.is_empty(),
             },
-            command_line: command_line.iter().map(|argument| to_os_string(argument)).collect(),
+            command_line: command_line
+                .iter()
+                .map(|argument| to_os_string(argument))
+                .collect(),
         })
     }
 }
@@ -139,14 +164,21 @@ mod tests {
             },
             command_line: vec!["weir".into(), OsString::from_vec(vec![0xfe]), "".into()],
         };
-        let (tag, payload) = read_frame(&encode_frame(Tag::Request, &request.encode())[..]).unwrap();
-        assert_eq!((tag, Request::decode(&payload).unwrap()), (Tag::Request, request));
+        let (tag, payload) =
+            read_frame(&encode_frame(Tag::Request, &request.encode())[..]).unwrap();
+        assert_eq!(
+            (tag, Request::decode(&payload).unwrap()),
+            (Tag::Request, request)
+        );
     }
 
     #[test]
     fn unknown_tag_and_oversized_frame_are_refused() {
         for header in [[9, 0, 0, 0, 0], [0, 255, 255, 255, 255]] {
-            assert_eq!(read_frame(&header[..]).unwrap_err().kind(), io::ErrorKind::InvalidData);
+            assert_eq!(
+                read_frame(&header[..]).unwrap_err().kind(),
+                io::ErrorKind::InvalidData
+            );
         }
     }
 }

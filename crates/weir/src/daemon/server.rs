@@ -105,11 +105,14 @@ impl Server {
         let poll_timeout = Timespec::try_from(HEARTBEAT_INTERVAL).expect("the interval is small");
         let mut last_heartbeat_time = Instant::now();
         loop {
-            let mut descriptors =
-                [PollFd::new(listener, PollFlags::IN), PollFd::new(stop_receiver, PollFlags::IN)];
+            let mut descriptors = [
+                PollFd::new(listener, PollFlags::IN),
+                PollFd::new(stop_receiver, PollFlags::IN),
+            ];
             // A signal interrupts the call, and the next one sees the pipe.
             let _ = poll(&mut descriptors, Some(&poll_timeout));
-            let [is_client_waiting, is_stop_requested] = descriptors.map(|entry| !entry.revents().is_empty());
+            let [is_client_waiting, is_stop_requested] =
+                descriptors.map(|entry| !entry.revents().is_empty());
             if lock.is_orphaned() {
                 return StopCause::LeafRemoved;
             } else if is_stop_requested {
@@ -148,8 +151,12 @@ impl Server {
 
     /// Also removes the connections whose commands have finished.
     fn send_heartbeats(&mut self) {
-        self.connections
-            .retain(|entry| entry.upgrade().inspect(|connection| connection.send_heartbeat()).is_some());
+        self.connections.retain(|entry| {
+            entry
+                .upgrade()
+                .inspect(|connection| connection.send_heartbeat())
+                .is_some()
+        });
     }
 
     /// Returns whether every command has finished.
@@ -165,12 +172,19 @@ impl Server {
 }
 
 fn serve_connection(leaf: &Leaf, connection: Arc<Connection>) {
-    let Ok(request) = connection.start_request() else { return };
+    let Ok(request) = connection.start_request() else {
+        return;
+    };
     let exit_status = match Arguments::try_parse_from(&request.command_line) {
         Ok(arguments) => {
-            let context = Context::new(&arguments.global, request.environment.clone(), connection.clone());
-            let result =
-                catch_unwind(AssertUnwindSafe(|| run_request(leaf, &request, arguments.command, &context)));
+            let context = Context::new(
+                &arguments.global,
+                request.environment.clone(),
+                connection.clone(),
+            );
+            let result = catch_unwind(AssertUnwindSafe(|| {
+                run_request(leaf, &request, arguments.command, &context)
+            }));
             result
                 .unwrap_or_else(|_| Err(build_panic_error()))
                 .map_or_else(|error| context.report_error(&error), |()| 0)
@@ -185,7 +199,12 @@ fn serve_connection(leaf: &Leaf, connection: Arc<Connection>) {
     let _ = connection.send_frame(Tag::Exit, &[exit_status]);
 }
 
-fn run_request(leaf: &Leaf, request: &Request, command: Command, context: &Context) -> ApiResult<()> {
+fn run_request(
+    leaf: &Leaf,
+    request: &Request,
+    command: Command,
+    context: &Context,
+) -> ApiResult<()> {
     let session = Session::new(leaf, &request.tree_root);
     match command {
         Command::Daemon(DaemonCommand::Stop) => Ok(signal_hook::low_level::raise(SIGTERM)?),
@@ -204,14 +223,19 @@ fn run_request(leaf: &Leaf, request: &Request, command: Command, context: &Conte
         }
         Command::Daemon(DaemonCommand::Start) => print_running(context),
         Command::Daemon(DaemonCommand::Run) => {
-            let message = format!("a daemon is already running for this leaf (pid {})", std::process::id());
-            Err(ApiError::new(ErrorCode::AlreadyExists, message).with_hint("run `weir daemon stop` first"))
+            let message = format!(
+                "a daemon is already running for this leaf (pid {})",
+                std::process::id()
+            );
+            Err(ApiError::new(ErrorCode::AlreadyExists, message)
+                .with_hint("run `weir daemon stop` first"))
         }
         Command::Clone(arguments) => commands::clone::populate_leaf(&arguments, &session, context),
         Command::Leaf(command) => commands::run_leaf_command(command, &session, context),
-        Command::Demo | Command::Verify { .. } | Command::Admin(_) | Command::Completions { .. } => {
-            Err(build_version_error(request))
-        }
+        Command::Demo
+        | Command::Verify { .. }
+        | Command::Admin(_)
+        | Command::Completions { .. } => Err(build_version_error(request)),
     }
 }
 
@@ -227,13 +251,17 @@ fn build_version_error(request: &Request) -> ApiError {
 
 /// The daemon pushes and fetches for all of its working trees over one connection, and so with one token.
 fn build_token_error() -> ApiError {
-    let message = "WEIR_TOKEN is not the token that this leaf's daemon uses, so the command was not run";
+    let message =
+        "WEIR_TOKEN is not the token that this leaf's daemon uses, so the command was not run";
     ApiError::new(ErrorCode::InvalidState, message).with_hint(
         "to switch the leaf to WEIR_TOKEN, run `weir daemon stop`, then `weir daemon start`; to keep the daemon's token, unset WEIR_TOKEN",
     )
 }
 
 fn build_panic_error() -> ApiError {
-    ApiError::new(ErrorCode::Internal, "the command panicked inside the daemon")
-        .with_hint("see .weir/daemon.log; run `weir daemon stop`, then `weir daemon start`")
+    ApiError::new(
+        ErrorCode::Internal,
+        "the command panicked inside the daemon",
+    )
+    .with_hint("see .weir/daemon.log; run `weir daemon stop`, then `weir daemon start`")
 }

@@ -37,7 +37,12 @@ impl<'a> Sandbox<'a> {
             signal_hook::flag::register(signal, is_interrupted.clone())?;
         }
         let directory = TempDir::with_prefix("weir-demo-").with_path(&std::env::temp_dir())?;
-        Ok(Sandbox { directory, context, is_interrupted, checks: Vec::new() })
+        Ok(Sandbox {
+            directory,
+            context,
+            is_interrupted,
+            checks: Vec::new(),
+        })
     }
 
     /// Returns the temporary directory.
@@ -74,7 +79,10 @@ impl<'a> Sandbox<'a> {
     /// Runs a command in `directory`, which is also the author, and returns its JSON document or its error.
     pub fn run(&self, directory: &str, arguments: &[&str]) -> ApiResult<Value> {
         if self.is_interrupted.load(Ordering::Relaxed) {
-            return Err(ApiError::new(ErrorCode::Unavailable, "the demo was interrupted"));
+            return Err(ApiError::new(
+                ErrorCode::Unavailable,
+                "the demo was interrupted",
+            ));
         }
         self.run_process(directory, arguments)
     }
@@ -86,7 +94,10 @@ impl<'a> Sandbox<'a> {
             .args(arguments)
             .current_dir(self.get_root().join(directory))
             .stdin(Stdio::null());
-        let output = command.env("WEIR_AUTHOR", directory).env_remove("WEIR_TOKEN").output()?;
+        let output = command
+            .env("WEIR_AUTHOR", directory)
+            .env_remove("WEIR_TOKEN")
+            .output()?;
         let mut document: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
         if output.status.success() {
             return Ok(document);
@@ -104,7 +115,8 @@ impl<'a> Sandbox<'a> {
 
     /// Returns whether the file at `path` has `expected_content`.
     pub fn has_file(&self, path: &str, expected_content: &str) -> bool {
-        fs::read_to_string(self.get_root().join(path)).is_ok_and(|content| content == expected_content)
+        fs::read_to_string(self.get_root().join(path))
+            .is_ok_and(|content| content == expected_content)
     }
 
     /// Prints and records `description` if `condition` holds, and fails the demo if it does not.

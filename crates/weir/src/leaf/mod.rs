@@ -38,11 +38,19 @@ impl Leaf {
     pub fn open(lock: &LeafLock, connectivity: Connectivity, context: &Context) -> ApiResult<Self> {
         let directory = lock.get_leaf_directory().to_owned();
         if !directory.join(LEAF_CONFIG_FILE).exists() {
-            let message = format!("{} has no {LEAF_CONFIG_FILE}, so it is not a leaf", directory.display());
-            return Err(ApiError::new(ErrorCode::NotARepository, message)
-                .with_hint("run the `weir clone` or `weir worktree add` that was interrupted again"));
+            let message = format!(
+                "{} has no {LEAF_CONFIG_FILE}, so it is not a leaf",
+                directory.display()
+            );
+            return Err(ApiError::new(ErrorCode::NotARepository, message).with_hint(
+                "run the `weir clone` or `weir worktree add` that was interrupted again",
+            ));
         }
-        let node = LeafHandle::open(&directory, connectivity, context.environment.token.as_deref())?;
+        let node = LeafHandle::open(
+            &directory,
+            connectivity,
+            context.environment.token.as_deref(),
+        )?;
         let history = History::new(Arc::new(node.store().clone()));
         Ok(Leaf {
             directory,

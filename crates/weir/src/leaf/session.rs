@@ -84,9 +84,11 @@ impl<'a> Session<'a> {
 
     /// Returns what is checked out, without scanning the files.
     pub fn get_tree_state(&self, context: &Context) -> ApiResult<TreeState> {
-        self.use_tree(context, "Finishing an interrupted update", |tree, tree_context| {
-            tree.get_state(tree_context)
-        })
+        self.use_tree(
+            context,
+            "Finishing an interrupted update",
+            |tree, tree_context| tree.get_state(tree_context),
+        )
     }
 
     /// Returns the checked-out manifest, if there is one.
@@ -98,14 +100,19 @@ impl<'a> Session<'a> {
     pub fn push_manifest(&self, id: Id, context: &Context) -> ApiResult<Vec<String>> {
         // A merge may yield a manifest that another agent made. Only pushing it tells which hubs hold it.
         if self.sink.get_last_manifest_id() != Some(id) {
-            self.sink.write_manifest(&self.leaf.queries.history().read_manifest(id)?)?;
+            self.sink
+                .write_manifest(&self.leaf.queries.history().read_manifest(id)?)?;
             self.sink.flush()?;
         }
         self.leaf.push_manifest(id, context)
     }
 
     /// Returns the hub that `option` names, or else this leaf.
-    pub fn open_queries(&self, option: &HubOption, context: &Context) -> ApiResult<Box<dyn Queries>> {
+    pub fn open_queries(
+        &self,
+        option: &HubOption,
+        context: &Context,
+    ) -> ApiResult<Box<dyn Queries>> {
         Ok(match &option.hub_name {
             Some(hub_name) => Box::new(self.leaf.connect_to_hub(hub_name, context)?),
             None => Box::new(self.leaf.queries.clone()),
@@ -117,19 +124,38 @@ impl<'a> Session<'a> {
     pub fn refuse_patterns(&self, tree_paths: &[Vec<u8>]) -> ApiResult<()> {
         let is_pattern = |path: &&Vec<u8>| {
             path.iter().any(|byte| b"*?".contains(byte))
-                && self.tree_root.join(OsStr::from_bytes(path)).symlink_metadata().is_err()
+                && self
+                    .tree_root
+                    .join(OsStr::from_bytes(path))
+                    .symlink_metadata()
+                    .is_err()
         };
-        let Some(path) = tree_paths.iter().find(is_pattern) else { return Ok(()) };
-        Err(ApiError::new(ErrorCode::NotFound, format!("no file is named {}", escape_path(path)))
-            .with_hint("a PATH is not a pattern: name files or directories, or let the shell expand it"))
+        let Some(path) = tree_paths.iter().find(is_pattern) else {
+            return Ok(());
+        };
+        Err(ApiError::new(
+            ErrorCode::NotFound,
+            format!("no file is named {}", escape_path(path)),
+        )
+        .with_hint(
+            "a PATH is not a pattern: name files or directories, or let the shell expand it",
+        ))
     }
 
     /// Converts arguments to paths from the tree's root. An empty list stands for the whole tree.
     pub fn to_tree_paths(&self, paths: &[PathBuf], context: &Context) -> ApiResult<Vec<Vec<u8>>> {
-        let convert =
-            |path: &PathBuf| to_tree_path(self.tree_root, &context.resolve_path(&unescape_argument(path)));
+        let convert = |path: &PathBuf| {
+            to_tree_path(
+                self.tree_root,
+                &context.resolve_path(&unescape_argument(path)),
+            )
+        };
         let tree_paths = paths.iter().map(convert).collect::<ApiResult<Vec<_>>>()?;
-        Ok(if tree_paths.iter().any(Vec::is_empty) { Vec::new() } else { tree_paths })
+        Ok(if tree_paths.iter().any(Vec::is_empty) {
+            Vec::new()
+        } else {
+            tree_paths
+        })
     }
 }
 
@@ -158,7 +184,11 @@ fn to_tree_path(tree_root: &Path, path: &Path) -> ApiResult<Vec<u8>> {
         }
     }
     let Ok(relative_path) = resolved.strip_prefix(tree_root) else {
-        let message = format!("{} is outside the working tree {}", resolved.display(), tree_root.display());
+        let message = format!(
+            "{} is outside the working tree {}",
+            resolved.display(),
+            tree_root.display()
+        );
         return Err(ApiError::new(ErrorCode::InvalidPath, message)
             .with_hint("paths start at the current directory, or at the one that `-C` names"));
     };
@@ -183,12 +213,19 @@ mod tests {
         std::fs::create_dir(&root).unwrap();
         symlink(&root, base.join("alias")).unwrap();
         symlink(&base, root.join("link")).unwrap();
-        let convert = |path: &str| to_tree_path(&root, &base.join(path)).map_err(|error| error.code);
+        let convert =
+            |path: &str| to_tree_path(&root, &base.join(path)).map_err(|error| error.code);
 
-        assert_eq!(convert("alias/a/./b/../deleted/"), Ok(b"a/deleted".to_vec()));
+        assert_eq!(
+            convert("alias/a/./b/../deleted/"),
+            Ok(b"a/deleted".to_vec())
+        );
         assert_eq!(convert("tree/link"), Ok(b"link".to_vec()));
         assert_eq!(convert("tree/a/.."), Ok(Vec::new()));
         assert_eq!(convert("tree/../tree2/a"), Err(ErrorCode::InvalidPath));
-        assert_eq!(convert("tree/.weir/config.toml"), Err(ErrorCode::InvalidPath));
+        assert_eq!(
+            convert("tree/.weir/config.toml"),
+            Err(ErrorCode::InvalidPath)
+        );
     }
 }

@@ -61,11 +61,15 @@ impl<'a> OutboxSink<'a> {
 
     /// Starts writing `records`, then waits until at most `max_pending_count` writes are pending.
     fn submit(&self, records: &[Record], max_pending_count: usize) -> ApiResult<()> {
-        let write = (!records.is_empty()).then(|| self.leaf.node.begin_write(records)).transpose()?;
+        let write = (!records.is_empty())
+            .then(|| self.leaf.node.begin_write(records))
+            .transpose()?;
         let mut pending_writes = self.pending_writes.lock();
         pending_writes.extend(write);
         let excess_count = pending_writes.len().saturating_sub(max_pending_count);
-        pending_writes.drain(..excess_count).try_for_each(|write| self.leaf.wait_until_durable(write))
+        pending_writes
+            .drain(..excess_count)
+            .try_for_each(|write| self.leaf.wait_until_durable(write))
     }
 }
 
@@ -77,7 +81,11 @@ impl RecordSink for OutboxSink<'_> {
         let mut buffer = self.buffer.lock();
         let is_full = buffer.content_bytes >= WRITE_CONTENT_BYTES
             || buffer.payload_bytes + record.payload.len() > MAX_WRITE_PAYLOAD_BYTES;
-        let records = if is_full { std::mem::take(&mut *buffer).records } else { Vec::new() };
+        let records = if is_full {
+            std::mem::take(&mut *buffer).records
+        } else {
+            Vec::new()
+        };
         buffer.content_bytes += record.content_length as usize + RECORD_OVERHEAD_BYTES;
         buffer.payload_bytes += record.payload.len();
         buffer.records.push(record);
@@ -85,7 +93,8 @@ impl RecordSink for OutboxSink<'_> {
         if records.is_empty() {
             return Ok(());
         }
-        self.submit(&records, MAX_PENDING_WRITE_COUNT).map_err(|error| HistoryError::Storage(error.into()))
+        self.submit(&records, MAX_PENDING_WRITE_COUNT)
+            .map_err(|error| HistoryError::Storage(error.into()))
     }
 
     fn flush(&self) -> Result<(), HistoryError> {

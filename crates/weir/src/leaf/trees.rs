@@ -32,7 +32,10 @@ struct OpenTree {
 
 impl TreeCache {
     pub(super) fn new(options: Options) -> Self {
-        TreeCache { options, entries: Mutex::default() }
+        TreeCache {
+            options,
+            entries: Mutex::default(),
+        }
     }
 
     /// Returns the working tree at the canonical path `root`.
@@ -63,7 +66,9 @@ impl TreeCache {
                 let released = entry.take_if(|open_tree| {
                     FileIdentity::read(&open_tree.root.join(LEAF_DIRECTORY)) != Some(identity)
                 });
-                released.into_iter().for_each(|open_tree| open_tree.tree.discard());
+                released
+                    .into_iter()
+                    .for_each(|open_tree| open_tree.tree.discard());
             }
         }
         self.entries

@@ -26,28 +26,34 @@ impl Leaf {
     /// Waits until the manifest `id`, which this command has written, is visible on two hubs, and returns them.
     pub fn push_manifest(&self, id: Id, context: &Context) -> ApiResult<Vec<String>> {
         match self.connectivity {
-            Connectivity::Daemon => {
-                self.wait_for_acknowledgement(Request::WaitUntilManifestAcknowledged { id }, context)
-            }
+            Connectivity::Daemon => self
+                .wait_for_acknowledgement(Request::WaitUntilManifestAcknowledged { id }, context),
             // No process would be left to push the other writes.
             _ => self.push(context),
         }
     }
 
-    fn wait_for_acknowledgement(&self, request: Request, context: &Context) -> ApiResult<Vec<String>> {
+    fn wait_for_acknowledgement(
+        &self,
+        request: Request,
+        context: &Context,
+    ) -> ApiResult<Vec<String>> {
         let progress = Progress::start(context, "Pushing batches");
         let mut backlog = Backlog::default();
         let request = self.node.begin_request(request);
         let result = self.wait_for_request(request, context.get_timeout(), context, || {
             Ok(backlog.update(self.node.get_status()?.unacknowledged_count, &progress))
         });
-        result.map(Response::into_hubs).map_err(|error| match error.retryable {
-            true => {
-                ApiError::new(ErrorCode::OutcomeUnknown, format!("the push is not acknowledged yet: {error}"))
-                    .with_hint("the commits are safe on this leaf; run `weir push` to keep waiting")
-            }
-            false => error,
-        })
+        result
+            .map(Response::into_hubs)
+            .map_err(|error| match error.retryable {
+                true => ApiError::new(
+                    ErrorCode::OutcomeUnknown,
+                    format!("the push is not acknowledged yet: {error}"),
+                )
+                .with_hint("the commits are safe on this leaf; run `weir push` to keep waiting"),
+                false => error,
+            })
     }
 
     /// Waits until the leaf has all that its hub has now. `check` runs periodically and may end the wait.
@@ -100,12 +106,18 @@ impl Leaf {
         });
         match result {
             Err(error) if error.code != ErrorCode::Timeout => Err(error),
-            Err(_) if self.node.store().get_deferred(Reference::manifest(id)).is_some() => {
+            Err(_)
+                if self
+                    .node
+                    .store()
+                    .get_deferred(Reference::manifest(id))
+                    .is_some() =>
+            {
                 self.queries.require_visible(id)
             }
-            Err(error) => {
-                Err(error.with_context(format!("manifest {id:.12} has not arrived")).with_detail("id", id))
-            }
+            Err(error) => Err(error
+                .with_context(format!("manifest {id:.12} has not arrived"))
+                .with_detail("id", id)),
             Ok(_) => Ok(()),
         }
     }
@@ -114,7 +126,10 @@ impl Leaf {
     pub fn wait_for_repairs(&self, deadline: Instant, context: &Context) -> bool {
         loop {
             std::thread::sleep(REPAIR_POLL_INTERVAL);
-            if Instant::now() >= deadline || self.is_stopping() || self.check_caller(context).is_err() {
+            if Instant::now() >= deadline
+                || self.is_stopping()
+                || self.check_caller(context).is_err()
+            {
                 return false;
             } else if self.node.store().get_status().damaged_count == 0 {
                 return true;
@@ -128,7 +143,9 @@ impl Leaf {
         let deadline = Instant::now() + DEFAULT_TIMEOUT * 10;
         loop {
             match write.wait(POLL_INTERVAL) {
-                Err(NodeError::Timeout { .. }) if Instant::now() < deadline => self.check_disk_space()?,
+                Err(NodeError::Timeout { .. }) if Instant::now() < deadline => {
+                    self.check_disk_space()?
+                }
                 result => return Ok(result.map(drop)?),
             }
         }
@@ -145,26 +162,32 @@ impl Leaf {
         let start_time = Instant::now();
         let mut deadline = start_time + timeout;
         loop {
-            let detail =
-                match request.wait(POLL_INTERVAL.min(deadline.saturating_duration_since(Instant::now()))) {
-                    Err(NodeError::Timeout { detail, .. }) => detail,
-                    // A caller that was killed during the wait must not have its working tree changed afterwards.
-                    result => {
-                        self.check_caller(context)?;
-                        return result.map_err(|error| self.describe_refusal(error.into(), context));
-                    }
-                };
+            let detail = match request
+                .wait(POLL_INTERVAL.min(deadline.saturating_duration_since(Instant::now())))
+            {
+                Err(NodeError::Timeout { detail, .. }) => detail,
+                // A caller that was killed during the wait must not have its working tree changed afterwards.
+                result => {
+                    self.check_caller(context)?;
+                    return result.map_err(|error| self.describe_refusal(error.into(), context));
+                }
+            };
             self.check_caller(context)?;
             self.check_disk_space()?;
             if self.is_stopping() {
-                return Err(ApiError::new(ErrorCode::Unavailable, "the daemon is stopping")
-                    .with_hint("run the command again"));
+                return Err(
+                    ApiError::new(ErrorCode::Unavailable, "the daemon is stopping")
+                        .with_hint("run the command again"),
+                );
             }
             if poll_progress()? && context.explicit_timeout.is_none() {
                 deadline = (Instant::now() + timeout).min(start_time + MAX_EXTENDED_WAIT);
             }
             if Instant::now() >= deadline {
-                let error = NodeError::Timeout { timeout: start_time.elapsed(), detail };
+                let error = NodeError::Timeout {
+                    timeout: start_time.elapsed(),
+                    detail,
+                };
                 return Err(ApiError::new(ErrorCode::Timeout, error.to_string())
                     .with_hint("run the command again; `weir status` shows the connection"));
             }
@@ -174,8 +197,9 @@ impl Leaf {
     /// A daemon keeps the token that it started with, which the configuration may have replaced since.
     fn describe_refusal(&self, error: ApiError, context: &Context) -> ApiError {
         let config_path = self.directory.join(LEAF_CONFIG_FILE);
-        let is_replaced =
-            |config: ClientConfig| !config.token.is_empty() && config.token != self.node.get_config().token;
+        let is_replaced = |config: ClientConfig| {
+            !config.token.is_empty() && config.token != self.node.get_config().token
+        };
         match matches!(error.code, ErrorCode::Unauthenticated | ErrorCode::Forbidden)
             && context.environment.token.is_none()
             && ClientConfig::load(&config_path).is_ok_and(is_replaced)
@@ -191,7 +215,10 @@ impl Leaf {
     /// Fails if the caller has exited.
     pub fn check_caller(&self, context: &Context) -> ApiResult<()> {
         match context.get_console().is_disconnected() {
-            true => Err(ApiError::new(ErrorCode::Unavailable, "the caller has exited")),
+            true => Err(ApiError::new(
+                ErrorCode::Unavailable,
+                "the caller has exited",
+            )),
             false => Ok(()),
         }
     }

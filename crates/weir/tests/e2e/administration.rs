@@ -17,25 +17,38 @@ use crate::support::{
 const HUBS: [&str; 3] = ["hub-1", "hub-2", "hub-3"];
 
 fn run_in(directory: &Path, arguments: &[&str]) -> Outcome {
-    build_command(["--json"]).args(arguments).current_dir(directory).run()
+    build_command(["--json"])
+        .args(arguments)
+        .current_dir(directory)
+        .run()
 }
 
 fn run_token_command(cluster: &Cluster, arguments: &[&str]) -> Outcome {
-    run_in(cluster.get_root(), &[&["token"], arguments, &["--directory", "cluster"]].concat())
+    run_in(
+        cluster.get_root(),
+        &[&["token"], arguments, &["--directory", "cluster"]].concat(),
+    )
 }
 
 /// Pushes one check-in with `token` to each hub, and asserts that each ends with `expected_code`.
 #[track_caller]
 fn assert_push_results(cluster: &Cluster, token: &str, expected_code: Option<ErrorCode>) {
-    let config = ClientConfig { token: token.to_owned(), ..cluster.load_client_config() };
+    let config = ClientConfig {
+        token: token.to_owned(),
+        ..cluster.load_client_config()
+    };
     for name in cluster.list_hub_names() {
         wait_until("the hub gives a final answer", || {
-            let code =
-                match block_on(push_records(&config, &name, &CheckIn::generate(token, 1).records, true)) {
-                    Ok(_) => None,
-                    Err(NodeError::Refused(error)) if !error.code.is_retryable() => Some(error.code),
-                    Err(_) => return false,
-                };
+            let code = match block_on(push_records(
+                &config,
+                &name,
+                &CheckIn::generate(token, 1).records,
+                true,
+            )) {
+                Ok(_) => None,
+                Err(NodeError::Refused(error)) if !error.code.is_retryable() => Some(error.code),
+                Err(_) => return false,
+            };
             assert_eq!(code, expected_code, "at {name}");
             true
         });
@@ -57,10 +70,15 @@ fn cluster_up_restarts_only_stopped_hubs_and_down_keeps_the_data() {
     let pid = cluster.get_hub("hub-1").pid;
     cluster.kill_hub("hub-2");
     let status = cluster.run_cluster_command(&["status"]).expect_json();
-    assert_eq!((&status["hubs"][1]["state"], &status["hubs"][1]["pid"]), (&"stopped".into(), &Value::Null));
+    assert_eq!(
+        (&status["hubs"][1]["state"], &status["hubs"][1]["pid"]),
+        (&"stopped".into(), &Value::Null)
+    );
     cluster.restart();
     assert_eq!(cluster.get_hub("hub-1").pid, pid);
-    cluster.run_cluster_command(&["up", "--hubs", "4"]).expect_error(1, "invalid_state");
+    cluster
+        .run_cluster_command(&["up", "--hubs", "4"])
+        .expect_error(1, "invalid_state");
     cluster.signal_hub("hub-3", Signal::STOP);
     let status = cluster.run_cluster_command(&["down"]).expect_json();
     assert_eq!(collect_field(&status["hubs"], "state"), ["stopped"; 3]);
@@ -76,32 +94,47 @@ fn cluster_up_reports_why_a_hub_cannot_start() {
     fs::remove_dir_all(&data_directory).unwrap();
     fs::write(&data_directory, "not a directory").unwrap();
     let error = cluster.run_cluster_command(&["up"]).expect_error(1, "io");
-    assert!(get_string(&error, "message").contains("hub-2.data"), "{error}");
+    assert!(
+        get_string(&error, "message").contains("hub-2.data"),
+        "{error}"
+    );
 }
 
 #[test]
 fn cluster_init_writes_private_files_and_never_overwrites_them() {
     let root = tempfile::tempdir().unwrap();
     let init = |hubs: &[&str]| {
-        run_in(root.path(), &[&["cluster", "init", "--directory", "keys", "--hub"], hubs].concat())
+        run_in(
+            root.path(),
+            &[&["cluster", "init", "--directory", "keys", "--hub"], hubs].concat(),
+        )
     };
     init(&["a=127.0.0.1:7001"]).expect_error(1, "invalid_input");
     init(&["a=127.0.0.1:7001", "client=127.0.0.1:7002"]).expect_error(1, "invalid_input");
     init(&["a=127.0.0.1:7001", "b"]).expect_error(2, "usage");
     assert!(!root.path().join("keys").exists());
     let hubs = ["a=127.0.0.1:7001", "--hub", "b=localhost:7002"];
-    assert_eq!(collect_field(&init(&hubs).expect_json()["hubs"], "name"), ["a", "b"]);
+    assert_eq!(
+        collect_field(&init(&hubs).expect_json()["hubs"], "name"),
+        ["a", "b"]
+    );
     let read_files = || {
         ["a", "b", "admin", "client"].map(|name| {
             let path = root.path().join(format!("keys/{name}.toml"));
-            assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+            assert_eq!(
+                fs::metadata(&path).unwrap().permissions().mode() & 0o777,
+                0o600
+            );
             fs::read_to_string(path).unwrap()
         })
     };
     let files = read_files();
     init(&hubs).expect_error(1, "already_exists");
     assert_eq!(read_files(), files);
-    assert!(!files[0].contains("weir_") && !files[3].contains("PRIVATE KEY"), "a file has another's secret");
+    assert!(
+        !files[0].contains("weir_") && !files[3].contains("PRIVATE KEY"),
+        "a file has another's secret"
+    );
 }
 
 #[test]
@@ -109,20 +142,33 @@ fn tokens_are_created_limited_and_revoked_on_every_hub_under_load() {
     let cluster = Cluster::start(3);
     let load = BackgroundLoad::start(&cluster);
     let create = |arguments: &[&str]| {
-        get_string(&run_token_command(&cluster, &[&["create"], arguments].concat()).expect_json(), "token")
+        get_string(
+            &run_token_command(&cluster, &[&["create"], arguments].concat()).expect_json(),
+            "token",
+        )
     };
     let (writer, reader) = (create(&["writer"]), create(&["reader", "--read-only"]));
     let expiring = create(&["expiring", "--expires-in", "1s"]);
     run_token_command(&cluster, &["create", "writer"]).expect_error(1, "already_exists");
     assert_push_results(&cluster, &writer, None);
     assert_push_results(&cluster, &reader, Some(ErrorCode::PermissionDenied));
-    let agent =
-        cluster.clone_with_config("reader", &ClientConfig { token: reader, ..cluster.load_client_config() });
+    let agent = cluster.clone_with_config(
+        "reader",
+        &ClientConfig {
+            token: reader,
+            ..cluster.load_client_config()
+        },
+    );
     agent.write_file("file", "refused");
-    agent.try_json(&["commit", "-m", "refused", "--push"]).expect_error(1, "forbidden");
+    agent
+        .try_json(&["commit", "-m", "refused", "--push"])
+        .expect_error(1, "forbidden");
 
     cluster.kill_hub("hub-3");
-    assert_eq!(run_token_command(&cluster, &["revoke", "writer"]).expect_json()["pending_hubs"][0], "hub-3");
+    assert_eq!(
+        run_token_command(&cluster, &["revoke", "writer"]).expect_json()["pending_hubs"][0],
+        "hub-3"
+    );
     run_token_command(&cluster, &["revoke", "reader"]).expect_success();
     run_token_command(&cluster, &["revoke", "admin"]).expect_error(1, "invalid_input");
     run_token_command(&cluster, &["revoke", "nobody"]).expect_error(1, "not_found");
@@ -131,7 +177,10 @@ fn tokens_are_created_limited_and_revoked_on_every_hub_under_load() {
     agent.try_json(&["pull"]).expect_error(1, "unauthenticated");
     wait_until("the token has expired", || {
         let tokens = run_token_command(&cluster, &["list"]).expect_json()["tokens"].take();
-        assert_eq!(collect_field(&tokens, "name"), ["admin", "default", "expiring", "reader", "writer"]);
+        assert_eq!(
+            collect_field(&tokens, "name"),
+            ["admin", "default", "expiring", "reader", "writer"]
+        );
         collect_field(&tokens, "state") == ["active", "active", "expired", "revoked", "revoked"]
     });
     assert_push_results(&cluster, &expiring, Some(ErrorCode::Unauthenticated));
@@ -149,15 +198,33 @@ fn every_hub_is_replaced_under_load_and_a_leaf_follows() {
         agent.run_json(&["pull"]);
         collect_field(&status["hubs"], "name")
     };
-    cluster.run_cluster_command(&["remove-hub", "hub-1"]).expect_error(1, "invalid_state");
-    assert_eq!(change_hubs(&["add-hub", "hub-3"]), ["hub-1", "hub-2", "hub-3"]);
+    cluster
+        .run_cluster_command(&["remove-hub", "hub-1"])
+        .expect_error(1, "invalid_state");
+    assert_eq!(
+        change_hubs(&["add-hub", "hub-3"]),
+        ["hub-1", "hub-2", "hub-3"]
+    );
     assert_eq!(change_hubs(&["remove-hub", "hub-1"]), ["hub-2", "hub-3"]);
-    assert_eq!(change_hubs(&["replace-hub", "hub-2", "hub-4"]), ["hub-3", "hub-4"]);
+    assert_eq!(
+        change_hubs(&["replace-hub", "hub-2", "hub-4"]),
+        ["hub-3", "hub-4"]
+    );
     cluster.kill_hub("hub-3");
-    assert_eq!(change_hubs(&["replace-hub", "hub-3", "hub-5"]), ["hub-4", "hub-5"]);
-    assert_eq!(change_hubs(&["replace-hub", "hub-3", "hub-5"]), ["hub-4", "hub-5"]);
-    cluster.run_cluster_command(&["add-hub", "hub-1"]).expect_error(1, "invalid_input");
-    cluster.run_cluster_command(&["remove-hub", "hub-9"]).expect_error(1, "not_found");
+    assert_eq!(
+        change_hubs(&["replace-hub", "hub-3", "hub-5"]),
+        ["hub-4", "hub-5"]
+    );
+    assert_eq!(
+        change_hubs(&["replace-hub", "hub-3", "hub-5"]),
+        ["hub-4", "hub-5"]
+    );
+    cluster
+        .run_cluster_command(&["add-hub", "hub-1"])
+        .expect_error(1, "invalid_input");
+    cluster
+        .run_cluster_command(&["remove-hub", "hub-9"])
+        .expect_error(1, "not_found");
 
     let check_ins = load.finish();
     cluster.assert_converged(&["hub-4", "hub-5"], &check_ins);
@@ -174,14 +241,22 @@ fn dead_hub_is_replaced_at_its_address_and_a_lost_config_is_issued_again() {
     let cluster = Cluster::start(3);
     let check_in = cluster.push_check_in("hub-1", "before");
     let replacement = format!("hub-4={}", cluster.load_client_config().hubs[0].address);
-    cluster.run_cluster_command(&["add-hub", &replacement]).expect_error(1, "invalid_input");
-    cluster.kill_hub("hub-1");
-    cluster.run_cluster_command(&["replace-hub", "hub-1", &replacement]).expect_success();
-    fs::remove_file(cluster.get_hub_config("hub-4")).unwrap();
-    cluster.run_cluster_command(&["add-hub", &replacement]).expect_success();
-    let _hub = cluster.spawn_hub("hub-4");
     cluster
-        .assert_converged(&["hub-2", "hub-3", "hub-4"], &[check_in, cluster.push_check_in("hub-4", "after")]);
+        .run_cluster_command(&["add-hub", &replacement])
+        .expect_error(1, "invalid_input");
+    cluster.kill_hub("hub-1");
+    cluster
+        .run_cluster_command(&["replace-hub", "hub-1", &replacement])
+        .expect_success();
+    fs::remove_file(cluster.get_hub_config("hub-4")).unwrap();
+    cluster
+        .run_cluster_command(&["add-hub", &replacement])
+        .expect_success();
+    let _hub = cluster.spawn_hub("hub-4");
+    cluster.assert_converged(
+        &["hub-2", "hub-3", "hub-4"],
+        &[check_in, cluster.push_check_in("hub-4", "after")],
+    );
 }
 
 #[test]
@@ -199,7 +274,17 @@ fn leaf_that_is_ahead_of_a_restored_cluster_keeps_working() {
     for name in cluster.list_hub_names() {
         fs::remove_dir_all(cluster.get_hub(&name).data_directory).unwrap();
     }
-    run_in(root, &["backup", "restore", "backup", "--config", "cluster/hub-1.toml"]).expect_success();
+    run_in(
+        root,
+        &[
+            "backup",
+            "restore",
+            "backup",
+            "--config",
+            "cluster/hub-1.toml",
+        ],
+    )
+    .expect_success();
     cluster.restart();
 
     agent.write_file("new", "after the restore");
@@ -219,9 +304,13 @@ fn removed_hub_is_stopped_only_after_two_others_hold_its_data() {
     let status = cluster.run_cluster_command(&["status"]).expect_json();
     assert_eq!(get_hub_states(&status)[0], "hub-1 draining");
     network.heal();
-    cluster.run_cluster_command(&["remove-hub", "hub-1"]).expect_success();
+    cluster
+        .run_cluster_command(&["remove-hub", "hub-1"])
+        .expect_success();
     cluster.kill_hub("hub-2");
-    check_in.check_served_by(&cluster.connect_http("hub-3").unwrap()).unwrap();
+    check_in
+        .check_served_by(&cluster.connect_http("hub-3").unwrap())
+        .unwrap();
 }
 
 #[test]
@@ -238,9 +327,13 @@ fn removed_hub_that_restarts_hands_over_the_only_copy() {
     fs::remove_dir_all(cluster.get_hub("hub-1").data_directory).unwrap();
     network.heal();
     cluster.restart();
-    cluster.run_cluster_command(&["remove-hub", "hub-3"]).expect_success();
+    cluster
+        .run_cluster_command(&["remove-hub", "hub-3"])
+        .expect_success();
     for name in ["hub-1", "hub-2"] {
-        check_in.check_served_by(&cluster.connect_http(name).unwrap()).unwrap();
+        check_in
+            .check_served_by(&cluster.connect_http(name).unwrap())
+            .unwrap();
     }
 }
 
@@ -250,9 +343,13 @@ fn hub_that_is_cut_off_from_its_peers_is_removed() {
     let network = Network::interpose(&cluster);
     let check_in = cluster.push_check_in("hub-1", "before");
     network.isolate_hub("hub-1");
-    cluster.run_cluster_command(&["remove-hub", "hub-1"]).expect_success();
+    cluster
+        .run_cluster_command(&["remove-hub", "hub-1"])
+        .expect_success();
     cluster.kill_hub("hub-2");
-    check_in.check_served_by(&cluster.connect_http("hub-3").unwrap()).unwrap();
+    check_in
+        .check_served_by(&cluster.connect_http("hub-3").unwrap())
+        .unwrap();
 }
 
 #[test]
@@ -260,32 +357,62 @@ fn dead_hub_is_not_removed_while_another_is_down() {
     let cluster = Cluster::start(4);
     cluster.kill_hub("hub-1");
     cluster.kill_hub("hub-2");
-    cluster.run_cluster_command(&["remove-hub", "hub-1"]).expect_error(4, "unavailable");
-    let status = cluster.run_cluster_command(&["remove-hub", "hub-1", "--force"]).expect_json();
-    assert_eq!(collect_field(&status["hubs"], "name"), ["hub-2", "hub-3", "hub-4"]);
+    cluster
+        .run_cluster_command(&["remove-hub", "hub-1"])
+        .expect_error(4, "unavailable");
+    let status = cluster
+        .run_cluster_command(&["remove-hub", "hub-1", "--force"])
+        .expect_json();
+    assert_eq!(
+        collect_field(&status["hubs"], "name"),
+        ["hub-2", "hub-3", "hub-4"]
+    );
 }
 
 #[test]
 fn online_backup_restores_a_cluster_that_lost_every_disk() {
     let cluster = Cluster::start(3);
     let root = cluster.get_root();
-    run_token_command(&cluster, &["create", "backup", "--read-only", "--output", "backup.toml"])
-        .expect_success();
-    let revoked = get_string(&run_token_command(&cluster, &["create", "revoked"]).expect_json(), "token");
+    run_token_command(
+        &cluster,
+        &["create", "backup", "--read-only", "--output", "backup.toml"],
+    )
+    .expect_success();
+    let revoked = get_string(
+        &run_token_command(&cluster, &["create", "revoked"]).expect_json(),
+        "token",
+    );
     run_token_command(&cluster, &["revoke", "revoked"]).expect_success();
     let load = BackgroundLoad::start(&cluster);
-    let create_backup = || run_in(root, &["backup", "create", "backup.toml", "backup"]).expect_json();
+    let create_backup =
+        || run_in(root, &["backup", "create", "backup.toml", "backup"]).expect_json();
     let first_count = create_backup()["visible_count"].as_u64().unwrap();
     load.wait_for_progress();
     let check_ins = load.finish();
     assert!(create_backup()["visible_count"].as_u64().unwrap() > first_count);
-    assert!(!fs::read_to_string(root.join("backup/config.toml")).unwrap().contains("weir_"));
+    assert!(
+        !fs::read_to_string(root.join("backup/config.toml"))
+            .unwrap()
+            .contains("weir_")
+    );
 
-    let restore = || run_in(root, &["backup", "restore", "backup", "--config", "cluster/hub-2.toml"]);
+    let restore = || {
+        run_in(
+            root,
+            &[
+                "backup",
+                "restore",
+                "backup",
+                "--config",
+                "cluster/hub-2.toml",
+            ],
+        )
+    };
     restore().expect_error(1, "io");
     cluster.stop();
     restore().expect_error(1, "already_exists");
-    HUBS.iter().for_each(|name| fs::remove_dir_all(cluster.get_hub(name).data_directory).unwrap());
+    HUBS.iter()
+        .for_each(|name| fs::remove_dir_all(cluster.get_hub(name).data_directory).unwrap());
     restore().expect_success();
     cluster.restart();
     cluster.assert_converged(&HUBS, &check_ins);
@@ -300,15 +427,42 @@ fn damaged_or_foreign_backup_is_not_restored() {
     let root = cluster.get_root();
     let check_in = cluster.push_check_in("hub-1", "saved");
     run_in(root, &["backup", "create", "cluster/client.toml", "backup"]).expect_success();
-    run_in(root, &["backup", "create", "cluster/client.toml", "cluster"]).expect_error(1, "already_exists");
-    run_in(root, &["cluster", "init", "--directory", "other", "--hub", "a=127.0.0.1:1", "b=127.0.0.1:2"])
-        .expect_success();
-    run_in(root, &["backup", "restore", "backup", "--config", "other/a.toml"])
-        .expect_error(1, "incompatible");
+    run_in(
+        root,
+        &["backup", "create", "cluster/client.toml", "cluster"],
+    )
+    .expect_error(1, "already_exists");
+    run_in(
+        root,
+        &[
+            "cluster",
+            "init",
+            "--directory",
+            "other",
+            "--hub",
+            "a=127.0.0.1:1",
+            "b=127.0.0.1:2",
+        ],
+    )
+    .expect_success();
+    run_in(
+        root,
+        &["backup", "restore", "backup", "--config", "other/a.toml"],
+    )
+    .expect_error(1, "incompatible");
 
-    damage_stored_blob(&root.join("backup/store"), &check_in.files[0].1, |bytes| bytes[0] ^= 1);
-    let arguments =
-        ["backup", "restore", "backup", "--config", "cluster/hub-1.toml", "--data-directory", "restored"];
+    damage_stored_blob(&root.join("backup/store"), &check_in.files[0].1, |bytes| {
+        bytes[0] ^= 1
+    });
+    let arguments = [
+        "backup",
+        "restore",
+        "backup",
+        "--config",
+        "cluster/hub-1.toml",
+        "--data-directory",
+        "restored",
+    ];
     run_in(root, &arguments).expect_error(1, "verification_failed");
     assert_eq!(fs::read_dir(root.join("restored")).unwrap().count(), 0);
 }
@@ -318,7 +472,9 @@ fn backup_pulls_from_hubs_that_its_configuration_does_not_list() {
     let cluster = Cluster::start(2);
     let root = cluster.get_root();
     fs::copy(cluster.get_client_config(), root.join("old.toml")).unwrap();
-    cluster.run_cluster_command(&["add-hub", "hub-3"]).expect_success();
+    cluster
+        .run_cluster_command(&["add-hub", "hub-3"])
+        .expect_success();
     for _ in 0..2 {
         let result = run_in(root, &["backup", "create", "old.toml", "backup"]).expect_json();
         assert_eq!(result["hubs"], serde_json::json!(HUBS));
@@ -329,9 +485,13 @@ fn backup_pulls_from_hubs_that_its_configuration_does_not_list() {
 fn reopened_leaf_can_query_a_hub_that_joined_after_its_clone() {
     let cluster = Cluster::start(2);
     let agent = cluster.clone_agent("agent", &[]);
-    cluster.run_cluster_command(&["add-hub", "hub-3"]).expect_success();
+    cluster
+        .run_cluster_command(&["add-hub", "hub-3"])
+        .expect_success();
     let query_new_hub = || agent.try_json(&["status", "--hub", "hub-3"]);
-    wait_until("the leaf knows the new hub", || query_new_hub().exit_status == Some(0));
+    wait_until("the leaf knows the new hub", || {
+        query_new_hub().exit_status == Some(0)
+    });
     agent.run_json(&["daemon", "stop"]);
     query_new_hub().expect_success();
 }
@@ -340,18 +500,36 @@ fn reopened_leaf_can_query_a_hub_that_joined_after_its_clone() {
 fn administration_commands_report_paths_that_are_not_utf8() {
     use std::os::unix::ffi::OsStrExt;
     let cluster = Cluster::start(2);
-    let directory = cluster.get_root().join(std::ffi::OsStr::from_bytes(b"caf\xe9"));
+    let directory = cluster
+        .get_root()
+        .join(std::ffi::OsStr::from_bytes(b"caf\xe9"));
     fs::create_dir(&directory).unwrap();
-    run_in(&directory, &["backup", "create", "../cluster/client.toml", "backup"]).expect_success();
+    run_in(
+        &directory,
+        &["backup", "create", "../cluster/client.toml", "backup"],
+    )
+    .expect_success();
     for command_line in [
         "cluster init --directory new --hub a=127.0.0.1:1 b=127.0.0.1:2",
         "cluster status --directory new",
         "token create ci --directory ../cluster --output ci.toml",
         "backup restore backup --config ../cluster/hub-1.toml --data-directory restored",
     ] {
-        let document = run_in(&directory, &command_line.split(' ').collect::<Vec<_>>()).expect_json();
+        let document =
+            run_in(&directory, &command_line.split(' ').collect::<Vec<_>>()).expect_json();
         assert!(document.to_string().contains(r"caf\\xE9"), "{document}");
     }
-    run_in(&directory, &["cluster", "init", "--directory", "other", "--hub", "a=0.0.0.0:1", "b=127.0.0.1:2"])
-        .expect_error(2, "usage");
+    run_in(
+        &directory,
+        &[
+            "cluster",
+            "init",
+            "--directory",
+            "other",
+            "--hub",
+            "a=0.0.0.0:1",
+            "b=127.0.0.1:2",
+        ],
+    )
+    .expect_error(2, "usage");
 }

@@ -27,9 +27,18 @@ fn suffixes_name_ancestors_and_follow_the_branch_of_a_merge() {
         ("topic~1", &topic_id),
         (&format!("{main_id}~0"), &main_id),
     ] {
-        assert_eq!(&get_string(&resolve(text).expect_json(), "id"), expected_id, "{text}");
+        assert_eq!(
+            &get_string(&resolve(text).expect_json(), "id"),
+            expected_id,
+            "{text}"
+        );
     }
-    assert_eq!(agent.run(&["cat", "main~2", "root", "--hub", "hub-1"]).expect_success(), "root");
+    assert_eq!(
+        agent
+            .run(&["cat", "main~2", "root", "--hub", "hub-1"])
+            .expect_success(),
+        "root"
+    );
     resolve("HEAD~3").expect_error(1, "not_found");
 
     let shallow = cluster.clone_agent("shallow", &["--depth", "1", "--branch", "main"]);
@@ -39,11 +48,20 @@ fn suffixes_name_ancestors_and_follow_the_branch_of_a_merge() {
     commit("fork");
     agent.run_json(&["merge", "--all-heads"]);
     assert_eq!(
-        resolve("HEAD^").expect_error(1, "ambiguous_revision")["candidates"].as_array().unwrap().len(),
+        resolve("HEAD^").expect_error(1, "ambiguous_revision")["candidates"]
+            .as_array()
+            .unwrap()
+            .len(),
         2
     );
-    for (text, expected_hint) in [("origin/main", "remote"), ("main..HEAD", "ranges"), ("fork", "-- PATH")] {
-        assert!(get_string(&resolve(text).expect_error(1, "not_found"), "hint").contains(expected_hint));
+    for (text, expected_hint) in [
+        ("origin/main", "remote"),
+        ("main..HEAD", "ranges"),
+        ("fork", "-- PATH"),
+    ] {
+        assert!(
+            get_string(&resolve(text).expect_error(1, "not_found"), "hint").contains(expected_hint)
+        );
     }
 }
 
@@ -62,8 +80,14 @@ fn no_branch_can_change_the_meaning_of_head() {
     }
     let id = agent.commit_and_push("Add");
     let stream = b"commit refs/heads/HEAD\ncommitter A <a@example.com> 1 +0000\ndata 1\nm\n";
-    agent.build_command(&["git", "import", "-"]).run_with_input(stream).expect_success();
-    assert!(collect_field(&agent.run_json(&["leaves"])["leaves"], "branch").contains(&"HEAD".to_owned()));
+    agent
+        .build_command(&["git", "import", "-"])
+        .run_with_input(stream)
+        .expect_success();
+    assert!(
+        collect_field(&agent.run_json(&["leaves"])["leaves"], "branch")
+            .contains(&"HEAD".to_owned())
+    );
     assert_eq!(agent.run_json(&["checkout", "HEAD", "--force"])["id"], id);
 }
 
@@ -84,10 +108,15 @@ fn printed_paths_and_cursors_are_accepted_as_arguments() {
     }
     // A cursor is base64url, so 1 in 64 starts with a hyphen.
     for command in [&["leaves"][..], &["log"], &["deferred"]] {
-        agent.try_json(&[command, &["--cursor", "-sA"]].concat()).expect_error(1, "invalid_cursor");
+        agent
+            .try_json(&[command, &["--cursor", "-sA"]].concat())
+            .expect_error(1, "invalid_cursor");
     }
     let mut command = agent.build_command(&["--json", "cat", "main", "file"]);
-    let error = command.current_dir(agent.directory.join("dir")).run().expect_error(1, "not_found");
+    let error = command
+        .current_dir(agent.directory.join("dir"))
+        .run()
+        .expect_error(1, "not_found");
     assert!(get_string(&error, "hint").contains("root"), "{error}");
 }
 
@@ -97,7 +126,10 @@ fn ignore_files_from_windows_tools_apply() {
     let agent = cluster.clone_agent("agent", &[]);
     agent.write_file("secret.env", "secret");
     let text = "\u{feff}*.env\r\n.gitignore\r\n";
-    for content in [text.as_bytes().to_vec(), text.encode_utf16().flat_map(u16::to_le_bytes).collect()] {
+    for content in [
+        text.as_bytes().to_vec(),
+        text.encode_utf16().flat_map(u16::to_le_bytes).collect(),
+    ] {
         agent.write_file(".gitignore", content);
         assert_eq!(agent.run_json(&["status"])["changes"], json!([]));
     }
@@ -109,13 +141,28 @@ fn wrong_directory_arguments_get_the_next_step() {
     let agent = cluster.clone_agent("agent", &[]);
     agent.write_file("file", "content");
     for (arguments, expected_text) in [
-        (&["clone", "../cluster", "../new"][..], "cluster/client.toml"),
-        (&["clone", "https://example.com/repository.git", "../new"], "weir cluster up"),
-        (&["clone", "../cluster/client.toml", "file"], "new or empty directory"),
+        (
+            &["clone", "../cluster", "../new"][..],
+            "cluster/client.toml",
+        ),
+        (
+            &["clone", "https://example.com/repository.git", "../new"],
+            "weir cluster up",
+        ),
+        (
+            &["clone", "../cluster/client.toml", "file"],
+            "new or empty directory",
+        ),
         (&["worktree", "remove", ".."], "weir worktree list"),
         (&["-C", "file", "status"], "existing directory"),
-        (&["git", "import", "https://example.com/repository.git"], "git clone"),
-        (&["git", "export", "git@example.com:repository.git"], "git push"),
+        (
+            &["git", "import", "https://example.com/repository.git"],
+            "git clone",
+        ),
+        (
+            &["git", "export", "git@example.com:repository.git"],
+            "git push",
+        ),
         (&["git", "export", "file"], "agent/file"),
         (&["diff", "--", "*.rs"], "not a pattern"),
         (&["log", "--all", "--", "fil?"], "not a pattern"),
@@ -123,7 +170,10 @@ fn wrong_directory_arguments_get_the_next_step() {
         (&["push", "origin", "main"], "no remotes"),
     ] {
         let outcome = build_command(arguments).current_dir(&agent.directory).run();
-        assert!(outcome.exit_status != Some(0) && outcome.stderr.contains(expected_text), "{outcome:?}");
+        assert!(
+            outcome.exit_status != Some(0) && outcome.stderr.contains(expected_text),
+            "{outcome:?}"
+        );
     }
 }
 
@@ -134,13 +184,19 @@ fn input_files_are_the_callers_and_never_the_daemons() {
     agent.write_file("file", "content");
     let expected_ids = agent.run_json(&["blob", "put", "file"])["ids"].clone();
     for path in ["-", "/dev/stdin"] {
-        let outcome = agent.build_command(&["--json", "blob", "put", path]).run_with_input(b"content");
+        let outcome = agent
+            .build_command(&["--json", "blob", "put", path])
+            .run_with_input(b"content");
         assert_eq!(outcome.expect_json()["ids"], expected_ids);
     }
     let mut import = agent.build_command(&["--json", "git", "import", "/dev/stdin"]);
-    import.run_with_input(b"garbage\n").expect_error(1, "invalid_input");
+    import
+        .run_with_input(b"garbage\n")
+        .expect_error(1, "invalid_input");
     for path in ["/dev/fd/2", "/dev/zero", "."] {
-        agent.try_json(&["blob", "put", path]).expect_error(1, "invalid_input");
+        agent
+            .try_json(&["blob", "put", path])
+            .expect_error(1, "invalid_input");
     }
 }
 
@@ -151,7 +207,9 @@ fn worktree_that_contains_another_leaf_is_removed_only_by_force() {
     agent.run_json(&["worktree", "add", "../outer"]);
     let inner = cluster.clone_agent("outer/vendor/inner", &["--no-daemon"]);
     inner.write_file("file", "unpushed");
-    agent.try_json(&["worktree", "remove", "../outer"]).expect_error(1, "invalid_state");
+    agent
+        .try_json(&["worktree", "remove", "../outer"])
+        .expect_error(1, "invalid_state");
     assert_eq!(inner.read_file("file"), "unpushed");
     agent.run_json(&["worktree", "remove", "../outer", "--force"]);
 }
@@ -166,7 +224,10 @@ fn deeply_nested_file_is_committed_and_ignore_rules_reach_it() {
         agent.write_file(format!("{prefix}{name}"), "content");
     }
     let files = agent.run_json(&["files", &agent.commit_and_push("Add")]);
-    assert_eq!(collect_field(&files["files"], "path"), ["d/.gitignore".to_owned(), format!("{prefix}file")]);
+    assert_eq!(
+        collect_field(&files["files"], "path"),
+        ["d/.gitignore".to_owned(), format!("{prefix}file")]
+    );
 }
 
 #[test]
@@ -177,8 +238,15 @@ fn message_is_its_paragraphs_and_a_blank_one_commits_nothing() {
     agent.run_json(&["commit", "-m", "Subject", "-m", "", "-m", "Body"]);
     assert_eq!(agent.run_json(&["show"])["message"], "Subject\n\nBody");
     agent.write_file("other", "second");
-    for command in [&["commit"][..], &["merge", "main"], &["land"], &["revert", "HEAD"]] {
-        agent.try_json(&[command, &["-m", " \n"]].concat()).expect_error(2, "usage");
+    for command in [
+        &["commit"][..],
+        &["merge", "main"],
+        &["land"],
+        &["revert", "HEAD"],
+    ] {
+        agent
+            .try_json(&[command, &["-m", " \n"]].concat())
+            .expect_error(2, "usage");
     }
     assert_eq!(agent.run_json(&["status"])["visible_count"], 1);
 }
@@ -190,12 +258,19 @@ fn variables_read_from_files_are_trimmed_and_never_ignored() {
     agent.write_file("file", "content");
     for name in ["WEIR_AUTHOR", "WEIR_TOKEN"] {
         let mut command = agent.build_command(&["--json", "commit", "-m", "Add"]);
-        let error = command.env(name, OsStr::from_bytes(b"\xff\xfeR")).run().expect_error(2, "usage");
+        let error = command
+            .env(name, OsStr::from_bytes(b"\xff\xfeR"))
+            .run()
+            .expect_error(2, "usage");
         assert!(get_string(&error, "message").contains(name));
     }
     let token = format!("\u{feff}{}\r", cluster.read_client_setting("token"));
     let mut command = agent.build_command(&["commit", "-m", "Add", "--push"]);
-    command.env("WEIR_AUTHOR", "René\r").env("WEIR_TOKEN", token).run().expect_success();
+    command
+        .env("WEIR_AUTHOR", "René\r")
+        .env("WEIR_TOKEN", token)
+        .run()
+        .expect_success();
     assert_eq!(agent.run_json(&["show"])["author"], "René");
 }
 
@@ -206,7 +281,15 @@ fn show_compares_a_root_with_nothing_and_a_merge_with_its_own_branch() {
     let commit = |path: &str, branch: &str| {
         agent.write_file(path, "content\n");
         get_string(
-            &agent.run_json(&["commit", "-m", path, "-m", "Second paragraph", "--branch", branch]),
+            &agent.run_json(&[
+                "commit",
+                "-m",
+                path,
+                "-m",
+                "Second paragraph",
+                "--branch",
+                branch,
+            ]),
             "id",
         )
     };
@@ -214,12 +297,25 @@ fn show_compares_a_root_with_nothing_and_a_merge_with_its_own_branch() {
     agent.run_json(&["checkout", &root_id]);
     commit("topic", "topic");
     agent.run_json(&["land"]);
-    let list_names = |arguments: &[&str]| agent.run(&[arguments, &["--name-only"]].concat()).expect_success();
-    assert_eq!([list_names(&["show", &root_id]), list_names(&["show"])], ["root\n", "topic\n"]);
+    let list_names = |arguments: &[&str]| {
+        agent
+            .run(&[arguments, &["--name-only"]].concat())
+            .expect_success()
+    };
+    assert_eq!(
+        [list_names(&["show", &root_id]), list_names(&["show"])],
+        ["root\n", "topic\n"]
+    );
     assert_eq!(list_names(&["diff", &root_id]), "main\ntopic\n");
     let document = agent.run_json(&["show", "--name-only"]);
-    assert_eq!((&document["old_id"], document.get("diff")), (&json!(main_id), None));
+    assert_eq!(
+        (&document["old_id"], document.get("diff")),
+        (&json!(main_id), None)
+    );
     let text = agent.run(&["show", &main_id]).expect_success();
     assert!(text.contains("    Second paragraph\n"), "{text}");
-    assert!(text.ends_with(&agent.run(&["diff", &root_id, &main_id]).expect_success()), "{text}");
+    assert!(
+        text.ends_with(&agent.run(&["diff", &root_id, &main_id]).expect_success()),
+        "{text}"
+    );
 }

@@ -32,7 +32,10 @@ fn replace_credentials(config: &mut Table, generated: &Table) {
         if REPLACED_KEYS.contains(&key.as_str()) {
             *value = generated[key].clone();
         } else if key == "client" {
-            replace_credentials(value.as_table_mut().unwrap(), generated[key].as_table().unwrap());
+            replace_credentials(
+                value.as_table_mut().unwrap(),
+                generated[key].as_table().unwrap(),
+            );
         }
     }
 }
@@ -43,12 +46,16 @@ fn unpack_release(version: &str) -> Cluster {
     cluster.stop();
     let (root, generated) = (cluster.get_root(), cluster.get_root().join("generated"));
     fs::rename(cluster.get_directory(), &generated).unwrap();
-    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/{version}.tar.zst"));
-    tar::Archive::new(zstd::Decoder::new(fs::File::open(archive).unwrap()).unwrap()).unpack(root).unwrap();
+    let archive =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/{version}.tar.zst"));
+    tar::Archive::new(zstd::Decoder::new(fs::File::open(archive).unwrap()).unwrap())
+        .unpack(root)
+        .unwrap();
 
     let cluster_files = ["admin.toml", "client.toml", "hub-1.toml", "hub-2.toml"];
     let cluster_files = cluster_files.map(|name| (cluster.get_directory().join(name), name));
-    let leaf_files = LEAF_NAMES.map(|name| (root.join(name).join(".weir/config.toml"), "client.toml"));
+    let leaf_files =
+        LEAF_NAMES.map(|name| (root.join(name).join(".weir/config.toml"), "client.toml"));
     for (path, generated_name) in cluster_files.into_iter().chain(leaf_files) {
         let mut config = read_table(&path);
         replace_credentials(&mut config, &read_table(&generated.join(generated_name)));
@@ -58,8 +65,10 @@ fn unpack_release(version: &str) -> Cluster {
 }
 
 fn read_expected(cluster: &Cluster, name: &str) -> Value {
-    serde_json::from_slice(&fs::read(cluster.get_root().join(format!("expected/{name}.json"))).unwrap())
-        .unwrap()
+    serde_json::from_slice(
+        &fs::read(cluster.get_root().join(format!("expected/{name}.json"))).unwrap(),
+    )
+    .unwrap()
 }
 
 /// Asserts that `actual` has every field of `expected`, except those that depend on time or on a connection.
@@ -68,11 +77,16 @@ fn assert_contains(actual: &Value, expected: &Value, location: &str) {
     const VOLATILE_FIELDS: [&str; 4] = ["connection", "age_seconds", "attempt_count", "asked"];
     match (actual, expected) {
         (Value::Object(_), Value::Object(fields)) => {
-            for (name, value) in fields.iter().filter(|(name, _)| !VOLATILE_FIELDS.contains(&name.as_str())) {
+            for (name, value) in fields
+                .iter()
+                .filter(|(name, _)| !VOLATILE_FIELDS.contains(&name.as_str()))
+            {
                 assert_contains(&actual[name], value, &format!("{location}.{name}"));
             }
         }
-        (Value::Array(items), Value::Array(expected_items)) if items.len() == expected_items.len() => {
+        (Value::Array(items), Value::Array(expected_items))
+            if items.len() == expected_items.len() =>
+        {
             for (index, (item, expected_item)) in items.iter().zip(expected_items).enumerate() {
                 assert_contains(item, expected_item, &format!("{location}[{index}]"));
             }
@@ -83,13 +97,19 @@ fn assert_contains(actual: &Value, expected: &Value, location: &str) {
 
 /// Sorts a log by id, since each node orders concurrent manifests in its own way.
 fn sort_manifests(mut log: Value) -> Value {
-    log["manifests"].as_array_mut().unwrap().sort_by_key(|manifest| get_string(manifest, "id"));
+    log["manifests"]
+        .as_array_mut()
+        .unwrap()
+        .sort_by_key(|manifest| get_string(manifest, "id"));
     log
 }
 
 fn verify_hub(cluster: &Cluster, name: &str) -> Value {
     let data_directory = cluster.get_directory().join(format!("{name}.data"));
-    build_command(["--json", "verify", "--data-directory"]).arg(data_directory).run().expect_json()
+    build_command(["--json", "verify", "--data-directory"])
+        .arg(data_directory)
+        .run()
+        .expect_json()
 }
 
 /// Compares what the node that `hub_option` selects holds with what the leaf `name` held.
@@ -97,14 +117,28 @@ fn verify_hub(cluster: &Cluster, name: &str) -> Value {
 fn assert_same_repository(cluster: &Cluster, agent: &Agent, hub_option: &[&str], name: &str) {
     let run_query = |arguments: &[&str]| agent.run_json(&[arguments, hub_option].concat());
     let expected_log = sort_manifests(read_expected(cluster, &format!("{name}-log")));
-    assert_contains(&sort_manifests(run_query(&["log", "--all"])), &expected_log, name);
+    assert_contains(
+        &sort_manifests(run_query(&["log", "--all"])),
+        &expected_log,
+        name,
+    );
     let expected_files = read_expected(cluster, &format!("{name}-files"));
-    assert_contains(&run_query(&["files", &get_string(&expected_files, "id")]), &expected_files, name);
-    assert_contains(&run_query(&["leaves"]), &read_expected(cluster, &format!("{name}-leaves")), name);
+    assert_contains(
+        &run_query(&["files", &get_string(&expected_files, "id")]),
+        &expected_files,
+        name,
+    );
+    assert_contains(
+        &run_query(&["leaves"]),
+        &read_expected(cluster, &format!("{name}-leaves")),
+        name,
+    );
     let mut expected_deferred = read_expected(cluster, &format!("{name}-deferred"));
     if !hub_option.is_empty() {
         let entries = expected_deferred["deferred"].as_array_mut().unwrap();
-        entries.iter_mut().for_each(|entry| drop(entry.as_object_mut().unwrap().remove("pushed_by")));
+        entries
+            .iter_mut()
+            .for_each(|entry| drop(entry.as_object_mut().unwrap().remove("pushed_by")));
     }
     assert_contains(&run_query(&["deferred"]), &expected_deferred, name);
 }
@@ -144,19 +178,33 @@ fn check_release(version: &str) {
     let chunked_content = "a line of a file that is split into chunks\n".repeat(125_000);
     for (name, peer) in HUB_NAMES.into_iter().zip(HUB_NAMES.into_iter().rev()) {
         let _hub = cluster.spawn_hub(name);
-        let detail = cluster.wait_for_status(name, "has started", |_| true).node.detail.unwrap();
-        assert!(detail.contains("must catch up with one of"), "it has found a loss: {detail}");
+        let detail = cluster
+            .wait_for_status(name, "has started", |_| true)
+            .node
+            .detail
+            .unwrap();
+        assert!(
+            detail.contains("must catch up with one of"),
+            "it has found a loss: {detail}"
+        );
         // A hub answers only after a peer has, and this one has nothing to supply.
         let [data_directory, position_file] =
             ["data", "position"].map(|suffix| format!("empty-{peer}.{suffix}"));
         let _peer = cluster.spawn_hub_variant(
             peer,
-            &[("data_directory", &data_directory), ("position_file", &position_file)],
+            &[
+                ("data_directory", &data_directory),
+                ("position_file", &position_file),
+            ],
         );
         cluster.wait_for_state(name, weir_sync::NodeState::Serving);
         assert_same_repository(&cluster, merging, &["--hub", name], "merging");
         for path in ["chunked", "source/text"] {
-            assert!(leaf.run(&["cat", "main", path, "--hub", name]).expect_success() == leaf.read_file(path));
+            assert!(
+                leaf.run(&["cat", "main", path, "--hub", name])
+                    .expect_success()
+                    == leaf.read_file(path)
+            );
         }
     }
     assert!(leaf.read_file("chunked") == chunked_content);
@@ -164,38 +212,72 @@ fn check_release(version: &str) {
     cluster.restart();
     let mut list_tokens = build_command(["--json", "token", "list", "--directory"]);
     let tokens = list_tokens.arg(cluster.get_directory()).run().expect_json()["tokens"].take();
-    assert_eq!(collect_field(&tokens, "name"), ["admin", "default", "reader", "revoked"]);
-    assert_eq!(collect_field(&tokens, "state"), ["active", "active", "active", "revoked"]);
+    assert_eq!(
+        collect_field(&tokens, "name"),
+        ["admin", "default", "reader", "revoked"]
+    );
+    assert_eq!(
+        collect_field(&tokens, "state"),
+        ["active", "active", "active", "revoked"]
+    );
 
-    assert_eq!(leaf.run_json(&["push"])["acknowledged_by"].as_array().unwrap().len(), 2);
+    assert_eq!(
+        leaf.run_json(&["push"])["acknowledged_by"]
+            .as_array()
+            .unwrap()
+            .len(),
+        2
+    );
     let edit_id = leaf.commit_and_push("Commit the old edit");
     scoped.run_json(&["checkout", &edit_id]);
     assert_eq!(scoped.read_file("unpushed"), "unpushed\n");
     assert_eq!(scoped.read_file("script"), "#!/bin/sh\nuncommitted\n");
     scoped.run_json(&["scope", "widen", "--depth", "100"]);
-    assert_eq!(scoped.run_json(&["log"])["manifests"], leaf.run_json(&["log"])["manifests"]);
-
-    merging.try_json(&["commit"]).expect_error(3, "merge_conflict");
-    merging.write_file("source/text", "resolved\n");
-    leaf.run_json(&["checkout", &merging.commit_and_push("Resolve the old conflict")]);
     assert_eq!(
-        leaf.run_json(&["log", "--limit", "1"])["manifests"][0]["parents"].as_array().unwrap().len(),
+        scoped.run_json(&["log"])["manifests"],
+        leaf.run_json(&["log"])["manifests"]
+    );
+
+    merging
+        .try_json(&["commit"])
+        .expect_error(3, "merge_conflict");
+    merging.write_file("source/text", "resolved\n");
+    leaf.run_json(&[
+        "checkout",
+        &merging.commit_and_push("Resolve the old conflict"),
+    ]);
+    assert_eq!(
+        leaf.run_json(&["log", "--limit", "1"])["manifests"][0]["parents"]
+            .as_array()
+            .unwrap()
+            .len(),
         2
     );
 
-    for entry in read_expected(&cluster, "leaf-deferred")["deferred"].as_array().unwrap() {
+    for entry in read_expected(&cluster, "leaf-deferred")["deferred"]
+        .as_array()
+        .unwrap()
+    {
         let content = ["before-checkpoint\n", "after-checkpoint\n"]
             .into_iter()
             .find(|text| {
-                json!(weir_format::Id::compute(weir_format::Kind::Blob, text.as_bytes()))
-                    == entry["missing"][0]["id"]
+                json!(weir_format::Id::compute(
+                    weir_format::Kind::Blob,
+                    text.as_bytes()
+                )) == entry["missing"][0]["id"]
             })
             .unwrap();
-        merging.build_command(&["blob", "put", "-"]).run_with_input(content.as_bytes()).expect_success();
+        merging
+            .build_command(&["blob", "put", "-"])
+            .run_with_input(content.as_bytes())
+            .expect_success();
         leaf.run_json(&["checkout", &get_string(entry, "id")]);
         assert_eq!(leaf.read_file("late"), content);
     }
     assert_eq!(leaf.run_json(&["status"])["deferred_count"], 0);
     cluster.stop();
-    assert_eq!(verify_hub(&cluster, "hub-1")["visible_digest"], leaf.run_json(&["verify"])["visible_digest"]);
+    assert_eq!(
+        verify_hub(&cluster, "hub-1")["visible_digest"],
+        leaf.run_json(&["verify"])["visible_digest"]
+    );
 }

@@ -9,8 +9,13 @@ use crate::support::{Agent, Cluster, collect_field, get_string, wait_until};
 fn run_in_parallel<T: Send>(count: usize, task: impl Fn(usize) -> T + Sync) -> Vec<T> {
     std::thread::scope(|scope| {
         let task = &task;
-        let threads: Vec<_> = (0..count).map(|index| scope.spawn(move || task(index))).collect();
-        threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+        let threads: Vec<_> = (0..count)
+            .map(|index| scope.spawn(move || task(index)))
+            .collect();
+        threads
+            .into_iter()
+            .map(|thread| thread.join().unwrap())
+            .collect()
     })
 }
 
@@ -35,11 +40,16 @@ fn check_shared_leaf(clone_options: &[&str], worktree_count: usize, commit_count
     let expected_ids: BTreeSet<String> = ids.into_iter().flatten().collect();
     assert_eq!(expected_ids.len(), worktree_count * commit_count);
     wait_until("every commit has arrived", || {
-        BTreeSet::from_iter(collect_field(&observer.run_json(&["log", "--all"])["manifests"], "id"))
-            == expected_ids
+        BTreeSet::from_iter(collect_field(
+            &observer.run_json(&["log", "--all"])["manifests"],
+            "id",
+        )) == expected_ids
     });
     assert_eq!(
-        leaf.run_json(&["worktree", "list"])["worktrees"].as_array().unwrap().len(),
+        leaf.run_json(&["worktree", "list"])["worktrees"]
+            .as_array()
+            .unwrap()
+            .len(),
         worktree_count + 1
     );
 }
@@ -66,11 +76,19 @@ fn one_of_several_concurrent_creations_of_a_directory_succeeds() {
         0 => leaf.try_json(&["worktree", "add", "../contended"]),
         _ => leaf.try_json(&["clone", config.to_str().unwrap(), "../contended"]),
     });
-    let failures: Vec<_> = outcomes.iter().filter(|outcome| outcome.exit_status != Some(0)).collect();
+    let failures: Vec<_> = outcomes
+        .iter()
+        .filter(|outcome| outcome.exit_status != Some(0))
+        .collect();
     assert_eq!(failures.len(), 7);
-    failures.iter().for_each(|outcome| drop(outcome.expect_error(1, "already_exists")));
+    failures
+        .iter()
+        .for_each(|outcome| drop(outcome.expect_error(1, "already_exists")));
     assert_eq!(agent.read_file("file"), "content");
-    assert_eq!(agent.run_json(&["status"])["changes"], serde_json::json!([]));
+    assert_eq!(
+        agent.run_json(&["status"])["changes"],
+        serde_json::json!([])
+    );
 }
 
 #[test]
@@ -80,10 +98,15 @@ fn fifty_pushes_to_one_branch_fork_and_merge() {
     let merger = cluster.clone_agent("merger", &[]);
     (0..AGENT_COUNT).for_each(|index| merger.write_file(format!("file-{index}"), "old"));
     let parent_id = merger.commit_and_push("Start");
-    let leaves =
-        run_in_parallel(5, |index| cluster.clone_agent(&format!("leaf-{index}"), &["--no-checkout"]));
+    let leaves = run_in_parallel(5, |index| {
+        cluster.clone_agent(&format!("leaf-{index}"), &["--no-checkout"])
+    });
     let agents = run_in_parallel(AGENT_COUNT, |index| {
-        let agent = add_worktree(&cluster, &leaves[index % leaves.len()], &format!("agent-{index}"));
+        let agent = add_worktree(
+            &cluster,
+            &leaves[index % leaves.len()],
+            &format!("agent-{index}"),
+        );
         agent.run_json(&["checkout", &parent_id]);
         agent.write_file(format!("file-{index}"), format!("new {index}"));
         agent
@@ -93,14 +116,28 @@ fn fifty_pushes_to_one_branch_fork_and_merge() {
         agents[index].commit_and_push("Change one file")
     });
 
-    ids.iter().for_each(|id| drop(merger.run_json(&["wait", id])));
-    let heads = collect_field(&merger.run_json(&["leaves", "--branch", "main"])["leaves"], "id");
+    ids.iter()
+        .for_each(|id| drop(merger.run_json(&["wait", id])));
+    let heads = collect_field(
+        &merger.run_json(&["leaves", "--branch", "main"])["leaves"],
+        "id",
+    );
     assert_eq!(BTreeSet::from_iter(heads), BTreeSet::from_iter(ids));
-    assert_eq!(merger.run_json(&["files", "main"])["head_count"], AGENT_COUNT);
+    assert_eq!(
+        merger.run_json(&["files", "main"])["head_count"],
+        AGENT_COUNT
+    );
     let merge_id = get_string(&merger.run_json(&["merge", "--all-heads", "--push"]), "id");
-    (0..AGENT_COUNT)
-        .for_each(|index| assert_eq!(merger.read_file(format!("file-{index}")), format!("new {index}")));
-    assert_eq!(collect_field(&merger.run_json(&["leaves"])["leaves"], "id"), [merge_id]);
+    (0..AGENT_COUNT).for_each(|index| {
+        assert_eq!(
+            merger.read_file(format!("file-{index}")),
+            format!("new {index}")
+        )
+    });
+    assert_eq!(
+        collect_field(&merger.run_json(&["leaves"])["leaves"], "id"),
+        [merge_id]
+    );
 }
 
 #[test]
@@ -109,12 +146,16 @@ fn retried_commits_arrive_while_the_daemon_is_stopped_killed_and_started() {
     const RESTART_COUNT: usize = 12;
     let cluster = Cluster::start(2);
     let leaf = cluster.clone_agent("leaf", &[]);
-    let agents =
-        run_in_parallel(AGENT_COUNT, |index| add_worktree(&cluster, &leaf, &format!("agent-{index}")));
+    let agents = run_in_parallel(AGENT_COUNT, |index| {
+        add_worktree(&cluster, &leaf, &format!("agent-{index}"))
+    });
     let is_finished = AtomicBool::new(false);
     let commits = std::thread::scope(|scope| {
-        let workers =
-            scope.spawn(|| run_in_parallel(AGENT_COUNT, |index| commit_until(&agents[index], &is_finished)));
+        let workers = scope.spawn(|| {
+            run_in_parallel(AGENT_COUNT, |index| {
+                commit_until(&agents[index], &is_finished)
+            })
+        });
         let mut outcomes = Vec::new();
         for round in 0..RESTART_COUNT {
             std::thread::sleep(Duration::from_millis(17 * round as u64));
@@ -125,16 +166,25 @@ fn retried_commits_arrive_while_the_daemon_is_stopped_killed_and_started() {
             outcomes.push(leaf.try_json(&["daemon", "start"]));
         }
         is_finished.store(true, Ordering::Relaxed);
-        outcomes.iter().for_each(|outcome| drop(outcome.expect_success()));
+        outcomes
+            .iter()
+            .for_each(|outcome| drop(outcome.expect_success()));
         workers.join().unwrap()
     });
     let observer = cluster.clone_agent("observer", &["--no-checkout"]);
     for (id, content) in commits.iter().flatten() {
         observer.run_json(&["wait", id]);
-        assert_eq!(&observer.run(&["cat", id, "file"]).expect_success(), content);
+        assert_eq!(
+            &observer.run(&["cat", id, "file"]).expect_success(),
+            content
+        );
     }
     let visible_count = observer.run_json(&["status"])["visible_count"].clone();
-    assert_eq!(visible_count, commits.iter().flatten().count(), "no retry made a second commit");
+    assert_eq!(
+        visible_count,
+        commits.iter().flatten().count(),
+        "no retry made a second commit"
+    );
 }
 
 /// Commits and pushes until `is_finished`, repeating a command while it ends with exit status 4. Returns each id with

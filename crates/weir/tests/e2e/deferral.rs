@@ -6,8 +6,14 @@ use weir_format::{Artifact, Entry, FileState, Id, Kind, Manifest, ManifestHeader
 use crate::support::{Agent, Cluster, collect_field, wait_until};
 
 /// Sends each record as a push of its own, as a client that then disconnects.
-fn push_records<'a>(cluster: &Cluster, hub_name: &str, records: impl IntoIterator<Item = &'a Record>) {
-    records.into_iter().for_each(|record| drop(cluster.push(hub_name, std::slice::from_ref(record), false)));
+fn push_records<'a>(
+    cluster: &Cluster,
+    hub_name: &str,
+    records: impl IntoIterator<Item = &'a Record>,
+) {
+    records
+        .into_iter()
+        .for_each(|record| drop(cluster.push(hub_name, std::slice::from_ref(record), false)));
 }
 
 /// Builds a chain of delta manifests, oldest first. Manifest `index` adds `file-INDEX` with blob `index`.
@@ -22,9 +28,20 @@ fn build_chain(branch: &str, length: usize) -> (Vec<Record>, Vec<Record>) {
             branch: branch.to_owned(),
             ..ManifestHeader::default()
         };
-        let file = Some(FileState { mode: Mode::File, content: blob.reference() });
-        let manifest = Manifest::build(&header, [Entry { path: format!("file-{index}").as_bytes(), file }]);
-        manifests.push(Record::from_artifact(&Artifact::Manifest(manifest.unwrap())));
+        let file = Some(FileState {
+            mode: Mode::File,
+            content: blob.reference(),
+        });
+        let manifest = Manifest::build(
+            &header,
+            [Entry {
+                path: format!("file-{index}").as_bytes(),
+                file,
+            }],
+        );
+        manifests.push(Record::from_artifact(&Artifact::Manifest(
+            manifest.unwrap(),
+        )));
         blobs.push(blob);
     }
     (manifests, blobs)
@@ -32,7 +49,10 @@ fn build_chain(branch: &str, length: usize) -> (Vec<Record>, Vec<Record>) {
 
 fn list(agent: &Agent, arguments: &[&str], hub_option: &[&str], field: &str) -> Vec<Value> {
     let outcome = agent.try_json(&[arguments, hub_option].concat());
-    outcome.parse_json()[field].as_array().cloned().unwrap_or_default()
+    outcome.parse_json()[field]
+        .as_array()
+        .cloned()
+        .unwrap_or_default()
 }
 
 fn describe_missing_blob(id: Id, path: &str) -> Value {
@@ -57,19 +77,37 @@ fn chain_sent_newest_first_stays_listed_until_its_last_blob_arrives() {
         wait_until("only the held blob is missing", || {
             let deferred = list(&agent, &["deferred"], node, "deferred");
             deferred.len() == 40 - HELD_INDEX
-                && deferred.iter().all(|entry| entry["missing"] == expected_missing)
+                && deferred
+                    .iter()
+                    .all(|entry| entry["missing"] == expected_missing)
         });
-        assert_eq!(list(&agent, &["log", "--all"], node, "manifests").len(), HELD_INDEX);
-        assert_eq!(list(&agent, &["leaves"], node, "leaves")[0]["id"], json!(manifests[HELD_INDEX - 1].id));
-        agent.try_json(&[&["files", &tip_id], node].concat()).expect_error(4, "not_visible");
+        assert_eq!(
+            list(&agent, &["log", "--all"], node, "manifests").len(),
+            HELD_INDEX
+        );
+        assert_eq!(
+            list(&agent, &["leaves"], node, "leaves")[0]["id"],
+            json!(manifests[HELD_INDEX - 1].id)
+        );
+        agent
+            .try_json(&[&["files", &tip_id], node].concat())
+            .expect_error(4, "not_visible");
     }
 
     push_records(&cluster, "hub-1", [&held_blob]);
     for node in nodes {
-        wait_until("the chain is visible", || list(&agent, &["log", "--all"], node, "manifests").len() == 40);
-        assert_eq!(collect_field(&list(&agent, &["leaves"], node, "leaves").into(), "id"), [tip_id.as_str()]);
+        wait_until("the chain is visible", || {
+            list(&agent, &["log", "--all"], node, "manifests").len() == 40
+        });
+        assert_eq!(
+            collect_field(&list(&agent, &["leaves"], node, "leaves").into(), "id"),
+            [tip_id.as_str()]
+        );
         assert_eq!(list(&agent, &["files", &tip_id], node, "files").len(), 40);
-        assert_eq!(agent.run_json(&[&["deferred"], node].concat())["deferred"], json!([]));
+        assert_eq!(
+            agent.run_json(&[&["deferred"], node].concat())["deferred"],
+            json!([])
+        );
     }
 }
 
@@ -95,7 +133,10 @@ fn checkout_of_a_deferred_manifest_names_the_blob_and_changes_nothing() {
     assert!(!agent.directory.join("file-0").exists());
     cluster.restart();
     agent.run_json(&["checkout", &id]);
-    assert_eq!([agent.read_file("file-0"), agent.read_file("file-1")], ["content 0", "content 1"]);
+    assert_eq!(
+        [agent.read_file("file-0"), agent.read_file("file-1")],
+        ["content 0", "content 1"]
+    );
 }
 
 #[test]
@@ -108,21 +149,33 @@ fn manifest_of_a_dead_sender_is_reported_and_retried_until_its_blob_is_supplied(
 
     let mut round = 0;
     let mut entry = Value::Null;
-    wait_until("the manifest has aged and its blob was requested again", || {
-        round += 1;
-        alice.write_file("unrelated", round.to_string());
-        bob.run_json(&["checkout", &alice.commit_and_push("Unrelated work")]);
-        entry = alice.run_json(&["deferred", &id, "--hub", "hub-1"])["deferred"][0].take();
-        entry["age_seconds"].as_u64() >= Some(4) && entry["attempt_count"].as_u64() >= Some(2)
-    });
-    assert_eq!(entry["missing"], describe_missing_blob(blobs[0].id, "file-0"));
+    wait_until(
+        "the manifest has aged and its blob was requested again",
+        || {
+            round += 1;
+            alice.write_file("unrelated", round.to_string());
+            bob.run_json(&["checkout", &alice.commit_and_push("Unrelated work")]);
+            entry = alice.run_json(&["deferred", &id, "--hub", "hub-1"])["deferred"][0].take();
+            entry["age_seconds"].as_u64() >= Some(4) && entry["attempt_count"].as_u64() >= Some(2)
+        },
+    );
+    assert_eq!(
+        entry["missing"],
+        describe_missing_blob(blobs[0].id, "file-0")
+    );
     assert!(entry["pushed_by"].is_string(), "{entry}");
     // With a doubling interval, the attempts grow with the logarithm of the age.
     let age_milliseconds = (entry["age_seconds"].as_u64().unwrap() + 1) * 1000;
-    assert!(entry["attempt_count"].as_u64().unwrap() <= age_milliseconds.ilog2().into(), "{entry}");
+    assert!(
+        entry["attempt_count"].as_u64().unwrap() <= age_milliseconds.ilog2().into(),
+        "{entry}"
+    );
 
     std::fs::write(cluster.get_root().join("supplied"), "content 0").unwrap();
-    assert_eq!(alice.run_json(&["blob", "put", "../supplied"])["ids"], json!([blobs[0].id]));
+    assert_eq!(
+        alice.run_json(&["blob", "put", "../supplied"])["ids"],
+        json!([blobs[0].id])
+    );
     bob.run_json(&["checkout", &id]);
     assert_eq!(bob.read_file("file-0"), "content 0");
     assert_eq!(bob.run_json(&["status"])["deferred_count"], 0);

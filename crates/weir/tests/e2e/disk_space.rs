@@ -10,8 +10,12 @@ use crate::support::{Cluster, CommandExt, Outcome, get_string};
 fn run_on_tmpfs(directory: &Path, size: &str, script: &str, cluster: &Cluster) -> Outcome {
     let script = format!("mount -t tmpfs -o size={size} tmpfs \"$0\" && cd \"$0\" && {script}");
     let mut command = Command::new("env");
-    command.args(["unshare", "--map-root-user", "--mount", "sh", "-c", &script]).arg(directory);
-    command.env("WEIR", env!("CARGO_BIN_EXE_weir")).env("CONFIG", cluster.get_client_config());
+    command
+        .args(["unshare", "--map-root-user", "--mount", "sh", "-c", &script])
+        .arg(directory);
+    command
+        .env("WEIR", env!("CARGO_BIN_EXE_weir"))
+        .env("CONFIG", cluster.get_client_config());
     command.env_remove("WEIR_TOKEN").run()
 }
 
@@ -21,7 +25,10 @@ fn create_mount_point(cluster: &Cluster) -> Option<PathBuf> {
     std::fs::create_dir(&directory).unwrap();
     let probe = run_on_tmpfs(&directory, "1m", "true", cluster);
     if probe.exit_status != Some(0) {
-        eprintln!("skipped, since this user cannot mount a tmpfs: {}", probe.stderr);
+        eprintln!(
+            "skipped, since this user cannot mount a tmpfs: {}",
+            probe.stderr
+        );
         return None;
     }
     Some(directory)
@@ -30,7 +37,9 @@ fn create_mount_point(cluster: &Cluster) -> Option<PathBuf> {
 #[test]
 fn clone_that_cannot_fit_is_refused_and_leaves_nothing_and_a_scoped_one_fits() {
     let cluster = Cluster::start(2);
-    let Some(directory) = create_mount_point(&cluster) else { return };
+    let Some(directory) = create_mount_point(&cluster) else {
+        return;
+    };
     let agent = cluster.clone_agent("agent", &[]);
     agent.write_file("file", "content");
     agent.commit_and_push("Start");
@@ -46,8 +55,14 @@ fn clone_that_cannot_fit_is_refused_and_leaves_nothing_and_a_scoped_one_fits() {
     for (size, options) in [("12m", ""), ("12m", "--no-daemon"), ("30m", "")] {
         let outcome = run_clone(size, options);
         let error = outcome.expect_error(1, "disk_full");
-        assert!(get_string(&error, "message").contains("a full replica needs 3"), "{error}");
-        assert!(get_string(&error, "hint").contains("--depth 1 --branch main"), "{error}");
+        assert!(
+            get_string(&error, "message").contains("a full replica needs 3"),
+            "{error}"
+        );
+        assert!(
+            get_string(&error, "hint").contains("--depth 1 --branch main"),
+            "{error}"
+        );
         assert_eq!(outcome.stderr, "", "the tmpfs is empty");
     }
     let document = run_clone("12m", "--no-daemon --depth 1 --branch main").expect_json();
@@ -57,7 +72,9 @@ fn clone_that_cannot_fit_is_refused_and_leaves_nothing_and_a_scoped_one_fits() {
 #[test]
 fn file_that_a_mount_replaces_is_reported_as_modified() {
     let cluster = Cluster::start(2);
-    let Some(directory) = create_mount_point(&cluster) else { return };
+    let Some(directory) = create_mount_point(&cluster) else {
+        return;
+    };
     let agent = cluster.clone_agent("agent", &[]);
     agent.write_file("directory/file", "old");
     agent.commit_and_push("Start");

@@ -6,20 +6,38 @@ use std::process::Command;
 use crate::support::{Cluster, CommandExt, build_command, collect_field};
 
 fn read_document(path: &str) -> String {
-    std::fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)).unwrap()
+    std::fs::read_to_string(
+        Path::new(env!("CARGO_MANIFEST_DIR"))
+            .join("../..")
+            .join(path),
+    )
+    .unwrap()
 }
 
 /// Returns the lines of the document's `sh` blocks, without the `cargo` commands that build what is being tested.
 fn extract_script(document: &str) -> String {
-    let blocks = document.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap());
-    blocks.flat_map(str::lines).filter(|line| !line.starts_with("cargo ")).collect::<Vec<_>>().join("\n")
+    let blocks = document
+        .split("```sh\n")
+        .skip(1)
+        .map(|rest| rest.split("```").next().unwrap());
+    blocks
+        .flat_map(str::lines)
+        .filter(|line| !line.starts_with("cargo "))
+        .collect::<Vec<_>>()
+        .join("\n")
 }
 
 fn build_shell(script: &str, directory: &Path) -> Command {
     let binary_directory = Path::new(env!("CARGO_BIN_EXE_weir")).parent().unwrap();
-    let search_path = format!("{}:{}", binary_directory.display(), std::env::var("PATH").unwrap());
+    let search_path = format!(
+        "{}:{}",
+        binary_directory.display(),
+        std::env::var("PATH").unwrap()
+    );
     let mut command = Command::new("bash");
-    command.args(["-euxo", "pipefail", "-c", script]).current_dir(directory);
+    command
+        .args(["-euxo", "pipefail", "-c", script])
+        .current_dir(directory);
     command.env("PATH", search_path).env_remove("WEIR_TOKEN");
     command
 }
@@ -35,7 +53,10 @@ fn agent_guide_commands_succeed() {
     let handoff_id = colleague.commit_and_push("Hand off");
 
     let script = extract_script(&read_document("docs/agents.md"));
-    build_shell(&script, &agent.directory).env("ID", handoff_id).run().expect_success();
+    build_shell(&script, &agent.directory)
+        .env("ID", handoff_id)
+        .run()
+        .expect_success();
     assert_eq!(agent.read_file("parser.rs"), "fn parse() {}\n");
     let open_branches = collect_field(&agent.run_json(&["leaves", "--open"])["leaves"], "branch");
     assert_eq!(open_branches, ["fix-parser", "handoff", "main"]);
@@ -47,8 +68,12 @@ fn every_option_in_the_guide_and_the_reference_exists() {
     let option_pattern = regex::Regex::new(r"--[a-z][a-z-]+").unwrap();
     let text = read_document("docs/agents.md") + &read_document("docs/cli.md");
     let mut checked_count = 0;
-    for captures in pattern.captures_iter(&text).filter(|captures| !captures[1].starts_with("help")) {
-        let is_subcommand = |word: &&str| word.starts_with(|first: char| first.is_ascii_lowercase());
+    for captures in pattern
+        .captures_iter(&text)
+        .filter(|captures| !captures[1].starts_with("help"))
+    {
+        let is_subcommand =
+            |word: &&str| word.starts_with(|first: char| first.is_ascii_lowercase());
         let words = captures[1].split(' ').take_while(is_subcommand);
         let help = build_command(words).arg("--help").run().expect_success();
         for option in option_pattern.find_iter(&captures[0]) {
@@ -67,7 +92,10 @@ fn every_option_in_the_guide_and_the_reference_exists() {
 #[test]
 fn demo_passes_its_checks_and_leaves_nothing_behind() {
     let directory = tempfile::tempdir().unwrap();
-    let document = build_command(["demo", "--json"]).env("TMPDIR", directory.path()).run().expect_json();
+    let document = build_command(["demo", "--json"])
+        .env("TMPDIR", directory.path())
+        .run()
+        .expect_json();
     assert_eq!(document["checks"].as_array().unwrap().len(), 9);
     assert_eq!(std::fs::read_dir(directory.path()).unwrap().count(), 0);
 }
@@ -76,7 +104,13 @@ fn demo_passes_its_checks_and_leaves_nothing_behind() {
 fn readme_commands_succeed() {
     let directory = tempfile::tempdir().unwrap();
     let script = extract_script(&read_document("README.md"));
-    assert!(script.contains("weir cluster up --directory cluster"), "the cleanup below names this directory");
+    assert!(
+        script.contains("weir cluster up --directory cluster"),
+        "the cleanup below names this directory"
+    );
     let script = format!("trap 'weir cluster down --directory \"$ROOT/cluster\"' EXIT\n{script}");
-    build_shell(&script, directory.path()).env("ROOT", directory.path()).run().expect_success();
+    build_shell(&script, directory.path())
+        .env("ROOT", directory.path())
+        .run()
+        .expect_success();
 }

@@ -17,8 +17,12 @@ fn create_repository(directory: &Path, stream: &[u8]) -> String {
 fn build_stream() -> String {
     let format_commit = |number: usize| {
         let content = format!("version {number:03}\n{}", "unchanged\n".repeat(10_000));
-        let header = format!("commit refs/heads/main\ncommitter A <a@example.com> {number} +0100\ndata 0\n");
-        format!("{header}M 644 inline file\ndata {}\n{content}\n", content.len())
+        let header =
+            format!("commit refs/heads/main\ncommitter A <a@example.com> {number} +0100\ndata 0\n");
+        format!(
+            "{header}M 644 inline file\ndata {}\n{content}\n",
+            content.len()
+        )
     };
     (1..=100).map(format_commit).collect()
 }
@@ -29,7 +33,9 @@ fn a_cut_import_shows_nothing_and_a_repeated_one_reaches_another_agent_once() {
     let [importer, reader] = ["importer", "reader"].map(|name| cluster.clone_agent(name, &[]));
     let stream = build_stream();
     let import = |stream: &str| {
-        importer.build_command(&["--json", "git", "import", "-", "--push"]).run_with_input(stream.as_bytes())
+        importer
+            .build_command(&["--json", "git", "import", "-", "--push"])
+            .run_with_input(stream.as_bytes())
     };
 
     import(&stream[..stream.len() * 3 / 5 + 5_000]).expect_error(1, "invalid_input");
@@ -37,14 +43,22 @@ fn a_cut_import_shows_nothing_and_a_repeated_one_reaches_another_agent_once() {
     assert_eq!(import(&stream).expect_json()["imported_count"], 100);
     let digest = importer.run_json(&["status"])["visible_digest"].clone();
     let report = import(&stream).expect_json();
-    assert_eq!((&report["imported_count"], &report["existing_count"]), (&0.into(), &100.into()));
+    assert_eq!(
+        (&report["imported_count"], &report["existing_count"]),
+        (&0.into(), &100.into())
+    );
 
     reader.run_json(&["wait", report["branches"][0]["id"].as_str().unwrap()]);
     reader.run_json(&["checkout", "main"]);
     assert!(reader.read_file("file").starts_with("version 100\n"));
     assert_eq!(reader.run_json(&["status"])["visible_digest"], digest);
     let exported = reader.run(&["git", "export"]).stdout;
-    assert_eq!(reader.run_json(&["git", "export"])["stream"].as_str().map(str::as_bytes), Some(&*exported));
+    assert_eq!(
+        reader.run_json(&["git", "export"])["stream"]
+            .as_str()
+            .map(str::as_bytes),
+        Some(&*exported)
+    );
     let root = cluster.get_root();
     assert_eq!(
         create_repository(&root.join("copy"), &exported),
@@ -55,7 +69,10 @@ fn a_cut_import_shows_nothing_and_a_repeated_one_reaches_another_agent_once() {
 #[test]
 fn an_agents_commit_on_imported_history_fast_forwards_the_git_repository() {
     let cluster = Cluster::start(3);
-    let (agent, directory) = (cluster.clone_agent("agent", &[]), cluster.get_root().join("original"));
+    let (agent, directory) = (
+        cluster.clone_agent("agent", &[]),
+        cluster.get_root().join("original"),
+    );
     let original_id = create_repository(
         &directory,
         (build_stream() + "reset refs/tags/v1\nfrom refs/heads/main\n").as_bytes(),
@@ -71,12 +88,25 @@ fn an_agents_commit_on_imported_history_fast_forwards_the_git_repository() {
     agent.write_file("new", "from weir\n");
     agent.commit_and_push("Add a file");
     assert_eq!(agent.run_json(&["git", "export", path])["commit_count"], 1);
-    assert_eq!(run_git(&directory, &["rev-parse", "main^"], b""), original_id);
-    assert_eq!(run_git(&directory, &["show", "main:new"], b""), "from weir\n");
-    assert_eq!(agent.run_json(&["git", "import", path])["imported_count"], 0);
+    assert_eq!(
+        run_git(&directory, &["rev-parse", "main^"], b""),
+        original_id
+    );
+    assert_eq!(
+        run_git(&directory, &["show", "main:new"], b""),
+        "from weir\n"
+    );
+    assert_eq!(
+        agent.run_json(&["git", "import", path])["imported_count"],
+        0
+    );
 
-    agent.try_json(&["git", "import", cluster.get_root().to_str().unwrap()]).expect_error(1, "invalid_input");
-    agent.try_json(&["git", "export", "--branch", "absent"]).expect_error(1, "not_found");
+    agent
+        .try_json(&["git", "import", cluster.get_root().to_str().unwrap()])
+        .expect_error(1, "invalid_input");
+    agent
+        .try_json(&["git", "export", "--branch", "absent"])
+        .expect_error(1, "not_found");
 }
 
 #[test]
@@ -86,8 +116,15 @@ fn killed_git_process_is_retryable() {
     let mock_path = cluster.get_root().join("git");
     fs::write(&mock_path, "#!/bin/sh\nkill -KILL $$\n").unwrap();
     fs::set_permissions(&mock_path, fs::Permissions::from_mode(0o755)).unwrap();
-    for arguments in [["--json", "git", "import", ".."], ["--json", "git", "export", "../exported"]] {
-        agent.build_command(&arguments).env("PATH", cluster.get_root()).run().expect_error(4, "unavailable");
+    for arguments in [
+        ["--json", "git", "import", ".."],
+        ["--json", "git", "export", "../exported"],
+    ] {
+        agent
+            .build_command(&arguments)
+            .env("PATH", cluster.get_root())
+            .run()
+            .expect_error(4, "unavailable");
     }
 }
 
@@ -96,9 +133,17 @@ fn shallow_leaf_exports_only_after_it_has_the_whole_history() {
     let cluster = Cluster::start(2);
     let author = cluster.clone_agent("author", &[]);
     let arguments = ["git", "import", "-", "--push"];
-    author.build_command(&arguments).run_with_input(build_stream().as_bytes()).expect_success();
+    author
+        .build_command(&arguments)
+        .run_with_input(build_stream().as_bytes())
+        .expect_success();
     let agent = cluster.clone_agent("agent", &["--depth", "1"]);
-    agent.try_json(&["git", "export", "../exported"]).expect_error(1, "history_missing");
+    agent
+        .try_json(&["git", "export", "../exported"])
+        .expect_error(1, "history_missing");
     agent.run_json(&["scope", "widen", "--depth", "1000000"]);
-    assert_eq!(agent.run_json(&["git", "export", "../exported"])["commit_count"], 100);
+    assert_eq!(
+        agent.run_json(&["git", "export", "../exported"])["commit_count"],
+        100
+    );
 }

@@ -16,8 +16,18 @@ fn every_promise_holds_under_faults() {
         commits_per_minute: 300,
         large_file_interval: 50,
     };
-    let report = run_local(LocalOptions { leaves, hub_count: 4, round_count: 1, seed: 1 }).unwrap();
-    assert!(report.violations.is_empty(), "the history is in {:?}: {report:#?}", directory.keep());
+    let report = run_local(LocalOptions {
+        leaves,
+        hub_count: 4,
+        round_count: 1,
+        seed: 1,
+    })
+    .unwrap();
+    assert!(
+        report.violations.is_empty(),
+        "the history is in {:?}: {report:#?}",
+        directory.keep()
+    );
     for count in [
         "compared_trees",
         "inspected_disks",
@@ -28,6 +38,9 @@ fn every_promise_holds_under_faults() {
         "event_requests",
         "responses.AcknowledgedBlob",
     ] {
-        assert!(report.counts.get(count).is_some_and(|&count| count > 0), "{count} is zero: {report:#?}");
+        assert!(
+            report.counts.get(count).is_some_and(|&count| count > 0),
+            "{count} is zero: {report:#?}"
+        );
     }
 }

@@ -7,7 +7,9 @@ use weir_api::{DeferredQuery, PageRequest, Queries};
 use weir_format::Id;
 use weir_sync::NodeState;
 
-use crate::support::hubs::{BackgroundLoad, CheckIn, block_on, generate_bytes, is_retryable, push_records};
+use crate::support::hubs::{
+    BackgroundLoad, CheckIn, block_on, generate_bytes, is_retryable, push_records,
+};
 use crate::support::proxy::{BLOCKED, Network, Proxy, UNLIMITED};
 use crate::support::{Agent, Cluster, collect_field, get_string, wait_until};
 
@@ -37,25 +39,41 @@ fn checkouts_are_whole_while_a_large_file_crosses_a_slow_link() {
     let new_id = writer.commit_and_push("new");
     let check_out_newest = || {
         let id = get_string(&reader.run_json(&["checkout", "main"]), "id");
-        let actual = (reader.read_file("version"), fs::read(reader.directory.join("large.bin")).ok());
-        let expected =
-            if id == old_id { ("old".into(), None) } else { ("new".into(), Some(content.clone())) };
+        let actual = (
+            reader.read_file("version"),
+            fs::read(reader.directory.join("large.bin")).ok(),
+        );
+        let expected = if id == old_id {
+            ("old".into(), None)
+        } else {
+            ("new".into(), Some(content.clone()))
+        };
         assert!(actual == expected, "the checkout of {id} is not whole");
         id
     };
     let hub = cluster.connect_http("hub-3").unwrap();
     for _ in 0..20 {
         assert_eq!(check_out_newest(), old_id);
-        for deferred in
-            hub.list_deferred(&DeferredQuery::default(), &PageRequest::default()).unwrap().deferred
+        for deferred in hub
+            .list_deferred(&DeferredQuery::default(), &PageRequest::default())
+            .unwrap()
+            .deferred
         {
             assert_eq!(deferred.id.to_string(), new_id);
             assert!(!deferred.missing.is_empty());
-            assert!(deferred.missing.iter().all(|missing| missing.path.is_some()), "{deferred:?}");
+            assert!(
+                deferred
+                    .missing
+                    .iter()
+                    .all(|missing| missing.path.is_some()),
+                "{deferred:?}"
+            );
         }
     }
     network.heal();
-    wait_until("the reader has checked out the new check-in", || check_out_newest() == new_id);
+    wait_until("the reader has checked out the new check-in", || {
+        check_out_newest() == new_id
+    });
 }
 
 #[test]
@@ -72,10 +90,13 @@ fn checkout_names_the_missing_blob_and_succeeds_once_the_hubs_are_back() {
     cluster.stop();
 
     let id = check_in.id.to_string();
-    let error = agent.try_json(&["checkout", &id, "--timeout", "0.5"]).expect_error(4, "not_visible");
+    let error = agent
+        .try_json(&["checkout", &id, "--timeout", "0.5"])
+        .expect_error(4, "not_visible");
     let message = get_string(&error, "message");
     assert!(
-        message.contains(&check_in.files[0].0) && message.contains(&withheld_blob[0].id.to_string()),
+        message.contains(&check_in.files[0].0)
+            && message.contains(&withheld_blob[0].id.to_string()),
         "{error}"
     );
     assert_eq!(agent.read_file("kept"), "unchanged");
@@ -84,7 +105,10 @@ fn checkout_names_the_missing_blob_and_succeeds_once_the_hubs_are_back() {
     cluster.restart();
     agent.run_json(&["checkout", &id]);
     for (path, expected) in &check_in.files {
-        assert!(fs::read(agent.directory.join(path)).unwrap() == *expected, "{path}");
+        assert!(
+            fs::read(agent.directory.join(path)).unwrap() == *expected,
+            "{path}"
+        );
     }
 }
 
@@ -93,7 +117,11 @@ fn push_whose_reply_is_lost_is_retried_at_another_hub_without_a_duplicate() {
     let cluster = Cluster::start(2);
     let mut config = cluster.load_client_config();
     let proxies = [0, 1].map(|index| Proxy::start(&config.hubs[index].address));
-    config.hubs.iter_mut().zip(&proxies).for_each(|(hub, proxy)| hub.address.clone_from(&proxy.address));
+    config
+        .hubs
+        .iter_mut()
+        .zip(&proxies)
+        .for_each(|(hub, proxy)| hub.address.clone_from(&proxy.address));
     config.preferred_hub = Some("hub-1".into());
     proxies[1].set_rate(BLOCKED);
     let agent = cluster.clone_with_config("agent", &config);
@@ -101,9 +129,12 @@ fn push_whose_reply_is_lost_is_retried_at_another_hub_without_a_duplicate() {
     agent.write_file("file", generate_bytes("file", 20_000));
     proxies[0].block_replies_after(20_000);
     let commit = ["commit", "-m", "once", "--push"];
-    let error =
-        agent.try_json(&[&commit[..], &["--timeout", "2"]].concat()).expect_error(4, "outcome_unknown");
-    cluster.wait_for_status("hub-1", "has stored the push", |status| status.summary.visible_count == 1);
+    let error = agent
+        .try_json(&[&commit[..], &["--timeout", "2"]].concat())
+        .expect_error(4, "outcome_unknown");
+    cluster.wait_for_status("hub-1", "has stored the push", |status| {
+        status.summary.visible_count == 1
+    });
     agent.kill_daemon();
 
     proxies[1].set_rate(UNLIMITED);
@@ -111,20 +142,29 @@ fn push_whose_reply_is_lost_is_retried_at_another_hub_without_a_duplicate() {
     assert_eq!(result["id"], error["id"]);
     assert_eq!(result["acknowledged_by"].as_array().unwrap().len(), 2);
     let timeline = agent.run_json(&["log", "--all", "--hub", "hub-2"]);
-    assert_eq!(collect_field(&timeline["manifests"], "id"), [get_string(&error, "id")]);
+    assert_eq!(
+        collect_field(&timeline["manifests"], "id"),
+        [get_string(&error, "id")]
+    );
 }
 
 #[test]
 fn every_hub_serves_an_acknowledged_check_in_whole_or_asks_for_a_retry() {
     let cluster = Cluster::start(12);
     let names = cluster.list_hub_names();
-    let hubs: Vec<_> = names.iter().map(|name| cluster.connect_http(name).unwrap()).collect();
+    let hubs: Vec<_> = names
+        .iter()
+        .map(|name| cluster.connect_http(name).unwrap())
+        .collect();
     let load = BackgroundLoad::start(&cluster);
     for (round, name) in names.iter().cycle().take(120).enumerate() {
         let check_in = cluster.push_check_in(name, &format!("round-{round}"));
         for hub in &hubs {
             wait_until("the hub serves the check-in", || {
-                check_in.check_served_by(hub).inspect_err(|error| assert!(error.retryable, "{error}")).is_ok()
+                check_in
+                    .check_served_by(hub)
+                    .inspect_err(|error| assert!(error.retryable, "{error}"))
+                    .is_ok()
             });
         }
     }
@@ -137,19 +177,35 @@ fn isolated_hub_says_so_and_acknowledges_nothing() {
     let network = Network::interpose(&cluster);
     let agent = clone_pinned_agent(&cluster, "agent", "hub-3");
     network.isolate_hub("hub-3");
-    let check_ins = [cluster.push_check_in("hub-1", "first"), cluster.push_check_in("hub-2", "second")];
+    let check_ins = [
+        cluster.push_check_in("hub-1", "first"),
+        cluster.push_check_in("hub-2", "second"),
+    ];
     cluster.wait_for_state("hub-3", NodeState::Isolated);
 
     let status = agent.run_json(&["status", "--hub", "hub-3"]);
-    assert_eq!((status["state"].as_str(), status["visible_count"].as_u64()), (Some("isolated"), Some(0)));
+    assert_eq!(
+        (status["state"].as_str(), status["visible_count"].as_u64()),
+        (Some("isolated"), Some(0))
+    );
     for peer in status["peers"].as_array().unwrap() {
-        assert!(peer["connected"] == false && peer["silence_seconds"].as_f64().unwrap() > 0.0, "{peer}");
+        assert!(
+            peer["connected"] == false && peer["silence_seconds"].as_f64().unwrap() > 0.0,
+            "{peer}"
+        );
     }
-    assert!(get_string(&status, "detail").contains("lost its peers"), "{status}");
+    assert!(
+        get_string(&status, "detail").contains("lost its peers"),
+        "{status}"
+    );
     assert_eq!(agent.run_json(&["pull"])["visible_count"], 0);
-    let (config, records) = (cluster.load_client_config(), CheckIn::generate("alone", 1).records);
+    let (config, records) = (
+        cluster.load_client_config(),
+        CheckIn::generate("alone", 1).records,
+    );
     let push = push_records(&config, "hub-3", &records, true);
-    if let Ok(result) = block_on(async { tokio::time::timeout(Duration::from_secs(2), push).await }) {
+    if let Ok(result) = block_on(async { tokio::time::timeout(Duration::from_secs(2), push).await })
+    {
         assert!(is_retryable(&result.unwrap_err()));
     }
     agent.write_file("file", "written during the partition");
@@ -161,9 +217,16 @@ fn isolated_hub_says_so_and_acknowledges_nothing() {
     agent.run_json(&["push"]);
     cluster.assert_converged(&HUBS, &check_ins);
     let id: Id = get_string(&error, "id").parse().unwrap();
-    cluster.connect_http("hub-1").unwrap().resolve_revision(&id.to_string()).unwrap();
+    cluster
+        .connect_http("hub-1")
+        .unwrap()
+        .resolve_revision(&id.to_string())
+        .unwrap();
     agent.run_json(&["pull"]);
-    let digest = cluster.wait_for_state("hub-1", NodeState::Serving).summary.visible_digest;
+    let digest = cluster
+        .wait_for_state("hub-1", NodeState::Serving)
+        .summary
+        .visible_digest;
     assert_eq!(agent.run_json(&["status"])["visible_digest"], digest);
 }
 
@@ -188,8 +251,13 @@ fn transfer_finishes_after_both_of_its_hubs_were_killed() {
     let network = Network::interpose(&cluster);
     network.set_rates(100_000, |_, receiver| receiver == "hub-3");
     let check_in = CheckIn::generate("transfer", BLOB_COUNT);
-    check_in.records.chunks(100).for_each(|records| drop(cluster.push("hub-1", records, false)));
-    let status = cluster.wait_for_status("hub-3", "has received blobs", |status| status.blob_count > 0);
+    check_in
+        .records
+        .chunks(100)
+        .for_each(|records| drop(cluster.push("hub-1", records, false)));
+    let status = cluster.wait_for_status("hub-3", "has received blobs", |status| {
+        status.blob_count > 0
+    });
     assert!(status.blob_count < BLOB_COUNT as u64);
     cluster.kill_hub("hub-1");
     cluster.kill_hub("hub-3");
@@ -198,6 +266,11 @@ fn transfer_finishes_after_both_of_its_hubs_were_killed() {
     cluster.restart();
     cluster.assert_converged(&HUBS, &[]);
     let status = cluster.wait_for_state("hub-3", NodeState::Serving);
-    assert_eq!((status.blob_count, status.summary.deferred_count), (BLOB_COUNT as u64, 0));
-    check_in.check_served_by(&cluster.connect_http("hub-3").unwrap()).unwrap();
+    assert_eq!(
+        (status.blob_count, status.summary.deferred_count),
+        (BLOB_COUNT as u64, 0)
+    );
+    check_in
+        .check_served_by(&cluster.connect_http("hub-3").unwrap())
+        .unwrap();
 }

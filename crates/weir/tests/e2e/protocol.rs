@@ -17,7 +17,12 @@ use crate::support::{Cluster, CommandExt, TEST_TIMEOUT, build_command};
 
 fn build_hello(config: &ClientConfig) -> Hello {
     let token = Some(config.token.clone());
-    Hello { repository: config.repository.clone(), name: "test".into(), lane: Lane::Small, token }
+    Hello {
+        repository: config.repository.clone(),
+        name: "test".into(),
+        lane: Lane::Small,
+        token,
+    }
 }
 
 fn build_frame(body: &[u8]) -> Bytes {
@@ -34,7 +39,10 @@ async fn send_until_closed(mut client: WireClient, frames: &[Bytes]) -> NodeErro
     loop {
         match client.receiver.receive().await {
             Ok(message) => assert!(
-                matches!(message, Message::Welcome { .. } | Message::Progress(_) | Message::HubChanges(_)),
+                matches!(
+                    message,
+                    Message::Welcome { .. } | Message::Progress(_) | Message::HubChanges(_)
+                ),
                 "{message:?}"
             ),
             Err(error) => return error,
@@ -51,20 +59,43 @@ fn get_refusal(error: NodeError) -> SyncError {
 }
 
 #[track_caller]
-fn assert_refused(config: &ClientConfig, frames: &[Bytes], expected_code: ErrorCode, expected_text: &str) {
+fn assert_refused(
+    config: &ClientConfig,
+    frames: &[Bytes],
+    expected_code: ErrorCode,
+    expected_text: &str,
+) {
     let refusal = get_refusal(block_on(async {
-        send_until_closed(WireClient::connect_without_hello(config, &config.hubs[0]).await.unwrap(), frames)
-            .await
+        send_until_closed(
+            WireClient::connect_without_hello(config, &config.hubs[0])
+                .await
+                .unwrap(),
+            frames,
+        )
+        .await
     }));
-    assert!(refusal.code == expected_code && refusal.message.contains(expected_text), "{refusal:?}");
+    assert!(
+        refusal.code == expected_code && refusal.message.contains(expected_text),
+        "{refusal:?}"
+    );
 }
 
 /// Asserts that nothing was stored, and that the cluster still acknowledges.
 #[track_caller]
 fn assert_unaffected(cluster: &Cluster) {
     let status = cluster.wait_for_state("hub-1", NodeState::Serving);
-    assert_eq!((status.blob_count, status.summary.visible_count, status.summary.deferred_count), (0, 0, 0));
-    cluster.assert_converged(&["hub-1", "hub-2"], &[cluster.push_check_in("hub-1", "afterwards")]);
+    assert_eq!(
+        (
+            status.blob_count,
+            status.summary.visible_count,
+            status.summary.deferred_count
+        ),
+        (0, 0, 0)
+    );
+    cluster.assert_converged(
+        &["hub-1", "hub-2"],
+        &[cluster.push_check_in("hub-1", "afterwards")],
+    );
 }
 
 #[test]
@@ -74,13 +105,25 @@ fn malformed_and_oversized_frames_are_refused() {
     let hello = Message::Hello(build_hello(&config)).encode();
     let truncated_hello = build_frame(&hello[4..hello.len() - 1]);
     for (frames, expected_text) in [
-        (vec![build_header(MAX_HELLO_BYTES + 1)], "over the limit of 4096"),
+        (
+            vec![build_header(MAX_HELLO_BYTES + 1)],
+            "over the limit of 4096",
+        ),
         (vec![build_frame(b"")], "malformed"),
         (vec![truncated_hello], "malformed"),
-        (vec![hello.clone(), build_header(MAX_FRAME_BYTES + 1)], "over the limit"),
-        (vec![hello.clone(), build_header(u32::MAX as usize)], "over the limit"),
+        (
+            vec![hello.clone(), build_header(MAX_FRAME_BYTES + 1)],
+            "over the limit",
+        ),
+        (
+            vec![hello.clone(), build_header(u32::MAX as usize)],
+            "over the limit",
+        ),
         (vec![hello.clone(), build_frame(&[0xee; 100])], "malformed"),
-        (vec![hello.clone(), build_frame(&[0xee; 1 << 20])], "malformed"),
+        (
+            vec![hello.clone(), build_frame(&[0xee; 1 << 20])],
+            "malformed",
+        ),
     ] {
         assert_refused(&config, &frames, ErrorCode::InvalidInput, expected_text);
     }
@@ -91,10 +134,14 @@ fn malformed_and_oversized_frames_are_refused() {
 fn plaintext_and_silent_connections_do_not_affect_others() {
     let cluster = Cluster::start(2);
     let address = cluster.load_client_config().hubs[0].address.clone();
-    let _silent_connections: Vec<_> = (0..100).map(|_| TcpStream::connect(&address).unwrap()).collect();
+    let _silent_connections: Vec<_> = (0..100)
+        .map(|_| TcpStream::connect(&address).unwrap())
+        .collect();
     let mut plaintext = TcpStream::connect(&address).unwrap();
     plaintext.set_read_timeout(Some(TEST_TIMEOUT)).unwrap();
-    plaintext.write_all(b"GET /v1/status HTTP/1.1\r\n\r\n").unwrap();
+    plaintext
+        .write_all(b"GET /v1/status HTTP/1.1\r\n\r\n")
+        .unwrap();
     let mut reply = Vec::new();
     plaintext.read_to_end(&mut reply).unwrap();
     assert!(!reply.starts_with(b"HTTP"), "the hub answered without TLS");
@@ -108,20 +155,32 @@ fn hub_at_its_connection_limits_refuses_clients_and_still_admits_its_peer() {
     cluster.kill_hub("hub-2");
     let script = r#"ulimit -n 128 && exec "$0" hub --config "$1""#;
     let mut command = Command::new("sh");
-    command.args(["-c", script, env!("CARGO_BIN_EXE_weir")]).arg(cluster.get_hub_config("hub-2"));
+    command
+        .args(["-c", script, env!("CARGO_BIN_EXE_weir")])
+        .arg(cluster.get_hub_config("hub-2"));
     let _hub = ChildProcess::spawn(&mut command);
     cluster.wait_for_state("hub-2", NodeState::Serving);
     let config = cluster.load_client_config();
     let hub = config.find_hub("hub-2").unwrap();
 
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    let results = (0..70).map(|_| runtime.block_on(WireClient::connect(&config, hub, "test", Lane::Small)));
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()
+        .unwrap();
+    let results =
+        (0..70).map(|_| runtime.block_on(WireClient::connect(&config, hub, "test", Lane::Small)));
     let (clients, refusals): (Vec<_>, Vec<_>) = results.partition(Result::is_ok);
-    assert!((1..=64).contains(&clients.len()), "{} clients were admitted", clients.len());
+    assert!(
+        (1..=64).contains(&clients.len()),
+        "{} clients were admitted",
+        clients.len()
+    );
     for error in refusals.into_iter().filter_map(Result::err) {
         assert_eq!(get_refusal(error).code, ErrorCode::Overloaded);
     }
-    let _silent_connections: Vec<_> = (0..200).map(|_| TcpStream::connect(&hub.address).unwrap()).collect();
+    let _silent_connections: Vec<_> = (0..200)
+        .map(|_| TcpStream::connect(&hub.address).unwrap())
+        .collect();
 
     cluster.kill_hub("hub-1");
     let _peer = cluster.spawn_hub("hub-1");
@@ -134,10 +193,23 @@ fn hub_at_its_connection_limits_refuses_clients_and_still_admits_its_peer() {
 fn subscriber_that_never_reads_delays_no_one() {
     let cluster = Cluster::start(2);
     let config = cluster.load_client_config();
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    let (mut client, _) =
-        runtime.block_on(WireClient::connect(&config, &config.hubs[0], "test", Lane::Small)).unwrap();
-    runtime.block_on(client.sender.send(&Message::Subscribe { vector: Default::default() })).unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()
+        .unwrap();
+    let (mut client, _) = runtime
+        .block_on(WireClient::connect(
+            &config,
+            &config.hubs[0],
+            "test",
+            Lane::Small,
+        ))
+        .unwrap();
+    runtime
+        .block_on(client.sender.send(&Message::Subscribe {
+            vector: Default::default(),
+        }))
+        .unwrap();
     let agent = cluster.clone_agent("agent", &["--hub", "hub-1"]);
     // Three times the subscriber's credit window.
     let mut last_id = None;
@@ -154,11 +226,32 @@ fn wrong_token_repository_or_version_is_refused() {
     let cluster = Cluster::start(2);
     let config = cluster.load_client_config();
     let encode = |hello| [Message::Hello(hello).encode()];
-    let wrong_token = Hello { token: Some("weir_wrong".into()), ..build_hello(&config) };
-    assert_refused(&config, &encode(wrong_token), ErrorCode::Unauthenticated, "token");
-    let wrong_repository = Hello { repository: "other".into(), ..build_hello(&config) };
-    assert_refused(&config, &encode(wrong_repository), ErrorCode::WrongRepository, "another repository");
-    assert_refused(&config, &[build_frame(b"\0weir\x63")], ErrorCode::UnsupportedVersion, "version 99");
+    let wrong_token = Hello {
+        token: Some("weir_wrong".into()),
+        ..build_hello(&config)
+    };
+    assert_refused(
+        &config,
+        &encode(wrong_token),
+        ErrorCode::Unauthenticated,
+        "token",
+    );
+    let wrong_repository = Hello {
+        repository: "other".into(),
+        ..build_hello(&config)
+    };
+    assert_refused(
+        &config,
+        &encode(wrong_repository),
+        ErrorCode::WrongRepository,
+        "another repository",
+    );
+    assert_refused(
+        &config,
+        &[build_frame(b"\0weir\x63")],
+        ErrorCode::UnsupportedVersion,
+        "version 99",
+    );
 
     let mut clone = build_command(["--json", "clone"]);
     clone
@@ -182,8 +275,12 @@ fn invalid_artifacts_are_rejected_with_the_rest_of_their_push() {
         (wrong_hash, ErrorCode::InvalidInput, "hashes to"),
         (wrong_signature, ErrorCode::PermissionDenied, "not signed"),
     ] {
-        let refusal = get_refusal(block_on(push_records(&config, "hub-1", &records, true)).unwrap_err());
-        assert!(refusal.code == expected_code && refusal.message.contains(expected_text), "{refusal:?}");
+        let refusal =
+            get_refusal(block_on(push_records(&config, "hub-1", &records, true)).unwrap_err());
+        assert!(
+            refusal.code == expected_code && refusal.message.contains(expected_text),
+            "{refusal:?}"
+        );
     }
     assert_unaffected(&cluster);
 }
@@ -192,13 +289,38 @@ fn invalid_artifacts_are_rejected_with_the_rest_of_their_push() {
 fn client_cannot_act_as_a_hub() {
     let cluster = Cluster::start(2);
     let config = cluster.load_client_config();
-    let hub_hello = Hello { name: "hub-2".into(), token: None, ..build_hello(&config) };
-    assert_refused(&config, &[Message::Hello(hub_hello).encode()], ErrorCode::Unauthenticated, "");
-    let hello = Message::Hello(Hello { name: "hub-2".into(), ..build_hello(&config) }).encode();
-    let batch =
-        Batch::from_records(Origin::from_random(1, Lane::Small), 1, &CheckIn::generate("batch", 1).records);
-    for message in [Message::Confirmed(vec![0, 1, 2]), Message::Confirm(Vec::new()), Message::Batch(batch)] {
-        assert_refused(&config, &[hello.clone(), message.encode()], ErrorCode::PermissionDenied, "");
+    let hub_hello = Hello {
+        name: "hub-2".into(),
+        token: None,
+        ..build_hello(&config)
+    };
+    assert_refused(
+        &config,
+        &[Message::Hello(hub_hello).encode()],
+        ErrorCode::Unauthenticated,
+        "",
+    );
+    let hello = Message::Hello(Hello {
+        name: "hub-2".into(),
+        ..build_hello(&config)
+    })
+    .encode();
+    let batch = Batch::from_records(
+        Origin::from_random(1, Lane::Small),
+        1,
+        &CheckIn::generate("batch", 1).records,
+    );
+    for message in [
+        Message::Confirmed(vec![0, 1, 2]),
+        Message::Confirm(Vec::new()),
+        Message::Batch(batch),
+    ] {
+        assert_refused(
+            &config,
+            &[hello.clone(), message.encode()],
+            ErrorCode::PermissionDenied,
+            "",
+        );
     }
     assert_unaffected(&cluster);
 }
@@ -209,16 +331,31 @@ fn certificate_proves_only_its_own_hub_of_its_own_cluster() {
     let config = cluster.load_client_config();
     let (other_admin, other_client) = generate_cluster(config.hubs.clone()).unwrap();
     let error = block_on(push_records(&other_client, "hub-1", &[], false)).unwrap_err();
-    assert!(error.to_string().contains("is not hub hub-1 of this cluster"), "{error}");
+    assert!(
+        error
+            .to_string()
+            .contains("is not hub hub-1 of this cluster"),
+        "{error}"
+    );
     let mut swapped = config.clone();
     swapped.hubs[0].address = config.hubs[1].address.clone();
     let error = block_on(push_records(&swapped, "hub-1", &[], false)).unwrap_err();
-    assert!(error.to_string().contains("is not hub hub-1 of this cluster"), "{error}");
+    assert!(
+        error
+            .to_string()
+            .contains("is not hub hub-1 of this cluster"),
+        "{error}"
+    );
 
     let claim_name = |hub_config: HubConfig, name: &str| {
         let key = hub_config.get_certified_key();
-        let tls_config = build_client_config(&config.ca_certificate, WIRE_PROTOCOL, Some(&key)).unwrap();
-        let hello = Message::Hello(Hello { name: name.into(), token: None, ..build_hello(&config) });
+        let tls_config =
+            build_client_config(&config.ca_certificate, WIRE_PROTOCOL, Some(&key)).unwrap();
+        let hello = Message::Hello(Hello {
+            name: name.into(),
+            token: None,
+            ..build_hello(&config)
+        });
         block_on(async {
             let mut client =
                 WireClient::from_stream(connect_to_hub(tls_config, &config.hubs[0]).await.unwrap());
@@ -229,7 +366,10 @@ fn certificate_proves_only_its_own_hub_of_its_own_cluster() {
     };
     let error = claim_name(generate_hub_config(&other_admin, "hub-2").unwrap(), "hub-2");
     assert!(matches!(error, NodeError::Io { .. }), "{error}");
-    let error = claim_name(HubConfig::load(&cluster.get_hub_config("hub-1")).unwrap(), "hub-2");
+    let error = claim_name(
+        HubConfig::load(&cluster.get_hub_config("hub-1")).unwrap(),
+        "hub-2",
+    );
     assert_eq!(get_refusal(error).code, ErrorCode::Unauthenticated);
     assert_unaffected(&cluster);
 }

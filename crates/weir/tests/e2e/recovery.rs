@@ -16,7 +16,11 @@ use crate::support::{Cluster, CommandExt, Signal, build_command, send_signal, wa
 const HUBS: [&str; 3] = ["hub-1", "hub-2", "hub-3"];
 
 fn copy_directory(source: &Path, target: &Path) {
-    Command::new("cp").arg("-a").args([source, target]).run().expect_success();
+    Command::new("cp")
+        .arg("-a")
+        .args([source, target])
+        .run()
+        .expect_success();
 }
 
 /// Asserts that hub-1 waits for `peers`, which include hub-2, and neither answers nor acknowledges meanwhile (I9).
@@ -28,10 +32,18 @@ fn assert_waits_for_absent_peers(cluster: &Cluster, check_in: &CheckIn, peers: &
         status.node.state_age_seconds > minimum_age && status.node.waiting_for == peers
     });
     assert!(status.node.detail.unwrap().contains("hub-2"));
-    let error = check_in.check_served_by(&cluster.connect_http("hub-1").unwrap()).unwrap_err();
+    let error = check_in
+        .check_served_by(&cluster.connect_http("hub-1").unwrap())
+        .unwrap_err();
     assert_eq!(error.code, ErrorCode::Recovering);
     let records = CheckIn::generate("refused", 1).records;
-    let error = block_on(push_records(&cluster.load_client_config(), "hub-1", &records, true)).unwrap_err();
+    let error = block_on(push_records(
+        &cluster.load_client_config(),
+        "hub-1",
+        &records,
+        true,
+    ))
+    .unwrap_err();
     assert!(is_retryable(&error), "{error}");
 }
 
@@ -44,10 +56,15 @@ fn check_in_survives_the_origin_hub_killed_right_after_its_acknowledgement() {
         let hubs = cluster.push(origin, &check_in.records, true);
         cluster.kill_hub(origin);
         let second_hub = hubs.iter().find(|name| *name != origin).unwrap();
-        check_in.check_served_by(&cluster.connect_http(second_hub).unwrap()).unwrap();
+        check_in
+            .check_served_by(&cluster.connect_http(second_hub).unwrap())
+            .unwrap();
         check_ins.push(check_in);
         cluster.assert_converged(
-            &HUBS.into_iter().filter(|name| *name != origin).collect::<Vec<_>>(),
+            &HUBS
+                .into_iter()
+                .filter(|name| *name != origin)
+                .collect::<Vec<_>>(),
             &check_ins,
         );
         cluster.restart();
@@ -75,8 +92,10 @@ fn hub_with_an_old_disk_notices_the_rollback_from_its_position_file() {
     let old_check_in = cluster.push_check_in("hub-1", "old");
     cluster.assert_converged(&HUBS, std::slice::from_ref(&old_check_in));
     cluster.stop();
-    let (data_directory, snapshot) =
-        (cluster.get_hub("hub-1").data_directory, cluster.get_root().join("snapshot"));
+    let (data_directory, snapshot) = (
+        cluster.get_hub("hub-1").data_directory,
+        cluster.get_root().join("snapshot"),
+    );
     copy_directory(&data_directory, &snapshot);
     let hubs = ["hub-1", "hub-2"].map(|name| cluster.spawn_hub(name));
     let check_in = cluster.push_check_in("hub-1", "on hub-1 and hub-2");
@@ -116,9 +135,15 @@ fn hub_that_resumes_from_a_memory_snapshot_restarts_in_the_same_process() {
     let mut check_ins = vec![cluster.push_check_in("hub-1", "before the snapshot")];
     cluster.signal_hub("hub-1", Signal::STOP);
     fs::create_dir(cluster.get_directory().join("copy")).unwrap();
-    copy_directory(&cluster.get_hub("hub-1").data_directory, &cluster.get_directory().join("copy/data"));
-    let changes =
-        [("listen", "127.0.0.1:0"), ("data_directory", "copy/data"), ("position_file", "copy/position")];
+    copy_directory(
+        &cluster.get_hub("hub-1").data_directory,
+        &cluster.get_directory().join("copy/data"),
+    );
+    let changes = [
+        ("listen", "127.0.0.1:0"),
+        ("data_directory", "copy/data"),
+        ("position_file", "copy/position"),
+    ];
     let copy = cluster.spawn_hub_variant("hub-1", &changes);
     // The first may still reach the paused hub's socket, and the second cannot.
     check_ins.extend(["first", "second"].map(|seed| cluster.push_check_in("hub-2", seed)));
@@ -142,16 +167,26 @@ fn replacing_its_dead_peers_releases_the_last_hub() {
     for hub_count in [2, 3] {
         let cluster = Cluster::start(hub_count);
         let check_in = cluster.push_check_in("hub-1", "before");
-        HUBS[..hub_count].iter().for_each(|name| cluster.kill_hub(name));
+        HUBS[..hub_count]
+            .iter()
+            .for_each(|name| cluster.kill_hub(name));
         let _hub = cluster.spawn_hub("hub-1");
         assert_waits_for_absent_peers(&cluster, &check_in, &HUBS[1..hub_count]);
         if hub_count == 3 {
             let command = ["remove-hub", "hub-3", "--force", "--timeout", "3"];
             // No second hub can acknowledge the removal yet, but hub-1 applies it.
-            assert_eq!(cluster.run_cluster_command(&command).parse_json()["error"]["retryable"], true);
+            assert_eq!(
+                cluster.run_cluster_command(&command).parse_json()["error"]["retryable"],
+                true
+            );
         }
-        cluster.run_cluster_command(&["replace-hub", "hub-2", "hub-4"]).expect_success();
-        cluster.assert_converged(&["hub-1", "hub-4"], &[check_in, cluster.push_check_in("hub-1", "after")]);
+        cluster
+            .run_cluster_command(&["replace-hub", "hub-2", "hub-4"])
+            .expect_success();
+        cluster.assert_converged(
+            &["hub-1", "hub-4"],
+            &[check_in, cluster.push_check_in("hub-1", "after")],
+        );
     }
 }
 
@@ -165,16 +200,24 @@ fn removing_the_absent_peer_releases_a_hub_with_an_empty_disk() {
     fs::remove_dir_all(cluster.get_hub("hub-1").data_directory).unwrap();
     let _hub = cluster.spawn_hub("hub-1");
     assert_waits_for_absent_peers(&cluster, &check_in, &["hub-2"]);
-    cluster.run_cluster_command(&["remove-hub", "hub-3"]).expect_error(4, "recovering");
-    cluster.run_cluster_command(&["remove-hub", "hub-2"]).expect_success();
-    cluster.assert_converged(&["hub-1", "hub-3"], &[check_in, cluster.push_check_in("hub-1", "afterwards")]);
+    cluster
+        .run_cluster_command(&["remove-hub", "hub-3"])
+        .expect_error(4, "recovering");
+    cluster
+        .run_cluster_command(&["remove-hub", "hub-2"])
+        .expect_success();
+    cluster.assert_converged(
+        &["hub-1", "hub-3"],
+        &[check_in, cluster.push_check_in("hub-1", "afterwards")],
+    );
 }
 
 #[test]
 fn cluster_killed_under_load_restarts_with_one_hub_dead() {
     let cluster = Cluster::start(3);
     let load = BackgroundLoad::start(&cluster);
-    HUBS.iter().for_each(|name| cluster.signal_hub(name, Signal::STOP));
+    HUBS.iter()
+        .for_each(|name| cluster.signal_hub(name, Signal::STOP));
     HUBS.iter().for_each(|name| cluster.kill_hub(name));
     let _hubs = ["hub-2", "hub-3"].map(|name| cluster.spawn_hub(name));
     load.wait_for_progress();
@@ -189,9 +232,16 @@ fn data_directory_of_another_cluster_is_refused() {
     cluster.kill_hub("hub-1");
     let mut command = build_command(["--json", "hub", "--config"]);
     command.arg(cluster.get_hub_config("hub-1"));
-    command.arg("--data-directory").arg(other_cluster.get_hub("hub-1").data_directory);
+    command
+        .arg("--data-directory")
+        .arg(other_cluster.get_hub("hub-1").data_directory);
     command.run().expect_error(1, "incompatible");
-    assert_eq!(cluster.wait_for_state("hub-2", NodeState::Isolated).blob_count, 0);
+    assert_eq!(
+        cluster
+            .wait_for_state("hub-2", NodeState::Isolated)
+            .blob_count,
+        0
+    );
 }
 
 #[test]
@@ -201,7 +251,10 @@ fn sigterm_stops_a_hub_cleanly_under_load() {
     let mut hub = cluster.spawn_hub("hub-1");
     cluster.wait_for_state("hub-1", NodeState::Serving);
     let mut duplicate = build_command(["--json", "hub", "--config"]);
-    duplicate.arg(cluster.get_hub_config("hub-1")).run().expect_error(1, "already_exists");
+    duplicate
+        .arg(cluster.get_hub_config("hub-1"))
+        .run()
+        .expect_error(1, "already_exists");
     let load = BackgroundLoad::start(&cluster);
     send_signal(hub.0.id(), Signal::TERM);
     assert!(hub.0.wait().unwrap().success());
@@ -218,13 +271,22 @@ fn hub_whose_writes_fail_confirms_nothing_and_recovers_in_the_same_process() {
     let mut hub = cluster.spawn_hub("hub-2");
     let mut check_ins = vec![cluster.push_check_in("hub-1", "before")];
     let set_file_size_limit = |current| {
-        prlimit(Some(Pid::from_child(&hub.0)), Resource::Fsize, Rlimit { current, maximum: None }).unwrap();
+        prlimit(
+            Some(Pid::from_child(&hub.0)),
+            Resource::Fsize,
+            Rlimit {
+                current,
+                maximum: None,
+            },
+        )
+        .unwrap();
     };
     set_file_size_limit(Some(0));
     let check_in = CheckIn::generate("during", 2);
     let config = cluster.load_client_config();
     let push = push_records(&config, "hub-1", &check_in.records, true);
-    let result = block_on(async { tokio::time::timeout(std::time::Duration::from_secs(2), push).await });
+    let result =
+        block_on(async { tokio::time::timeout(std::time::Duration::from_secs(2), push).await });
     assert!(!matches!(result, Ok(Ok(_))), "acknowledged with one copy");
     set_file_size_limit(None);
     cluster.push("hub-1", &check_in.records, true);
@@ -236,27 +298,43 @@ fn hub_whose_writes_fail_confirms_nothing_and_recovers_in_the_same_process() {
 #[test]
 fn damaged_blobs_are_never_served_and_are_repaired_from_a_peer() {
     let cluster = Cluster::start(3);
-    let check_ins = [cluster.push_check_in("hub-1", "damaged"), cluster.push_check_in("hub-1", "later")];
+    let check_ins = [
+        cluster.push_check_in("hub-1", "damaged"),
+        cluster.push_check_in("hub-1", "later"),
+    ];
     cluster.assert_converged(&HUBS, &check_ins);
     cluster.kill_hub("hub-3");
     let data_directory = cluster.get_hub("hub-3").data_directory;
-    damage_stored_blob(&data_directory, &check_ins[0].files[0].1, |bytes| bytes.fill(0));
-    damage_stored_blob(&data_directory, &check_ins[0].files[1].1, |bytes| bytes[500] ^= 1);
+    damage_stored_blob(&data_directory, &check_ins[0].files[0].1, |bytes| {
+        bytes.fill(0)
+    });
+    damage_stored_blob(&data_directory, &check_ins[0].files[1].1, |bytes| {
+        bytes[500] ^= 1
+    });
     cluster.restart();
 
     let agent = cluster.clone_agent("agent", &["--hub", "hub-3"]);
     agent.run_json(&["checkout", &check_ins[0].id.to_string()]);
     for (path, expected) in &check_ins[0].files {
-        assert!(fs::read(agent.directory.join(path)).unwrap() == *expected, "{path}");
+        assert!(
+            fs::read(agent.directory.join(path)).unwrap() == *expected,
+            "{path}"
+        );
     }
     wait_until("hub-3 serves the check-in", || {
         let result = check_ins[0].check_served_by(&cluster.connect_http("hub-3").unwrap());
-        result.inspect_err(|error| assert!(error.retryable, "{error}")).is_ok()
+        result
+            .inspect_err(|error| assert!(error.retryable, "{error}"))
+            .is_ok()
     });
     cluster.wait_for_status("hub-3", "has repaired both blobs", |status| {
         status.damaged_count == 0 && status.node.counters.fetched_artifact_count >= 2
     });
-    assert!(fs::read_to_string(cluster.get_directory().join("hub-3.log")).unwrap().contains("damaged"));
+    assert!(
+        fs::read_to_string(cluster.get_directory().join("hub-3.log"))
+            .unwrap()
+            .contains("damaged")
+    );
     cluster.assert_converged(&HUBS, &check_ins);
 }
 

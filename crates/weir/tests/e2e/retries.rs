@@ -18,14 +18,18 @@ fn run_and_lose_outcome(agent: &Agent, arguments: &[&str]) {
     let listener = UnixListener::bind(&socket_path).unwrap();
     std::thread::scope(|scope| {
         scope.spawn(|| {
-            let (mut client, mut daemon) =
-                (listener.accept().unwrap().0, UnixStream::connect(&moved_path).unwrap());
+            let (mut client, mut daemon) = (
+                listener.accept().unwrap().0,
+                UnixStream::connect(&moved_path).unwrap(),
+            );
             let mut request = [0; 4096];
             let length = client.read(&mut request).unwrap();
             daemon.write_all(&request[..length]).unwrap();
             let mut replies = Vec::new();
             daemon.read_to_end(&mut replies).unwrap();
-            client.write_all(&replies[..replies.len() - EXIT_FRAME_BYTES]).unwrap();
+            client
+                .write_all(&replies[..replies.len() - EXIT_FRAME_BYTES])
+                .unwrap();
         });
         agent.try_json(arguments).expect_error(4, "unavailable");
     });
@@ -34,7 +38,11 @@ fn run_and_lose_outcome(agent: &Agent, arguments: &[&str]) {
 
 /// Loses a command's outcome twice and kills the daemon. Asserts that the next run succeeds and commits nothing more.
 fn retry_lost_command(agent: &Agent, arguments: &[&str]) -> Value {
-    let count_manifests = || agent.run_json(&["status"])["visible_count"].as_u64().unwrap();
+    let count_manifests = || {
+        agent.run_json(&["status"])["visible_count"]
+            .as_u64()
+            .unwrap()
+    };
     let expected_count = count_manifests() + 1;
     run_and_lose_outcome(agent, arguments);
     run_and_lose_outcome(agent, arguments);
@@ -56,9 +64,14 @@ fn retried_commit_returns_its_id_once() {
     let agent = cluster.clone_agent("agent", &[]);
     agent.write_file("file", "content");
     let arguments = ["commit", "-m", "Add"];
-    assert_eq!(retry_lost_command(&agent, &arguments)["id"], agent.run_json(&["status"])["id"]);
+    assert_eq!(
+        retry_lost_command(&agent, &arguments)["id"],
+        agent.run_json(&["status"])["id"]
+    );
     for _ in 0..2 {
-        agent.try_json(&arguments).expect_error(1, "nothing_to_commit");
+        agent
+            .try_json(&arguments)
+            .expect_error(1, "nothing_to_commit");
     }
 }
 
@@ -67,11 +80,21 @@ fn retried_revert_returns_its_commit_and_a_later_one_undoes_it() {
     let cluster = Cluster::start(2);
     let agent = cluster.clone_agent("agent", &[]);
     commit_file(&agent, "file", "good");
-    for arguments in [&["revert", "HEAD"][..], &["revert", "main"], &["revert", "HEAD", "-m", "Undo"]] {
+    for arguments in [
+        &["revert", "HEAD"][..],
+        &["revert", "main"],
+        &["revert", "HEAD", "-m", "Undo"],
+    ] {
         commit_file(&agent, "file", "bad");
         let document = retry_lost_command(&agent, arguments);
         assert_eq!(document["id"], agent.run_json(&["status"])["id"]);
-        assert_eq!((agent.read_file("file").as_str(), &document["changed_file_count"]), ("good", &1.into()));
+        assert_eq!(
+            (
+                agent.read_file("file").as_str(),
+                &document["changed_file_count"]
+            ),
+            ("good", &1.into())
+        );
         for expected_content in ["bad", "good"] {
             agent.run_json(arguments);
             assert_eq!(agent.read_file("file"), expected_content);
@@ -79,7 +102,9 @@ fn retried_revert_returns_its_commit_and_a_later_one_undoes_it() {
     }
     let id = commit_file(&agent, "file", "bad");
     retry_lost_command(&agent, &["revert", &id]);
-    agent.try_json(&["revert", &id]).expect_error(1, "nothing_to_commit");
+    agent
+        .try_json(&["revert", &id])
+        .expect_error(1, "nothing_to_commit");
 
     // A revert that is never retried has no effect on one after the next commit.
     run_and_lose_outcome(&agent, &["revert", "HEAD"]);
@@ -108,8 +133,12 @@ fn retried_close_leaves_a_newer_head_open() {
     run_and_lose_outcome(&alice, &["close", "topic", "--push"]);
     let newer_id = commit_file(&bob, "file", "second");
     alice.run_json(&["wait", &newer_id]);
-    let list_open_heads =
-        || collect_field(&alice.run_json(&["leaves", "--open", "--branch", "topic"])["leaves"], "id");
+    let list_open_heads = || {
+        collect_field(
+            &alice.run_json(&["leaves", "--open", "--branch", "topic"])["leaves"],
+            "id",
+        )
+    };
     alice.run_json(&["close", "topic", "--push"]);
     assert_eq!(list_open_heads(), [newer_id]);
     alice.run_json(&["close", "topic", "--push"]);
@@ -130,9 +159,17 @@ fn retried_merge_and_land_commit_once() {
     for (index, arguments) in commands.into_iter().enumerate() {
         let start_id = get_string(&agent.run_json(&["checkout", "main"]), "id");
         commit_file(&agent, "ours", &index.to_string());
-        agent.run_json(&["checkout", &start_id, "--new-branch", &format!("topic-{index}")]);
+        agent.run_json(&[
+            "checkout",
+            &start_id,
+            "--new-branch",
+            &format!("topic-{index}"),
+        ]);
         commit_file(&agent, "theirs", &index.to_string());
-        assert_eq!(retry_lost_command(&agent, arguments)["id"], agent.run_json(&["status"])["id"]);
+        assert_eq!(
+            retry_lost_command(&agent, arguments)["id"],
+            agent.run_json(&["status"])["id"]
+        );
     }
 }
 

@@ -4,7 +4,10 @@ use crate::support::proxy::Network;
 use crate::support::{Agent, Cluster, collect_field, get_string, wait_until};
 
 fn count_manifests(agent: &Agent) -> usize {
-    agent.run_json(&["log", "--all"])["manifests"].as_array().unwrap().len()
+    agent.run_json(&["log", "--all"])["manifests"]
+        .as_array()
+        .unwrap()
+        .len()
 }
 
 /// Forks `left` and `right`, and returns their tips. Each side edits its own line of `shared`, so only the
@@ -34,22 +37,43 @@ fn shallow_leaf_fetches_the_merge_base_or_says_that_history_is_missing() {
         let agent = cluster.clone_agent(name, &["--depth", "1"]);
         agent.run_json(&["checkout", &left_id]);
         agent.run_json(&["wait", &right_id]);
-        assert!(count_manifests(&agent) < 200, "the leaf holds the heads and their baselines");
+        assert!(
+            count_manifests(&agent) < 200,
+            "the leaf holds the heads and their baselines"
+        );
         agent
     });
 
     let merge_id = get_string(&online.run_json(&["merge", &right_id]), "id");
-    assert_eq!(online.read_file("shared"), "left\n2\n3\n4\n5\n6\n7\nright\n");
+    assert_eq!(
+        online.read_file("shared"),
+        "left\n2\n3\n4\n5\n6\n7\nright\n"
+    );
     author.run_json(&["checkout", &right_id, "--new-branch", "left"]);
-    assert_eq!(author.run_json(&["merge", &left_id])["id"], merge_id.as_str(), "a full leaf merges alike");
+    assert_eq!(
+        author.run_json(&["merge", &left_id])["id"],
+        merge_id.as_str(),
+        "a full leaf merges alike"
+    );
 
     offline.run_json(&["daemon", "stop"]);
     cluster.stop();
-    let error = offline.try_json(&["merge", &right_id, "--timeout", "1"]).expect_error(4, "timeout");
-    assert!(get_string(&error, "message").contains("history is missing"), "{error}");
-    assert_eq!(offline.read_file("shared"), "left\n2\n3\n4\n5\n6\n7\nlast\n");
+    let error = offline
+        .try_json(&["merge", &right_id, "--timeout", "1"])
+        .expect_error(4, "timeout");
+    assert!(
+        get_string(&error, "message").contains("history is missing"),
+        "{error}"
+    );
+    assert_eq!(
+        offline.read_file("shared"),
+        "left\n2\n3\n4\n5\n6\n7\nlast\n"
+    );
     cluster.restart();
-    assert_eq!(offline.run_json(&["merge", &right_id])["id"], merge_id.as_str());
+    assert_eq!(
+        offline.run_json(&["merge", &right_id])["id"],
+        merge_id.as_str()
+    );
 }
 
 #[test]
@@ -57,10 +81,15 @@ fn scope_is_widened_by_branch_by_depth_and_by_waiting() {
     let cluster = Cluster::start(2);
     let author = cluster.clone_agent("author", &[]);
     let [left_id, right_id] = build_fork(&author, 3);
-    let list_branches = |agent: &Agent| collect_field(&agent.run_json(&["leaves"])["leaves"], "branch");
+    let list_branches =
+        |agent: &Agent| collect_field(&agent.run_json(&["leaves"])["leaves"], "branch");
 
     let agent = cluster.clone_agent("agent", &["--branch", "left", "--depth", "1"]);
-    assert_eq!(agent.run_json(&["status"])["id"], left_id.as_str(), "the only branch is checked out");
+    assert_eq!(
+        agent.run_json(&["status"])["id"],
+        left_id.as_str(),
+        "the only branch is checked out"
+    );
     assert!(!list_branches(&agent).contains(&"right".to_owned()));
     agent.run_json(&["scope", "widen", "--branch", "r*"]);
     assert!(list_branches(&agent).contains(&"right".to_owned()));
@@ -80,7 +109,8 @@ fn shallow_clone_has_exactly_the_files_of_its_manifest_while_the_branch_moves() 
     let cluster = Cluster::start(2);
     let author = cluster.clone_agent("author", &[]);
     let get_path = |index: usize| format!("{}/{index}", index % 30);
-    (0..FILE_COUNT).for_each(|index| author.write_file(get_path(index), index.to_string().repeat(500)));
+    (0..FILE_COUNT)
+        .for_each(|index| author.write_file(get_path(index), index.to_string().repeat(500)));
     let first_id = author.commit_and_push("Add the files");
     std::thread::scope(|scope| {
         scope.spawn(|| {
@@ -89,9 +119,11 @@ fn shallow_clone_has_exactly_the_files_of_its_manifest_while_the_branch_moves() 
                 author.commit_and_push("Add a file");
             }
         });
-        for (name, options) in
-            [("head", ["--depth", "1"]), ("deep", ["--depth", "3"]), ("old", ["--rev", &first_id])]
-        {
+        for (name, options) in [
+            ("head", ["--depth", "1"]),
+            ("deep", ["--depth", "3"]),
+            ("old", ["--rev", &first_id]),
+        ] {
             let agent = cluster.clone_agent(name, &options);
             // With its stat cache deleted, the tree compares every file's content with the manifest.
             agent.run_json(&["daemon", "stop"]);
@@ -99,7 +131,10 @@ fn shallow_clone_has_exactly_the_files_of_its_manifest_while_the_branch_moves() 
             let status = agent.run_json(&["status"]);
             assert_eq!(status["changes"], serde_json::json!([]), "{name}");
             assert!(name != "old" || status["id"] == first_id.as_str());
-            assert_eq!(agent.read_file(get_path(FILE_COUNT - 1)), "2999".repeat(500));
+            assert_eq!(
+                agent.read_file(get_path(FILE_COUNT - 1)),
+                "2999".repeat(500)
+            );
             assert!(!agent.directory.join(".weir/worktree/staging").exists());
         }
     });
@@ -115,13 +150,23 @@ fn merge_is_retryable_while_the_hub_lacks_the_merge_base() {
     let agent = cluster.clone_agent("agent", &["--hub", "hub-1", "--depth", "1", "--no-daemon"]);
     agent.run_json(&["checkout", &left_id]);
 
-    let config_path = agent.directory.join(".weir").join(weir_node::LEAF_CONFIG_FILE);
+    let config_path = agent
+        .directory
+        .join(".weir")
+        .join(weir_node::LEAF_CONFIG_FILE);
     let mut config = weir_node::ClientConfig::load(&config_path).unwrap();
     config.preferred_hub = Some("hub-3".to_owned());
     config.save(&config_path).unwrap();
-    ["hub-1", "hub-2"].into_iter().for_each(|name| cluster.kill_hub(name));
-    let error = agent.try_json(&["merge", &right_id]).expect_error(4, "unknown_id");
-    assert!(get_string(&error, "message").contains("history is missing"), "{error}");
+    ["hub-1", "hub-2"]
+        .into_iter()
+        .for_each(|name| cluster.kill_hub(name));
+    let error = agent
+        .try_json(&["merge", &right_id])
+        .expect_error(4, "unknown_id");
+    assert!(
+        get_string(&error, "message").contains("history is missing"),
+        "{error}"
+    );
     assert_eq!(agent.read_file("shared"), "left\n2\n3\n4\n5\n6\n7\nlast\n");
 
     network.heal();
@@ -156,9 +201,18 @@ fn land_merges_the_heads_of_a_target_outside_the_scope() {
         agent.write_file(name, "content");
         agent.run_json(&["commit", "-m", "Add a file", "--branch", branch]);
         let id = get_string(&agent.run_json(&["land"]), "id");
-        assert!(agent.directory.join("latest").exists(), "the leaf {name:?} did not merge the head of main");
+        assert!(
+            agent.directory.join("latest").exists(),
+            "the leaf {name:?} did not merge the head of main"
+        );
         assert_eq!(agent.read_file("latest"), name);
         author.run_json(&["wait", &id]);
-        assert_eq!(collect_field(&author.run_json(&["leaves", "--branch", "main"])["leaves"], "id"), [id]);
+        assert_eq!(
+            collect_field(
+                &author.run_json(&["leaves", "--branch", "main"])["leaves"],
+                "id"
+            ),
+            [id]
+        );
     }
 }

@@ -9,7 +9,10 @@ use serde_json::json;
 use crate::support::{Cluster, CommandExt, Outcome, build_command, collect_field, run_git};
 
 fn run_weir(directory: &Path, command_line: &str) -> Outcome {
-    build_command(["--json"]).args(command_line.split(' ')).current_dir(directory).run()
+    build_command(["--json"])
+        .args(command_line.split(' '))
+        .current_dir(directory)
+        .run()
 }
 
 /// Runs each command that writes a secret in `tree`, a working tree beside the cluster's directory.
@@ -17,7 +20,11 @@ fn check_secrets_are_refused_or_ignored(cluster: &Cluster, tree: &Path) {
     const INIT: &str = "cluster init --hub a=127.0.0.1:1 b=127.0.0.1:2 --directory";
     const CREATE: &str = "token create ci --directory ../cluster --output";
     fs::create_dir(tree.join("source")).unwrap();
-    fs::copy(cluster.get_directory().join("admin.toml"), tree.join("source/admin.toml")).unwrap();
+    fs::copy(
+        cluster.get_directory().join("admin.toml"),
+        tree.join("source/admin.toml"),
+    )
+    .unwrap();
     symlink(tree, cluster.get_root().join("alias")).unwrap();
     for command_line in [
         format!("{CREATE} ci.toml"),
@@ -30,11 +37,18 @@ fn check_secrets_are_refused_or_ignored(cluster: &Cluster, tree: &Path) {
     }
     fs::remove_file(tree.join("source/admin.toml")).unwrap();
     let tokens = run_weir(tree, "token list --directory ../cluster").expect_json();
-    assert_eq!(collect_field(&tokens["tokens"], "name"), ["admin", "default"]);
+    assert_eq!(
+        collect_field(&tokens["tokens"], "name"),
+        ["admin", "default"]
+    );
 
     run_weir(tree, &format!("{INIT} keys")).expect_success();
     run_weir(tree, &format!("{CREATE} keys/ci.toml")).expect_success();
-    run_weir(tree, "token create outside --directory ../cluster --output ../outside.toml").expect_success();
+    run_weir(
+        tree,
+        "token create outside --directory ../cluster --output ../outside.toml",
+    )
+    .expect_success();
 }
 
 #[test]
@@ -52,7 +66,14 @@ fn git_working_tree_gets_no_secret_to_commit() {
     run_git(&tree, &["init", "--quiet"], b"");
     check_secrets_are_refused_or_ignored(&cluster, &tree);
     fs::write(tree.join(".gitignore"), "ignored.toml\n").unwrap();
-    run_weir(&tree, "token create ignored --directory ../cluster --output ignored.toml").expect_success();
+    run_weir(
+        &tree,
+        "token create ignored --directory ../cluster --output ignored.toml",
+    )
+    .expect_success();
     run_weir(&tree, "clone ignored.toml leaf --no-daemon").expect_success();
-    assert_eq!(run_git(&tree, &["status", "--porcelain", "--untracked-files"], b""), "?? .gitignore\n");
+    assert_eq!(
+        run_git(&tree, &["status", "--porcelain", "--untracked-files"], b""),
+        "?? .gitignore\n"
+    );
 }

@@ -32,17 +32,25 @@ fn checkout_whose_daemon_is_killed_is_finished_by_the_next_command() {
     let cluster = Cluster::start(2);
     let agent = cluster.clone_agent("agent", &[]);
     let ids = [0, 1].map(|version| {
-        (0..FILE_COUNT).for_each(|index| agent.write_file(get_path(index), get_content(version, index)));
+        (0..FILE_COUNT)
+            .for_each(|index| agent.write_file(get_path(index), get_content(version, index)));
         agent.commit_and_push("Rewrite every file")
     });
     agent.write_file("untracked", "work");
     for version in [0, 1, 0, 1] {
         agent.run_json(&["daemon", "start"]);
         let mut checkout = agent.build_command(&["checkout", &ids[version]]);
-        let mut checkout = checkout.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+        let mut checkout = checkout
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap();
         let start_time = Instant::now();
         while agent.read_file(get_path(0)) != get_content(version, 0) {
-            assert!(start_time.elapsed() < TEST_TIMEOUT, "the checkout writes no file");
+            assert!(
+                start_time.elapsed() < TEST_TIMEOUT,
+                "the checkout writes no file"
+            );
             std::thread::yield_now();
         }
         agent.kill_daemon();
@@ -58,7 +66,10 @@ fn checkout_whose_daemon_is_killed_is_finished_by_the_next_command() {
 #[test]
 fn checkout_replaces_a_symlink_and_leaves_its_target_alone() {
     let cluster = Cluster::start(2);
-    let (alice, bob) = (cluster.clone_agent("alice", &[]), cluster.clone_agent("bob", &[]));
+    let (alice, bob) = (
+        cluster.clone_agent("alice", &[]),
+        cluster.clone_agent("bob", &[]),
+    );
     let sibling = cluster.get_root().join("sibling");
     fs::create_dir(&sibling).unwrap();
     symlink(&sibling, alice.directory.join("name")).unwrap();
@@ -85,8 +96,16 @@ fn interrupted_clone_takes_no_commit_until_it_has_a_checkout() {
     let agent = cluster.clone_agent("agent", &["--no-checkout"]);
     agent.write_file(".weir/incomplete", "");
     agent.write_file("new", "content");
-    agent.try_json(&["commit", "-m", "Add"]).expect_error(1, "invalid_state");
+    agent
+        .try_json(&["commit", "-m", "Add"])
+        .expect_error(1, "invalid_state");
     agent.run_json(&["checkout", &root_id]);
     agent.commit_and_push("Add");
-    assert_eq!(agent.run_json(&["leaves"])["leaves"].as_array().unwrap().len(), 1);
+    assert_eq!(
+        agent.run_json(&["leaves"])["leaves"]
+            .as_array()
+            .unwrap()
+            .len(),
+        1
+    );
 }

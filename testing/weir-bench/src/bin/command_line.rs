@@ -31,7 +31,9 @@ struct Arguments {
 
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    let weir = arguments.weir.map_or_else(Weir::find_sibling, |path| Ok(Weir(path.canonicalize()?)))?;
+    let weir = arguments
+        .weir
+        .map_or_else(Weir::find_sibling, |path| Ok(Weir(path.canonicalize()?)))?;
     // Daemons exit when this directory is deleted.
     let directory = tempfile::tempdir_in(&arguments.directory)?;
     let root = directory.path().canonicalize()?;
@@ -46,29 +48,43 @@ fn measure_commands(weir: &Weir, tree: &Path, run_count: usize) -> Result<()> {
     fs::write(tree.join("file"), "first")?;
     let id = get_text(&weir.run(tree, &["commit", "-m", "Start", "--push"])?, "id")?.to_owned();
     let mut edit_count = 0;
-    let mut measure = |label: &str, program: &Path, arguments: &[&str], run_count: usize| -> Result<()> {
-        let mut durations = Vec::new();
-        for _ in 0..run_count {
-            if arguments.first() == Some(&"commit") {
-                edit_count += 1;
-                fs::write(tree.join("file"), edit_count.to_string())?;
+    let mut measure =
+        |label: &str, program: &Path, arguments: &[&str], run_count: usize| -> Result<()> {
+            let mut durations = Vec::new();
+            for _ in 0..run_count {
+                if arguments.first() == Some(&"commit") {
+                    edit_count += 1;
+                    fs::write(tree.join("file"), edit_count.to_string())?;
+                }
+                let mut command = Command::new(program);
+                command
+                    .args(arguments)
+                    .current_dir(tree)
+                    .stdout(Stdio::null());
+                let start_time = Instant::now();
+                ensure!(command.status()?.success(), "{command:?} failed");
+                durations.push(start_time.elapsed());
             }
-            let mut command = Command::new(program);
-            command.args(arguments).current_dir(tree).stdout(Stdio::null());
-            let start_time = Instant::now();
-            ensure!(command.status()?.success(), "{command:?} failed");
-            durations.push(start_time.elapsed());
-        }
-        println!("{}", summarize(label, durations));
-        Ok(())
-    };
+            println!("{}", summarize(label, durations));
+            Ok(())
+        };
     measure("/bin/true", Path::new("/bin/true"), &[], run_count)?;
     measure("--version", &weir.0, &["--version"], run_count)?;
     for (mode, run_count) in [("daemon", run_count), ("no daemon", run_count.div_ceil(10))] {
         measure(&format!("wait, {mode}"), &weir.0, &["wait", &id], run_count)?;
         measure(&format!("status, {mode}"), &weir.0, &["status"], run_count)?;
-        measure(&format!("commit, {mode}"), &weir.0, &["commit", "-m", "Edit"], run_count)?;
-        measure(&format!("commit --push, {mode}"), &weir.0, &["commit", "-m", "Edit", "--push"], run_count)?;
+        measure(
+            &format!("commit, {mode}"),
+            &weir.0,
+            &["commit", "-m", "Edit"],
+            run_count,
+        )?;
+        measure(
+            &format!("commit --push, {mode}"),
+            &weir.0,
+            &["commit", "-m", "Edit", "--push"],
+            run_count,
+        )?;
         weir.run(tree, &["daemon", "stop"])?;
     }
     Ok(())
@@ -87,18 +103,27 @@ fn measure_idle_leaves(weir: &Weir, root: &Path, config: &str, leaf_count: usize
         let start_time = Instant::now();
         weir.run(root, &["clone", config, &name, "--no-checkout"])?;
         durations.push(start_time.elapsed());
-        pids.push(weir.run(&root.join(name), &["daemon", "start"])?["pid"].as_u64().context("no pid")?);
+        pids.push(
+            weir.run(&root.join(name), &["daemon", "start"])?["pid"]
+                .as_u64()
+                .context("no pid")?,
+        );
     }
     println!("{}", summarize("clone --no-checkout", durations));
-    let sum_cpu_nanoseconds = || pids.iter().map(|pid| read_cpu_nanoseconds(*pid)).sum::<Result<u64>>();
+    let sum_cpu_nanoseconds = || {
+        pids.iter()
+            .map(|pid| read_cpu_nanoseconds(*pid))
+            .sum::<Result<u64>>()
+    };
     // Let the threads of the clone expire.
     std::thread::sleep(IDLE_DURATION * 2);
     let initial_nanoseconds = sum_cpu_nanoseconds()?;
     std::thread::sleep(IDLE_DURATION);
     let cpu_seconds = sum_cpu_nanoseconds()?.saturating_sub(initial_nanoseconds) as f64 / 1e9;
     let find_largest = |file: &str, key: &str| {
-        pids.iter()
-            .try_fold(0, |largest, pid| read_process_field(*pid, file, key).map(|value| value.max(largest)))
+        pids.iter().try_fold(0, |largest, pid| {
+            read_process_field(*pid, file, key).map(|value| value.max(largest))
+        })
     };
     let report = json!({
         "rss_kib": find_largest("status", "VmRSS:")?,
@@ -115,7 +140,11 @@ fn read_cpu_nanoseconds(pid: u64) -> Result<u64> {
     let threads = fs::read_dir(format!("/proc/{pid}/task"))?;
     threads
         .map(|thread| {
-            read_process_field(pid, &format!("task/{}/schedstat", thread?.file_name().display()), "")
+            read_process_field(
+                pid,
+                &format!("task/{}/schedstat", thread?.file_name().display()),
+                "",
+            )
         })
         .sum()
 }

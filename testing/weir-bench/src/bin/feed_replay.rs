@@ -36,21 +36,41 @@ fn main() -> Result<()> {
     let source = open_store(&arguments.store_directory, StoreOptions::for_hub())?;
     let batches = read_batches(source.store())?;
     let has_delta = |batch: &Batch| {
-        batch.parse_records().is_ok_and(|records| records.iter().any(|record| record.base().is_some()))
+        batch
+            .parse_records()
+            .is_ok_and(|records| records.iter().any(|record| record.base().is_some()))
     };
-    let (initial, pushes) =
-        batches.split_at(batches.iter().position(has_delta).context("the store has no blob delta")?);
+    let (initial, pushes) = batches.split_at(
+        batches
+            .iter()
+            .position(has_delta)
+            .context("the store has no blob delta")?,
+    );
     let mut options = StoreOptions::for_leaf();
-    options.base_cache_bytes = arguments.base_cache_bytes.unwrap_or(options.base_cache_bytes);
-    options.verification_thread_count = arguments.threads.unwrap_or(options.verification_thread_count);
+    options.base_cache_bytes = arguments
+        .base_cache_bytes
+        .unwrap_or(options.base_cache_bytes);
+    options.verification_thread_count = arguments
+        .threads
+        .unwrap_or(options.verification_thread_count);
     let directory = tempfile::tempdir()?;
-    let open_leaf = |index: usize| open_store(&directory.path().join(index.to_string()), options.clone());
-    let mut leaves: Vec<StoreWriter> = (0..arguments.leaves).map(open_leaf).collect::<Result<_>>()?;
+    let open_leaf =
+        |index: usize| open_store(&directory.path().join(index.to_string()), options.clone());
+    let mut leaves: Vec<StoreWriter> = (0..arguments.leaves)
+        .map(open_leaf)
+        .collect::<Result<_>>()?;
     replay_batches(&mut leaves, initial, 1)?;
     let timings = replay_batches(&mut leaves, pushes, arguments.group_size.get())?;
 
-    let records: Vec<_> = pushes.iter().map(Batch::parse_records).collect::<Result<Vec<_>, _>>()?.concat();
-    let push_count = records.iter().filter(|record| record.kind == Kind::Manifest).count() as f64;
+    let records: Vec<_> = pushes
+        .iter()
+        .map(Batch::parse_records)
+        .collect::<Result<Vec<_>, _>>()?
+        .concat();
+    let push_count = records
+        .iter()
+        .filter(|record| record.kind == Kind::Manifest)
+        .count() as f64;
     let blobs = || records.iter().filter(|record| record.kind == Kind::Blob);
     let to_microseconds =
         |total: Duration| (total.as_secs_f64() * 1e6 / push_count / leaves.len() as f64).round();
@@ -80,7 +100,9 @@ fn read_batches(store: &Store) -> Result<Vec<Batch>> {
     let mut batches = Vec::new();
     for (origin, last_sequence) in store.get_vector().iter() {
         for sequence in 1..=last_sequence {
-            let batch = store.read_batch(origin, sequence)?.context("the vector names an absent batch")?;
+            let batch = store
+                .read_batch(origin, sequence)?
+                .context("the vector names an absent batch")?;
             batches.push((store.get_batch_position(origin, sequence)?, batch));
         }
     }
@@ -97,12 +119,19 @@ struct Timings {
     store_cpu_time: Duration,
 }
 
-fn replay_batches(leaves: &mut [StoreWriter], batches: &[Batch], group_size: usize) -> Result<Timings> {
+fn replay_batches(
+    leaves: &mut [StoreWriter],
+    batches: &[Batch],
+    group_size: usize,
+) -> Result<Timings> {
     let mut timings = Timings::default();
     for group in batches.chunks(group_size) {
         for leaf in leaves.iter_mut() {
             let (start_cpu_time, start_time) = (get_process_cpu_time(), Instant::now());
-            let bodies = group.iter().map(|batch| UnverifiedRecords::parse(batch.body.clone())).collect();
+            let bodies = group
+                .iter()
+                .map(|batch| UnverifiedRecords::parse(batch.body.clone()))
+                .collect();
             let results = leaf.store().verify_bodies(bodies);
             timings.verify_wall_time += start_time.elapsed();
             let verified_cpu_time = get_process_cpu_time();

@@ -44,7 +44,9 @@ struct Traffic([Arc<AtomicU64>; 2]);
 impl Traffic {
     /// Returns the totals since the last call.
     fn take_totals(&self) -> [u64; 2] {
-        self.0.each_ref().map(|count| count.swap(0, Ordering::Relaxed))
+        self.0
+            .each_ref()
+            .map(|count| count.swap(0, Ordering::Relaxed))
     }
 
     /// Forwards a loopback port to `address` until the process exits, and returns the port's address.
@@ -54,7 +56,10 @@ impl Traffic {
         thread::spawn(move || -> io::Result<()> {
             loop {
                 let (client, server) = (listener.accept()?.0, TcpStream::connect(&address)?);
-                for (from, to, count) in [(&client, &server, &counts[0]), (&server, &client, &counts[1])] {
+                for (from, to, count) in [
+                    (&client, &server, &counts[0]),
+                    (&server, &client, &counts[1]),
+                ] {
                     let (from, to, count) = (from.try_clone()?, to.try_clone()?, count.clone());
                     thread::spawn(move || forward_bytes(from, to, &count));
                 }
@@ -76,26 +81,40 @@ fn forward_bytes(mut from: TcpStream, mut to: TcpStream, count: &AtomicU64) -> i
 
 /// Clones the leaf `root` through counting proxies.
 fn clone_leaf(weir: &Weir, cluster: &LocalCluster, root: &Path) -> Result<Traffic> {
-    let (traffic, mut config) = (Traffic::default(), ClientConfig::load(&cluster.get_client_config())?);
+    let (traffic, mut config) = (
+        Traffic::default(),
+        ClientConfig::load(&cluster.get_client_config())?,
+    );
     for hub in &mut config.hubs {
         hub.address = traffic.start_proxy(hub.address.clone())?;
     }
     let config_path = root.with_extension("toml");
     config.save(&config_path)?;
-    weir.run(Path::new("."), &["clone".as_ref(), config_path.as_os_str(), root.as_os_str()])?;
+    weir.run(
+        Path::new("."),
+        &["clone".as_ref(), config_path.as_os_str(), root.as_os_str()],
+    )?;
     Ok(traffic)
 }
 
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    let (weir, directory) = (Weir::find_sibling()?, tempfile::tempdir_in(&arguments.directory)?);
+    let (weir, directory) = (
+        Weir::find_sibling()?,
+        tempfile::tempdir_in(&arguments.directory)?,
+    );
     let cluster = LocalCluster::start(&weir, &directory.path().join("cluster"), 3)?;
     let [writer, reader] = ["writer", "reader"].map(|name| directory.path().join(name));
-    let traffic = [clone_leaf(&weir, &cluster, &writer)?, clone_leaf(&weir, &cluster, &reader)?];
+    let traffic = [
+        clone_leaf(&weir, &cluster, &writer)?,
+        clone_leaf(&weir, &cluster, &reader)?,
+    ];
     let tree = SourceTree::new(arguments.seed, arguments.files);
     tree.write_files(&writer)?;
     weir.run(&writer, &["commit", "-m", "Add the tree", "--push"])?;
-    [&writer, &reader].iter().try_for_each(|root| weir.run(root, &["pull"]).map(drop))?;
+    [&writer, &reader]
+        .iter()
+        .try_for_each(|root| weir.run(root, &["pull"]).map(drop))?;
     traffic.iter().for_each(|traffic| _ = traffic.take_totals());
 
     let (mut random, mut last_id) = (make_random(arguments.seed, 1), String::new());
@@ -111,12 +130,21 @@ fn main() -> Result<()> {
         for path in paths {
             fs::write(&path, tree.text.edit_text(&mut random, &fs::read(&path)?))?;
         }
-        let output = weir.run(&writer, &["commit", "-m", "Change three lines in five files", "--push"])?;
+        let output = weir.run(
+            &writer,
+            &["commit", "-m", "Change three lines in five files", "--push"],
+        )?;
         last_id = get_text(&output, "id")?.to_owned();
     }
     weir.run(&reader, &["wait", &last_id])?;
-    let [[writer_sent, writer_received], [reader_sent, reader_received]] =
-        traffic.map(|traffic| traffic.take_totals().map(|total| total / arguments.commits.max(1)));
+    let [
+        [writer_sent, writer_received],
+        [reader_sent, reader_received],
+    ] = traffic.map(|traffic| {
+        traffic
+            .take_totals()
+            .map(|total| total / arguments.commits.max(1))
+    });
 
     weir.run(&reader, &["checkout", &last_id])?;
     for path in (0..arguments.files as u64).map(|key| tree.get_path(key)) {
@@ -125,11 +153,16 @@ fn main() -> Result<()> {
             "{path} differs on the reader"
         );
     }
-    [&writer, &reader].iter().try_for_each(|root| weir.run(root, &["daemon", "stop"]).map(drop))?;
+    [&writer, &reader]
+        .iter()
+        .try_for_each(|root| weir.run(root, &["daemon", "stop"]).map(drop))?;
     let bytes_per_commit = json!({
         "writer_sent": writer_sent, "writer_received": writer_received,
         "reader_sent": reader_sent, "reader_received": reader_received,
     });
-    println!("{}", json!({ "seed": arguments.seed, "bytes_per_commit": bytes_per_commit }));
+    println!(
+        "{}",
+        json!({ "seed": arguments.seed, "bytes_per_commit": bytes_per_commit })
+    );
     Ok(())
 }

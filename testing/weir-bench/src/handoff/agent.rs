@@ -47,22 +47,31 @@ impl Agent<'_> {
     /// Edits files, commits them on a Zipf-distributed branch, and pushes.
     pub fn push_commit(&self, random: &mut impl Rng) -> Result<Push> {
         let tree = &self.expectation.tree;
-        let change =
-            Change::generate(tree, random, |key| self.expectation.read_file(&self.root, key).ok()?);
+        let change = Change::generate(tree, random, |key| {
+            self.expectation.read_file(&self.root, key).ok()?
+        });
         change.apply(tree, &self.root)?;
         let branch = format!("task-{}", sample_zipf(random, BRANCH_COUNT));
-        let output = self.run_command(&["commit", "--push", "-m", "Edit files", "--branch", &branch])?;
+        let output =
+            self.run_command(&["commit", "--push", "-m", "Edit files", "--branch", &branch])?;
         let mut push = read_push(&output, "commit", change.0.keys().copied().collect())?;
-        push.measurements.insert("commit_new_kilobytes".into(), change.count_bytes() as f64 / 1000.0);
+        push.measurements.insert(
+            "commit_new_kilobytes".into(),
+            change.count_bytes() as f64 / 1000.0,
+        );
         Ok(push)
     }
 
     /// Merges `theirs` into `ours`, resolves any conflict by keeping both sides' lines, and pushes.
     pub fn push_merge(&self, ours: &Head, theirs: &Head) -> Result<Push> {
-        let (status, mut output) = self
-            .weir
-            .run_unchecked(&self.root, &["merge", "--push", "--timeout", TIMEOUT_SECONDS, &theirs.id])?;
-        ensure!(status == 0 || status == CONFLICT_EXIT_STATUS, "weir merge exited with {status}: {output}");
+        let (status, mut output) = self.weir.run_unchecked(
+            &self.root,
+            &["merge", "--push", "--timeout", TIMEOUT_SECONDS, &theirs.id],
+        )?;
+        ensure!(
+            status == 0 || status == CONFLICT_EXIT_STATUS,
+            "weir merge exited with {status}: {output}"
+        );
         let conflicts = output["conflicts"].as_array().cloned().unwrap_or_default();
         let mut changed_keys = ours.overlay.find_differences(&theirs.overlay);
         if status == CONFLICT_EXIT_STATUS {
@@ -72,9 +81,13 @@ impl Agent<'_> {
             output = self.run_command(&["commit", "--push", "-m", "Resolve conflicts"])?;
         }
         let mut push = read_push(&output, "merge", changed_keys)?;
-        push.measurements.insert("merge_conflict_count".into(), conflicts.len() as f64);
+        push.measurements
+            .insert("merge_conflict_count".into(), conflicts.len() as f64);
         let is_new = push.id != ours.id && push.id != theirs.id;
-        push.measurements.insert("merge_new_manifest_count".into(), f64::from(u8::from(is_new)));
+        push.measurements.insert(
+            "merge_new_manifest_count".into(),
+            f64::from(u8::from(is_new)),
+        );
         Ok(push)
     }
 
@@ -86,8 +99,9 @@ impl Agent<'_> {
             .with_context(|| format!("conflict in unknown file {path}"))?;
         if let Some(content) = self.expectation.read_file(&self.root, key)? {
             // No generated line starts with a character of a conflict marker.
-            let lines =
-                content.split_inclusive(|&byte| byte == b'\n').filter(|line| !b"<|=>".contains(&line[0]));
+            let lines = content
+                .split_inclusive(|&byte| byte == b'\n')
+                .filter(|line| !b"<|=>".contains(&line[0]));
             fs::write(self.root.join(path), lines.collect::<Vec<_>>().concat())?;
         }
         Ok(key)
@@ -99,14 +113,20 @@ impl Agent<'_> {
         for &key in &push.changed_keys {
             overlay.set_file(key, self.expectation.read_file(&self.root, key)?.as_deref());
         }
-        Ok(Head { id: push.id.clone(), overlay: overlay.into() })
+        Ok(Head {
+            id: push.id.clone(),
+            overlay: overlay.into(),
+        })
     }
 
     /// Removes the files that a failed commit left untracked, which a checkout keeps.
     fn remove_untracked_files(&self) -> Result<()> {
         let status = self.run_command(&["status"])?;
-        let mut added =
-            status["changes"].as_array().into_iter().flatten().filter(|change| change["kind"] == "added");
+        let mut added = status["changes"]
+            .as_array()
+            .into_iter()
+            .flatten()
+            .filter(|change| change["kind"] == "added");
         added.try_for_each(|change| Ok(fs::remove_file(self.root.join(get_text(change, "path")?))?))
     }
 
@@ -115,8 +135,11 @@ impl Agent<'_> {
         let output = self.run_command(&["checkout", id])?;
         ensure!(output["id"] == id, "weir checkout {id} answered {output}");
         let mut measurements = read_timings(&output, "checkout");
-        measurements
-            .extend(output["changed_file_count"].as_f64().map(|count| ("checkout_file_count".into(), count)));
+        measurements.extend(
+            output["changed_file_count"]
+                .as_f64()
+                .map(|count| ("checkout_file_count".into(), count)),
+        );
         Ok(measurements)
     }
 
@@ -134,14 +157,24 @@ impl Agent<'_> {
     }
 
     fn run_command(&self, arguments: &[&str]) -> Result<Value> {
-        self.weir.run(&self.root, &[arguments, &["--timeout", TIMEOUT_SECONDS]].concat())
+        self.weir.run(
+            &self.root,
+            &[arguments, &["--timeout", TIMEOUT_SECONDS]].concat(),
+        )
     }
 }
 
 fn read_push(output: &Value, command: &str, changed_keys: BTreeSet<FileKey>) -> Result<Push> {
-    let hubs: BTreeSet<&str> =
-        output["acknowledged_by"].as_array().into_iter().flatten().filter_map(Value::as_str).collect();
-    ensure!(hubs.len() >= 2 || command == "merge", "the push names fewer than two hubs: {output}");
+    let hubs: BTreeSet<&str> = output["acknowledged_by"]
+        .as_array()
+        .into_iter()
+        .flatten()
+        .filter_map(Value::as_str)
+        .collect();
+    ensure!(
+        hubs.len() >= 2 || command == "merge",
+        "the push names fewer than two hubs: {output}"
+    );
     Ok(Push {
         id: get_text(output, "id")?.to_owned(),
         changed_keys,
@@ -153,7 +186,10 @@ fn read_timings(output: &Value, command: &str) -> Measurements {
     let stages = output["timings"].as_object().into_iter().flatten();
     let convert_stage = |(stage, microseconds): (&String, &Value)| {
         let stage = stage.trim_end_matches("_microseconds");
-        Some((format!("{command}_{stage}_ms"), microseconds.as_f64()? / 1000.0))
+        Some((
+            format!("{command}_{stage}_ms"),
+            microseconds.as_f64()? / 1000.0,
+        ))
     };
     stages.filter_map(convert_stage).collect()
 }

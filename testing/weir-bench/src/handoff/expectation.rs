@@ -36,7 +36,9 @@ impl Overlay {
     /// Returns the files in which the two trees may differ.
     pub fn find_differences(&self, other: &Self) -> BTreeSet<FileKey> {
         let keys = self.0.keys().chain(other.0.keys());
-        keys.filter(|key| self.0.get(key) != other.0.get(key)).copied().collect()
+        keys.filter(|key| self.0.get(key) != other.0.get(key))
+            .copied()
+            .collect()
     }
 }
 
@@ -50,8 +52,13 @@ impl Expectation {
     /// Generates and hashes every file of `tree`.
     pub fn new(tree: SourceTree) -> Self {
         let keys = (0..tree.get_file_count() as u64).into_par_iter();
-        let initial_fingerprints = keys.map(|key| compute_fingerprint(&tree.generate_content(key))).collect();
-        Self { tree, initial_fingerprints }
+        let initial_fingerprints = keys
+            .map(|key| compute_fingerprint(&tree.generate_content(key)))
+            .collect();
+        Self {
+            tree,
+            initial_fingerprints,
+        }
     }
 
     /// Reads `key` from the working tree at `root`.
@@ -66,16 +73,24 @@ impl Expectation {
     pub fn check_file(&self, root: &Path, overlay: &Overlay, key: FileKey) -> Result<()> {
         let initial = self.initial_fingerprints.get(key as usize).copied();
         let expected = overlay.0.get(&key).copied().unwrap_or(initial);
-        let actual = self.read_file(root, key)?.as_deref().map(compute_fingerprint);
+        let actual = self
+            .read_file(root, key)?
+            .as_deref()
+            .map(compute_fingerprint);
         let path = root.join(self.tree.get_path(key));
-        ensure!(actual == expected, "{} has fingerprint {actual:?}, expected {expected:?}", path.display());
+        ensure!(
+            actual == expected,
+            "{} has fingerprint {actual:?}, expected {expected:?}",
+            path.display()
+        );
         Ok(())
     }
 
     /// Fails unless the working tree at `root` has exactly the expected files.
     pub fn check_tree(&self, root: &Path, overlay: &Overlay) -> Result<()> {
-        let mut keys: BTreeSet<FileKey> =
-            (0..self.tree.get_file_count() as u64).chain(overlay.0.keys().copied()).collect();
+        let mut keys: BTreeSet<FileKey> = (0..self.tree.get_file_count() as u64)
+            .chain(overlay.0.keys().copied())
+            .collect();
         for entry in walkdir::WalkDir::new(root)
             .min_depth(1)
             .into_iter()
@@ -83,14 +98,18 @@ impl Expectation {
         {
             let entry = entry?;
             if !entry.file_type().is_dir() {
-                let key =
-                    entry.path().strip_prefix(root)?.to_str().and_then(|path| self.tree.parse_path(path));
-                keys.insert(
-                    key.with_context(|| format!("{} is not a file of the workload", entry.path().display()))?,
-                );
+                let key = entry
+                    .path()
+                    .strip_prefix(root)?
+                    .to_str()
+                    .and_then(|path| self.tree.parse_path(path));
+                keys.insert(key.with_context(|| {
+                    format!("{} is not a file of the workload", entry.path().display())
+                })?);
             }
         }
-        keys.into_par_iter().try_for_each(|key| self.check_file(root, overlay, key))
+        keys.into_par_iter()
+            .try_for_each(|key| self.check_file(root, overlay, key))
     }
 }
 
@@ -105,10 +124,19 @@ mod tests {
         let expectation = Expectation::new(SourceTree::new(1, 30));
         let mut overlay = Overlay::default();
         expectation.tree.write_files(root).unwrap();
-        for (key, content) in [(3, Some(&b"changed"[..])), (4, None), (1 << 40, Some(b"added"))] {
+        for (key, content) in [
+            (3, Some(&b"changed"[..])),
+            (4, None),
+            (1 << 40, Some(b"added")),
+        ] {
             expectation.check_tree(root, &overlay).unwrap();
             let path = root.join(expectation.tree.get_path(key));
-            content.map_or_else(|| fs::remove_file(&path), |content| fs::write(&path, content)).unwrap();
+            content
+                .map_or_else(
+                    || fs::remove_file(&path),
+                    |content| fs::write(&path, content),
+                )
+                .unwrap();
             assert!(expectation.check_tree(root, &overlay).is_err());
             overlay.set_file(key, content);
         }

@@ -85,11 +85,22 @@ pub fn push_initial_tree(
 ) -> Result<()> {
     fs::create_dir_all(directory)?;
     let root = tempfile::tempdir_in(directory.canonicalize()?)?;
-    weir.run(root.path(), &["clone", &client_config.canonicalize()?.to_string_lossy(), "."])?;
+    weir.run(
+        root.path(),
+        &[
+            "clone",
+            &client_config.canonicalize()?.to_string_lossy(),
+            ".",
+        ],
+    )?;
     tree.build_tree().write_files(root.path())?;
     weir.run(
         root.path(),
-        &[&["commit", "--push", "-m", "Add the initial tree"][..], &SETUP_TIMEOUT].concat(),
+        &[
+            &["commit", "--push", "-m", "Add the initial tree"][..],
+            &SETUP_TIMEOUT,
+        ]
+        .concat(),
     )?;
     weir.run(root.path(), &["daemon", "stop"]).map(drop)
 }
@@ -102,20 +113,36 @@ impl Fleet {
         directory: &Path,
         options: FleetOptions,
     ) -> Result<Self> {
-        ensure!((2..=options.leaves).contains(&options.agents), "--agents must be from 2 to --leaves");
+        ensure!(
+            (2..=options.leaves).contains(&options.agents),
+            "--agents must be from 2 to --leaves"
+        );
         ensure!(options.hubs >= 2, "--hubs must be at least 2");
         fs::create_dir_all(directory)?;
         let client_config = client_config.canonicalize()?;
-        let mut fleet = Self { options, directory: directory.canonicalize()?, initial_id: String::new() };
+        let mut fleet = Self {
+            options,
+            directory: directory.canonicalize()?,
+            initial_id: String::new(),
+        };
         let first_index = fleet.get_leaf_indices().end - 1;
         fleet.clone_leaf(weir, &client_config, first_index)?;
-        let initial = weir.run(&fleet.get_root(first_index), &["log", "main", "--limit", "1"])?;
+        let initial = weir.run(
+            &fleet.get_root(first_index),
+            &["log", "main", "--limit", "1"],
+        )?;
         fleet.initial_id = get_text(&initial["manifests"][0], "id")?.to_owned();
         if fleet.options.topology == Topology::Worktrees {
-            (1..fleet.options.agents).into_par_iter().try_for_each(|index| {
-                let root = fleet.get_root(index);
-                weir.run(&fleet.get_root(0), &["worktree", "add", &root.to_string_lossy(), "main"]).map(drop)
-            })?;
+            (1..fleet.options.agents)
+                .into_par_iter()
+                .try_for_each(|index| {
+                    let root = fleet.get_root(index);
+                    weir.run(
+                        &fleet.get_root(0),
+                        &["worktree", "add", &root.to_string_lossy(), "main"],
+                    )
+                    .map(drop)
+                })?;
         }
         (0..first_index)
             .into_par_iter()
@@ -127,15 +154,22 @@ impl Fleet {
     /// Opens what [`Fleet::create`] made.
     pub fn open(directory: &Path) -> Result<Self> {
         let path = directory.join(FLEET_FILE_NAME);
-        Ok(serde_json::from_slice(
-            &fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?,
-        )?)
+        Ok(serde_json::from_slice(&fs::read(&path).with_context(
+            || format!("cannot read {}", path.display()),
+        )?)?)
     }
 
     fn clone_leaf(&self, weir: &Weir, client_config: &Path, index: usize) -> Result<()> {
         let relay_index = self.get_leaf_indices().end - 1;
-        let mut arguments = vec!["clone".into(), client_config.into(), self.get_root(index).into_os_string()];
-        arguments.extend(["--hub".into(), format!("hub-{}", self.get_hub_index(index) + 1).into()]);
+        let mut arguments = vec![
+            "clone".into(),
+            client_config.into(),
+            self.get_root(index).into_os_string(),
+        ];
+        arguments.extend([
+            "--hub".into(),
+            format!("hub-{}", self.get_hub_index(index) + 1).into(),
+        ]);
         arguments.extend(SETUP_TIMEOUT.map(Into::into));
         if index >= self.options.agents {
             arguments.push("--no-checkout".into());
@@ -147,7 +181,11 @@ impl Fleet {
     }
 
     fn get_leaf_indices(&self) -> std::ops::Range<usize> {
-        0..if self.options.topology == Topology::Worktrees { 1 } else { self.options.leaves }
+        0..if self.options.topology == Topology::Worktrees {
+            1
+        } else {
+            self.options.leaves
+        }
     }
 
     /// Returns the working tree of the leaf or agent at `index`.
@@ -167,21 +205,31 @@ impl Fleet {
 
     /// Runs `weir daemon ACTION` in every leaf, the relay first.
     pub fn control_daemons(&self, weir: &Weir, action: &str) -> Result<()> {
-        self.get_leaf_indices()
-            .rev()
-            .try_for_each(|index| weir.run(&self.get_root(index), &["daemon", action]).map(drop))
+        self.get_leaf_indices().rev().try_for_each(|index| {
+            weir.run(&self.get_root(index), &["daemon", action])
+                .map(drop)
+        })
     }
 
     /// Waits until every leaf shows the same manifests as this machine's preferred hub, and returns their digest.
     pub fn wait_for_convergence(&self, weir: &Weir) -> Result<String> {
         let deadline = Instant::now() + CONVERGENCE_TIMEOUT;
         let read_digest = |index, arguments: &[&str]| -> Result<String> {
-            Ok(get_text(&weir.run(&self.get_root(index), arguments)?, "visible_digest")?.to_owned())
+            Ok(get_text(
+                &weir.run(&self.get_root(index), arguments)?,
+                "visible_digest",
+            )?
+            .to_owned())
         };
         loop {
-            let mut hub_names = (0..self.options.hubs)
-                .map(|index| format!("hub-{}", (self.get_hub_index(0) + index) % self.options.hubs + 1));
-            let hub_digest = hub_names.find_map(|name| read_digest(0, &["status", "--hub", &name]).ok());
+            let mut hub_names = (0..self.options.hubs).map(|index| {
+                format!(
+                    "hub-{}",
+                    (self.get_hub_index(0) + index) % self.options.hubs + 1
+                )
+            });
+            let hub_digest =
+                hub_names.find_map(|name| read_digest(0, &["status", "--hub", &name]).ok());
             let digests: Vec<String> = self
                 .get_leaf_indices()
                 .into_par_iter()

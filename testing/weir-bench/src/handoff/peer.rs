@@ -50,7 +50,9 @@ pub fn receive_message<T: DeserializeOwned>(mut stream: &TcpStream) -> Result<T>
     let mut length = [0; 4];
     stream.read_exact(&mut length)?;
     let mut body = Vec::new();
-    stream.take(u32::from_le_bytes(length).into()).read_to_end(&mut body)?;
+    stream
+        .take(u32::from_le_bytes(length).into())
+        .read_to_end(&mut body)?;
     Ok(postcard::from_bytes(&body)?)
 }
 
@@ -73,8 +75,12 @@ impl Peer {
                         idle_streams: vec![configure_stream(stream)?].into(),
                     });
                 }
-                Err(_) if Instant::now() < deadline => std::thread::sleep(Duration::from_millis(100)),
-                Err(error) => return Err(error).context(format!("no load generator listens at {address}")),
+                Err(_) if Instant::now() < deadline => {
+                    std::thread::sleep(Duration::from_millis(100))
+                }
+                Err(error) => {
+                    return Err(error).context(format!("no load generator listens at {address}"));
+                }
             }
         }
     }
@@ -82,7 +88,8 @@ impl Peer {
     /// Runs `exchange` on a connection that nothing else uses meanwhile.
     pub fn use_stream<T>(&self, exchange: impl FnOnce(&TcpStream) -> Result<T>) -> Result<T> {
         let idle_stream = self.idle_streams.lock().pop();
-        let stream = idle_stream.map_or_else(|| configure_stream(TcpStream::connect(&self.address)?), Ok)?;
+        let stream =
+            idle_stream.map_or_else(|| configure_stream(TcpStream::connect(&self.address)?), Ok)?;
         let result = exchange(&stream)?;
         self.idle_streams.lock().push(stream);
         Ok(result)

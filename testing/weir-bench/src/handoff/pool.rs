@@ -23,11 +23,19 @@ impl AgentPool {
     /// Makes `agent_count` idle agents at `head`.
     pub fn new(agent_count: usize, head: Head) -> Self {
         let idle_indices = Mutex::new((0..agent_count).collect());
-        Self { heads: Mutex::new(vec![head; agent_count]), idle_indices, released: Condvar::new() }
+        Self {
+            heads: Mutex::new(vec![head; agent_count]),
+            idle_indices,
+            released: Condvar::new(),
+        }
     }
 
     /// Chooses among the idle agents by `get_weight`, and waits while none has a positive weight.
-    pub fn lease_agent(&self, random: &mut impl Rng, get_weight: impl Fn(usize) -> f64) -> Lease<'_> {
+    pub fn lease_agent(
+        &self,
+        random: &mut impl Rng,
+        get_weight: impl Fn(usize) -> f64,
+    ) -> Lease<'_> {
         let mut idle_indices = self.idle_indices.lock();
         loop {
             if let Ok(&index) = idle_indices.choose_weighted(random, |&index| get_weight(index)) {

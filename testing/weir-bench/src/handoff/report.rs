@@ -24,7 +24,10 @@ pub struct Sample {
 
 impl Sample {
     fn get_handoff_ms(&self) -> f64 {
-        self.measurements.get("handoff_ms").copied().unwrap_or(f64::INFINITY)
+        self.measurements
+            .get("handoff_ms")
+            .copied()
+            .unwrap_or(f64::INFINITY)
     }
 }
 
@@ -43,9 +46,11 @@ pub struct MachineRecord {
 impl MachineRecord {
     /// Keeps only what started in the 10 s from `start_unix_seconds`.
     pub fn retain_window(&mut self, start_unix_seconds: f64) {
-        self.samples.retain(|sample| is_in_window(sample.start_unix_seconds, start_unix_seconds));
+        self.samples
+            .retain(|sample| is_in_window(sample.start_unix_seconds, start_unix_seconds));
         self.visibilities.retain(|visibility| {
-            visibility.role == Role::Receiver || is_in_window(visibility.unix_seconds, start_unix_seconds)
+            visibility.role == Role::Receiver
+                || is_in_window(visibility.unix_seconds, start_unix_seconds)
         });
     }
 }
@@ -76,18 +81,32 @@ pub struct Report {
 /// Combines the records of all machines.
 pub fn build_report(records: &[MachineRecord]) -> Report {
     let samples: Vec<&Sample> = records.iter().flat_map(|record| &record.samples).collect();
-    let mut violations: Vec<String> = records.iter().flat_map(|record| record.violations.clone()).collect();
-    let digests: BTreeSet<&String> =
-        records.iter().filter_map(|record| record.visible_digest.as_ref()).collect();
+    let mut violations: Vec<String> = records
+        .iter()
+        .flat_map(|record| record.violations.clone())
+        .collect();
+    let digests: BTreeSet<&String> = records
+        .iter()
+        .filter_map(|record| record.visible_digest.as_ref())
+        .collect();
     if digests.len() > 1 {
-        violations.push(format!("machines ended with different digests: {digests:?}"));
+        violations.push(format!(
+            "machines ended with different digests: {digests:?}"
+        ));
     }
-    let failures: Vec<&String> = samples.iter().filter_map(|sample| sample.error.as_ref()).collect();
+    let failures: Vec<&String> = samples
+        .iter()
+        .filter_map(|sample| sample.error.as_ref())
+        .collect();
     let mut stages: BTreeMap<&String, Vec<f64>> = BTreeMap::new();
     let mut hub_counts: BTreeMap<usize, usize> = BTreeMap::new();
     for sample in &samples {
         *hub_counts.entry(sample.hub_index).or_default() += 1;
-        for (name, &value) in sample.measurements.iter().filter(|(name, _)| *name != "handoff_ms") {
+        for (name, &value) in sample
+            .measurements
+            .iter()
+            .filter(|(name, _)| *name != "handoff_ms")
+        {
             stages.entry(name).or_default().push(value);
         }
     }
@@ -95,21 +114,33 @@ pub fn build_report(records: &[MachineRecord]) -> Report {
         machine_count: records.len(),
         failure_count: failures.len(),
         violation_count: violations.len(),
-        errors: violations.iter().chain(failures).take(MAX_LISTED_ERROR_COUNT).cloned().collect(),
-        busiest_hub_share: hub_counts.into_values().max().unwrap_or(0) as f64 / samples.len() as f64,
+        errors: violations
+            .iter()
+            .chain(failures)
+            .take(MAX_LISTED_ERROR_COUNT)
+            .cloned()
+            .collect(),
+        busiest_hub_share: hub_counts.into_values().max().unwrap_or(0) as f64
+            / samples.len() as f64,
         handoff_ms: summarize_samples(samples.iter().map(|sample| sample.get_handoff_ms())),
         worst_window_handoff_ms: find_worst_window(&samples),
         propagation_ms: summarize_samples(compute_propagation_ms(
             records.iter().flat_map(|record| &record.visibilities),
         )),
         clock_error_ms: summarize_samples(records.iter().map(|record| record.clock_error_ms)),
-        stages: stages.into_iter().map(|(name, values)| (name.clone(), summarize_samples(values))).collect(),
+        stages: stages
+            .into_iter()
+            .map(|(name, values)| (name.clone(), summarize_samples(values)))
+            .collect(),
     }
 }
 
 fn find_worst_window(samples: &[&Sample]) -> Summary {
     let starts = samples.iter().map(|sample| sample.start_unix_seconds);
-    let (first, last) = (starts.clone().fold(f64::MAX, f64::min), starts.fold(0.0, f64::max));
+    let (first, last) = (
+        starts.clone().fold(f64::MAX, f64::min),
+        starts.fold(0.0, f64::max),
+    );
     let summarize_window = |second: u32| {
         let samples = samples
             .iter()
@@ -117,5 +148,7 @@ fn find_worst_window(samples: &[&Sample]) -> Summary {
         summarize_samples(samples.map(|sample| sample.get_handoff_ms()))
     };
     let windows = (0..=(last - first - WINDOW_SECONDS).ceil() as u32).map(summarize_window);
-    windows.max_by(|left, right| left.p99.total_cmp(&right.p99)).unwrap_or_default()
+    windows
+        .max_by(|left, right| left.p99.total_cmp(&right.p99))
+        .unwrap_or_default()
 }

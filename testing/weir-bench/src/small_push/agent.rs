@@ -10,7 +10,9 @@ use rand::{Rng, RngCore};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, timeout_at};
 use weir_format::limits::MAX_BASELINE_CHAIN_LENGTH;
-use weir_format::{Encoding, Entry, FileState, Id, Kind, Lane, Manifest, ManifestHeader, Mode, Record};
+use weir_format::{
+    Encoding, Entry, FileState, Id, Kind, Lane, Manifest, ManifestHeader, Mode, Record,
+};
 use weir_node::{ClientConfig, WireClient};
 use weir_sync::HubAddress;
 
@@ -73,7 +75,12 @@ impl Agent {
     }
 
     /// Pushes at Poisson arrivals. After a failure, every later push counts as failed.
-    pub async fn run(mut self, started: Instant, rate_per_second: f64, duration_seconds: f64) -> AgentRecord {
+    pub async fn run(
+        mut self,
+        started: Instant,
+        rate_per_second: f64,
+        duration_seconds: f64,
+    ) -> AgentRecord {
         let mut record = AgentRecord::default();
         let arrivals = generate_arrivals(&mut self.random, rate_per_second, duration_seconds);
         for &offset in &arrivals {
@@ -82,10 +89,18 @@ impl Agent {
                 self.timer.sleep_until(scheduled).await?;
                 self.push_commit().await
             };
-            match timeout_at(scheduled + PUSH_TIMEOUT, push).await.unwrap_or_else(|error| Err(error.into())) {
+            match timeout_at(scheduled + PUSH_TIMEOUT, push)
+                .await
+                .unwrap_or_else(|error| Err(error.into()))
+            {
                 Ok(records) => {
-                    record.latencies_ms.push(to_milliseconds(scheduled.elapsed()));
-                    record.pushed_bytes += records.iter().map(Record::get_encoded_length).sum::<usize>();
+                    record
+                        .latencies_ms
+                        .push(to_milliseconds(scheduled.elapsed()));
+                    record.pushed_bytes += records
+                        .iter()
+                        .map(Record::get_encoded_length)
+                        .sum::<usize>();
                     record.last_acknowledged = records;
                 }
                 Err(error) => {
@@ -114,15 +129,23 @@ impl Agent {
         for index in 0..file_count {
             let mut content = vec![0; FILE_BYTES];
             self.random.fill_bytes(&mut content);
-            let record = make_raw_record(Kind::Blob, Id::compute(Kind::Blob, &content), content.into());
+            let record = make_raw_record(
+                Kind::Blob,
+                Id::compute(Kind::Blob, &content),
+                content.into(),
+            );
             self.files.insert(
                 format!("{}/file-{index}", self.name),
-                FileState { mode: Mode::File, content: record.reference() },
+                FileState {
+                    mode: Mode::File,
+                    content: record.reference(),
+                },
             );
             records.push(record);
         }
-        let baseline =
-            self.previous_id.filter(|_| !self.commit_count.is_multiple_of(MAX_BASELINE_CHAIN_LENGTH));
+        let baseline = self
+            .previous_id
+            .filter(|_| !self.commit_count.is_multiple_of(MAX_BASELINE_CHAIN_LENGTH));
         let (parent, branch) = match &self.shared_tip {
             Some(shared_tip) => (*shared_tip.lock(), "main".to_owned()),
             None => (self.previous_id, self.name.clone()),
@@ -135,12 +158,23 @@ impl Agent {
             message: format!("Commit {}", self.commit_count),
             ..ManifestHeader::default()
         };
-        let files = self.files.iter().take(if baseline.is_some() { file_count } else { MAX_FILE_COUNT });
+        let files = self.files.iter().take(if baseline.is_some() {
+            file_count
+        } else {
+            MAX_FILE_COUNT
+        });
         let manifest = Manifest::build(
             &header,
-            files.map(|(path, &file)| Entry { path: path.as_bytes(), file: Some(file) }),
+            files.map(|(path, &file)| Entry {
+                path: path.as_bytes(),
+                file: Some(file),
+            }),
         )?;
-        records.push(make_raw_record(Kind::Manifest, manifest.id(), manifest.bytes().clone()));
+        records.push(make_raw_record(
+            Kind::Manifest,
+            manifest.id(),
+            manifest.bytes().clone(),
+        ));
         self.previous_id = Some(manifest.id());
         self.commit_count += 1;
         Ok(records)
@@ -149,5 +183,11 @@ impl Agent {
 
 /// Skips the attempt to compress, which random content would fail.
 fn make_raw_record(kind: Kind, id: Id, payload: bytes::Bytes) -> Record {
-    Record { id, kind, encoding: Encoding::Raw, content_length: payload.len() as u32, payload }
+    Record {
+        id,
+        kind,
+        encoding: Encoding::Raw,
+        content_length: payload.len() as u32,
+        payload,
+    }
 }

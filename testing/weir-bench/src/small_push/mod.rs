@@ -50,14 +50,24 @@ pub struct SmallPushReport {
 }
 
 /// Runs the load at each rate, and checks what the hubs hold afterwards. Nothing else may push meanwhile.
-pub fn run_small_pushes(config: &ClientConfig, options: &SmallPushOptions) -> Result<Vec<SmallPushReport>> {
+pub fn run_small_pushes(
+    config: &ClientConfig,
+    options: &SmallPushOptions,
+) -> Result<Vec<SmallPushReport>> {
     ensure!(options.agents > 0, "--agents must be at least 1");
     let runtime = tokio::runtime::Runtime::new()?;
     let run_rate = |(run_index, &rate): (usize, &f64)| {
         let initial_count = verification::wait_for_agreement(config, 0)?;
-        let seed = options.seed.wrapping_mul(1000).wrapping_add(run_index as u64);
+        let seed = options
+            .seed
+            .wrapping_mul(1000)
+            .wrapping_add(run_index as u64);
         let (records, elapsed) = runtime.block_on(run_agents(config, options, rate, seed))?;
-        let latencies = || records.iter().flat_map(|record| record.latencies_ms.iter().copied());
+        let latencies = || {
+            records
+                .iter()
+                .flat_map(|record| record.latencies_ms.iter().copied())
+        };
         let failure_count = latencies().filter(|latency| latency.is_infinite()).count();
         let acknowledged_count = latencies().count() - failure_count;
         verification::wait_for_agreement(config, initial_count + acknowledged_count as u64)?;
@@ -68,7 +78,11 @@ pub fn run_small_pushes(config: &ClientConfig, options: &SmallPushOptions) -> Re
             acknowledgement_ms: summarize_samples(latencies()),
             failure_count,
             first_error: records.iter().find_map(|record| record.first_error.clone()),
-            pushed_megabytes: (records.iter().map(|record| record.pushed_bytes as f64).sum::<f64>() / 1e6)
+            pushed_megabytes: (records
+                .iter()
+                .map(|record| record.pushed_bytes as f64)
+                .sum::<f64>()
+                / 1e6)
                 .round(),
         })
     };
@@ -81,7 +95,9 @@ async fn run_agents(
     rate: f64,
     seed: u64,
 ) -> Result<(Vec<AgentRecord>, Duration)> {
-    let shared_tip = options.shared_branch.then(|| Arc::new(SharedTip::default()));
+    let shared_tip = options
+        .shared_branch
+        .then(|| Arc::new(SharedTip::default()));
     let mut agents = Vec::new();
     for index in 0..options.agents {
         let hub = &config.hubs[assign_hub(index, options.agents, config.hubs.len())];
@@ -89,14 +105,19 @@ async fn run_agents(
     }
     let started = Instant::now();
     let (agent_rate, duration) = (rate / options.agents as f64, options.duration);
-    let tasks: JoinSet<AgentRecord> =
-        agents.into_iter().map(|agent| agent.run(started, agent_rate, duration)).collect();
+    let tasks: JoinSet<AgentRecord> = agents
+        .into_iter()
+        .map(|agent| agent.run(started, agent_rate, duration))
+        .collect();
     Ok((tasks.join_all().await, started.elapsed()))
 }
 
 /// Spreads agents over hubs by a Zipf distribution.
 fn assign_hub(agent_index: usize, agent_count: usize, hub_count: usize) -> usize {
-    let get_cumulative_weight = |count: usize| (1..=count).map(|rank| 1.0 / rank as f64).sum::<f64>();
+    let get_cumulative_weight =
+        |count: usize| (1..=count).map(|rank| 1.0 / rank as f64).sum::<f64>();
     let position = get_cumulative_weight(hub_count) * agent_index as f64 / agent_count as f64;
-    (1..hub_count).take_while(|&count| get_cumulative_weight(count) <= position).count()
+    (1..hub_count)
+        .take_while(|&count| get_cumulative_weight(count) <= position)
+        .count()
 }

@@ -4,7 +4,8 @@ use std::io;
 use std::os::fd::OwnedFd;
 
 use rustix::time::{
-    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
+    timerfd_settime,
 };
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -14,10 +15,14 @@ pub struct PreciseTimer(AsyncFd<OwnedFd>);
 
 impl PreciseTimer {
     pub fn new() -> io::Result<Self> {
-        let descriptor =
-            timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
+        let descriptor = timerfd_create(
+            TimerfdClockId::Monotonic,
+            TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC,
+        )?;
         // SAFETY: the `AsyncFd` owns `descriptor`, and nothing replaces or closes it.
-        Ok(Self(unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?))
+        Ok(Self(unsafe {
+            AsyncFd::register_with_interest(descriptor, Interest::READABLE)
+        }?))
     }
 
     pub async fn sleep_until(&self, deadline: Instant) -> io::Result<()> {
@@ -29,9 +34,15 @@ impl PreciseTimer {
         timerfd_settime(
             &self.0,
             TimerfdTimerFlags::empty(),
-            &Itimerspec { it_interval: Timespec::default(), it_value },
+            &Itimerspec {
+                it_interval: Timespec::default(),
+                it_value,
+            },
         )?;
         let read_expiration = |descriptor: &OwnedFd| Ok(rustix::io::read(descriptor, &mut [0; 8])?);
-        self.0.async_io(Interest::READABLE, read_expiration).await.map(drop)
+        self.0
+            .async_io(Interest::READABLE, read_expiration)
+            .await
+            .map(drop)
     }
 }

@@ -17,9 +17,18 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 pub fn wait_for_agreement(config: &ClientConfig, min_count: u64) -> Result<u64> {
     let deadline = Instant::now() + TIMEOUT;
     loop {
-        let get_summary = |name| Ok(HubClient::connect(config, name, TIMEOUT)?.get_status()?.summary);
-        let summaries = config.hubs.iter().map(|hub| get_summary(&hub.name)).collect::<Result<Vec<_>>>()?;
-        if summaries.iter().all(|summary| *summary == summaries[0]) && summaries[0].visible_count >= min_count
+        let get_summary = |name| {
+            Ok(HubClient::connect(config, name, TIMEOUT)?
+                .get_status()?
+                .summary)
+        };
+        let summaries = config
+            .hubs
+            .iter()
+            .map(|hub| get_summary(&hub.name))
+            .collect::<Result<Vec<_>>>()?;
+        if summaries.iter().all(|summary| *summary == summaries[0])
+            && summaries[0].visible_count >= min_count
         {
             return Ok(summaries[0].visible_count);
         }
@@ -35,12 +44,18 @@ pub fn wait_for_agreement(config: &ClientConfig, min_count: u64) -> Result<u64> 
 pub async fn check_content(config: &ClientConfig, records: &[AgentRecord]) -> Result<()> {
     for hub in &config.hubs {
         let (mut client, _) = WireClient::connect(config, hub, "verifier", Lane::Small).await?;
-        for expected in
-            records.iter().map(|record| &record.last_acknowledged).filter(|records| !records.is_empty())
+        for expected in records
+            .iter()
+            .map(|record| &record.last_acknowledged)
+            .filter(|records| !records.is_empty())
         {
-            let actual = tokio::time::timeout(TIMEOUT, fetch_records(&mut client, expected)).await??;
+            let actual =
+                tokio::time::timeout(TIMEOUT, fetch_records(&mut client, expected)).await??;
             let decode_records = |records: &[Record]| {
-                records.iter().map(|record| record.decode(&[])).collect::<Result<Vec<_>, _>>()
+                records
+                    .iter()
+                    .map(|record| record.decode(&[]))
+                    .collect::<Result<Vec<_>, _>>()
             };
             ensure!(
                 decode_records(&actual)? == decode_records(expected)?,
@@ -54,7 +69,13 @@ pub async fn check_content(config: &ClientConfig, records: &[AgentRecord]) -> Re
 
 async fn fetch_records(client: &mut WireClient, expected: &[Record]) -> Result<Vec<Record>> {
     let references = expected.iter().map(Record::reference).collect();
-    client.sender.send(&Message::Fetch { request_id: 1, references }).await?;
+    client
+        .sender
+        .send(&Message::Fetch {
+            request_id: 1,
+            references,
+        })
+        .await?;
     loop {
         if let Message::Artifacts { records, .. } = client.receiver.receive().await? {
             return Ok(parse_records(records)?);

@@ -43,7 +43,9 @@ impl Change {
                 (_, None) => files.extend([(new_key, Some(tree.generate_content(new_key)))]),
                 (0, Some(_)) => files.extend([(key, None)]),
                 (1, Some(content)) => files.extend([(key, None), (new_key, Some(content))]),
-                (_, Some(content)) => files.extend([(key, Some(tree.text.edit_text(random, &content)))]),
+                (_, Some(content)) => {
+                    files.extend([(key, Some(tree.text.edit_text(random, &content)))])
+                }
             }
         }
         Self(files)
@@ -53,7 +55,9 @@ impl Change {
     pub fn apply(&self, tree: &SourceTree, root: &Path) -> io::Result<()> {
         self.0.iter().try_for_each(|(&key, content)| {
             let path = root.join(tree.get_path(key));
-            let Some(content) = content else { return fs::remove_file(path) };
+            let Some(content) = content else {
+                return fs::remove_file(path);
+            };
             fs::create_dir_all(path.parent().expect("the path is below root"))?;
             fs::write(path, content)
         })
@@ -78,23 +82,37 @@ mod tests {
         let tree = SourceTree::new(1, 60_000);
         let contents: Vec<Vec<u8>> = (0..6_000).map(|key| tree.generate_content(key)).collect();
         let sizes = summarize_samples(contents.iter().map(|content| content.len() as f64));
-        let compress =
-            |content: Vec<u8>| Record::from_content(Kind::Blob, content).unwrap().payload.len() as f64;
+        let compress = |content: Vec<u8>| {
+            Record::from_content(Kind::Blob, content)
+                .unwrap()
+                .payload
+                .len() as f64
+        };
         let ratio = sizes.mean / summarize_samples(contents.into_iter().map(compress)).mean;
         let mut random = make_random(2, 0);
         let changes: Vec<Change> = (0..3_000)
             .map(|_| {
-                Change::generate(&tree, &mut random, |key| (key < 60_000).then(|| tree.generate_content(key)))
+                Change::generate(&tree, &mut random, |key| {
+                    (key < 60_000).then(|| tree.generate_content(key))
+                })
             })
             .collect();
         let file_counts = summarize_samples(changes.iter().map(|change| change.0.len() as f64));
-        let byte_counts = summarize_samples(changes.iter().map(|change| change.count_bytes() as f64));
-        println!("{sizes:?} {ratio} {file_counts:?} {byte_counts:?} {}", tree.get_path(59_999));
+        let byte_counts =
+            summarize_samples(changes.iter().map(|change| change.count_bytes() as f64));
+        println!(
+            "{sizes:?} {ratio} {file_counts:?} {byte_counts:?} {}",
+            tree.get_path(59_999)
+        );
 
-        assert!((3_800.0..4_500.0).contains(&sizes.p50) && (9_000.0..11_500.0).contains(&sizes.mean));
+        assert!(
+            (3_800.0..4_500.0).contains(&sizes.p50) && (9_000.0..11_500.0).contains(&sizes.mean)
+        );
         assert!((3.6..4.4).contains(&ratio));
         assert!(file_counts.p50 == 2.0 && (24.0..38.0).contains(&file_counts.p99));
-        assert!((70e3..140e3).contains(&byte_counts.mean) && (0.6e6..1.4e6).contains(&byte_counts.p99));
+        assert!(
+            (70e3..140e3).contains(&byte_counts.mean) && (0.6e6..1.4e6).contains(&byte_counts.p99)
+        );
         assert_eq!(tree.parse_path(&tree.get_path(59_999)), Some(59_999));
     }
 }

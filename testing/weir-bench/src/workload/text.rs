@@ -7,8 +7,8 @@ use super::{make_random, sample_zipf};
 
 const VOCABULARY_SIZE: usize = 20_000;
 const SYLLABLES: [&str; 24] = [
-    "re", "con", "par", "ser", "buf", "in", "dex", "map", "val", "ue", "get", "set", "no", "de", "li", "st",
-    "er", "or", "_", "to", "ken", "da", "ta", "ry",
+    "re", "con", "par", "ser", "buf", "in", "dex", "map", "val", "ue", "get", "set", "no", "de",
+    "li", "st", "er", "or", "_", "to", "ken", "da", "ta", "ry",
 ];
 /// Each `$` is replaced by an identifier.
 const LINE_TEMPLATES: [&str; 12] = [
@@ -40,7 +40,9 @@ impl TextGenerator {
                 .map(|_| SYLLABLES[random.random_range(0..SYLLABLES.len())])
                 .collect()
         };
-        Self { vocabulary: (0..VOCABULARY_SIZE).map(|_| generate_word()).collect() }
+        Self {
+            vocabulary: (0..VOCABULARY_SIZE).map(|_| generate_word()).collect(),
+        }
     }
 
     /// Returns the word at `index`, modulo the vocabulary's size.
@@ -63,7 +65,8 @@ impl TextGenerator {
         let words = self.choose_words(random, 8);
         let mut new_lines = [Vec::new(), Vec::new()];
         // A random number makes every edit's result distinct.
-        new_lines[0].extend(format!("        let {} = {};\n", words[0], random.random::<u32>()).bytes());
+        new_lines[0]
+            .extend(format!("        let {} = {};\n", words[0], random.random::<u32>()).bytes());
         write_line(random, &words, &mut new_lines[1]);
         let mut lines: Vec<&[u8]> = text.split_inclusive(|&byte| byte == b'\n').collect();
         if lines.len() > 2 {
@@ -76,7 +79,9 @@ impl TextGenerator {
     }
 
     fn choose_words(&self, random: &mut impl Rng, count: usize) -> Vec<&str> {
-        (0..count).map(|_| self.vocabulary[sample_zipf(random, VOCABULARY_SIZE)].as_str()).collect()
+        (0..count)
+            .map(|_| self.vocabulary[sample_zipf(random, VOCABULARY_SIZE)].as_str())
+            .collect()
     }
 }
 

@@ -34,8 +34,14 @@ impl SourceTree {
         let mut random = make_random(seed, u64::MAX - 1);
         let mut directories: Vec<String> = Vec::new();
         for index in 0..file_count.div_ceil(FILES_PER_DIRECTORY) {
-            let parent = (index / 16).checked_sub(1).map_or("", |parent_index| &directories[parent_index]);
-            directories.push(format!("{parent}{}{}/", text.get_word(random.random()), index % 16));
+            let parent = (index / 16)
+                .checked_sub(1)
+                .map_or("", |parent_index| &directories[parent_index]);
+            directories.push(format!(
+                "{parent}{}{}/",
+                text.get_word(random.random()),
+                index % 16
+            ));
         }
         // Large files are edited more often. Weighting by this power of the size makes the mean edited file
         // about 25 KB, and so the mean commit about 100 KB.
@@ -49,7 +55,12 @@ impl SourceTree {
             })
             .collect();
         ranks.sort_by(|left, right| left.0.total_cmp(&right.0));
-        Self { seed, text, directories, keys_by_popularity: ranks.into_iter().map(|(_, key)| key).collect() }
+        Self {
+            seed,
+            text,
+            directories,
+            keys_by_popularity: ranks.into_iter().map(|(_, key)| key).collect(),
+        }
     }
 
     /// The number of initial files.
@@ -65,7 +76,8 @@ impl SourceTree {
 
     /// Reverses [`SourceTree::get_path`].
     pub fn parse_path(&self, path: &str) -> Option<FileKey> {
-        let key = FileKey::from_str_radix(path.strip_suffix(".rs")?.rsplit_once('_')?.1, 16).ok()?;
+        let key =
+            FileKey::from_str_radix(path.strip_suffix(".rs")?.rsplit_once('_')?.1, 16).ok()?;
         (self.get_path(key) == path).then_some(key)
     }
 
@@ -83,16 +95,22 @@ impl SourceTree {
 
     /// Writes the initial tree into `root`, and returns its size in bytes.
     pub fn write_files(&self, root: &Path) -> io::Result<u64> {
-        self.directories.iter().try_for_each(|directory| fs::create_dir_all(root.join(directory)))?;
+        self.directories
+            .iter()
+            .try_for_each(|directory| fs::create_dir_all(root.join(directory)))?;
         let write_file = |key| {
             let content = self.generate_content(key);
             fs::write(root.join(self.get_path(key)), &content).map(|()| content.len() as u64)
         };
-        (0..self.get_file_count() as u64).into_par_iter().map(write_file).sum()
+        (0..self.get_file_count() as u64)
+            .into_par_iter()
+            .map(write_file)
+            .sum()
     }
 }
 
 fn sample_size(random: &mut impl Rng) -> usize {
-    let distribution = LogNormal::new(MEDIAN_FILE_BYTES.ln(), FILE_SIZE_SIGMA).expect("sigma is positive");
+    let distribution =
+        LogNormal::new(MEDIAN_FILE_BYTES.ln(), FILE_SIZE_SIGMA).expect("sigma is positive");
     random.sample(distribution).min(MAX_FILE_BYTES) as usize
 }

@@ -11,26 +11,46 @@ pub fn check_content(history: &History, report: &mut Report) {
     let expected_trees = compute_expected_trees(history, report);
     let mut compared = HashSet::new();
     for record in &history.records {
-        let Event::Tree { node, id, tree } = &record.event else { continue };
+        let Event::Tree { node, id, tree } = &record.event else {
+            continue;
+        };
         // The convergence check reports a manifest that no hub listed.
-        let Some(expected) = expected_trees.get(id) else { continue };
+        let Some(expected) = expected_trees.get(id) else {
+            continue;
+        };
         compared.insert(id);
         report.add_count("compared_trees", 1);
         if tree != expected {
-            let Manifest { branch, message, .. } = &history.manifests[id];
-            let description =
-                format!("{node} at {}: {id} ({branch}: {message}) is {tree}, not {expected}", record.end);
+            let Manifest {
+                branch, message, ..
+            } = &history.manifests[id];
+            let description = format!(
+                "{node} at {}: {id} ({branch}: {message}) is {tree}, not {expected}",
+                record.end
+            );
             report.add_violation("P2.wrong_content", description);
         }
     }
     report.add_count("manifests_with_compared_tree", compared.len());
     for (name, node) in &history.nodes {
         for id in history.withheld.keys() {
-            let Some(&visible_ids) = node.first_shown.get(id) else { continue };
-            let is_early =
-                |id| history.supply_starts.get(id).is_none_or(|&start| history.is_before(visible_ids, start));
-            if let Some(missing) = history.withheld[id].iter().find(|missing| is_early(&missing.id)) {
-                let description = format!("{name} showed {id} at {visible_ids}, before {} was sent", missing.id);
+            let Some(&visible_ids) = node.first_shown.get(id) else {
+                continue;
+            };
+            let is_early = |id| {
+                history
+                    .supply_starts
+                    .get(id)
+                    .is_none_or(|&start| history.is_before(visible_ids, start))
+            };
+            if let Some(missing) = history.withheld[id]
+                .iter()
+                .find(|missing| is_early(&missing.id))
+            {
+                let description = format!(
+                    "{name} showed {id} at {visible_ids}, before {} was sent",
+                    missing.id
+                );
                 report.add_violation("P2.visible_while_incomplete", description);
             }
         }
@@ -45,8 +65,15 @@ fn compute_expected_trees(history: &History, report: &mut Report) -> HashMap<Id,
             intents.insert(message, *tree);
         }
     }
-    let (mut trees, mut ids_by_message, mut slots_by_id) = (HashMap::new(), HashMap::new(), HashMap::new());
-    for Manifest { id, branch, message, .. } in history.manifests.values() {
+    let (mut trees, mut ids_by_message, mut slots_by_id) =
+        (HashMap::new(), HashMap::new(), HashMap::new());
+    for Manifest {
+        id,
+        branch,
+        message,
+        ..
+    } in history.manifests.values()
+    {
         if branch.starts_with(STORM_PREFIX) {
             let slots = compute_storm_slots(history, *id, &mut slots_by_id);
             trees.insert(*id, Tree::build_storm(branch, slots).compute_digest());
@@ -73,7 +100,10 @@ fn compute_storm_slots(history: &History, id: Id, slots_by_id: &mut HashMap<Id, 
     if let Some(&slots) = slots_by_id.get(&id) {
         return slots;
     }
-    let manifest = history.manifests.get(&id).filter(|manifest| manifest.branch.starts_with(STORM_PREFIX));
+    let manifest = history
+        .manifests
+        .get(&id)
+        .filter(|manifest| manifest.branch.starts_with(STORM_PREFIX));
     let Some(manifest) = manifest else { return 0 };
     let mut slots = parse_storm_message(&manifest.message).map_or(0, |slot| 1 << slot);
     for &parent in &manifest.parents {

@@ -29,7 +29,11 @@ pub fn check_convergence(history: &History, report: &mut Report) {
     let mut streamed = None;
     for record in &history.records {
         match &record.event {
-            Event::Streamed { hub, premature, received } => {
+            Event::Streamed {
+                hub,
+                premature,
+                received,
+            } => {
                 report.add_count("event_requests", 1);
                 streamed = Some(*received);
                 for id in premature {
@@ -37,18 +41,34 @@ pub fn check_convergence(history: &History, report: &mut Report) {
                     report.add_violation("events.out_of_order", description);
                 }
             }
-            Event::Snapshot { node, heads, other_heads, deferred } => {
-                let snapshot = Snapshot { time: record.end, heads: *heads, other_heads, deferred };
+            Event::Snapshot {
+                node,
+                heads,
+                other_heads,
+                deferred,
+            } => {
+                let snapshot = Snapshot {
+                    time: record.end,
+                    heads: *heads,
+                    other_heads,
+                    deferred,
+                };
                 snapshots.entry(node).or_default().push(snapshot);
             }
-            Event::Fault { kind: Fault::Heal, .. } => {
-                report.heal_milliseconds.push(measure_heal(history, &state, record.end));
+            Event::Fault {
+                kind: Fault::Heal, ..
+            } => {
+                report
+                    .heal_milliseconds
+                    .push(measure_heal(history, &state, record.end));
             }
             _ => {}
         }
     }
     let mut convergence_time = Some(last_fault_time);
-    if streamed.is_some_and(|received| received != Id::compute_digest(state.visible.iter().copied())) {
+    if streamed
+        .is_some_and(|received| received != Id::compute_digest(state.visible.iter().copied()))
+    {
         report.add_violation(
             "events.incomplete",
             "the subscriber's manifests are not the final set".to_owned(),
@@ -57,7 +77,13 @@ pub fn check_convergence(history: &History, report: &mut Report) {
     }
     for (name, node) in history.nodes.iter().filter(|(_, node)| !node.is_removed) {
         let snapshots = snapshots.get(name).map(Vec::as_slice).unwrap_or_default();
-        match find_convergence(history, &state, node, snapshots, last_fault_time + CONVERGENCE_LIMIT) {
+        match find_convergence(
+            history,
+            &state,
+            node,
+            snapshots,
+            last_fault_time + CONVERGENCE_LIMIT,
+        ) {
             Ok(time) => convergence_time = convergence_time.map(|latest| latest.max(time)),
             Err((check, description)) => {
                 report.add_violation(check, format!("{name} {description}"));
@@ -72,22 +98,37 @@ fn compute_final_state(history: &History) -> FinalState {
     let mut visible: HashSet<Id> = history.manifests.keys().copied().collect();
     for (name, node) in &history.nodes {
         // A removed hub hands over what it has, so it is not exempt.
-        visible
-            .extend(node.first_shown.keys().filter(|&&id| !history.is_lost_with_disk(name, id, Time::MAX)));
+        visible.extend(
+            node.first_shown
+                .keys()
+                .filter(|&&id| !history.is_lost_with_disk(name, id, Time::MAX)),
+        );
     }
     let is_complete = |id: &&Id| {
-        history.withheld.get(id).into_iter().flatten().all(|missing| history.supplied.contains(&missing.id))
+        history
+            .withheld
+            .get(id)
+            .into_iter()
+            .flatten()
+            .all(|missing| history.supplied.contains(&missing.id))
     };
     visible.extend(history.first_acknowledged.keys().filter(is_complete));
     // A manifest that only a lost disk held is expected only if another node shows it.
     visible.retain(|&id| {
-        let mut holders = history.nodes.iter().filter(|(_, node)| node.first_shown.contains_key(&id));
+        let mut holders = history
+            .nodes
+            .iter()
+            .filter(|(_, node)| node.first_shown.contains_key(&id));
         history.first_acknowledged.contains_key(&id)
             || holders.any(|(name, _)| !history.is_lost_with_disk(name, id, Time::MAX))
     });
     let mut heads = visible.clone();
     for manifest in visible.iter().filter_map(|id| history.manifests.get(id)) {
-        for parent in manifest.parents.iter().filter_map(|id| history.manifests.get(id)) {
+        for parent in manifest
+            .parents
+            .iter()
+            .filter_map(|id| history.manifests.get(id))
+        {
             if parent.branch == manifest.branch {
                 heads.remove(&parent.id);
             }
@@ -105,21 +146,33 @@ fn find_convergence(
     deadline: Time,
 ) -> Result<Time, (&'static str, String)> {
     let is_scoped = node.role.is_some_and(Role::is_scoped);
-    let get_branch = |id: &Id| history.manifests.get(id).map_or("", |manifest| manifest.branch.as_str());
+    let get_branch = |id: &Id| {
+        history
+            .manifests
+            .get(id)
+            .map_or("", |manifest| manifest.branch.as_str())
+    };
     let is_in_scope = |id: &&Id| !is_scoped || get_branch(id).starts_with(STORM_PREFIX);
     let is_required = |id: &&Id| match node.widened.get(get_branch(id)) {
         Some(&is_whole) => is_whole || state.heads.contains(id),
         None => {
-            is_in_scope(id) && (!is_scoped || node.role == Some(Role::BranchLeaf) || state.heads.contains(id))
+            is_in_scope(id)
+                && (!is_scoped || node.role == Some(Role::BranchLeaf) || state.heads.contains(id))
         }
     };
     let required: Vec<&Id> = state.visible.iter().filter(is_required).collect();
     let get_shown_time = |id: &Id| node.first_shown.get(id).copied().unwrap_or(Time::MAX);
-    let late: Vec<_> = required.iter().filter(|id| get_shown_time(id) > deadline).collect();
+    let late: Vec<_> = required
+        .iter()
+        .filter(|id| get_shown_time(id) > deadline)
+        .collect();
     if let Some(example) = late.first() {
         return Err((
             "P5.manifests",
-            format!("lacked {} manifests at {deadline}, such as {example}", late.len()),
+            format!(
+                "lacked {} manifests at {deadline}, such as {example}",
+                late.len()
+            ),
         ));
     }
     let expected_heads = Id::compute_digest(state.heads.iter().filter(is_in_scope).copied());
@@ -127,7 +180,10 @@ fn find_convergence(
         return Err(("P5.no_answer", "gave no snapshot after the load".to_owned()));
     };
     let is_shown_in_time = |is_correct: &dyn Fn(&Snapshot) -> bool| {
-        is_correct(last) && snapshots.iter().any(|snapshot| snapshot.time <= deadline && is_correct(snapshot))
+        is_correct(last)
+            && snapshots
+                .iter()
+                .any(|snapshot| snapshot.time <= deadline && is_correct(snapshot))
     };
     if !is_shown_in_time(&|snapshot| snapshot.heads == expected_heads) {
         return Err((
@@ -136,13 +192,30 @@ fn find_convergence(
         ));
     }
     for branch in node.widened.keys() {
-        let expected = Id::compute_digest(state.heads.iter().filter(|id| get_branch(id) == branch).copied());
-        if !is_shown_in_time(&|snapshot| *snapshot.other_heads.get(branch).unwrap_or(&Id(0)) == expected) {
-            return Err(("P5.heads", format!("did not list the heads of the added {branch} by {deadline}")));
+        let expected = Id::compute_digest(
+            state
+                .heads
+                .iter()
+                .filter(|id| get_branch(id) == branch)
+                .copied(),
+        );
+        if !is_shown_in_time(&|snapshot| {
+            *snapshot.other_heads.get(branch).unwrap_or(&Id(0)) == expected
+        }) {
+            return Err((
+                "P5.heads",
+                format!("did not list the heads of the added {branch} by {deadline}"),
+            ));
         }
     }
-    check_final_deferred(history, state, is_scoped, last.deferred).map_err(|text| ("P4.final_list", text))?;
-    Ok(required.iter().copied().map(get_shown_time).max().unwrap_or_default())
+    check_final_deferred(history, state, is_scoped, last.deferred)
+        .map_err(|text| ("P4.final_list", text))?;
+    Ok(required
+        .iter()
+        .copied()
+        .map(get_shown_time)
+        .max()
+        .unwrap_or_default())
 }
 
 /// Requires exact lists, and on a full replica an entry for each acknowledged manifest that is not visible.
@@ -155,16 +228,24 @@ fn check_final_deferred(
     for (id, missing) in deferred {
         let expected = history.get_unsent(*id, Time::MAX);
         // The load may have stopped while a reference was being sent, with an unknown outcome.
-        let is_possible = history.withheld.get(id).is_some_and(|withheld| missing.is_subset(withheld));
+        let is_possible = history
+            .withheld
+            .get(id)
+            .is_some_and(|withheld| missing.is_subset(withheld));
         let is_supplied = |missing: &Missing| history.supplied.contains(&missing.id);
-        let is_exact =
-            is_possible && expected.is_subset(missing) && !missing.difference(&expected).any(is_supplied);
+        let is_exact = is_possible
+            && expected.is_subset(missing)
+            && !missing.difference(&expected).any(is_supplied);
         if !is_exact || missing.is_empty() || state.visible.contains(id) {
-            return Err(format!("lists {id} as lacking {missing:?}, not {expected:?}"));
+            return Err(format!(
+                "lists {id} as lacking {missing:?}, not {expected:?}"
+            ));
         }
     }
-    let mut required =
-        history.first_acknowledged.keys().filter(|id| !is_scoped && !state.visible.contains(id));
+    let mut required = history
+        .first_acknowledged
+        .keys()
+        .filter(|id| !is_scoped && !state.visible.contains(id));
     required
         .find(|id| !deferred.contains_key(id))
         .map_or(Ok(()), |id| Err(format!("does not list {id} as deferred")))
@@ -173,12 +254,19 @@ fn check_final_deferred(
 /// Returns the time from a heal until every full replica showed all that any node had shown by then.
 fn measure_heal(history: &History, state: &FinalState, heal_time: Time) -> Option<Time> {
     let visible_ids = history.nodes.values().flat_map(|node| &node.first_shown);
-    let backlog = visible_ids.filter(|(id, time)| **time <= heal_time && state.visible.contains(id));
+    let backlog =
+        visible_ids.filter(|(id, time)| **time <= heal_time && state.visible.contains(id));
     let backlog: HashSet<Id> = backlog.map(|(id, _)| *id).collect();
     let mut latest = heal_time;
     for node in history.nodes.values() {
-        let is_running = node.listing_starts.first().is_some_and(|&start| start < heal_time)
-            && node.listing_starts.last().is_some_and(|&start| start > heal_time);
+        let is_running = node
+            .listing_starts
+            .first()
+            .is_some_and(|&start| start < heal_time)
+            && node
+                .listing_starts
+                .last()
+                .is_some_and(|&start| start > heal_time);
         if is_running && !node.role.is_some_and(Role::is_scoped) {
             for id in &backlog {
                 latest = latest.max(*node.first_shown.get(id)?);

@@ -14,14 +14,21 @@ pub fn check_deferral(history: &History, report: &mut Report) {
     let mut parent_blobs = HashMap::new();
     for record in &history.records {
         match &record.event {
-            Event::Acknowledged { id, hubs, .. } | Event::Supplied { id, hubs } if hubs.len() == 2 => {
+            Event::Acknowledged { id, hubs, .. } | Event::Supplied { id, hubs }
+                if hubs.len() == 2 =>
+            {
                 holders.insert(*id, (record.end, hubs));
             }
-            Event::Supplying { id, blob: Some(blob) } => drop(parent_blobs.insert(id, blob)),
+            Event::Supplying {
+                id,
+                blob: Some(blob),
+            } => drop(parent_blobs.insert(id, blob)),
             Event::MissingList { node, id, missing } => {
                 report.add_count("missing_lists", 1);
                 let holds = |id| {
-                    holders.get(id).is_some_and(|(time, hubs)| *time <= record.start && hubs.contains(node))
+                    holders
+                        .get(id)
+                        .is_some_and(|(time, hubs)| *time <= record.start && hubs.contains(node))
                 };
                 let description = format!("{node} at {}: {id} lacks {missing:?}", record.start);
                 let Some(missing) = missing else {
@@ -45,7 +52,8 @@ pub fn check_deferral(history: &History, report: &mut Report) {
                 };
                 let possible = unconfirmed.map(get_possible).collect();
                 if !unsent.is_subset(missing) || !missing.is_subset(&possible) {
-                    let description = format!("{description}; expected from {unsent:?} to {possible:?}");
+                    let description =
+                        format!("{description}; expected from {unsent:?} to {possible:?}");
                     report.add_violation("P4.wrong_missing_list", description);
                 }
             }

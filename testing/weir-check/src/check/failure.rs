@@ -20,27 +20,47 @@ pub fn check_failures(history: &History, report: &mut Report) {
                 unrepaired.insert(node, record.end);
             }
             Event::Verified { node }
-            | Event::Fault { kind: Fault::EmptyDisk | Fault::OldDisk, node: Some(node) } => {
+            | Event::Fault {
+                kind: Fault::EmptyDisk | Fault::OldDisk,
+                node: Some(node),
+            } => {
                 unrepaired.remove(node);
             }
-            Event::Fault { kind: Fault::FullDisk, node: Some(node) } => {
+            Event::Fault {
+                kind: Fault::FullDisk,
+                node: Some(node),
+            } => {
                 full_disk_ends.insert(node, Time::MAX);
             }
-            Event::Fault { kind: Fault::Recovery, node: Some(node) } => {
-                full_disk_ends.entry(node).and_modify(|end| *end = record.end.min(*end));
+            Event::Fault {
+                kind: Fault::Recovery,
+                node: Some(node),
+            } => {
+                full_disk_ends
+                    .entry(node)
+                    .and_modify(|end| *end = record.end.min(*end));
             }
-            Event::Failure { node, request, code, message, is_retryable } => {
+            Event::Failure {
+                node,
+                request,
+                code,
+                message,
+                is_retryable,
+            } => {
                 let is_expected = match code.as_str() {
                     // `weir verify` does not read the index, whose damage may be found after it has passed.
                     "damaged" => *is_retryable && damaged_nodes.contains(node),
                     "verification_failed" => unrepaired.contains_key(node),
-                    "disk_full" => full_disk_ends.get(node).is_some_and(|&end| record.start <= end),
+                    "disk_full" => full_disk_ends
+                        .get(node)
+                        .is_some_and(|&end| record.start <= end),
                     _ => *is_retryable,
                 };
                 if is_expected {
                     report.add_count(&format!("expected_failures.{code}"), 1);
                 } else {
-                    let description = format!("{node} at {}: {request}: {code}: {message}", record.end);
+                    let description =
+                        format!("{node} at {}: {request}: {code}: {message}", record.end);
                     report.add_violation("interface.unexpected_failure", description);
                 }
             }

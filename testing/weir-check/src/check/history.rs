@@ -52,8 +52,10 @@ fn split_leaf_histories(records: Vec<Record>) -> Vec<Record> {
         {
             leaves.entry(node.clone()).or_default();
         }
-        let Some((node, leaf)) =
-            record.event.get_node_mut().and_then(|node| leaves.get_mut(node).map(|leaf| (node, leaf)))
+        let Some((node, leaf)) = record
+            .event
+            .get_node_mut()
+            .and_then(|node| leaves.get_mut(node).map(|leaf| (node, leaf)))
         else {
             output.push(record);
             continue;
@@ -66,17 +68,39 @@ fn split_leaf_histories(records: Vec<Record>) -> Vec<Record> {
         match &record.event {
             Event::Listing { added, .. } => leaf.visible_ids.extend(added),
             Event::Committed { id, .. } | Event::Tree { id, .. } => leaf.visible_ids.push(*id),
-            Event::Fault { kind: Fault::SaveDisk, .. } => leaf.saved = leaf.visible_ids.clone(),
-            Event::Fault { kind: kind @ (Fault::EmptyDisk | Fault::OldDisk), .. } => {
+            Event::Fault {
+                kind: Fault::SaveDisk,
+                ..
+            } => leaf.saved = leaf.visible_ids.clone(),
+            Event::Fault {
+                kind: kind @ (Fault::EmptyDisk | Fault::OldDisk),
+                ..
+            } => {
                 leaf.loss_count += 1;
-                leaf.visible_ids = if *kind == Fault::OldDisk { leaf.saved.clone() } else { Vec::new() };
-                let (node, added) = (format!("{name}#{}", leaf.loss_count), leaf.visible_ids.clone());
-                inherited.push(Event::Listing { node, is_complete: false, added, absent: Vec::new() });
+                leaf.visible_ids = if *kind == Fault::OldDisk {
+                    leaf.saved.clone()
+                } else {
+                    Vec::new()
+                };
+                let (node, added) = (
+                    format!("{name}#{}", leaf.loss_count),
+                    leaf.visible_ids.clone(),
+                );
+                inherited.push(Event::Listing {
+                    node,
+                    is_complete: false,
+                    added,
+                    absent: Vec::new(),
+                });
             }
             _ => {}
         }
         output.push(record);
-        output.extend(inherited.into_iter().map(|event| Record { start: time, end: time, event }));
+        output.extend(inherited.into_iter().map(|event| Record {
+            start: time,
+            end: time,
+            event,
+        }));
     }
     output
 }
@@ -97,18 +121,35 @@ impl History {
                 }
             };
             match &record.event {
-                Event::Observer { node, role } => nodes.entry(node.clone()).or_default().role = Some(*role),
+                Event::Observer { node, role } => {
+                    nodes.entry(node.clone()).or_default().role = Some(*role)
+                }
                 Event::Manifest(manifest) => drop(manifests.insert(manifest.id, manifest.clone())),
-                Event::Listing { node, added, is_complete, .. } => {
+                Event::Listing {
+                    node,
+                    added,
+                    is_complete,
+                    ..
+                } => {
                     add_shown(node, added);
                     let listing_starts = &mut nodes.entry(node.clone()).or_default().listing_starts;
                     listing_starts.extend(is_complete.then_some(record.start));
                 }
-                Event::Committed { node, id } | Event::Tree { node, id, .. } => add_shown(node, &[*id]),
-                Event::MissingList { node, id, missing: Some(missing) } if missing.is_empty() => {
+                Event::Committed { node, id } | Event::Tree { node, id, .. } => {
+                    add_shown(node, &[*id])
+                }
+                Event::MissingList {
+                    node,
+                    id,
+                    missing: Some(missing),
+                } if missing.is_empty() => {
                     add_shown(node, &[*id]);
                 }
-                Event::Acknowledged { id, hubs, is_visible } => {
+                Event::Acknowledged {
+                    id,
+                    hubs,
+                    is_visible,
+                } => {
                     first_acknowledged.entry(*id).or_insert(record.end);
                     // With more than two names, the response does not say which two have the manifest.
                     if *is_visible && hubs.len() == 2 {
@@ -118,30 +159,59 @@ impl History {
                 Event::Withheld { id, missing } => drop(withheld.insert(*id, missing.clone())),
                 Event::Supplying { id, .. } => drop(supply_starts.insert(*id, record.start)),
                 Event::Supplied { id, .. } => drop(supplied.insert(*id)),
-                Event::Fault { kind: Fault::EmptyDisk | Fault::OldDisk, node: Some(node) } => {
+                Event::Fault {
+                    kind: Fault::EmptyDisk | Fault::OldDisk,
+                    node: Some(node),
+                } => {
                     let node = nodes.entry(node.clone()).or_default();
                     node.disk_losses.push(record.end);
                     node.is_removed |= node.role.is_some_and(|role| role != Role::Hub);
                 }
-                Event::Widened { node, branch, is_whole } => {
-                    *nodes.entry(node.clone()).or_default().widened.entry(branch.clone()).or_default() |=
-                        is_whole;
+                Event::Widened {
+                    node,
+                    branch,
+                    is_whole,
+                } => {
+                    *nodes
+                        .entry(node.clone())
+                        .or_default()
+                        .widened
+                        .entry(branch.clone())
+                        .or_default() |= is_whole;
                 }
-                Event::Fault { kind: Fault::RemoveHub, node: Some(node) } => {
+                Event::Fault {
+                    kind: Fault::RemoveHub,
+                    node: Some(node),
+                } => {
                     nodes.entry(node.clone()).or_default().is_removed = true;
                 }
                 _ => {}
             }
         }
-        Self { records, nodes, manifests, first_acknowledged, withheld, supply_starts, supplied, clock_error }
+        Self {
+            records,
+            nodes,
+            manifests,
+            first_acknowledged,
+            withheld,
+            supply_starts,
+            supplied,
+            clock_error,
+        }
     }
 
     /// Returns the time of the last write or fault.
     pub fn get_last_fault_time(&self) -> Time {
         let is_disturbance = |record: &&Record| {
-            matches!(record.event, Event::Fault { .. } | Event::Damaged { .. } | Event::LoadStopped)
+            matches!(
+                record.event,
+                Event::Fault { .. } | Event::Damaged { .. } | Event::LoadStopped
+            )
         };
-        self.records.iter().rfind(is_disturbance).map_or(0, |record| record.end)
+        self.records
+            .iter()
+            .rfind(is_disturbance)
+            .map_or(0, |record| record.end)
     }
 
     /// Returns whether `earlier` certainly precedes `later`, although different clocks may have given them.
@@ -152,22 +222,38 @@ impl History {
     /// Returns whether `node` may have had the only copy of `id` on a disk that it lost before `time`. This is
     /// the documented limit of P3: a node gets back only what another holds.
     pub fn is_lost_with_disk(&self, node: &str, id: Id, time: Time) -> bool {
-        let Some(node_history) = self.nodes.get(node) else { return false };
-        let other_hubs =
-            self.nodes.iter().filter(|(name, other)| *name != node && other.role == Some(Role::Hub));
+        let Some(node_history) = self.nodes.get(node) else {
+            return false;
+        };
+        let other_hubs = self
+            .nodes
+            .iter()
+            .filter(|(name, other)| *name != node && other.role == Some(Role::Hub));
         let copy_times = other_hubs.filter_map(|(_, other)| other.first_shown.get(&id));
         let first_copy = copy_times.chain(self.first_acknowledged.get(&id)).min();
         node_history.disk_losses.iter().any(|&loss| {
             loss <= time
-                && node_history.first_shown.get(&id).is_some_and(|&visible_ids| !self.is_before(loss, visible_ids))
+                && node_history
+                    .first_shown
+                    .get(&id)
+                    .is_some_and(|&visible_ids| !self.is_before(loss, visible_ids))
                 && first_copy.is_none_or(|&copy| copy > loss)
         })
     }
 
     /// Returns the references of `id` that no client had begun to send by `time`.
     pub fn get_unsent(&self, id: Id, time: Time) -> BTreeSet<Missing> {
-        let is_unsent =
-            |missing: &&Missing| self.supply_starts.get(&missing.id).is_none_or(|&start| start > time);
-        self.withheld.get(&id).into_iter().flatten().filter(is_unsent).cloned().collect()
+        let is_unsent = |missing: &&Missing| {
+            self.supply_starts
+                .get(&missing.id)
+                .is_none_or(|&start| start > time)
+        };
+        self.withheld
+            .get(&id)
+            .into_iter()
+            .flatten()
+            .filter(is_unsent)
+            .cloned()
+            .collect()
     }
 }

@@ -79,7 +79,15 @@ pub fn check_records(records: Vec<Record>, clock_error: Time) -> Report {
 /// Requires the expected value of each response that has one.
 fn check_responses(history: &History, report: &mut Report) {
     for record in &history.records {
-        let Event::Response { node, expectation, expected, actual } = &record.event else { continue };
+        let Event::Response {
+            node,
+            expectation,
+            expected,
+            actual,
+        } = &record.event
+        else {
+            continue;
+        };
         report.add_count(&format!("responses.{expectation:?}"), 1);
         if actual != expected {
             let check = match expectation {
@@ -87,7 +95,10 @@ fn check_responses(history: &History, report: &mut Report) {
                 Expectation::FileContent => "P2.wrong_content",
                 Expectation::MergeConflict => "merge.wrong_conflict",
             };
-            report.add_violation(check, format!("{node} at {}: {actual}, not {expected}", record.end));
+            report.add_violation(
+                check,
+                format!("{node} at {}: {actual}, not {expected}", record.end),
+            );
         }
     }
 }
@@ -103,7 +114,10 @@ fn count_operations(history: &History, report: &mut Report) {
             }
             Event::Widened { .. } => report.add_count("widened_scopes", 1),
             Event::Verified { .. } => report.add_count("verified_stores", 1),
-            Event::Fault { kind: Fault::Heal | Fault::Recovery | Fault::SaveDisk, .. } => {}
+            Event::Fault {
+                kind: Fault::Heal | Fault::Recovery | Fault::SaveDisk,
+                ..
+            } => {}
             Event::Fault { kind, .. } => report.add_count(&format!("faults.{kind:?}"), 1),
             _ => {}
         }
@@ -117,7 +131,11 @@ fn count_operations(history: &History, report: &mut Report) {
     report.add_count("manifests", history.manifests.len());
     report.add_count(
         "merges",
-        history.manifests.values().filter(|manifest| manifest.parents.len() > 1).count(),
+        history
+            .manifests
+            .values()
+            .filter(|manifest| manifest.parents.len() > 1)
+            .count(),
     );
     report.add_count("nodes", history.nodes.len());
 }

@@ -25,9 +25,16 @@ pub fn check_tokens(history: &History, report: &mut Report) {
     let last_fault_time = history.get_last_fault_time();
     for record in &history.records {
         match &record.event {
-            Event::TokenCreated { name, is_read_only, pending_hubs } => {
-                let token =
-                    Token { is_read_only: *is_read_only, pending_creation: pending_hubs, ..Token::default() };
+            Event::TokenCreated {
+                name,
+                is_read_only,
+                pending_hubs,
+            } => {
+                let token = Token {
+                    is_read_only: *is_read_only,
+                    pending_creation: pending_hubs,
+                    ..Token::default()
+                };
                 tokens.insert(name, token);
             }
             Event::TokenRevoking { name } => {
@@ -38,13 +45,23 @@ pub fn check_tokens(history: &History, report: &mut Report) {
                 tokens.entry(name).or_default().revocation =
                     Some((record.end, pending_hubs.iter().collect()));
             }
-            Event::Fault { kind: Fault::RemoveHub, node: Some(node) } => drop(removed_hubs.insert(node)),
-            Event::TokenUsed { node, name, is_write, refusal } if !removed_hubs.contains(node) => {
+            Event::Fault {
+                kind: Fault::RemoveHub,
+                node: Some(node),
+            } => drop(removed_hubs.insert(node)),
+            Event::TokenUsed {
+                node,
+                name,
+                is_write,
+                refusal,
+            } if !removed_hubs.contains(node) => {
                 report.add_count("token_requests", 1);
                 let token = tokens.entry(name).or_default();
                 let knows_token = !token.pending_creation.contains(node);
-                let description =
-                    format!("{node} at {}: {name}, write {is_write}: {refusal:?}", record.start);
+                let description = format!(
+                    "{node} at {}: {name}, write {is_write}: {refusal:?}",
+                    record.start
+                );
                 let is_rejected = refusal.as_deref() == Some("unauthenticated");
                 let valid_answer = (*is_write && token.is_read_only).then_some("forbidden");
                 if !is_rejected && refusal.as_deref() != valid_answer {
@@ -67,7 +84,13 @@ pub fn check_tokens(history: &History, report: &mut Report) {
             _ => {}
         }
     }
-    for ((node, name), _) in is_still_served.into_iter().filter(|(_, is_served)| *is_served) {
-        report.add_violation("token.never_revoked", format!("{node} served its last request with {name}"));
+    for ((node, name), _) in is_still_served
+        .into_iter()
+        .filter(|(_, is_served)| *is_served)
+    {
+        report.add_violation(
+            "token.never_revoked",
+            format!("{node} served its last request with {name}"),
+        );
     }
 }

@@ -15,7 +15,10 @@ struct Replay {
 
 impl Replay {
     fn new(node: &NodeHistory) -> Self {
-        Self { listed: HashSet::new(), unconfirmed: node.first_shown.clone() }
+        Self {
+            listed: HashSet::new(),
+            unconfirmed: node.first_shown.clone(),
+        }
     }
 }
 
@@ -23,11 +26,22 @@ pub fn check_visibility(history: &History, report: &mut Report) {
     let mut replays = HashMap::new();
     for record in &history.records {
         match &record.event {
-            Event::Observer { node, .. } => drop(replays.insert(node, Replay::new(&history.nodes[node]))),
-            Event::Listing { node, is_complete, added, absent } => {
+            Event::Observer { node, .. } => {
+                drop(replays.insert(node, Replay::new(&history.nodes[node])))
+            }
+            Event::Listing {
+                node,
+                is_complete,
+                added,
+                absent,
+            } => {
                 let node_history = &history.nodes[node];
-                let Replay { listed, unconfirmed } =
-                    replays.entry(node).or_insert_with(|| Replay::new(node_history));
+                let Replay {
+                    listed,
+                    unconfirmed,
+                } = replays
+                    .entry(node)
+                    .or_insert_with(|| Replay::new(node_history));
                 listed.extend(added);
                 if !is_complete {
                     continue;
@@ -44,22 +58,35 @@ pub fn check_visibility(history: &History, report: &mut Report) {
                     disappeared.extend((is_due && !absent.contains(id)).then_some(*id));
                     !is_due
                 });
-                for id in
-                    disappeared.into_iter().filter(|&id| !history.is_lost_with_disk(node, id, record.end))
+                for id in disappeared
+                    .into_iter()
+                    .filter(|&id| !history.is_lost_with_disk(node, id, record.end))
                 {
-                    let visible_ids = node_history.first_shown.get(&id).copied().unwrap_or_default();
-                    let description = format!("{node} showed {id} at {visible_ids}, but not at {}", record.start);
+                    let visible_ids = node_history
+                        .first_shown
+                        .get(&id)
+                        .copied()
+                        .unwrap_or_default();
+                    let description = format!(
+                        "{node} showed {id} at {visible_ids}, but not at {}",
+                        record.start
+                    );
                     report.add_violation("P3.disappeared", description);
                 }
             }
             Event::NotShown { node, id } => {
-                let visible_ids = history.nodes.get(node).and_then(|node| node.first_shown.get(id));
+                let visible_ids = history
+                    .nodes
+                    .get(node)
+                    .and_then(|node| node.first_shown.get(id));
                 if let Some(&visible_ids) = visible_ids
                     && history.is_before(visible_ids, record.start)
                     && !history.is_lost_with_disk(node, *id, record.end)
                 {
-                    let description =
-                        format!("{node} showed {id} at {visible_ids}, but refused it at {}", record.start);
+                    let description = format!(
+                        "{node} showed {id} at {visible_ids}, but refused it at {}",
+                        record.start
+                    );
                     report.add_violation("P3.refused", description);
                 }
             }
@@ -69,11 +96,27 @@ pub fn check_visibility(history: &History, report: &mut Report) {
 }
 
 /// Requires a listed manifest's baseline and, unless the node is scoped, its parents.
-fn check_references(history: &History, node: &str, id: Id, listed: &HashSet<Id>, report: &mut Report) {
-    let Some(manifest) = history.manifests.get(&id) else { return };
-    let is_scoped = history.nodes[node].role.is_some_and(|role| role.is_scoped());
+fn check_references(
+    history: &History,
+    node: &str,
+    id: Id,
+    listed: &HashSet<Id>,
+    report: &mut Report,
+) {
+    let Some(manifest) = history.manifests.get(&id) else {
+        return;
+    };
+    let is_scoped = history.nodes[node]
+        .role
+        .is_some_and(|role| role.is_scoped());
     let parents = manifest.parents.iter().filter(|_| !is_scoped);
-    if let Some(reference) = parents.chain(&manifest.baseline).find(|id| !listed.contains(id)) {
-        report.add_violation("P2.absent_reference", format!("{node} listed {id} without {reference}"));
+    if let Some(reference) = parents
+        .chain(&manifest.baseline)
+        .find(|id| !listed.contains(id))
+    {
+        report.add_violation(
+            "P2.absent_reference",
+            format!("{node} listed {id} without {reference}"),
+        );
     }
 }

@@ -27,22 +27,36 @@ pub struct Cli {
 
 impl Cli {
     pub fn new(binary: &Path, directory: &Path, node: &str) -> Self {
-        Self { binary: binary.to_owned(), directory: directory.to_owned(), node: node.to_owned() }
+        Self {
+            binary: binary.to_owned(),
+            directory: directory.to_owned(),
+            node: node.to_owned(),
+        }
     }
 
     /// Builds a command without running it.
     pub fn build_command(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new(&self.binary);
-        command.current_dir(&self.directory).args(arguments).env("WEIR_AUTHOR", &self.node);
+        command
+            .current_dir(&self.directory)
+            .args(arguments)
+            .env("WEIR_AUTHOR", &self.node);
         command.env_remove("WEIR_TOKEN");
         command
     }
 
     /// Runs a command with `--json`, and requires one document that agrees with the exit status.
     pub fn run_command(&self, timeout_seconds: u64, arguments: &[&str]) -> Response {
-        let mut command = self.build_command(&["--json", "--timeout", &timeout_seconds.to_string()]);
-        command.args(arguments).stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::null());
-        let mut child = command.spawn().map_err(|error| Failure::new("spawn", error, false))?;
+        let mut command =
+            self.build_command(&["--json", "--timeout", &timeout_seconds.to_string()]);
+        command
+            .args(arguments)
+            .stdin(Stdio::null())
+            .stdout(Stdio::piped())
+            .stderr(Stdio::null());
+        let mut child = command
+            .spawn()
+            .map_err(|error| Failure::new("spawn", error, false))?;
         let mut stdout = child.stdout.take().expect("stdout is piped");
         let (sender, receiver) = mpsc::channel();
         thread::spawn(move || {
@@ -54,16 +68,23 @@ impl Cli {
         if output.is_err() {
             let _ = child.kill();
         }
-        let status = child.wait().map_err(|error| Failure::new("spawn", error, false))?;
-        let output = output.map_err(|_| Failure::new("unbounded_wait", format!("{arguments:?}"), false))?;
-        let document: Value = serde_json::from_slice(&output)
-            .map_err(|error| Failure::from_malformed(format!("{status}; stdout is not JSON: {error}")))?;
+        let status = child
+            .wait()
+            .map_err(|error| Failure::new("spawn", error, false))?;
+        let output =
+            output.map_err(|_| Failure::new("unbounded_wait", format!("{arguments:?}"), false))?;
+        let document: Value = serde_json::from_slice(&output).map_err(|error| {
+            Failure::from_malformed(format!("{status}; stdout is not JSON: {error}"))
+        })?;
         if status.success() && document.get("error").is_none() {
             return Ok(document);
         }
         let failure = Failure::from_document(document);
         if status.success() || failure.is_retryable != (status.code() == Some(4)) {
-            return Err(Failure::from_malformed(format!("{status} with {}", failure.document)));
+            return Err(Failure::from_malformed(format!(
+                "{status} with {}",
+                failure.document
+            )));
         }
         Err(failure)
     }
@@ -85,7 +106,12 @@ impl Cli {
         let start = recorder.get_time();
         let response = self.run_recorded_command(recorder, 60, &[&["verify"], options].concat());
         if response.is_ok() {
-            recorder.record_since(start, Event::Verified { node: self.node.clone() });
+            recorder.record_since(
+                start,
+                Event::Verified {
+                    node: self.node.clone(),
+                },
+            );
         }
         response.is_ok()
     }

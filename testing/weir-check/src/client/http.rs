@@ -39,9 +39,11 @@ pub struct Hub {
 
 /// Creates a client for each hub in a `client.toml`.
 pub fn load_hubs(path: &Path) -> Result<Vec<Hub>> {
-    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let text =
+        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
     let config: ClientConfig = toml::from_str(&text)?;
-    let roots = RootCerts::new_with_certs(&[Certificate::from_pem(config.ca_certificate.as_bytes())?]);
+    let roots =
+        RootCerts::new_with_certs(&[Certificate::from_pem(config.ca_certificate.as_bytes())?]);
     let agent_config = ureq::Agent::config_builder()
         .tls_config(TlsConfig::builder().root_certs(roots).build())
         .proxy(None)
@@ -66,14 +68,26 @@ fn parse_json(body: &[u8]) -> Response {
 fn read_body(response: Result<ureq::http::Response<ureq::Body>, ureq::Error>) -> Response<Vec<u8>> {
     let convert_error = |error| Failure::new("transport", error, true);
     let mut response = response.map_err(convert_error)?;
-    let body = response.body_mut().with_config().limit(1 << 30).read_to_vec().map_err(convert_error)?;
-    if response.status().is_success() { Ok(body) } else { Err(Failure::from_document(parse_json(&body)?)) }
+    let body = response
+        .body_mut()
+        .with_config()
+        .limit(1 << 30)
+        .read_to_vec()
+        .map_err(convert_error)?;
+    if response.status().is_success() {
+        Ok(body)
+    } else {
+        Err(Failure::from_document(parse_json(&body)?))
+    }
 }
 
 impl Hub {
     /// Returns a client of the same hub that presents `token`.
     pub fn clone_with_token(&self, token: &str) -> Self {
-        Self { authorization: format!("Bearer {token}"), ..self.clone() }
+        Self {
+            authorization: format!("Bearer {token}"),
+            ..self.clone()
+        }
     }
 
     /// Sends a GET request and returns the body.
@@ -84,9 +98,16 @@ impl Hub {
 
     /// Sends a GET request and returns a reader of the body, which fails after `timeout`.
     pub fn open_stream(&self, path: &str, timeout: Duration) -> Response<Box<dyn Read>> {
-        let request =
-            self.agent.get(format!("{}{path}", self.url)).header("Authorization", &self.authorization);
-        match request.config().timeout_recv_body(Some(timeout)).build().call() {
+        let request = self
+            .agent
+            .get(format!("{}{path}", self.url))
+            .header("Authorization", &self.authorization);
+        match request
+            .config()
+            .timeout_recv_body(Some(timeout))
+            .build()
+            .call()
+        {
             Ok(response) if response.status().is_success() => {
                 Ok(Box::new(response.into_body().into_reader()))
             }
@@ -101,8 +122,15 @@ impl Hub {
 
     /// Sends a POST request with a JSON body.
     pub fn post_json(&self, path: &str, body: &Value) -> Response {
-        let request = self.agent.post(format!("{}{path}", self.url)).content_type("application/json");
-        parse_json(&read_body(request.header("Authorization", &self.authorization).send(body.to_string()))?)
+        let request = self
+            .agent
+            .post(format!("{}{path}", self.url))
+            .content_type("application/json");
+        parse_json(&read_body(
+            request
+                .header("Authorization", &self.authorization)
+                .send(body.to_string()),
+        )?)
     }
 }
 
@@ -117,8 +145,15 @@ impl Node for Hub {
             List::Heads => "leaves",
             List::Deferred => "deferred",
         };
-        let escape = |cursor: &str| cursor.bytes().map(|byte| format!("%{byte:02x}")).collect::<String>();
-        let cursor = cursor.map(|cursor| format!("&cursor={}", escape(cursor))).unwrap_or_default();
+        let escape = |cursor: &str| {
+            cursor
+                .bytes()
+                .map(|byte| format!("%{byte:02x}"))
+                .collect::<String>()
+        };
+        let cursor = cursor
+            .map(|cursor| format!("&cursor={}", escape(cursor)))
+            .unwrap_or_default();
         self.get_json(&format!("/v1/{route}?limit={limit}{cursor}"))
     }
 }

@@ -24,7 +24,12 @@ pub type Response<T = Value> = Result<T, Failure>;
 
 impl Failure {
     fn new(code: &str, message: impl ToString, is_retryable: bool) -> Self {
-        Self { code: code.to_owned(), message: message.to_string(), is_retryable, document: Value::Null }
+        Self {
+            code: code.to_owned(),
+            message: message.to_string(),
+            is_retryable,
+            document: Value::Null,
+        }
     }
 
     /// Reports a response that does not have the documented form.
@@ -36,8 +41,15 @@ impl Failure {
         let error = &document["error"];
         match (error["code"].as_str(), error["retryable"].as_bool()) {
             (Some(code), Some(is_retryable)) => {
-                let failure = Self::new(code, error["message"].as_str().unwrap_or_default(), is_retryable);
-                Self { document, ..failure }
+                let failure = Self::new(
+                    code,
+                    error["message"].as_str().unwrap_or_default(),
+                    is_retryable,
+                );
+                Self {
+                    document,
+                    ..failure
+                }
             }
             _ => Self::from_malformed(document),
         }
@@ -51,8 +63,18 @@ impl Failure {
     /// Records this failure.
     pub fn record_as(&self, recorder: &Recorder, start: Time, node: &str, request: &str) {
         let (node, request) = (node.to_owned(), request.to_owned());
-        let (code, message, is_retryable) = (self.code.clone(), self.message.clone(), self.is_retryable);
-        recorder.record_since(start, Event::Failure { node, request, code, message, is_retryable });
+        let (code, message, is_retryable) =
+            (self.code.clone(), self.message.clone(), self.is_retryable);
+        recorder.record_since(
+            start,
+            Event::Failure {
+                node,
+                request,
+                code,
+                message,
+                is_retryable,
+            },
+        );
     }
 }
 

@@ -45,17 +45,38 @@ pub struct Agent<'a> {
 }
 
 impl<'a> Agent<'a> {
-    pub fn new(session: &'a Session, cli: Cli, hubs: &'a [Hub], root: &'a str, schedule: Schedule) -> Self {
+    pub fn new(
+        session: &'a Session,
+        cli: Cli,
+        hubs: &'a [Hub],
+        root: &'a str,
+        schedule: Schedule,
+    ) -> Self {
         let branch = format!("agent-{}", schedule.agent_index);
-        let (writer, random) = (Writer::new(session, hubs, &branch), session.create_random(&branch));
-        Self { session, cli, writer, root, schedule, branch, random, tree: None }
+        let (writer, random) = (
+            Writer::new(session, hubs, &branch),
+            session.create_random(&branch),
+        );
+        Self {
+            session,
+            cli,
+            writer,
+            root,
+            schedule,
+            branch,
+            random,
+            tree: None,
+        }
     }
 
     /// Works until the load stops. After a write that found the disk full, it starts again from a clean tree.
     pub fn run(&mut self) -> Result<()> {
         loop {
             match self.run_schedule() {
-                Err(error) if error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::StorageFull) => {
+                Err(error)
+                    if error.downcast_ref().map(io::Error::kind)
+                        == Some(ErrorKind::StorageFull) =>
+                {
                     self.tree = None;
                 }
                 outcome => return outcome,
@@ -65,15 +86,24 @@ impl<'a> Agent<'a> {
 
     fn run_schedule(&mut self) -> Result<()> {
         let recorder = &self.session.recorder;
-        let Schedule { agent_index, agent_count, commit_interval, .. } = self.schedule;
+        let Schedule {
+            agent_index,
+            agent_count,
+            commit_interval,
+            ..
+        } = self.schedule;
         let mut next_commit = recorder.get_time() + self.random.random_range(0..=commit_interval);
         let mut storm_index = recorder.get_time() / STORM_INTERVAL_MILLISECONDS + 1;
-        while self.session.sleep_until(next_commit.min(storm_index * STORM_INTERVAL_MILLISECONDS)) {
+        while self
+            .session
+            .sleep_until(next_commit.min(storm_index * STORM_INTERVAL_MILLISECONDS))
+        {
             if self.tree.is_none() {
                 self.reset_tree()?;
             } else if recorder.get_time() >= storm_index * STORM_INTERVAL_MILLISECONDS {
                 storm_index = recorder.get_time() / STORM_INTERVAL_MILLISECONDS;
-                let slot = ((agent_index + storm_index * STORM_WIDTH as u64) % agent_count) as usize;
+                let slot =
+                    ((agent_index + storm_index * STORM_WIDTH as u64) % agent_count) as usize;
                 if slot < STORM_WIDTH {
                     self.join_storm(&format!("{STORM_PREFIX}{storm_index}"), slot)?;
                 }
@@ -93,13 +123,18 @@ impl<'a> Agent<'a> {
     }
 
     pub(super) fn run_command(&self, arguments: &[&str]) -> Response {
-        self.cli.run_recorded_command(&self.session.recorder, COMMAND_TIMEOUT_SECONDS, arguments)
+        self.cli
+            .run_recorded_command(&self.session.recorder, COMMAND_TIMEOUT_SECONDS, arguments)
     }
 
     /// Records the working tree as the content of manifest `id`.
     pub(super) fn record_tree(&mut self, start: Time, id: Id) -> Result<()> {
         let tree = Tree::read_directory(&self.cli.directory)?;
-        let event = Event::Tree { node: self.cli.node.clone(), id, tree: tree.compute_digest() };
+        let event = Event::Tree {
+            node: self.cli.node.clone(),
+            id,
+            tree: tree.compute_digest(),
+        };
         self.session.recorder.record_since(start, event);
         self.tree = Some(tree);
         Ok(())
@@ -119,7 +154,10 @@ impl<'a> Agent<'a> {
         {
             return self.record_tree(start, id);
         }
-        Tree::default().write_changes(&Tree::read_directory(&self.cli.directory)?, &self.cli.directory)?;
+        Tree::default().write_changes(
+            &Tree::read_directory(&self.cli.directory)?,
+            &self.cli.directory,
+        )?;
         self.check_out(self.root, &["--force"])?;
         self.session.sleep_until(start + 200);
         Ok(())
@@ -131,9 +169,13 @@ impl<'a> Agent<'a> {
         match self.run_command(&[&["checkout", full_id], options].concat()) {
             Ok(_) => self.record_tree(start, id)?,
             Err(failure) if failure.is_not_shown() => {
-                self.session
-                    .recorder
-                    .record_since(start, Event::NotShown { node: self.cli.node.clone(), id });
+                self.session.recorder.record_since(
+                    start,
+                    Event::NotShown {
+                        node: self.cli.node.clone(),
+                        id,
+                    },
+                );
             }
             Err(_) => {}
         }
@@ -142,8 +184,13 @@ impl<'a> Agent<'a> {
 
     /// Checks out one of the manifests that have just become visible on the leaf.
     fn take_handoff(&mut self) -> Result<()> {
-        let page = self.cli.get_page(List::Timeline, 8, None).unwrap_or_default();
-        let manifest = page["manifests"].as_array().and_then(|manifests| manifests.choose(&mut self.random));
+        let page = self
+            .cli
+            .get_page(List::Timeline, 8, None)
+            .unwrap_or_default();
+        let manifest = page["manifests"]
+            .as_array()
+            .and_then(|manifests| manifests.choose(&mut self.random));
         match manifest.and_then(|manifest| manifest["id"].as_str()) {
             Some(id) => self.check_out(id, &[]),
             None => Ok(()),
@@ -151,14 +198,22 @@ impl<'a> Agent<'a> {
     }
 
     fn commit_edit(&mut self) -> Result<()> {
-        let Some(previous) = self.tree.take() else { return Ok(()) };
-        let mut tree = edit_tree(&previous, &mut self.random, self.schedule.large_file_interval);
+        let Some(previous) = self.tree.take() else {
+            return Ok(());
+        };
+        let mut tree = edit_tree(
+            &previous,
+            &mut self.random,
+            self.schedule.large_file_interval,
+        );
         tree.write_changes(&previous, &self.cli.directory)?;
         let mut overwrite = None;
         if self.random.random_ratio(1, 4) {
             overwrite = overwrite_byte(&mut tree, &self.cli.directory, &mut self.random)?;
         }
-        let label = overwrite.as_ref().map_or("edit".to_owned(), |(method, _)| format!("{method:?}"));
+        let label = overwrite
+            .as_ref()
+            .map_or("edit".to_owned(), |(method, _)| format!("{method:?}"));
         self.commit_tree(&tree, &label)?;
         Ok(())
     }
@@ -166,9 +221,10 @@ impl<'a> Agent<'a> {
     /// Commits and pushes the working tree, which holds `tree`, under a unique message that ends in `label`.
     pub(super) fn commit_tree(&mut self, tree: &Tree, label: &str) -> Result<Option<Id>> {
         let message = format!("{} {:x} {label}", self.branch, self.random.random::<u64>());
-        self.session
-            .recorder
-            .record_event(Event::Intent { message: message.clone(), tree: tree.compute_digest() });
+        self.session.recorder.record_event(Event::Intent {
+            message: message.clone(),
+            tree: tree.compute_digest(),
+        });
         let branch = self.branch.clone();
         self.push_change(&["commit", "-m", &message, "--branch", &branch, "--push"])
     }
@@ -180,19 +236,33 @@ impl<'a> Agent<'a> {
         loop {
             let start = recorder.get_time();
             let response = self.run_command(arguments);
-            let document: &Value = response.as_ref().unwrap_or_else(|failure| &failure.document["error"]);
-            let has_committed = response.as_ref().err().is_none_or(|failure| failure.is_retryable);
+            let document: &Value = response
+                .as_ref()
+                .unwrap_or_else(|failure| &failure.document["error"]);
+            let has_committed = response
+                .as_ref()
+                .err()
+                .is_none_or(|failure| failure.is_retryable);
             if has_committed && let Ok(id) = get_field(document, "id") {
-                recorder.record_since(start, Event::Committed { node: self.cli.node.clone(), id });
+                recorder.record_since(
+                    start,
+                    Event::Committed {
+                        node: self.cli.node.clone(),
+                        id,
+                    },
+                );
                 if response.is_ok()
-                    && let Err(failure) = self.session.record_acknowledgement(start, id, document, true)
+                    && let Err(failure) = self
+                        .session
+                        .record_acknowledgement(start, id, document, true)
                 {
                     failure.record_as(recorder, start, &self.cli.node, arguments[0]);
                 }
                 self.record_tree(start, id)?;
                 return Ok(Some(id));
             }
-            if !response.is_err_and(|failure| failure.is_retryable) || !self.session.sleep_until(start + 200)
+            if !response.is_err_and(|failure| failure.is_retryable)
+                || !self.session.sleep_until(start + 200)
             {
                 return Ok(None);
             }
@@ -201,9 +271,13 @@ impl<'a> Agent<'a> {
 
     /// Forks from the storm's base at the same time as the other agents, and then merges all heads.
     fn join_storm(&mut self, branch: &str, slot: usize) -> Result<()> {
-        let Some(base) = self.writer.push_storm_base(self.root, branch) else { return Ok(()) };
+        let Some(base) = self.writer.push_storm_base(self.root, branch) else {
+            return Ok(());
+        };
         self.check_out(&base, &[])?;
-        let Some(previous) = &self.tree else { return Ok(()) };
+        let Some(previous) = &self.tree else {
+            return Ok(());
+        };
         Tree::build_storm(branch, 1 << slot).write_changes(previous, &self.cli.directory)?;
         self.push_change(&["commit", "-m", &format_storm_message(slot), "--push"])?;
         for _ in 0..STORM_MERGE_COUNT {

@@ -35,7 +35,12 @@ pub struct Writer<'a> {
 
 impl<'a> Writer<'a> {
     pub fn new(session: &'a Session, hubs: &'a [Hub], name: &str) -> Self {
-        Self { session, hubs, random: session.create_random(name), name: name.to_owned() }
+        Self {
+            session,
+            hubs,
+            random: session.create_random(name),
+            name: name.to_owned(),
+        }
     }
 
     /// Sends `body` to one hub after another until `handle_response` accepts an answer.
@@ -49,11 +54,17 @@ impl<'a> Writer<'a> {
         loop {
             let hub = self.hubs.choose(&mut self.random)?;
             let start = recorder.get_time();
-            match hub.post_json(path, body).and_then(|response| handle_response(start, &response)) {
+            match hub
+                .post_json(path, body)
+                .and_then(|response| handle_response(start, &response))
+            {
                 Ok(value) => return Some(value),
                 Err(failure) => failure.record_as(recorder, start, &hub.name, path),
             }
-            if !self.session.sleep_until(recorder.get_time() + RETRY_DELAY_MILLISECONDS) {
+            if !self
+                .session
+                .sleep_until(recorder.get_time() + RETRY_DELAY_MILLISECONDS)
+            {
                 return None;
             }
         }
@@ -67,7 +78,10 @@ impl<'a> Writer<'a> {
 
     fn record_intent(&self, manifest: &Value, tree: &Tree) {
         let message = manifest["message"].as_str().unwrap_or_default().to_owned();
-        self.session.recorder.record_event(Event::Intent { message, tree: tree.compute_digest() });
+        self.session.recorder.record_event(Event::Intent {
+            message,
+            tree: tree.compute_digest(),
+        });
     }
 
     /// Pushes a manifest and returns its id and the acknowledging hubs.
@@ -75,8 +89,16 @@ impl<'a> Writer<'a> {
         let session = self.session;
         self.post_with_retries("/v1/manifests", manifest, |start, response| {
             let is_visible = response["state"] == "visible";
-            session.record_acknowledgement(start, get_field(response, "id")?, response, is_visible)?;
-            Ok((get_field(response, "id")?, get_field(response, "acknowledged_by")?))
+            session.record_acknowledgement(
+                start,
+                get_field(response, "id")?,
+                response,
+                is_visible,
+            )?;
+            Ok((
+                get_field(response, "id")?,
+                get_field(response, "acknowledged_by")?,
+            ))
         })
     }
 
@@ -92,7 +114,10 @@ impl<'a> Writer<'a> {
     /// Pushes the manifest from which a storm's agents fork, which is the same for each of them.
     pub fn push_storm_base(&mut self, root: &str, branch: &str) -> Option<String> {
         let entries = vec![build_entry(&Tree::build_storm(branch, 0), STORM_FILE)];
-        Some(self.push_manifest(&build_manifest(Some(root), branch, "base", entries))?.0)
+        Some(
+            self.push_manifest(&build_manifest(Some(root), branch, "base", entries))?
+                .0,
+        )
     }
 
     /// Replaces a file of `tree`, and returns the manifest of that change.
@@ -100,7 +125,12 @@ impl<'a> Writer<'a> {
         let path = get_source_path(self.random.random_range(0..SOURCE_FILE_COUNT));
         tree.set_file(path.clone(), generate_text(&mut self.random, 40));
         let message = format!("{} {:x}", self.name, self.random.random::<u64>());
-        build_manifest(Some(parent), &self.name, &message, vec![build_entry(tree, &path)])
+        build_manifest(
+            Some(parent),
+            &self.name,
+            &message,
+            vec![build_entry(tree, &path)],
+        )
     }
 
     /// Pushes one complete check-in on the root manifest.
@@ -114,7 +144,8 @@ impl<'a> Writer<'a> {
     /// Pushes a chain of complete check-ins, one every `interval` milliseconds on average.
     pub fn run_pushes(&mut self, interval: Time) -> Option<()> {
         let root = self.push_root()?;
-        let mut next_start = self.session.recorder.get_time() + self.random.random_range(0..=interval);
+        let mut next_start =
+            self.session.recorder.get_time() + self.random.random_range(0..=interval);
         loop {
             let (mut parent, mut tree) = (root.clone(), Tree::build_root());
             for _ in 0..MAX_CHAIN_LENGTH {
@@ -146,59 +177,93 @@ impl<'a> Writer<'a> {
             self.record_intent(&manifest, &tree);
             parent = self.compute_id(&manifest)?;
             let id = Id::parse(&parent).ok()?;
-            missing.insert(Missing { id, kind: "manifest".to_owned(), path: None });
+            missing.insert(Missing {
+                id,
+                kind: "manifest".to_owned(),
+                path: None,
+            });
             let entry = &manifest["entries"][0];
-            let blob_id = Id::from_bytes(blake3::hash(entry["text"].as_str()?.as_bytes()).as_bytes());
-            let blob = Missing { id: blob_id, kind: "blob".to_owned(), path: get_field(entry, "path").ok() };
+            let blob_id =
+                Id::from_bytes(blake3::hash(entry["text"].as_str()?.as_bytes()).as_bytes());
+            let blob = Missing {
+                id: blob_id,
+                kind: "blob".to_owned(),
+                path: get_field(entry, "path").ok(),
+            };
             supplies.push((id, Some(blob), json!({"manifests": [manifest]})));
         }
         let mut chain = Vec::new();
         for link_index in 0..self.random.random_range(1..=3) {
             let mut manifest = self.build_change(&parent, &mut tree);
-            let (path, text) = (format!("withheld/{link_index}"), generate_text(&mut self.random, 4));
+            let (path, text) = (
+                format!("withheld/{link_index}"),
+                generate_text(&mut self.random, 4),
+            );
             let hash = blake3::hash(text.as_bytes());
             let entry = json!({"path": path, "mode": "file", "id": hash.to_hex().as_str()});
             manifest["entries"].as_array_mut()?.push(entry);
             let id = Id::from_bytes(hash.as_bytes());
             supplies.push((id, None, json!({"blobs": [{"text": text}]})));
-            missing.insert(Missing { id, kind: "blob".to_owned(), path: Some(path.clone()) });
+            missing.insert(Missing {
+                id,
+                kind: "blob".to_owned(),
+                path: Some(path.clone()),
+            });
             tree.set_file(path, text);
             self.record_intent(&manifest, &tree);
             parent = self.compute_id(&manifest)?;
-            recorder.record_event(Event::Withheld { id: Id::parse(&parent).ok()?, missing: missing.clone() });
+            recorder.record_event(Event::Withheld {
+                id: Id::parse(&parent).ok()?,
+                missing: missing.clone(),
+            });
             chain.push(manifest);
         }
         // One request carries the chain, newest first, so an acknowledging hub has all of it.
         chain.reverse();
         let (session, tip) = (self.session, Id::parse(&parent).ok()?);
-        let hubs: Vec<String> =
-            self.post_with_retries("/v1/push", &json!({"manifests": chain}), |start, response| {
+        let hubs: Vec<String> = self.post_with_retries(
+            "/v1/push",
+            &json!({"manifests": chain}),
+            |start, response| {
                 session.record_acknowledgement(start, tip, response, false)?;
                 get_field(response, "acknowledged_by")
-            })?;
+            },
+        )?;
         supplies.shuffle(&mut self.random);
         supplies.truncate(supplies.len() - usize::from(stays_incomplete));
         self.query_missing(&parent, tip, &hubs);
         for (id, blob, body) in supplies {
-            self.session.sleep_until(recorder.get_time() + 500).then_some(())?;
+            self.session
+                .sleep_until(recorder.get_time() + 500)
+                .then_some(())?;
             recorder.record_event(Event::Supplying { id, blob });
             self.post_with_retries("/v1/push", &body, |start, response| {
                 recorder.record_since(
                     start,
-                    Event::Supplied { id, hubs: get_field(response, "acknowledged_by")? },
+                    Event::Supplied {
+                        id,
+                        hubs: get_field(response, "acknowledged_by")?,
+                    },
                 );
                 Ok(())
             })?;
             self.query_missing(&parent, tip, &hubs);
         }
-        self.session.sleep_until(recorder.get_time() + 500).then_some(())
+        self.session
+            .sleep_until(recorder.get_time() + 500)
+            .then_some(())
     }
 
     /// Asks the acknowledging hubs and one other what the manifest lacks.
     fn query_missing(&mut self, full_id: &str, id: Id, acknowledging_hubs: &[String]) {
         let recorder = &self.session.recorder;
         let other_hub = self.hubs.choose(&mut self.random);
-        for hub in self.hubs.iter().filter(|hub| acknowledging_hubs.contains(&hub.name)).chain(other_hub) {
+        for hub in self
+            .hubs
+            .iter()
+            .filter(|hub| acknowledging_hubs.contains(&hub.name))
+            .chain(other_hub)
+        {
             let start = recorder.get_time();
             let missing = match hub.get_json(&format!("/v1/manifests/{full_id}")) {
                 Ok(_) => Ok(Some(BTreeSet::new())),
@@ -209,9 +274,14 @@ impl<'a> Writer<'a> {
                 Err(failure) => Err(failure),
             };
             match missing {
-                Ok(missing) => {
-                    recorder.record_since(start, Event::MissingList { node: hub.name.clone(), id, missing })
-                }
+                Ok(missing) => recorder.record_since(
+                    start,
+                    Event::MissingList {
+                        node: hub.name.clone(),
+                        id,
+                        missing,
+                    },
+                ),
                 Err(failure) => failure.record_as(recorder, start, &hub.name, "manifest"),
             }
         }
@@ -223,10 +293,20 @@ pub fn read_archive(session: &Session, hub: &Hub, full_id: &str, id: Id) -> bool
     let (recorder, node) = (&session.recorder, hub.name.clone());
     let start = recorder.get_time();
     let tree = hub.get_bytes(&format!("/v1/manifests/{full_id}/archive"));
-    let tree = tree.and_then(|archive| Tree::read_archive(&archive).map_err(Failure::from_malformed));
+    let tree =
+        tree.and_then(|archive| Tree::read_archive(&archive).map_err(Failure::from_malformed));
     match &tree {
-        Ok(tree) => recorder.record_since(start, Event::Tree { node, id, tree: tree.compute_digest() }),
-        Err(failure) if failure.is_not_shown() => recorder.record_since(start, Event::NotShown { node, id }),
+        Ok(tree) => recorder.record_since(
+            start,
+            Event::Tree {
+                node,
+                id,
+                tree: tree.compute_digest(),
+            },
+        ),
+        Err(failure) if failure.is_not_shown() => {
+            recorder.record_since(start, Event::NotShown { node, id })
+        }
         Err(failure) => failure.record_as(recorder, start, &node, "archive"),
     }
     tree.is_ok()

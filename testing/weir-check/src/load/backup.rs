@@ -15,7 +15,12 @@ const MIN_INTERVAL_MILLISECONDS: Time = 2000;
 const SEARCH_SPACING: Time = 20;
 
 /// Updates the backup in `directory` until the load stops.
-pub fn run_backups(session: &Session, operator: &Cli, client_config: &Path, directory: &Path) -> Result<()> {
+pub fn run_backups(
+    session: &Session,
+    operator: &Cli,
+    client_config: &Path,
+    directory: &Path,
+) -> Result<()> {
     let recorder = &session.recorder;
     let is_serving = |hub: &Hub| hub.get_bytes("/healthz").is_ok();
     let mut interval = MIN_INTERVAL_MILLISECONDS;
@@ -24,13 +29,20 @@ pub fn run_backups(session: &Session, operator: &Cli, client_config: &Path, dire
         let start = recorder.get_time();
         hubs.retain(is_serving);
         let paths = [client_config, directory].map(Path::to_string_lossy);
-        match operator.run_command(BACKUP_TIMEOUT_SECONDS, &["backup", "create", &paths[0], &paths[1]]) {
+        match operator.run_command(
+            BACKUP_TIMEOUT_SECONDS,
+            &["backup", "create", &paths[0], &paths[1]],
+        ) {
             Ok(_) => {
-                let hubs = hubs.into_iter().filter(is_serving).map(|hub| hub.name).collect();
+                let hubs = hubs
+                    .into_iter()
+                    .filter(is_serving)
+                    .map(|hub| hub.name)
+                    .collect();
                 let search_start = recorder.get_time();
                 let (manifests, _) = read_manifests(directory)?;
-                interval =
-                    MIN_INTERVAL_MILLISECONDS.max((recorder.get_time() - search_start) * SEARCH_SPACING);
+                interval = MIN_INTERVAL_MILLISECONDS
+                    .max((recorder.get_time() - search_start) * SEARCH_SPACING);
                 recorder.record_since(start, Event::Backup { hubs, manifests });
             }
             Err(failure) => failure.record_as(recorder, start, &operator.node, "backup"),

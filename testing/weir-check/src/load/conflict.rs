@@ -29,7 +29,8 @@ fn replace_line(tree: &mut Tree, file_index: usize, line_index: usize, text: &st
 impl Agent<'_> {
     /// Commits two children of the root that conflict, merges them, and then resolves or aborts.
     pub(super) fn merge_conflicts(&mut self) -> Result<()> {
-        let [our_line, their_line, clean_line] = [(); 3].map(|()| generate_text(&mut self.random, 1));
+        let [our_line, their_line, clean_line] =
+            [(); 3].map(|()| generate_text(&mut self.random, 1));
         let (mut ours, mut theirs) = (Tree::build_root(), Tree::build_root());
         let base_line = replace_line(&mut ours, 0, CONFLICT_LINE_INDEX, &our_line);
         replace_line(&mut ours, 1, 0, &our_line);
@@ -46,8 +47,12 @@ impl Agent<'_> {
             "<<<<<<< ours\n{our_line}||||||| base\n{base_line}=======\n{their_line}>>>>>>> theirs\n"
         ));
 
-        let Some(their_id) = self.commit_on_root(&theirs)? else { return Ok(()) };
-        let Some(our_id) = self.commit_on_root(&ours)? else { return Ok(()) };
+        let Some(their_id) = self.commit_on_root(&theirs)? else {
+            return Ok(());
+        };
+        let Some(our_id) = self.commit_on_root(&ours)? else {
+            return Ok(());
+        };
         self.tree = None;
         let Some(error) = self.run_conflicting_command(&["merge", &their_id.to_string()]) else {
             return Ok(());
@@ -57,7 +62,10 @@ impl Agent<'_> {
         self.record_merge_response(&conflicts, &error["conflicts"]);
         let actual_digest = Tree::read_directory(&self.cli.directory)?.compute_digest();
         self.record_merge_response(conflicted.compute_digest(), actual_digest);
-        if self.run_conflicting_command(&["commit", "-m", "markers"]).is_none() {
+        if self
+            .run_conflicting_command(&["commit", "-m", "markers"])
+            .is_none()
+        {
             return Ok(());
         }
 
@@ -69,7 +77,9 @@ impl Agent<'_> {
         }
         let resolved = build_result(&format!("{our_line}{their_line}"));
         resolved.write_changes(&conflicted, &self.cli.directory)?;
-        let Some(merge_id) = self.commit_tree(&resolved, "resolution")? else { return Ok(()) };
+        let Some(merge_id) = self.commit_tree(&resolved, "resolution")? else {
+            return Ok(());
+        };
         if let Ok(log) = self.run_command(&["log", &merge_id.to_string(), "--limit", "1"]) {
             let parents = get_field(&log["manifests"][0], "parents").unwrap_or_default();
             self.record_merge_response(BTreeSet::from([our_id, their_id]), parents);
@@ -79,7 +89,9 @@ impl Agent<'_> {
 
     fn commit_on_root(&mut self, tree: &Tree) -> Result<Option<Id>> {
         self.check_out(self.root, &[])?;
-        let Some(previous) = self.tree.take() else { return Ok(None) };
+        let Some(previous) = self.tree.take() else {
+            return Ok(None);
+        };
         tree.write_changes(&previous, &self.cli.directory)?;
         self.commit_tree(tree, "side")
     }
@@ -105,6 +117,11 @@ impl Agent<'_> {
     }
 
     fn record_merge_response<T: Debug>(&self, expected: T, actual: T) {
-        self.session.recorder.record_response(&self.cli.node, Expectation::MergeConflict, expected, actual);
+        self.session.recorder.record_response(
+            &self.cli.node,
+            Expectation::MergeConflict,
+            expected,
+            actual,
+        );
     }
 }

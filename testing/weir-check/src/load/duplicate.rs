@@ -26,12 +26,17 @@ pub fn run_duplicates(session: &Session, hubs: &[Hub]) {
     let mut interval = 0;
     while session.sleep_until(session.recorder.get_time() + interval) {
         interval += INTERVAL_STEP_MILLISECONDS;
-        let Some(hub) = hubs.choose(&mut random) else { return };
+        let Some(hub) = hubs.choose(&mut random) else {
+            return;
+        };
         let mut texts = vec![generate_text(&mut random, FILLER_LINE_COUNT)];
         texts.extend((0..BLOB_COUNT).map(|_| generate_text(&mut random, 1)));
         thread::scope(|scope| {
             let large_push = scope.spawn(|| push_blobs(session, hubs, hub, &texts));
-            for text in texts[1..].chunks(1).take_while(|_| !large_push.is_finished()) {
+            for text in texts[1..]
+                .chunks(1)
+                .take_while(|_| !large_push.is_finished())
+            {
                 push_blobs(session, hubs, hub, text);
             }
         });
@@ -43,14 +48,18 @@ fn push_blobs(session: &Session, hubs: &[Hub], hub: &Hub, texts: &[String]) {
     let (recorder, start) = (&session.recorder, session.recorder.get_time());
     let blobs: Vec<_> = texts.iter().map(|text| json!({"text": text})).collect();
     let response = hub.post_json("/v1/push", &json!({"blobs": blobs}));
-    let names: Vec<String> = match response.and_then(|response| get_field(&response, "acknowledged_by")) {
-        Ok(names) => names,
-        Err(failure) => return failure.record_as(recorder, start, &hub.name, "/v1/push"),
-    };
+    let names: Vec<String> =
+        match response.and_then(|response| get_field(&response, "acknowledged_by")) {
+            Ok(names) => names,
+            Err(failure) => return failure.record_as(recorder, start, &hub.name, "/v1/push"),
+        };
     // With more than two names, the response does not say which two have the blob.
-    let Some(text) = texts.last().filter(|_| names.len() == 2) else { return };
+    let Some(text) = texts.last().filter(|_| names.len() == 2) else {
+        return;
+    };
     for holder in hubs.iter().filter(|holder| names.contains(&holder.name)) {
-        let actual = match holder.get_bytes(&format!("/v1/blobs/{}", blake3::hash(text.as_bytes()))) {
+        let actual = match holder.get_bytes(&format!("/v1/blobs/{}", blake3::hash(text.as_bytes())))
+        {
             Ok(content) => String::from_utf8_lossy(&content).into_owned(),
             Err(failure) if failure.is_not_shown() => failure.code,
             Err(failure) => return failure.record_as(recorder, start, &holder.name, "blob"),

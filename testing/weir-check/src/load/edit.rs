@@ -28,7 +28,8 @@ pub enum WriteMethod {
 /// Changes a few lines of up to three files, and sometimes adds, deletes, renames or retypes one.
 pub fn edit_tree(previous: &Tree, random: &mut ChaCha8Rng, large_file_interval: u32) -> Tree {
     let mut tree = previous.clone();
-    tree.0.retain(|path, _| path.starts_with("src/") || path.starts_with("extra/"));
+    tree.0
+        .retain(|path, _| path.starts_with("src/") || path.starts_with("extra/"));
     for _ in 0..random.random_range(1..=3) {
         let path = get_source_path(random.random_range(0..SOURCE_FILE_COUNT));
         let (_, content) = tree.0.entry(path).or_insert((Mode::File, Vec::new()));
@@ -40,10 +41,17 @@ pub fn edit_tree(previous: &Tree, random: &mut ChaCha8Rng, large_file_interval: 
     match random.random_range(0..12) {
         0 => tree.set_file(path, generate_text(random, 20)),
         1 => tree.set_file(path, String::new()),
-        2 => drop(tree.0.insert(path, (Mode::Executable, generate_text(random, 2).into_bytes()))),
+        2 => drop(tree.0.insert(
+            path,
+            (Mode::Executable, generate_text(random, 2).into_bytes()),
+        )),
         3 => drop(tree.0.insert(path, (Mode::Symlink, b"../src".to_vec()))),
         4 => drop(tree.0.remove(&path)),
-        5 => drop(tree.0.remove(&path).and_then(|file| tree.0.insert(other_path, file))),
+        5 => drop(
+            tree.0
+                .remove(&path)
+                .and_then(|file| tree.0.insert(other_path, file)),
+        ),
         _ => {}
     }
     if random.random_ratio(1, large_file_interval) {
@@ -62,14 +70,17 @@ pub fn overwrite_byte(
 ) -> Result<Option<(WriteMethod, Option<MmapMut>)>> {
     use WriteMethod::*;
     let path = get_source_path(random.random_range(0..SOURCE_FILE_COUNT));
-    let Some((_, content)) = tree.0.get_mut(&path) else { return Ok(None) };
+    let Some((_, content)) = tree.0.get_mut(&path) else {
+        return Ok(None);
+    };
     let offset = random.random_range(0..content.len());
     content[offset] ^= 1;
     let (path, outside_path) = (directory.join(path), directory.with_extension("outside"));
     let _ = fs::remove_file(&outside_path);
     let open_file = |path: &Path| File::options().read(true).write(true).open(path);
-    let method =
-        *[KeepModificationTime, Rename, HardLink, Mapping].choose(random).expect("the array has elements");
+    let method = *[KeepModificationTime, Rename, HardLink, Mapping]
+        .choose(random)
+        .expect("the array has elements");
     let mut mapping = None;
     match method {
         KeepModificationTime => {
@@ -88,7 +99,8 @@ pub fn overwrite_byte(
         }
         Mapping => {
             // SAFETY: only this agent's commands change the file, and none runs during the store.
-            mapping.insert(unsafe { MmapMut::map_mut(&open_file(&path)?)? })[offset] = content[offset];
+            mapping.insert(unsafe { MmapMut::map_mut(&open_file(&path)?)? })[offset] =
+                content[offset];
         }
     }
     Ok(Some((method, mapping)))

@@ -30,18 +30,29 @@ struct Subscription {
 impl Subscription {
     /// Reads events until the request ends, and returns the manifests that preceded one of their parents.
     fn read_events(&mut self, hub: &Hub) -> Response<Vec<Id>> {
-        let path = format!("/v1/events?cursor={}", self.cursor.as_deref().unwrap_or("start"));
-        let lines = BufReader::new(hub.open_stream(&path, STREAM_TIMEOUT)?).lines().map_while(Result::ok);
+        let path = format!(
+            "/v1/events?cursor={}",
+            self.cursor.as_deref().unwrap_or("start")
+        );
+        let lines = BufReader::new(hub.open_stream(&path, STREAM_TIMEOUT)?)
+            .lines()
+            .map_while(Result::ok);
         let (mut premature, mut fields) = (Vec::new(), Vec::new());
         for line in lines {
             if !line.is_empty() {
                 fields.push(line);
                 continue;
             }
-            let get_value = |prefix: &str| fields.iter().find_map(|field| field.strip_prefix(prefix));
+            let get_value =
+                |prefix: &str| fields.iter().find_map(|field| field.strip_prefix(prefix));
             if let (Some("manifest"), Some(data)) = (get_value("event: "), get_value("data: ")) {
-                let manifest: Manifest = serde_json::from_str(data).map_err(Failure::from_malformed)?;
-                if !manifest.parents.iter().all(|parent| self.received.contains(parent)) {
+                let manifest: Manifest =
+                    serde_json::from_str(data).map_err(Failure::from_malformed)?;
+                if !manifest
+                    .parents
+                    .iter()
+                    .all(|parent| self.received.contains(parent))
+                {
                     premature.push(manifest.id);
                 }
                 self.received.insert(manifest.id);
@@ -58,20 +69,32 @@ pub fn run_subscriber(session: &Session, client_config: &Path) -> Result<()> {
     let (recorder, mut random) = (&session.recorder, session.create_random("events"));
     let mut subscription = Subscription::default();
     while session.get_phase() != Phase::Finished {
-        let hub =
-            load_hubs(client_config)?.choose(&mut random).context("client_config names no hub")?.clone();
+        let hub = load_hubs(client_config)?
+            .choose(&mut random)
+            .context("client_config names no hub")?
+            .clone();
         // A removed hub may go on answering, so the client leaves it.
-        let is_member =
-            || load_hubs(client_config).is_ok_and(|hubs| hubs.iter().any(|member| member.name == hub.name));
+        let is_member = || {
+            load_hubs(client_config)
+                .is_ok_and(|hubs| hubs.iter().any(|member| member.name == hub.name))
+        };
         while session.get_phase() != Phase::Finished && is_member() {
             let start = recorder.get_time();
             match subscription.read_events(&hub) {
                 Ok(premature) => {
                     let received = Id::compute_digest(subscription.received.iter().copied());
-                    recorder
-                        .record_since(start, Event::Streamed { hub: hub.name.clone(), premature, received });
+                    recorder.record_since(
+                        start,
+                        Event::Streamed {
+                            hub: hub.name.clone(),
+                            premature,
+                            received,
+                        },
+                    );
                 }
-                Err(failure) if failure.code == "invalid_cursor" && subscription.cursor.is_some() => {
+                Err(failure)
+                    if failure.code == "invalid_cursor" && subscription.cursor.is_some() =>
+                {
                     subscription = Subscription::default();
                 }
                 Err(failure) => {

@@ -38,7 +38,11 @@ pub struct Session {
 impl Session {
     /// Starts in [`Phase::Loading`].
     pub fn new(recorder: Recorder, seed: u64) -> Self {
-        Self { recorder, seed, phase: Mutex::new(Phase::Loading) }
+        Self {
+            recorder,
+            seed,
+            phase: Mutex::new(Phase::Loading),
+        }
     }
 
     /// Returns the current stage.
@@ -64,7 +68,9 @@ impl Session {
     /// Sleeps until `time` or the end of the load, and returns whether the load continues.
     pub fn sleep_until(&self, time: Time) -> bool {
         while self.is_loading() && self.recorder.get_time() < time {
-            thread::sleep(Duration::from_millis(time.saturating_sub(self.recorder.get_time()).min(50)));
+            thread::sleep(Duration::from_millis(
+                time.saturating_sub(self.recorder.get_time()).min(50),
+            ));
         }
         self.is_loading()
     }
@@ -78,7 +84,14 @@ impl Session {
         is_visible: bool,
     ) -> Response<()> {
         let hubs = get_field(response, "acknowledged_by")?;
-        self.recorder.record_since(start, Event::Acknowledged { id, hubs, is_visible });
+        self.recorder.record_since(
+            start,
+            Event::Acknowledged {
+                id,
+                hubs,
+                is_visible,
+            },
+        );
         Ok(())
     }
 }

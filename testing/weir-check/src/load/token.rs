@@ -36,14 +36,20 @@ pub struct Tokens<'a> {
 
 impl<'a> Tokens<'a> {
     pub fn new(session: &'a Session) -> Self {
-        Self { session, newest: Mutex::default() }
+        Self {
+            session,
+            newest: Mutex::default(),
+        }
     }
 
     /// Creates and revokes tokens until the load stops. Each change is tried at once at one of `hubs`.
     pub fn run_changes(&self, operator: &Cli, hubs: &[Hub]) {
         let (recorder, mut random) = (&self.session.recorder, self.session.create_random("tokens"));
         let mut active = VecDeque::new();
-        while self.session.sleep_until(recorder.get_time() + CHANGE_INTERVAL_MILLISECONDS) {
+        while self
+            .session
+            .sleep_until(recorder.get_time() + CHANGE_INTERVAL_MILLISECONDS)
+        {
             let start = recorder.get_time();
             let change = if active.len() < ACTIVE_TOKEN_COUNT {
                 let token = self.create_token(
@@ -68,7 +74,10 @@ impl<'a> Tokens<'a> {
         let mut arguments = vec!["token", "create", name, "--directory", "."];
         arguments.extend(is_read_only.then_some("--read-only"));
         let document = operator.run_command(COMMAND_TIMEOUT_SECONDS, &arguments)?;
-        let token = Token { name: name.to_owned(), secret: get_field(&document, "token")? };
+        let token = Token {
+            name: name.to_owned(),
+            secret: get_field(&document, "token")?,
+        };
         let pending_hubs = get_field(&document, "pending_hubs")?;
         self.session.recorder.record_event(Event::TokenCreated {
             name: name.to_owned(),
@@ -82,28 +91,44 @@ impl<'a> Tokens<'a> {
     }
 
     fn revoke_token(&self, operator: &Cli, name: &str) -> Response<()> {
-        self.session.recorder.record_event(Event::TokenRevoking { name: name.to_owned() });
-        let document =
-            operator.run_command(COMMAND_TIMEOUT_SECONDS, &["token", "revoke", name, "--directory", "."])?;
+        self.session.recorder.record_event(Event::TokenRevoking {
+            name: name.to_owned(),
+        });
+        let document = operator.run_command(
+            COMMAND_TIMEOUT_SECONDS,
+            &["token", "revoke", name, "--directory", "."],
+        )?;
         let pending_hubs = get_field(&document, "pending_hubs")?;
-        self.session.recorder.record_event(Event::TokenRevoked { name: name.to_owned(), pending_hubs });
+        self.session.recorder.record_event(Event::TokenRevoked {
+            name: name.to_owned(),
+            pending_hubs,
+        });
         Ok(())
     }
 
     /// Reads and writes at `hub` with random tokens until the session is finished.
     pub fn run_requests(&self, hub: &Hub) {
-        let mut random = self.session.create_random(&format!("tokens of {}", hub.name));
+        let mut random = self
+            .session
+            .create_random(&format!("tokens of {}", hub.name));
         while self.session.get_phase() != Phase::Finished {
             let token = self.newest.lock().iter().choose(&mut random).cloned();
             let is_write = self.session.is_loading() && random.random_ratio(1, 4);
             let has_answered = token.is_none_or(|token| self.use_token(hub, &token, is_write));
-            thread::sleep(if has_answered { REQUEST_INTERVAL } else { RETRY_INTERVAL });
+            thread::sleep(if has_answered {
+                REQUEST_INTERVAL
+            } else {
+                RETRY_INTERVAL
+            });
         }
     }
 
     /// Makes one request, and records it and returns true unless its failure is retryable.
     fn use_token(&self, hub: &Hub, token: &Token, is_write: bool) -> bool {
-        let (client, start) = (hub.clone_with_token(&token.secret), self.session.recorder.get_time());
+        let (client, start) = (
+            hub.clone_with_token(&token.secret),
+            self.session.recorder.get_time(),
+        );
         let response = if is_write {
             client.post_json("/v1/push", &json!({"blobs": [{"text": token.name}]}))
         } else {
@@ -112,9 +137,20 @@ impl<'a> Tokens<'a> {
         if response.as_ref().is_err_and(|failure| failure.is_retryable) {
             return false;
         }
-        let (node, name, refusal) =
-            (hub.name.clone(), token.name.clone(), response.err().map(|failure| failure.code));
-        self.session.recorder.record_since(start, Event::TokenUsed { node, name, is_write, refusal });
+        let (node, name, refusal) = (
+            hub.name.clone(),
+            token.name.clone(),
+            response.err().map(|failure| failure.code),
+        );
+        self.session.recorder.record_since(
+            start,
+            Event::TokenUsed {
+                node,
+                name,
+                is_write,
+                refusal,
+            },
+        );
         true
     }
 }

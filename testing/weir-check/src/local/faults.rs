@@ -95,7 +95,9 @@ pub(super) fn sleep_randomly(random: &mut ChaCha8Rng) {
 }
 
 fn pause_process(process: Option<&Process>, random: &mut ChaCha8Rng) -> Result<()> {
-    let Some(process) = process else { return Ok(()) };
+    let Some(process) = process else {
+        return Ok(());
+    };
     process.send_signal(Signal::STOP)?;
     sleep_randomly(random);
     sleep_randomly(random);
@@ -111,14 +113,20 @@ impl Injector<'_> {
             inject_fault(self)?;
             sleep_randomly(&mut self.random);
             self.cluster.start_hubs()?;
-            self.session.recorder.record_event(Event::Fault { kind: Fault::Recovery, node: None });
+            self.session.recorder.record_event(Event::Fault {
+                kind: Fault::Recovery,
+                node: None,
+            });
             sleep_randomly(&mut self.random);
         }
         Ok(())
     }
 
     pub(super) fn record_fault(&self, kind: Fault, node: &str) {
-        self.session.recorder.record_event(Event::Fault { kind, node: Some(node.to_owned()) });
+        self.session.recorder.record_event(Event::Fault {
+            kind,
+            node: Some(node.to_owned()),
+        });
     }
 
     fn choose_hub(&mut self) -> usize {
@@ -126,7 +134,8 @@ impl Injector<'_> {
     }
 
     fn choose_leaf(&mut self) -> usize {
-        self.random.random_range(0..self.leaves.machine.leaves.len())
+        self.random
+            .random_range(0..self.leaves.machine.leaves.len())
     }
 
     /// Kills hubs, and then inspects their disks.
@@ -137,7 +146,11 @@ impl Injector<'_> {
         }
         indexes.iter().try_for_each(|&index| {
             let data_directory = self.cluster.get_path(index, "data");
-            record_disk(&self.session.recorder, &self.cluster.hubs[index].name, &data_directory)
+            record_disk(
+                &self.session.recorder,
+                &self.cluster.hubs[index].name,
+                &data_directory,
+            )
         })
     }
 
@@ -153,9 +166,18 @@ impl Injector<'_> {
         self.cluster.wait_until_serving()?;
         let name = &self.cluster.hubs[index].name.clone();
         self.record_fault(Fault::Terminate, name);
-        let process = self.cluster.hubs[index].process.take().context("a serving hub has no process")?;
-        process.terminate(Duration::from_millis(CONVERGENCE_LIMIT)).with_context(|| name.clone())?;
-        record_disk(&self.session.recorder, name, &self.cluster.get_path(index, "data"))
+        let process = self.cluster.hubs[index]
+            .process
+            .take()
+            .context("a serving hub has no process")?;
+        process
+            .terminate(Duration::from_millis(CONVERGENCE_LIMIT))
+            .with_context(|| name.clone())?;
+        record_disk(
+            &self.session.recorder,
+            name,
+            &self.cluster.get_path(index, "data"),
+        )
     }
 
     fn pause_hub(&mut self) -> Result<()> {
@@ -193,7 +215,9 @@ impl Injector<'_> {
 
     fn empty_hub_disk(&mut self) -> Result<()> {
         let index = self.choose_hub();
-        self.restart_with_disk(index, Fault::EmptyDisk, |directory| Ok(fs::remove_dir_all(directory)?))
+        self.restart_with_disk(index, Fault::EmptyDisk, |directory| {
+            Ok(fs::remove_dir_all(directory)?)
+        })
     }
 
     fn roll_back_hub(&mut self) -> Result<()> {
@@ -209,19 +233,36 @@ impl Injector<'_> {
         cli.run_with_retries(&["backup", "create", "client.toml", "backup"])?;
         self.restart_with_disk(index, Fault::OldDisk, |directory| {
             fs::remove_dir_all(directory)?;
-            cli.run_with_retries(&["backup", "restore", "backup", "--config", &config]).map(drop)
+            cli.run_with_retries(&["backup", "restore", "backup", "--config", &config])
+                .map(drop)
         })
     }
 
     /// Damages a stopped hub, and waits until it has repaired itself.
     fn damage_hub(&mut self) -> Result<()> {
         let index = self.kill_hub()?;
-        let (name, directory) = (self.cluster.hubs[index].name.clone(), self.cluster.get_path(index, "data"));
-        let damage = *Damage::value_variants().choose(&mut self.random).expect("there are kinds of damage");
-        damage_store(&self.session.recorder, &name, &directory, damage, &mut self.random)?;
+        let (name, directory) = (
+            self.cluster.hubs[index].name.clone(),
+            self.cluster.get_path(index, "data"),
+        );
+        let damage = *Damage::value_variants()
+            .choose(&mut self.random)
+            .expect("there are kinds of damage");
+        damage_store(
+            &self.session.recorder,
+            &name,
+            &directory,
+            damage,
+            &mut self.random,
+        )?;
         self.cluster.start_hubs()?;
-        let is_repaired =
-            verify_disk(&self.session.recorder, &self.cluster.cli.binary, &name, &directory, true)?;
+        let is_repaired = verify_disk(
+            &self.session.recorder,
+            &self.cluster.cli.binary,
+            &name,
+            &directory,
+            true,
+        )?;
         ensure!(is_repaired, "{name} did not repair its {damage:?} damage");
         Ok(())
     }
@@ -231,7 +272,10 @@ impl Injector<'_> {
         let (index, cli) = (self.choose_hub(), self.cluster.cli.clone());
         self.cluster.wait_until_serving()?;
         let new_hub = self.cluster.allocate_hub()?;
-        self.record_fault(Fault::AddHub, &self.cluster.hubs[self.cluster.hubs.len() - 1].name);
+        self.record_fault(
+            Fault::AddHub,
+            &self.cluster.hubs[self.cluster.hubs.len() - 1].name,
+        );
         run_cluster_command(&cli, &["add-hub", &new_hub])?;
         self.cluster.start_hubs()?;
         self.cluster.wait_until_serving()?;
@@ -281,12 +325,16 @@ impl Injector<'_> {
     /// Kills the relay, and keeps it down until its client has a manifest that was pushed afterwards.
     fn kill_relay(&mut self) -> Result<()> {
         let machine = &self.leaves.machine;
-        let Some(client) = machine.leaves.get(RELAY_CLIENT_INDEX) else { return Ok(()) };
+        let Some(client) = machine.leaves.get(RELAY_CLIENT_INDEX) else {
+            return Ok(());
+        };
         self.kill_daemon(0);
         let hubs = load_hubs(&self.cluster.get_client_config())?;
         let name = format!("relay-{:x}", self.random.random::<u64>());
         let id = Writer::new(self.session, &hubs, &name).push_child(&machine.root);
-        client.cli.run_with_retries(&["wait", &id.context("no hub acknowledged a check-in")?])?;
+        client
+            .cli
+            .run_with_retries(&["wait", &id.context("no hub acknowledged a check-in")?])?;
         machine.leaves[0].start_daemon()
     }
 
@@ -302,21 +350,41 @@ impl Injector<'_> {
         let machine = self.leaves.machine.clone();
         let mut leaves: Vec<_> = machine.leaves.iter().collect();
         leaves.shuffle(&mut self.random);
-        let [old_leaf, empty_leaf, damaged_leaf, ..] = leaves[..] else { return Ok(()) };
+        let [old_leaf, empty_leaf, damaged_leaf, ..] = leaves[..] else {
+            return Ok(());
+        };
         self.leaves.stop()?;
         self.record_fault(Fault::SaveDisk, &old_leaf.cli.node);
-        old_leaf.worktrees.iter().try_for_each(|directory| save_directory(directory))?;
+        old_leaf
+            .worktrees
+            .iter()
+            .try_for_each(|directory| save_directory(directory))?;
         self.leaves.restart()?;
         thread::sleep(Duration::from_secs(2));
 
         self.leaves.stop()?;
         self.record_fault(Fault::OldDisk, &old_leaf.cli.node);
-        old_leaf.worktrees.iter().try_for_each(|directory| roll_back_directory(directory))?;
+        old_leaf
+            .worktrees
+            .iter()
+            .try_for_each(|directory| roll_back_directory(directory))?;
         self.record_fault(Fault::EmptyDisk, &empty_leaf.cli.node);
-        empty_leaf.worktrees.iter().try_for_each(fs::remove_dir_all)?;
-        let (store, node) = (damaged_leaf.cli.directory.join(".weir/store"), &damaged_leaf.cli.node);
+        empty_leaf
+            .worktrees
+            .iter()
+            .try_for_each(fs::remove_dir_all)?;
+        let (store, node) = (
+            damaged_leaf.cli.directory.join(".weir/store"),
+            &damaged_leaf.cli.node,
+        );
         for damage in LEAF_DAMAGES {
-            damage_store(&self.session.recorder, node, &store, damage, &mut self.random)?;
+            damage_store(
+                &self.session.recorder,
+                node,
+                &store,
+                damage,
+                &mut self.random,
+            )?;
         }
         self.leaves.restart()
     }

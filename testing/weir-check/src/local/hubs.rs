@@ -29,18 +29,30 @@ pub struct LocalCluster {
 
 /// Finds a free loopback port below the ephemeral range, where no outgoing connection takes it meanwhile.
 fn find_address() -> Result<String> {
-    let listener =
-        (0..1000).find_map(|_| TcpListener::bind(("127.0.0.1", rand::random_range(10_000..32_000))).ok());
-    Ok(listener.context("no free loopback port")?.local_addr()?.to_string())
+    let listener = (0..1000)
+        .find_map(|_| TcpListener::bind(("127.0.0.1", rand::random_range(10_000..32_000))).ok());
+    Ok(listener
+        .context("no free loopback port")?
+        .local_addr()?
+        .to_string())
 }
 
 impl LocalCluster {
     /// Creates a cluster in the directory of `cli`, and waits until it serves.
     pub fn start(cli: Cli, hub_count: u64) -> Result<Self> {
-        let mut cluster = Self { cli, hubs: Vec::new(), created_hub_count: 0 };
-        let addresses = (0..hub_count).map(|_| cluster.allocate_hub()).collect::<Result<Vec<_>>>()?;
+        let mut cluster = Self {
+            cli,
+            hubs: Vec::new(),
+            created_hub_count: 0,
+        };
+        let addresses = (0..hub_count)
+            .map(|_| cluster.allocate_hub())
+            .collect::<Result<Vec<_>>>()?;
         let hub_options = addresses.iter().flat_map(|address| ["--hub", address]);
-        run_cluster_command(&cluster.cli, &["init"].into_iter().chain(hub_options).collect::<Vec<_>>())?;
+        run_cluster_command(
+            &cluster.cli,
+            &["init"].into_iter().chain(hub_options).collect::<Vec<_>>(),
+        )?;
         cluster.start_hubs()?;
         cluster.wait_until_serving()?;
         Ok(cluster)
@@ -51,14 +63,19 @@ impl LocalCluster {
     }
 
     pub fn get_path(&self, index: usize, extension: &str) -> PathBuf {
-        self.cli.directory.join(format!("{}.{extension}", self.hubs[index].name))
+        self.cli
+            .directory
+            .join(format!("{}.{extension}", self.hubs[index].name))
     }
 
     /// Adds a stopped hub to the list, and returns its `NAME=ADDRESS`.
     pub fn allocate_hub(&mut self) -> Result<String> {
         self.created_hub_count += 1;
         let name = format!("hub-{}", self.created_hub_count);
-        self.hubs.push(LocalHub { name: name.clone(), process: None });
+        self.hubs.push(LocalHub {
+            name: name.clone(),
+            process: None,
+        });
         Ok(format!("{name}={}", find_address()?))
     }
 
@@ -67,7 +84,8 @@ impl LocalCluster {
         if self.hubs[index].process.is_none() {
             let mut command = self.cli.build_command(&["hub", "--config"]);
             command.arg(self.get_path(index, "toml"));
-            self.hubs[index].process = Some(Process::spawn(&mut command, &self.get_path(index, "log"))?);
+            self.hubs[index].process =
+                Some(Process::spawn(&mut command, &self.get_path(index, "log"))?);
         }
         Ok(())
     }
@@ -80,13 +98,18 @@ impl LocalCluster {
     /// Sends a signal to a running hub.
     pub fn signal_hub(&self, index: usize, signal: Signal) -> Result<()> {
         let hub = &self.hubs[index];
-        hub.process.as_ref().with_context(|| format!("{} is stopped", hub.name))?.send_signal(signal)
+        hub.process
+            .as_ref()
+            .with_context(|| format!("{} is stopped", hub.name))?
+            .send_signal(signal)
     }
 
     /// Creates an HTTP client of a hub.
     pub fn create_client(&self, index: usize) -> Result<Hub> {
         let name = &self.hubs[index].name;
-        let client = load_hubs(&self.get_client_config())?.into_iter().find(|hub| hub.name == *name);
+        let client = load_hubs(&self.get_client_config())?
+            .into_iter()
+            .find(|hub| hub.name == *name);
         client.with_context(|| format!("client.toml lacks {name}"))
     }
 
@@ -101,7 +124,11 @@ impl LocalCluster {
         for index in indexes {
             let hub = self.create_client(index)?;
             while let Err(failure) = send_request(&hub) {
-                ensure!(Instant::now() < deadline, "{} does not {action}: {failure:?}", hub.name);
+                ensure!(
+                    Instant::now() < deadline,
+                    "{} does not {action}: {failure:?}",
+                    hub.name
+                );
                 thread::sleep(POLL_INTERVAL);
             }
         }
@@ -110,7 +137,9 @@ impl LocalCluster {
 
     /// Waits until a hub reports its status, which it must also do while it is recovering.
     pub fn wait_until_listening(&self, index: usize) -> Result<()> {
-        self.wait_for_hubs([index], "report its status", |hub| hub.get_json("/v1/status"))
+        self.wait_for_hubs([index], "report its status", |hub| {
+            hub.get_json("/v1/status")
+        })
     }
 
     /// Waits until a hub rewrites its position file, which it does once a second under load.
@@ -119,7 +148,11 @@ impl LocalCluster {
         let deadline = Instant::now() + Duration::from_millis(CONVERGENCE_LIMIT);
         let old_position = fs::read(&path)?;
         while fs::read(&path)? == old_position {
-            ensure!(Instant::now() < deadline, "{} does not change under load", path.display());
+            ensure!(
+                Instant::now() < deadline,
+                "{} does not change under load",
+                path.display()
+            );
             thread::sleep(POLL_INTERVAL);
         }
         Ok(())
@@ -133,5 +166,6 @@ impl LocalCluster {
 
 /// Runs a `weir cluster` command in the cluster's directory. As documented, it is repeated after exit status 4.
 pub fn run_cluster_command(cli: &Cli, arguments: &[&str]) -> Result<()> {
-    cli.run_with_retries(&[&["cluster"], arguments, &["--directory", "."]].concat()).map(drop)
+    cli.run_with_retries(&[&["cluster"], arguments, &["--directory", "."]].concat())
+        .map(drop)
 }

@@ -22,26 +22,46 @@ pub struct LocalLeaves {
 impl LocalLeaves {
     /// Clones the leaves that do not exist, and runs them all in another thread.
     pub fn start(options: LeafOptions, client_config: PathBuf, seed: u64) -> Result<Self> {
-        let session = Arc::new(Session::new(Recorder::create(&options.directory.join("records"))?, seed));
-        let machine =
-            Arc::new(LeafMachine::open(&session, &client_config, options.clone(), &options.directory)?);
+        let session = Arc::new(Session::new(
+            Recorder::create(&options.directory.join("records"))?,
+            seed,
+        ));
+        let machine = Arc::new(LeafMachine::open(
+            &session,
+            &client_config,
+            options.clone(),
+            &options.directory,
+        )?);
         let (thread_machine, thread_session) = (machine.clone(), session.clone());
         let thread = Some(thread::spawn(move || thread_machine.run(&thread_session)));
-        Ok(Self { machine, session, thread, options, client_config, seed })
+        Ok(Self {
+            machine,
+            session,
+            thread,
+            options,
+            client_config,
+            seed,
+        })
     }
 
     /// Ends the agents and observers, and then kills the daemons.
     pub fn stop(&mut self) -> Result<()> {
         self.session.set_phase(Phase::Finished);
         let outcome = self.thread.take().map_or(Ok(Ok(())), JoinHandle::join);
-        self.machine.leaves.iter().for_each(|leaf| *leaf.daemon.lock() = None);
+        self.machine
+            .leaves
+            .iter()
+            .for_each(|leaf| *leaf.daemon.lock() = None);
         outcome.map_err(|_| anyhow!("a client panicked"))?
     }
 
     /// Starts the stopped leaves. The seed changes, so that no commit message is repeated.
     pub fn restart(&mut self) -> Result<()> {
-        *self =
-            Self::start(self.options.clone(), self.client_config.clone(), self.seed.wrapping_add(1 << 32))?;
+        *self = Self::start(
+            self.options.clone(),
+            self.client_config.clone(),
+            self.seed.wrapping_add(1 << 32),
+        )?;
         Ok(())
     }
 }

@@ -44,9 +44,14 @@ fn wait_for_convergence(session: &Session, records_directory: &Path) -> Result<(
     // A writer's last request may still be in flight at the first poll.
     while converged_count < 3 && session.recorder.get_time() < deadline {
         thread::sleep(Duration::from_secs(1));
-        let has_converged =
-            check_records(read_records(records_directory)?, 0).convergence_milliseconds.is_some();
-        converged_count = if has_converged { converged_count + 1 } else { 0 };
+        let has_converged = check_records(read_records(records_directory)?, 0)
+            .convergence_milliseconds
+            .is_some();
+        converged_count = if has_converged {
+            converged_count + 1
+        } else {
+            0
+        };
     }
     Ok(())
 }
@@ -54,15 +59,24 @@ fn wait_for_convergence(session: &Session, records_directory: &Path) -> Result<(
 /// Runs the load under faults in a new `directory`, and checks the history in its `records`.
 pub fn run_local(options: LocalOptions) -> Result<Report> {
     let directory = &options.leaves.directory;
-    let (cluster_directory, records_directory) = (directory.join("cluster"), directory.join("records"));
-    ensure!(!cluster_directory.exists(), "{} already holds a run", directory.display());
+    let (cluster_directory, records_directory) =
+        (directory.join("cluster"), directory.join("records"));
+    ensure!(
+        !cluster_directory.exists(),
+        "{} already holds a run",
+        directory.display()
+    );
     fs::create_dir_all(&cluster_directory)?;
     let session = &Session::new(Recorder::create(&records_directory)?, options.seed);
-    let cli =
-        Cli::new(&options.leaves.binary.canonicalize()?, &cluster_directory.canonicalize()?, "operator");
+    let cli = Cli::new(
+        &options.leaves.binary.canonicalize()?,
+        &cluster_directory.canonicalize()?,
+        "operator",
+    );
     let mut cluster = LocalCluster::start(cli, options.hub_count)?;
     let client_config = &cluster.get_client_config();
-    let mut leaves = LocalLeaves::start(options.leaves.clone(), client_config.clone(), options.seed)?;
+    let mut leaves =
+        LocalLeaves::start(options.leaves.clone(), client_config.clone(), options.seed)?;
     let api_options = &ApiOptions {
         binary: cluster.cli.binary.clone(),
         backup_directory: directory.join("backup"),
@@ -72,17 +86,34 @@ pub fn run_local(options: LocalOptions) -> Result<Report> {
         let api_clients = scope.spawn(|| run_api_clients(session, client_config, api_options));
         thread::sleep(Duration::from_secs(1));
         let random = session.create_random("faults");
-        let mut injector = Injector { session, cluster: &mut cluster, leaves: &mut leaves, random };
-        let outcome = (0..options.round_count).try_for_each(|_| injector.run_round()).and_then(|()| {
-            [session, &leaves.session].iter().for_each(|session| session.set_phase(Phase::Settling));
-            wait_for_convergence(session, &records_directory)
-        });
+        let mut injector = Injector {
+            session,
+            cluster: &mut cluster,
+            leaves: &mut leaves,
+            random,
+        };
+        let outcome = (0..options.round_count)
+            .try_for_each(|_| injector.run_round())
+            .and_then(|()| {
+                [session, &leaves.session]
+                    .iter()
+                    .for_each(|session| session.set_phase(Phase::Settling));
+                wait_for_convergence(session, &records_directory)
+            });
         session.set_phase(Phase::Finished);
-        outcome.and(leaves.stop()).and(join_threads(vec![api_clients]))
+        outcome
+            .and(leaves.stop())
+            .and(join_threads(vec![api_clients]))
     })?;
     for (index, hub) in cluster.hubs.iter().enumerate() {
         let data_directory = cluster.get_path(index, "data");
-        verify_disk(&session.recorder, &cluster.cli.binary, &hub.name, &data_directory, false)?;
+        verify_disk(
+            &session.recorder,
+            &cluster.cli.binary,
+            &hub.name,
+            &data_directory,
+            false,
+        )?;
     }
     Ok(check_records(read_records(&records_directory)?, 0))
 }

@@ -65,10 +65,16 @@ struct Snapshot {
 
 impl Injector<'_> {
     /// Rolls a hub back with its position file, and starts it while every peer is down.
-    pub(super) fn roll_back_isolated_hub(&mut self, outage: Outage, peer_return: PeerReturn) -> Result<()> {
+    pub(super) fn roll_back_isolated_hub(
+        &mut self,
+        outage: Outage,
+        peer_return: PeerReturn,
+    ) -> Result<()> {
         let snapshot = self.take_snapshot()?;
         self.lose_disk(&snapshot, DiskLoss::OldMachine)?;
-        let Snapshot { index, mut peers, .. } = snapshot;
+        let Snapshot {
+            index, mut peers, ..
+        } = snapshot;
         self.begin_outage(outage, &peers)?;
         self.cluster.start_hub(index)?;
         if peer_return != PeerReturn::WithHub {
@@ -79,7 +85,9 @@ impl Injector<'_> {
             for _ in 0..INTERRUPTION_COUNT {
                 self.end_outage(outage, peers[0])?;
                 self.cluster.wait_until_listening(peers[0])?;
-                let delay = self.random.random_range(0..=MAX_INTERRUPTION_DELAY_MILLISECONDS);
+                let delay = self
+                    .random
+                    .random_range(0..=MAX_INTERRUPTION_DELAY_MILLISECONDS);
                 thread::sleep(Duration::from_millis(delay));
                 self.begin_outage(outage, &peers[..1])?;
                 sleep_randomly(&mut self.random);
@@ -108,7 +116,10 @@ impl Injector<'_> {
         thread::sleep(PAIR_DURATION);
         self.kill_hubs(partner)?;
         self.lose_disk(&snapshot, loss)?;
-        others.iter().chain([&snapshot.index]).try_for_each(|&index| self.cluster.start_hub(index))?;
+        others
+            .iter()
+            .chain([&snapshot.index])
+            .try_for_each(|&index| self.cluster.start_hub(index))?;
         self.cluster.wait_until_listening(snapshot.index)?;
         thread::sleep(ISOLATION_DURATION);
         self.cluster.start_hubs()?;
@@ -126,9 +137,13 @@ impl Injector<'_> {
             sleep_randomly(&mut self.random);
         }
         let text = format!("{:x}", self.random.random::<u64>());
-        self.cluster.wait_for_hubs(indexes.into_iter().take(2), "acknowledge a push", |hub| {
-            hub.post_json("/v1/push", &json!({"blobs": [{"text": format!("{} {text}", hub.name)}]}))
-        })
+        self.cluster
+            .wait_for_hubs(indexes.into_iter().take(2), "acknowledge a push", |hub| {
+                hub.post_json(
+                    "/v1/push",
+                    &json!({"blobs": [{"text": format!("{} {text}", hub.name)}]}),
+                )
+            })
     }
 
     /// Saves the data directory and the position file of a random hub, which then runs for [`SNAPSHOT_AGE`].
@@ -140,21 +155,33 @@ impl Injector<'_> {
         self.cluster.start_hub(index)?;
         self.cluster.wait_until_serving()?;
         thread::sleep(SNAPSHOT_AGE);
-        let mut peers: Vec<usize> = (0..self.cluster.hubs.len()).filter(|&peer| peer != index).collect();
+        let mut peers: Vec<usize> = (0..self.cluster.hubs.len())
+            .filter(|&peer| peer != index)
+            .collect();
         peers.shuffle(&mut self.random);
-        Ok(Snapshot { index, position, peers })
+        Ok(Snapshot {
+            index,
+            position,
+            peers,
+        })
     }
 
     /// Kills the hub of `snapshot`, and replaces its files.
     fn lose_disk(&mut self, snapshot: &Snapshot, loss: DiskLoss) -> Result<()> {
-        let kind = if loss == DiskLoss::Empty { Fault::EmptyDisk } else { Fault::OldDisk };
+        let kind = if loss == DiskLoss::Empty {
+            Fault::EmptyDisk
+        } else {
+            Fault::OldDisk
+        };
         self.replace_hub_disk(snapshot.index, kind, |directory| {
             // This also consumes the snapshot, which the next one must not be copied over.
             roll_back_directory(directory)?;
             match loss {
                 DiskLoss::Empty => fs::remove_dir_all(directory)?,
                 DiskLoss::OldData => {}
-                DiskLoss::OldMachine => fs::write(directory.with_extension("position"), &snapshot.position)?,
+                DiskLoss::OldMachine => {
+                    fs::write(directory.with_extension("position"), &snapshot.position)?
+                }
             }
             Ok(())
         })

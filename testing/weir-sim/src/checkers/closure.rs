@@ -23,8 +23,9 @@ impl Simulation<'_> {
     ) -> CheckResult {
         let node = &self.nodes[node_index];
         let name = &node.name;
-        let is_exempt =
-            |child, parent| node.is_scoped() && store.has_parent_exemption(child, parent) != Ok(false);
+        let is_exempt = |child, parent| {
+            node.is_scoped() && store.has_parent_exemption(child, parent) != Ok(false)
+        };
         let mut checked = BTreeSet::new();
         for &id in ids {
             require!(
@@ -36,13 +37,22 @@ impl Simulation<'_> {
             while let Some(reference) = stack.pop() {
                 if reference.kind == Kind::Manifest && reference.id != id {
                     let is_visible = accept_read(node, store.is_visible(reference.id))?;
-                    require!(is_visible != Some(false), P2, "{name} shows {id:?} but not its {reference:?}");
+                    require!(
+                        is_visible != Some(false),
+                        P2,
+                        "{name} shows {id:?} but not its {reference:?}"
+                    );
                 } else if checked.insert(reference) {
                     let presence = accept_read(node, store.get_presence(reference))?;
                     let is_durable = !matches!(presence, Some(Presence::Absent | Presence::Staged));
-                    require!(is_durable, P2, "{name} shows {id:?} while {reference:?} is {presence:?}");
+                    require!(
+                        is_durable,
+                        P2,
+                        "{name} shows {id:?} while {reference:?} is {presence:?}"
+                    );
                     if let Some(artifact) = accept_read(node, store.read_artifact(reference))? {
-                        let is_intact = artifact.as_ref() == Some(self.model.get_artifact(reference));
+                        let is_intact =
+                            artifact.as_ref() == Some(self.model.get_artifact(reference));
                         require!(
                             is_intact,
                             P2,
@@ -57,7 +67,11 @@ impl Simulation<'_> {
     }
 
     /// Sometimes checks that the manifests `ids` would still be visible after a power loss now.
-    pub(super) fn check_synced_visibility(&mut self, node_index: NodeIndex, ids: &[Id]) -> CheckResult {
+    pub(super) fn check_synced_visibility(
+        &mut self,
+        node_index: NodeIndex,
+        ids: &[Id],
+    ) -> CheckResult {
         if ids.is_empty() || !self.scheduler.random.random_bool(RECOVERY_CHECK_FRACTION) {
             return Ok(());
         }
@@ -65,7 +79,12 @@ impl Simulation<'_> {
         let (writer, report) = node.recover_synced_state()?;
         if report.lost_entry_count > 0 || writer.has_unreadable_deferral() {
             // The bytes are gone, and either sign makes a hub fetch them before it answers. P3 checks it then.
-            require!(node.disk_faults.has_lost_frame, P2, "{} would recover with {report:?}", node.name);
+            require!(
+                node.disk_faults.has_lost_frame,
+                P2,
+                "{} would recover with {report:?}",
+                node.name
+            );
             return Ok(());
         }
         for &id in ids {
@@ -86,7 +105,12 @@ impl Simulation<'_> {
         let store = node.get_store().expect("the process is running");
         for &id in ids {
             let is_visible = accept_read(node, store.is_visible(id))?;
-            require!(is_visible != Some(false), P2, "{} announced {id:?}, which is not visible", node.name);
+            require!(
+                is_visible != Some(false),
+                P2,
+                "{} announced {id:?}, which is not visible",
+                node.name
+            );
         }
         Ok(())
     }

@@ -20,17 +20,29 @@ fn require_read<T>(node: &Node, result: Result<T, StoreError>) -> CheckResult<T>
 }
 
 fn list_visible(node: &Node, store: &Store) -> CheckResult<BTreeSet<Id>> {
-    Ok(require_read(node, store.list_timeline_after(0, usize::MAX))?.iter().map(|info| info.id).collect())
+    Ok(
+        require_read(node, store.list_timeline_after(0, usize::MAX))?
+            .iter()
+            .map(|info| info.id)
+            .collect(),
+    )
 }
 
 fn list_heads(node: &Node, store: &Store) -> CheckResult<BTreeSet<Id>> {
-    Ok(require_read(node, store.list_heads(HeadQuery::default(), usize::MAX))?
-        .iter()
-        .map(|head| head.id)
-        .collect())
+    Ok(
+        require_read(node, store.list_heads(HeadQuery::default(), usize::MAX))?
+            .iter()
+            .map(|head| head.id)
+            .collect(),
+    )
 }
 
-fn require_equal(node: &Node, label: &str, actual: &BTreeSet<Id>, expected: &BTreeSet<Id>) -> CheckResult {
+fn require_equal(
+    node: &Node,
+    label: &str,
+    actual: &BTreeSet<Id>,
+    expected: &BTreeSet<Id>,
+) -> CheckResult {
     let (lacking, extra) = (expected - actual, actual - expected);
     require!(
         actual == expected,
@@ -46,10 +58,16 @@ impl Simulation<'_> {
     /// hold together. The caller repeats it until it passes or the time is up.
     pub fn check_convergence(&mut self) -> CheckResult {
         let mut stores = Vec::new();
-        for node in self.select_nodes(|_| true).into_iter().map(|index| &self.nodes[index]) {
+        for node in self
+            .select_nodes(|_| true)
+            .into_iter()
+            .map(|index| &self.nodes[index])
+        {
             require!(node.process.is_some(), P5, "{} does not start", node.name);
             let process = node.process.as_ref().expect("it was just checked");
-            let status = process.machine.get_status(self.scheduler.now - process.start_time);
+            let status = process
+                .machine
+                .get_status(self.scheduler.now - process.start_time);
             let is_idle = status.unacknowledged_count == 0 && node.unacknowledged.is_empty();
             require!(
                 status.state == NodeState::Serving && is_idle,
@@ -59,18 +77,31 @@ impl Simulation<'_> {
             );
             stores.push((node, process.machine.store()));
         }
-        require!(self.membership_change.is_none(), P5, "{:?} does not finish", self.membership_change);
-        require!(self.workload.pending_push_count == 0, P5, "a client's push is never acknowledged");
+        require!(
+            self.membership_change.is_none(),
+            P5,
+            "{:?} does not finish",
+            self.membership_change
+        );
+        require!(
+            self.workload.pending_push_count == 0,
+            P5,
+            "a client's push is never acknowledged"
+        );
 
         let is_on_any_hub = |reference| {
-            stores
-                .iter()
-                .any(|(node, store)| node.is_hub() && store.get_presence(reference) != Ok(Presence::Absent))
+            stores.iter().any(|(node, store)| {
+                node.is_hub() && store.get_presence(reference) != Ok(Presence::Absent)
+            })
         };
         let visible = self.model.compute_visible(is_on_any_hub);
         let heads = self.model.compute_heads(&visible);
         let lost: Vec<_> = self.acknowledged.visible.difference(&visible).collect();
-        require!(lost.is_empty(), P1, "the acknowledged manifests {lost:?} are closed on no hub");
+        require!(
+            lost.is_empty(),
+            P1,
+            "the acknowledged manifests {lost:?} are closed on no hub"
+        );
         for &(node, store) in &stores {
             if let Role::Leaf(LeafKind::Scoped(scope)) = &node.role {
                 for scope in node.widenings.iter().chain([scope]) {
@@ -81,24 +112,43 @@ impl Simulation<'_> {
                 require_equal(node, "heads", &list_heads(node, store)?, &heads)?;
                 let (vector, expected) = (store.get_vector(), stores[0].1.get_vector());
                 let is_equal = vector == expected || self.scenario.may_lose_data;
-                require!(is_equal, P5, "{} has the vector {vector:?}, not {expected:?}", node.name);
+                require!(
+                    is_equal,
+                    P5,
+                    "{} has the vector {vector:?}, not {expected:?}",
+                    node.name
+                );
             }
         }
         for &(node, store) in &stores {
             if node.disk_faults.is_unreliable {
                 // A read is what reports damage, so all are made before the first error is returned.
-                let results: Vec<_> =
-                    self.model.list_artifacts().iter().map(|&part| store.read_artifact(part)).collect();
-                results.into_iter().try_for_each(|result| require_read(node, result).map(drop))?;
+                let results: Vec<_> = self
+                    .model
+                    .list_artifacts()
+                    .iter()
+                    .map(|&part| store.read_artifact(part))
+                    .collect();
+                results
+                    .into_iter()
+                    .try_for_each(|result| require_read(node, result).map(drop))?;
                 let damaged = store.list_damaged(None, 10);
-                require!(damaged.is_empty(), P5, "{} does not repair {damaged:?}", node.name);
+                require!(
+                    damaged.is_empty(),
+                    P5,
+                    "{} does not repair {damaged:?}",
+                    node.name
+                );
                 let vector = store.get_vector();
                 let batches = vector
                     .iter()
                     .flat_map(|(origin, last)| (1..=last).map(move |sequence| (origin, sequence)));
-                let results: Vec<_> =
-                    batches.map(|(origin, sequence)| store.read_batch(origin, sequence)).collect();
-                results.into_iter().try_for_each(|result| require_read(node, result).map(drop))?;
+                let results: Vec<_> = batches
+                    .map(|(origin, sequence)| store.read_batch(origin, sequence))
+                    .collect();
+                results
+                    .into_iter()
+                    .try_for_each(|result| require_read(node, result).map(drop))?;
             }
             if node.is_hub() {
                 self.check_acknowledged_survival(node, store)?;
@@ -118,19 +168,30 @@ impl Simulation<'_> {
         let is_in_scope = |id: &Id| {
             let branch = &self.model.get_manifest(*id).header().branch;
             scope.branches.is_empty()
-                || scope.branches.iter().any(|glob| branch.starts_with(glob.trim_end_matches('*')))
+                || scope
+                    .branches
+                    .iter()
+                    .any(|glob| branch.starts_with(glob.trim_end_matches('*')))
         };
         let mut generation: BTreeSet<Id> = heads.iter().copied().filter(is_in_scope).collect();
         require_equal(
             node,
             "heads",
-            &list_heads(node, store)?.into_iter().filter(is_in_scope).collect(),
+            &list_heads(node, store)?
+                .into_iter()
+                .filter(is_in_scope)
+                .collect(),
             &generation,
         )?;
         let (visible, mut depth) = (list_visible(node, store)?, 0);
         while !generation.is_empty() && scope.depth != Some(depth) {
             let lacking = &generation - &visible;
-            require!(lacking.is_empty(), P5, "{} lacks {lacking:?} at depth {depth} of {scope:?}", node.name);
+            require!(
+                lacking.is_empty(),
+                P5,
+                "{} lacks {lacking:?} at depth {depth} of {scope:?}",
+                node.name
+            );
             generation = generation
                 .iter()
                 .flat_map(|&id| self.model.get_manifest(id).header().parents.clone())
@@ -147,10 +208,20 @@ impl Simulation<'_> {
             let node = &self.nodes[node_index];
             let store = node.get_store().expect("every node has converged");
             let visible = list_visible(node, &store)?;
-            require!(node.visible_ids.is_subset(&visible), P3, "{} hides {:?}", node.name, &node.visible_ids - &visible);
+            require!(
+                node.visible_ids.is_subset(&visible),
+                P3,
+                "{} hides {:?}",
+                node.name,
+                &node.visible_ids - &visible
+            );
             // Verifying every log of every run would double the cost of a seed.
             if node_index as u64 == self.scenario.seed % self.nodes.len() as u64 {
-                self.check_visible_references(node_index, &store, &Vec::from_iter(visible.iter().copied()))?;
+                self.check_visible_references(
+                    node_index,
+                    &store,
+                    &Vec::from_iter(visible.iter().copied()),
+                )?;
                 let report = require_read(node, verify_log(&node.disk))?;
                 let is_sound = node.disk_faults.has_lost_frame
                     || report.violations.is_empty() && report.visible_count >= visible.len() as u64;

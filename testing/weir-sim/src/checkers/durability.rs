@@ -75,18 +75,25 @@ impl Simulation<'_> {
             );
         }
         self.acknowledged.artifacts.extend(&push.references);
-        let manifests =
-            push.references.iter().filter(|part| push.require_visible && part.kind == Kind::Manifest);
-        self.acknowledged.visible.extend(manifests.map(|manifest| manifest.id));
+        let manifests = push
+            .references
+            .iter()
+            .filter(|part| push.require_visible && part.kind == Kind::Manifest);
+        self.acknowledged
+            .visible
+            .extend(manifests.map(|manifest| manifest.id));
         Ok(())
     }
 
     /// Checks that a batch in a feed is durable on two hubs, so that no leaf is ahead of those that survive.
     pub fn check_feed_batch(&self, batch: &Batch) -> CheckResult {
         let may_hold = |node: &&Node| {
-            let is_durable = |store: Store| store.get_durable_sequence(batch.origin) >= batch.sequence;
+            let is_durable =
+                |store: Store| store.get_durable_sequence(batch.origin) >= batch.sequence;
             node.is_hub()
-                && (node.is_degraded || node.repair_time.is_some() || node.get_store().is_none_or(is_durable))
+                && (node.is_degraded
+                    || node.repair_time.is_some()
+                    || node.get_store().is_none_or(is_durable))
         };
         let holder_count = self.nodes.iter().filter(may_hold).count();
         require!(
@@ -117,14 +124,22 @@ impl Simulation<'_> {
     /// Checks that a hub reported its removal only after two other hubs held what it confirmed.
     pub fn check_copies_after_removal(&mut self) -> CheckResult {
         let mut stores = Vec::new();
-        for node in self.select_nodes(Node::is_hub).into_iter().map(|index| &self.nodes[index]) {
+        for node in self
+            .select_nodes(Node::is_hub)
+            .into_iter()
+            .map(|index| &self.nodes[index])
+        {
             stores.push((node, node.recover_synced_store()?));
         }
         for &reference in &self.acknowledged.artifacts {
-            let holders = stores
-                .iter()
-                .filter(|(node, store)| node.is_degraded || has_copy(node, store, reference, false));
-            require!(holders.count() >= 2, P1, "a removal left fewer than two copies of {reference:?}");
+            let holders = stores.iter().filter(|(node, store)| {
+                node.is_degraded || has_copy(node, store, reference, false)
+            });
+            require!(
+                holders.count() >= 2,
+                P1,
+                "a removal left fewer than two copies of {reference:?}"
+            );
         }
         Ok(())
     }
@@ -133,10 +148,15 @@ impl Simulation<'_> {
     pub fn check_acknowledged_survival(&self, node: &Node, store: &Store) -> CheckResult {
         for &reference in &self.acknowledged.artifacts {
             let artifact = store.read_artifact(reference);
-            let is_intact = artifact
-                .as_ref()
-                .is_ok_and(|artifact| artifact.as_ref() == Some(self.model.get_artifact(reference)));
-            require!(is_intact, P1, "{} returns {artifact:?} for the acknowledged {reference:?}", node.name);
+            let is_intact = artifact.as_ref().is_ok_and(|artifact| {
+                artifact.as_ref() == Some(self.model.get_artifact(reference))
+            });
+            require!(
+                is_intact,
+                P1,
+                "{} returns {artifact:?} for the acknowledged {reference:?}",
+                node.name
+            );
         }
         Ok(())
     }

@@ -31,18 +31,23 @@ fn accept_read<T>(node: &Node, result: Result<T, StoreError>) -> CheckResult<Opt
 impl Simulation<'_> {
     /// Checks P2 and P3 for whatever has changed on a node. It runs after each of the node's steps.
     pub fn check_visible_set(&mut self, node_index: NodeIndex) -> CheckResult {
-        let Some(store) = self.nodes[node_index].get_answering_store() else { return Ok(()) };
+        let Some(store) = self.nodes[node_index].get_answering_store() else {
+            return Ok(());
+        };
         let process = self.get_process(node_index);
         let (checked_ordinal, is_first_answer) = (process.checked_ordinal, !process.has_answered);
         if is_first_answer || store.get_visible_count() != checked_ordinal {
             let timeline = store.list_timeline_after(checked_ordinal, usize::MAX);
-            let Some(timeline) = accept_read(&self.nodes[node_index], timeline)? else { return Ok(()) };
+            let Some(timeline) = accept_read(&self.nodes[node_index], timeline)? else {
+                return Ok(());
+            };
             let ids: Vec<Id> = timeline.iter().map(|info| info.id).collect();
             self.check_monotonic_visibility(node_index, &store, &ids)?;
             self.check_visible_references(node_index, &store, &ids)?;
             self.check_synced_visibility(node_index, &ids)?;
             let process = self.get_process(node_index);
-            (process.checked_ordinal, process.has_answered) = (checked_ordinal + ids.len() as u64, true);
+            (process.checked_ordinal, process.has_answered) =
+                (checked_ordinal + ids.len() as u64, true);
             self.nodes[node_index].has_ever_answered = true;
             self.nodes[node_index].visible_ids.extend(ids);
         }

@@ -20,7 +20,11 @@ impl Simulation<'_> {
     ) -> CheckResult {
         let node = &self.nodes[node_index];
         let process = node.process.as_ref().expect("the process is running");
-        let (name, old_count, new_count) = (&node.name, process.checked_ordinal, store.get_visible_count());
+        let (name, old_count, new_count) = (
+            &node.name,
+            process.checked_ordinal,
+            store.get_visible_count(),
+        );
         let is_consistent = new_count == old_count + new_ids.len() as u64;
         require!(
             is_consistent,
@@ -30,7 +34,11 @@ impl Simulation<'_> {
         if !process.has_answered {
             let visible: BTreeSet<Id> = new_ids.iter().copied().collect();
             let hidden: Vec<_> = node.visible_ids.difference(&visible).collect();
-            require!(hidden.is_empty(), P3, "{name} answers after a restart without {hidden:?}");
+            require!(
+                hidden.is_empty(),
+                P3,
+                "{name} answers after a restart without {hidden:?}"
+            );
         }
         Ok(())
     }

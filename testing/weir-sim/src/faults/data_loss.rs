@@ -19,36 +19,61 @@ const FRAME_MAGIC: &[u8] = b"\xf5WF1";
 /// Returns the index of the frame that contains `offset`. An earlier flip may have changed one bit of a frame's magic.
 fn find_frame_index(content: &[u8], offset: usize) -> Option<usize> {
     let is_magic = |window: &&[u8]| {
-        window.iter().zip(FRAME_MAGIC).map(|(actual, expected)| (actual ^ expected).count_ones()).sum::<u32>()
+        window
+            .iter()
+            .zip(FRAME_MAGIC)
+            .map(|(actual, expected)| (actual ^ expected).count_ones())
+            .sum::<u32>()
             <= 1
     };
-    content.windows(FRAME_MAGIC.len()).take(offset + 1).filter(is_magic).count().checked_sub(1)
+    content
+        .windows(FRAME_MAGIC.len())
+        .take(offset + 1)
+        .filter(is_magic)
+        .count()
+        .checked_sub(1)
 }
 
 fn has_unrepaired_flip(node: &Node, name: &str, frame_index: usize) -> bool {
     let content = node.disk.read_file(name).unwrap_or_default();
-    node.disk_faults.frame_flips.iter().any(|((flip_name, offset), &(index, original_byte))| {
-        (flip_name.as_str(), index) == (name, frame_index)
-            && content.get(*offset).is_some_and(|&byte| byte != original_byte)
-    })
+    node.disk_faults
+        .frame_flips
+        .iter()
+        .any(|((flip_name, offset), &(index, original_byte))| {
+            (flip_name.as_str(), index) == (name, frame_index)
+                && content
+                    .get(*offset)
+                    .is_some_and(|&byte| byte != original_byte)
+        })
 }
 
 impl Simulation<'_> {
     /// Whether the cluster can take a loss of data on `node_index`. P1 keeps two copies, so only
     /// one hub may lack data at a time, and a removal must not be counting on it.
     fn can_lose_data(&self, node_index: NodeIndex) -> bool {
-        let others = self.select_nodes(Node::is_hub).into_iter().filter(|&index| index != node_index);
-        self.membership_change.is_none() && others.into_iter().all(|index| !self.nodes[index].is_degraded)
+        let others = self
+            .select_nodes(Node::is_hub)
+            .into_iter()
+            .filter(|&index| index != node_index);
+        self.membership_change.is_none()
+            && others
+                .into_iter()
+                .all(|index| !self.nodes[index].is_degraded)
     }
 
     /// Clears `is_degraded` on each serving hub that holds a sound copy of all that any hub has.
     pub fn detect_repairs(&mut self) {
         let hubs = self.select_nodes(Node::is_hub);
-        let stores: Option<Vec<_>> = hubs.iter().map(|&index| self.nodes[index].get_store()).collect();
+        let stores: Option<Vec<_>> = hubs
+            .iter()
+            .map(|&index| self.nodes[index].get_store())
+            .collect();
         let Some(stores) = stores else { return };
         for (&index, store) in hubs.iter().zip(&stores) {
             let is_repaired = |&reference: &Reference| {
-                stores.iter().all(|other| other.get_presence(reference) == Ok(Presence::Absent))
+                stores
+                    .iter()
+                    .all(|other| other.get_presence(reference) == Ok(Presence::Absent))
                     || has_durable_copy(store, reference) && store.read_artifact(reference).is_ok()
             };
             let node = &mut self.nodes[index];
@@ -63,12 +88,21 @@ impl Simulation<'_> {
 
     /// Whether two other hubs, or all of them, hold everything that a running node has.
     fn can_repair(&self, node_index: NodeIndex) -> bool {
-        let Some(store) = self.nodes[node_index].get_store() else { return false };
-        let others = self.select_nodes(Node::is_hub).into_iter().filter(|&index| index != node_index);
+        let Some(store) = self.nodes[node_index].get_store() else {
+            return false;
+        };
+        let others = self
+            .select_nodes(Node::is_hub)
+            .into_iter()
+            .filter(|&index| index != node_index);
         let others: Vec<_> = others.map(|index| self.nodes[index].get_store()).collect();
         let has_other_copies = |&reference: &Reference| {
-            let holders = others.iter().flatten().filter(|other| has_durable_copy(other, reference));
-            store.get_presence(reference) == Ok(Presence::Absent) || holders.count() >= others.len().min(2)
+            let holders = others
+                .iter()
+                .flatten()
+                .filter(|other| has_durable_copy(other, reference));
+            store.get_presence(reference) == Ok(Presence::Absent)
+                || holders.count() >= others.len().min(2)
         };
         self.can_lose_data(node_index) && self.model.list_artifacts().iter().all(has_other_copies)
     }
@@ -80,28 +114,47 @@ impl Simulation<'_> {
         let (node, random) = (&mut self.nodes[node_index], &mut self.scheduler.random);
         let list_frames = |name: &str| {
             let content = node.disk.read_file(name).unwrap_or_default();
-            let starts = (0..content.len()).filter(|&offset| content[offset..].starts_with(FRAME_MAGIC));
-            let end = content.iter().rposition(|&byte| byte != 0).map_or(0, |offset| offset + 1);
+            let starts =
+                (0..content.len()).filter(|&offset| content[offset..].starts_with(FRAME_MAGIC));
+            let end = content
+                .iter()
+                .rposition(|&byte| byte != 0)
+                .map_or(0, |offset| offset + 1);
             let bounds: Vec<_> = starts.chain([end]).collect();
-            bounds.windows(2).map(|pair| (name.to_owned(), pair[0]..pair[1])).collect::<Vec<_>>()
+            bounds
+                .windows(2)
+                .map(|pair| (name.to_owned(), pair[0]..pair[1]))
+                .collect::<Vec<_>>()
         };
         let names = node.disk.list().expect("listing never fails");
-        let frames = names.iter().filter_map(|name| name.strip_suffix(".log")).flat_map(|segment| {
-            list_frames(&format!("{segment}.log")).into_iter().zip(list_frames(&format!("{segment}.summary")))
-        });
+        let frames = names
+            .iter()
+            .filter_map(|name| name.strip_suffix(".log"))
+            .flat_map(|segment| {
+                list_frames(&format!("{segment}.log"))
+                    .into_iter()
+                    .zip(list_frames(&format!("{segment}.summary")))
+            });
         let frames: Vec<_> = frames.collect();
-        let Some(copies) = frames.choose(random).cloned() else { return false };
+        let Some(copies) = frames.choose(random).cloned() else {
+            return false;
+        };
         let is_last = frames.last() == Some(&copies);
         node.disk.write_back();
         for (name, range) in <[_; 2]>::from(copies) {
             range.for_each(|offset| {
-                node.disk.flip_bit(&name, offset as u64, 0).expect("the frame is in the file")
+                node.disk
+                    .flip_bit(&name, offset as u64, 0)
+                    .expect("the frame is in the file")
             });
         }
         // Without its index, the store finds the gap at once instead of at a read.
         let is_index_lost = random.random_bool(0.5);
-        (node.disk_faults.is_unreliable, node.disk_faults.has_lost_frame, node.is_degraded) =
-            (true, true, true);
+        (
+            node.disk_faults.is_unreliable,
+            node.disk_faults.has_lost_frame,
+            node.is_degraded,
+        ) = (true, true, true);
         if is_last || is_index_lost || random.random() {
             self.stop_node(node_index, false, downtime);
         }
@@ -131,12 +184,19 @@ impl Simulation<'_> {
         let mut used_sizes = list_file_sizes(&node.disk);
         for (name, size) in &mut used_sizes {
             let content = node.disk.read_file(name).expect("the file was listed");
-            *size = content.iter().rposition(|&byte| byte != 0).map_or(0, |offset| offset as u64 + 1);
+            *size = content
+                .iter()
+                .rposition(|&byte| byte != 0)
+                .map_or(0, |offset| offset as u64 + 1);
         }
-        let Ok((name, size)) = used_sizes.choose_weighted(random, |file| file.1) else { return false };
+        let Ok((name, size)) = used_sizes.choose_weighted(random, |file| file.1) else {
+            return false;
+        };
         // The store survives damage to the log or to its summary, not to both copies of a frame.
-        let (extension, flipped) =
-            (name.rsplit('.').next().unwrap_or_default(), &mut node.disk_faults.flipped_extensions);
+        let (extension, flipped) = (
+            name.rsplit('.').next().unwrap_or_default(),
+            &mut node.disk_faults.flipped_extensions,
+        );
         if extension == "log" && flipped.contains("summary")
             || extension == "summary" && flipped.contains("log")
         {
@@ -145,18 +205,26 @@ impl Simulation<'_> {
         flipped.insert(extension.to_owned());
         let offset = random.random_range(0..*size);
         let content = node.disk.read_file(name).expect("the file was listed");
-        node.disk.flip_bit(name, offset, random.random_range(0..8)).expect("the offset is within the file");
+        node.disk
+            .flip_bit(name, offset, random.random_range(0..8))
+            .expect("the offset is within the file");
         if let Some(frame_index) = find_frame_index(&content, offset as usize) {
-            let flip = node.disk_faults.frame_flips.entry((name.clone(), offset as usize));
+            let flip = node
+                .disk_faults
+                .frame_flips
+                .entry((name.clone(), offset as usize));
             flip.or_insert((frame_index, content[offset as usize]));
             // A restored disk may already have a flip in the frame's other copy.
             let segment = name.split('.').next().unwrap_or_default();
-            let is_damaged =
-                |extension| has_unrepaired_flip(node, &format!("{segment}.{extension}"), frame_index);
+            let is_damaged = |extension| {
+                has_unrepaired_flip(node, &format!("{segment}.{extension}"), frame_index)
+            };
             node.disk_faults.has_lost_frame |= is_damaged("log") && is_damaged("summary");
         }
         (node.disk_faults.is_unreliable, node.is_degraded) = (true, true);
-        self.trace(format_args!("flipped a bit of {name} at offset {offset} of {size}"));
+        self.trace(format_args!(
+            "flipped a bit of {name} at offset {offset} of {size}"
+        ));
         if self.scheduler.random.random() {
             self.stop_node(node_index, false, downtime / 4);
         }
@@ -180,22 +248,35 @@ impl Simulation<'_> {
                         .recorded_position
                         .as_ref()
                         .is_some_and(|recorded| old.position.is_behind(&recorded.1));
-                (old.disk.snapshot(self.scheduler.random.random()), is_evident)
+                (
+                    old.disk.snapshot(self.scheduler.random.random()),
+                    is_evident,
+                )
             }
             _ => return false,
         };
         self.stop_node(node_index, true, downtime);
         // I9: a hub catches up with every peer if its loss is evident, and otherwise with at least one.
-        let peers = self.select_nodes(Node::is_hub).into_iter().filter(|&index| index != node_index);
+        let peers = self
+            .select_nodes(Node::is_hub)
+            .into_iter()
+            .filter(|&index| index != node_index);
         let must_return = |id: &Id| {
-            let mut is_shown = peers.clone().map(|index| self.nodes[index].visible_ids.contains(id));
+            let mut is_shown = peers
+                .clone()
+                .map(|index| self.nodes[index].visible_ids.contains(id));
             match is_evident {
                 true => self.acknowledged.visible.contains(id) || is_shown.any(identity),
                 false => is_shown.all(identity),
             }
         };
         let node = &self.nodes[node_index];
-        let visible_ids = node.visible_ids.iter().copied().filter(|id| node.is_hub() && must_return(id)).collect();
+        let visible_ids = node
+            .visible_ids
+            .iter()
+            .copied()
+            .filter(|id| node.is_hub() && must_return(id))
+            .collect();
         let node = &mut self.nodes[node_index];
         node.visible_ids = visible_ids;
         if kind == FaultKind::EmptyDisk && self.scheduler.random.random() {
@@ -203,9 +284,15 @@ impl Simulation<'_> {
         }
         node.unacknowledged.clear();
         node.widenings.clear();
-        node.disk_faults =
-            DiskFaults { is_unreliable: node.disk_faults.is_unreliable, ..DiskFaults::default() };
-        if let Some(old) = node.old_disk.take().filter(|_| kind != FaultKind::EmptyDisk) {
+        node.disk_faults = DiskFaults {
+            is_unreliable: node.disk_faults.is_unreliable,
+            ..DiskFaults::default()
+        };
+        if let Some(old) = node
+            .old_disk
+            .take()
+            .filter(|_| kind != FaultKind::EmptyDisk)
+        {
             node.disk_faults.has_lost_frame = old.has_lost_frame;
             node.disk_faults.frame_flips = old.frame_flips;
             if kind == FaultKind::OldMachine {

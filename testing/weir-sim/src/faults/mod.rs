@@ -113,13 +113,17 @@ impl Simulation<'_> {
         let mut events = Vec::new();
         for _ in 0..scenario.fault_count {
             let kind = scenario.fault_kinds.choose(&mut self.scheduler.random);
-            events.extend(kind.map(|&kind| FaultEvent::Inject { kind, attempt_count: 8 }));
+            events.extend(kind.map(|&kind| FaultEvent::Inject {
+                kind,
+                attempt_count: 8,
+            }));
         }
         events.extend((0..scenario.membership_change_count).map(|_| FaultEvent::ChangeMembership));
         for event in events {
             // Most storms start early, so half of the faults do too.
             let duration = scenario.duration / choose(&mut self.scheduler.random, &[1, 3]);
-            self.scheduler.schedule_within(duration, Event::Fault(event));
+            self.scheduler
+                .schedule_within(duration, Event::Fault(event));
         }
         if scenario.fault_kinds.contains(&FaultKind::OldDisk) {
             for node_index in 0..self.nodes.len() {
@@ -147,8 +151,10 @@ impl Simulation<'_> {
             FaultEvent::LoseDiskOfPair([node_index, partner_index]) => {
                 self.detect_repairs();
                 let is_present = !self.nodes[node_index].is_retired;
-                if is_present && self.replace_disk(FaultKind::EmptyDisk, node_index, Duration::ZERO) {
-                    self.statistics.count("faults: empty disks whose only other copy is isolated");
+                if is_present && self.replace_disk(FaultKind::EmptyDisk, node_index, Duration::ZERO)
+                {
+                    self.statistics
+                        .count("faults: empty disks whose only other copy is isolated");
                     self.inject_fault(FaultKind::Isolation, partner_index, Duration::from_secs(4));
                 }
                 self.network.retry_stalled(&mut self.scheduler);
@@ -165,7 +171,10 @@ impl Simulation<'_> {
                     });
                 }
             }
-            FaultEvent::Inject { kind, attempt_count } => {
+            FaultEvent::Inject {
+                kind,
+                attempt_count,
+            } => {
                 self.detect_repairs();
                 let candidates = self.select_nodes(|_| true);
                 let node_index = choose(&mut self.scheduler.random, &candidates);
@@ -177,8 +186,12 @@ impl Simulation<'_> {
                     ));
                     self.statistics.count(kind.get_name());
                 } else if attempt_count > 1 {
-                    let event = FaultEvent::Inject { kind, attempt_count: attempt_count - 1 };
-                    self.scheduler.schedule_within(self.scenario.duration / 8, Event::Fault(event));
+                    let event = FaultEvent::Inject {
+                        kind,
+                        attempt_count: attempt_count - 1,
+                    };
+                    self.scheduler
+                        .schedule_within(self.scenario.duration / 8, Event::Fault(event));
                 }
             }
         }
@@ -205,18 +218,24 @@ impl Simulation<'_> {
                 }
             }
             FaultKind::Pause => {
-                let Some(process) = &mut node.process else { return false };
+                let Some(process) = &mut node.process else {
+                    return false;
+                };
                 process.paused_events.get_or_insert_default();
                 end_event = Some(FaultEvent::Resume(node_index));
             }
             FaultKind::Isolation | FaultKind::Partition => {
-                let (cut_fraction, is_one_way) = (choose(random, &[0.15, 0.4]), random.random_bool(0.5));
+                let (cut_fraction, is_one_way) =
+                    (choose(random, &[0.15, 0.4]), random.random_bool(0.5));
                 for (sender, receiver) in
                     (0..node_count * node_count).map(|n| (n / node_count, n % node_count))
                 {
                     let is_isolation = kind == FaultKind::Isolation;
-                    let is_cut =
-                        if is_isolation { sender == node_index } else { random.random_bool(cut_fraction) };
+                    let is_cut = if is_isolation {
+                        sender == node_index
+                    } else {
+                        random.random_bool(cut_fraction)
+                    };
                     if is_cut {
                         self.network.block_link(sender, receiver, end_time);
                         if is_isolation || !is_one_way {
@@ -227,12 +246,20 @@ impl Simulation<'_> {
                 end_event = Some(FaultEvent::Retransmit);
             }
             FaultKind::ConnectionReset => {
-                let Some(&connection) = self.network.list_connections(node_index).choose(random) else {
+                let Some(&connection) = self.network.list_connections(node_index).choose(random)
+                else {
                     return false;
                 };
                 let is_silent = random.random();
-                self.network.abort(&mut self.scheduler, node_index, connection, is_silent);
-                self.queue_input(node_index, Input::Disconnected { connection, reason: "reset".to_owned() });
+                self.network
+                    .abort(&mut self.scheduler, node_index, connection, is_silent);
+                self.queue_input(
+                    node_index,
+                    Input::Disconnected {
+                        connection,
+                        reason: "reset".to_owned(),
+                    },
+                );
             }
             FaultKind::SlowLink => {
                 self.network.slow_down(
@@ -248,7 +275,8 @@ impl Simulation<'_> {
             }
             FaultKind::FullDisk => {
                 let used_bytes = node.disk.get_used_bytes();
-                node.disk.set_capacity(Some(used_bytes + choose(random, &[0, 100, 3000])));
+                node.disk
+                    .set_capacity(Some(used_bytes + choose(random, &[0, 100, 3000])));
                 node.disk_faults.is_full = true;
                 end_event = Some(FaultEvent::FreeSpace(node_index));
             }
@@ -260,8 +288,13 @@ impl Simulation<'_> {
             FaultKind::PairLoss => {
                 let mut hubs = self.select_nodes(Node::is_hub);
                 let (pair, others) = hubs.partial_shuffle(&mut self.scheduler.random, 2);
-                let &mut [first, second] = pair else { return false };
-                for (inside, &outside) in others.iter().flat_map(|other| [(first, other), (second, other)]) {
+                let &mut [first, second] = pair else {
+                    return false;
+                };
+                for (inside, &outside) in others
+                    .iter()
+                    .flat_map(|other| [(first, other), (second, other)])
+                {
                     self.network.block_link(inside, outside, end_time);
                     self.network.block_link(outside, inside, end_time);
                 }
@@ -278,7 +311,10 @@ impl Simulation<'_> {
     }
 
     fn resume_node(&mut self, node_index: NodeIndex) {
-        let events = self.nodes[node_index].process.as_mut().and_then(|process| process.paused_events.take());
+        let events = self.nodes[node_index]
+            .process
+            .as_mut()
+            .and_then(|process| process.paused_events.take());
         for event in events.into_iter().flatten() {
             self.schedule_process_event(node_index, Duration::ZERO, event);
         }
@@ -301,7 +337,8 @@ impl Simulation<'_> {
             (faults.error_end_time, faults.slow_end_time) = Default::default();
             self.free_space(node_index);
             self.resume_node(node_index);
-            self.scheduler.schedule_within(Duration::from_millis(100), Event::Start(node_index));
+            self.scheduler
+                .schedule_within(Duration::from_millis(100), Event::Start(node_index));
         }
         // A hub that has lost data, or has never synchronized, rightly waits for a dead one.
         let hubs = self.select_nodes(Node::is_hub);
@@ -323,8 +360,11 @@ impl Simulation<'_> {
 }
 
 fn list_file_sizes(disk: &MemoryDisk) -> Vec<(String, u64)> {
-    let get_size =
-        |name: &str| disk.open(name).and_then(|file| file.get_size()).expect("the file was listed");
+    let get_size = |name: &str| {
+        disk.open(name)
+            .and_then(|file| file.get_size())
+            .expect("the file was listed")
+    };
     disk.list()
         .expect("listing never fails")
         .into_iter()

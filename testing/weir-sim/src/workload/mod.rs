@@ -22,9 +22,7 @@ const STORM_AGENT_COUNT: usize = 16;
 #[derive(Debug)]
 pub enum WorkloadEvent {
     /// An agent commits on its leaf.
-    Commit {
-        is_storm: bool,
-    },
+    Commit { is_storm: bool },
     /// An agent merges all heads of a branch.
     Merge,
     /// An agent pulls, waits for a manifest or widens its scope.
@@ -71,10 +69,13 @@ impl Simulation<'_> {
     pub fn schedule_workload(&mut self) {
         let duration = self.scenario.duration;
         for _ in 0..self.scenario.commit_count {
-            for event in
-                [WorkloadEvent::Commit { is_storm: false }, WorkloadEvent::ClientCommit, WorkloadEvent::Query]
-            {
-                self.scheduler.schedule_within(duration, Event::Workload(event));
+            for event in [
+                WorkloadEvent::Commit { is_storm: false },
+                WorkloadEvent::ClientCommit,
+                WorkloadEvent::Query,
+            ] {
+                self.scheduler
+                    .schedule_within(duration, Event::Workload(event));
             }
         }
         for _ in 0..self.scenario.storm_count {
@@ -82,10 +83,13 @@ impl Simulation<'_> {
             let spread = self.scheduler.draw_delay(duration / 2);
             for _ in 0..STORM_AGENT_COUNT {
                 let fork_delay = fork_time + self.scheduler.draw_delay(spread / 4);
-                self.scheduler
-                    .schedule(fork_delay, Event::Workload(WorkloadEvent::Commit { is_storm: true }));
+                self.scheduler.schedule(
+                    fork_delay,
+                    Event::Workload(WorkloadEvent::Commit { is_storm: true }),
+                );
                 let merge_delay = fork_time + spread / 4 + self.scheduler.draw_delay(spread);
-                self.scheduler.schedule(merge_delay, Event::Workload(WorkloadEvent::Merge));
+                self.scheduler
+                    .schedule(merge_delay, Event::Workload(WorkloadEvent::Merge));
             }
         }
     }
@@ -93,9 +97,10 @@ impl Simulation<'_> {
     pub fn handle_workload_event(&mut self, event: WorkloadEvent) -> CheckResult {
         match event {
             WorkloadEvent::ClientPush(push) => return self.send_client_push(push),
-            WorkloadEvent::ClientTimeout { node_index, request_id } => {
-                self.cancel_request(node_index, request_id)
-            }
+            WorkloadEvent::ClientTimeout {
+                node_index,
+                request_id,
+            } => self.cancel_request(node_index, request_id),
             _ if self.are_faults_ended => {}
             WorkloadEvent::Commit { is_storm } => self.run_agent_commit(is_storm),
             WorkloadEvent::Merge => self.run_agent_merge(),
@@ -105,12 +110,28 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    fn send_request(&mut self, node_index: NodeIndex, request: Request, pending: PendingRequest) -> u64 {
+    fn send_request(
+        &mut self,
+        node_index: NodeIndex,
+        request: Request,
+        pending: PendingRequest,
+    ) -> u64 {
         self.workload.last_request_id += 1;
         let request_id = self.workload.last_request_id;
-        self.trace(format_args!("{} request {request_id}: {pending:?}", self.nodes[node_index].name));
-        self.get_process(node_index).requests.insert(request_id, pending);
-        self.queue_input(node_index, Input::Request { request_id, request });
+        self.trace(format_args!(
+            "{} request {request_id}: {pending:?}",
+            self.nodes[node_index].name
+        ));
+        self.get_process(node_index)
+            .requests
+            .insert(request_id, pending);
+        self.queue_input(
+            node_index,
+            Input::Request {
+                request_id,
+                request,
+            },
+        );
         request_id
     }
 
@@ -126,7 +147,8 @@ impl Simulation<'_> {
     pub fn abandon_request(&mut self, request: PendingRequest) {
         if let PendingRequest::ClientPush(push) = request {
             let event = Event::Workload(WorkloadEvent::ClientPush(push));
-            self.scheduler.schedule_within(Duration::from_millis(400), event);
+            self.scheduler
+                .schedule_within(Duration::from_millis(400), event);
         }
     }
 
@@ -136,7 +158,9 @@ impl Simulation<'_> {
         request_id: u64,
         result: Result<Response, SyncError>,
     ) -> CheckResult {
-        let Some(request) = self.get_process(node_index).requests.remove(&request_id) else { return Ok(()) };
+        let Some(request) = self.get_process(node_index).requests.remove(&request_id) else {
+            return Ok(());
+        };
         match (request, result) {
             (PendingRequest::Write(push), Ok(_)) => {
                 self.check_local_write(node_index, &push)?;
@@ -144,7 +168,11 @@ impl Simulation<'_> {
                 self.request_acknowledgement(node_index);
             }
             (PendingRequest::Acknowledgement { write_count }, Ok(_)) => {
-                for push in self.nodes[node_index].unacknowledged.drain(..write_count).collect::<Vec<_>>() {
+                for push in self.nodes[node_index]
+                    .unacknowledged
+                    .drain(..write_count)
+                    .collect::<Vec<_>>()
+                {
                     self.check_acknowledged_durability(&push, None)?;
                 }
                 self.request_acknowledgement(node_index);
@@ -153,12 +181,20 @@ impl Simulation<'_> {
                 self.workload.pending_push_count -= 1;
                 self.check_acknowledged_durability(&push, Some(&hubs))?;
             }
-            (PendingRequest::Widening(scope), Ok(_)) => self.nodes[node_index].widenings.push(scope),
+            (PendingRequest::Widening(scope), Ok(_)) => {
+                self.nodes[node_index].widenings.push(scope)
+            }
             (PendingRequest::Query(ids), Ok(_)) => self.check_announced(node_index, &ids)?,
             (request, result) => {
-                let is_retryable = result.as_ref().is_err_and(|error| error.code.is_retryable());
+                let is_retryable = result
+                    .as_ref()
+                    .is_err_and(|error| error.code.is_retryable());
                 let name = &self.nodes[node_index].name;
-                require!(is_retryable, Fault, "{name} answered {request:?} with {result:?}");
+                require!(
+                    is_retryable,
+                    Fault,
+                    "{name} answered {request:?} with {result:?}"
+                );
                 self.abandon_request(request);
                 self.request_acknowledgement(node_index);
             }

@@ -29,18 +29,32 @@ pub fn lay_out_rows(manifests: &[ManifestRecord]) -> Vec<Row> {
         let child_column = columns.iter().position(|&id| id == Some(manifest.id));
         let column = child_column.unwrap_or_else(|| find_free_column(&mut columns));
         columns[column] = None;
-        let crossing_columns = (0..columns.len()).filter(|&index| columns[index].is_some()).collect();
+        let crossing_columns = (0..columns.len())
+            .filter(|&index| columns[index].is_some())
+            .collect();
         let assign_column = |&parent: &Id| {
-            let index =
-                columns.iter().position(|&id| id == Some(parent)).unwrap_or_else(|| match columns[column] {
+            let index = columns
+                .iter()
+                .position(|&id| id == Some(parent))
+                .unwrap_or_else(|| match columns[column] {
                     None => column,
                     Some(_) => find_free_column(&mut columns),
                 });
             columns[index] = Some(parent);
             index
         };
-        let parent_columns = manifest.parents.iter().take(LAST_COLUMN).map(assign_column).collect();
-        Row { column, has_child: child_column.is_some(), crossing_columns, parent_columns }
+        let parent_columns = manifest
+            .parents
+            .iter()
+            .take(LAST_COLUMN)
+            .map(assign_column)
+            .collect();
+        Row {
+            column,
+            has_child: child_column.is_some(),
+            crossing_columns,
+            parent_columns,
+        }
     };
     manifests.iter().map(lay_out_row).collect()
 }
@@ -58,8 +72,11 @@ impl Row {
         let get_x = |column: usize| column.min(LAST_COLUMN) * COLUMN_PIXELS + COLUMN_PIXELS / 2;
         let get_class = |column: usize| format!("color-{}", column.min(LAST_COLUMN) % COLOR_COUNT);
         let (x, y) = (get_x(self.column), ROW_PIXELS / 2);
-        let last_column =
-            self.crossing_columns.iter().chain(&self.parent_columns).fold(self.column, |a, &b| a.max(b));
+        let last_column = self
+            .crossing_columns
+            .iter()
+            .chain(&self.parent_columns)
+            .fold(self.column, |a, &b| a.max(b));
         html! {
             svg width=(get_x(last_column) + COLUMN_PIXELS / 2) height=(ROW_PIXELS) aria-hidden="true" {
                 @for &column in self.crossing_columns.iter().take(LAST_COLUMN + 1) {
@@ -88,15 +105,22 @@ mod tests {
     fn a_fork_and_its_merge_use_two_columns() {
         let create_record = |(id, parents): (u8, &[u8])| {
             let parents = parents.iter().map(|&parent| Id([parent; 32])).collect();
-            ManifestRecord::new(Id([id; 32]), ManifestHeader { parents, ..ManifestHeader::default() })
+            ManifestRecord::new(
+                Id([id; 32]),
+                ManifestHeader {
+                    parents,
+                    ..ManifestHeader::default()
+                },
+            )
         };
         let manifests = [(4, &[2, 3][..]), (3, &[1]), (2, &[1]), (1, &[])].map(create_record);
-        let create_row = |column, has_child, crossing_columns: &[usize], parent_columns: &[usize]| Row {
-            column,
-            has_child,
-            crossing_columns: crossing_columns.to_vec(),
-            parent_columns: parent_columns.to_vec(),
-        };
+        let create_row =
+            |column, has_child, crossing_columns: &[usize], parent_columns: &[usize]| Row {
+                column,
+                has_child,
+                crossing_columns: crossing_columns.to_vec(),
+                parent_columns: parent_columns.to_vec(),
+            };
         let expected = [
             create_row(0, false, &[], &[0, 1]),
             create_row(1, true, &[0], &[1]),

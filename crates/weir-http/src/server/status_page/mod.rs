@@ -5,7 +5,8 @@ mod graph;
 use axum::extract::State;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use weir_api::{
-    ApiResult, DeferredQuery, DeferredRecord, HubStatus, LogQuery, ManifestRecord, PageRequest, Queries,
+    ApiResult, DeferredQuery, DeferredRecord, HubStatus, LogQuery, ManifestRecord, PageRequest,
+    Queries,
 };
 use weir_node::RecentPushes;
 use weir_sync::NodeState;
@@ -25,12 +26,19 @@ pub async fn get_status_page(State(context): State<Context>) -> HttpResult {
     let recent_pushes = context.hub().get_recent_pushes(&status.node);
     let readiness = context.check_caught_up();
     let page = context.run_blocking(move |queries| {
-        let create_page = |limit| PageRequest { limit: Some(limit), cursor: None };
+        let create_page = |limit| PageRequest {
+            limit: Some(limit),
+            cursor: None,
+        };
         let deferred = readiness.clone().and_then(|()| {
-            Ok(queries.list_deferred(&DeferredQuery::default(), &create_page(DEFERRED_ROW_COUNT))?.deferred)
+            Ok(queries
+                .list_deferred(&DeferredQuery::default(), &create_page(DEFERRED_ROW_COUNT))?
+                .deferred)
         });
         let manifests = readiness.and_then(|()| {
-            Ok(queries.list_manifests(&LogQuery::default(), &create_page(HISTORY_ROW_COUNT))?.manifests)
+            Ok(queries
+                .list_manifests(&LogQuery::default(), &create_page(HISTORY_ROW_COUNT))?
+                .manifests)
         });
         Ok(render_page(&status, recent_pushes, &deferred, &manifests).into_string())
     });
@@ -78,15 +86,32 @@ fn render_page(
 
 fn render_figures(status: &HubStatus, recent_pushes: RecentPushes) -> Markup {
     let format_bound = |seconds: Option<f64>| {
-        seconds.map_or("none".to_owned(), |seconds| format!("≤ {} ms", seconds * 1000.0))
+        seconds.map_or("none".to_owned(), |seconds| {
+            format!("≤ {} ms", seconds * 1000.0)
+        })
     };
     let figures = [
-        ("Pushes a minute", format!("{:.0}", recent_pushes.pushes_per_second * 60.0)),
-        ("Push latency p50", format_bound(recent_pushes.acknowledgement_p50_seconds)),
-        ("Push latency p99", format_bound(recent_pushes.acknowledgement_p99_seconds)),
+        (
+            "Pushes a minute",
+            format!("{:.0}", recent_pushes.pushes_per_second * 60.0),
+        ),
+        (
+            "Push latency p50",
+            format_bound(recent_pushes.acknowledgement_p50_seconds),
+        ),
+        (
+            "Push latency p99",
+            format_bound(recent_pushes.acknowledgement_p99_seconds),
+        ),
         ("Clients", status.node.client_count.to_string()),
-        ("Visible manifests", status.summary.visible_count.to_string()),
-        ("Deferred manifests", status.summary.deferred_count.to_string()),
+        (
+            "Visible manifests",
+            status.summary.visible_count.to_string(),
+        ),
+        (
+            "Deferred manifests",
+            status.summary.deferred_count.to_string(),
+        ),
         ("Heads", status.head_count.to_string()),
         ("Damaged artifacts", status.damaged_count.to_string()),
     ];
@@ -184,7 +209,10 @@ fn render_table_head(labels: &[&str]) -> Markup {
 }
 
 fn render_state(state: NodeState) -> Markup {
-    let name = serde_json::json!(state).as_str().unwrap_or_default().replace('_', " ");
+    let name = serde_json::json!(state)
+        .as_str()
+        .unwrap_or_default()
+        .replace('_', " ");
     html! { strong class=(if state == NodeState::Serving { "good" } else { "bad" }) { (name) } }
 }
 

@@ -9,8 +9,8 @@ use jiff::Timestamp;
 use serde::Deserialize;
 use weir_api::{ApiResult, LocalQueries};
 use weir_format::{
-    Artifact, Entry, FileState, FormatError, Id, Kind, Manifest, ManifestHeader, Mode, Record, Reference,
-    unescape_path, validate_symlink_target,
+    Artifact, Entry, FileState, FormatError, Id, Kind, Manifest, ManifestHeader, Mode, Record,
+    Reference, unescape_path, validate_symlink_target,
 };
 use weir_store::gate::Lookup;
 
@@ -64,7 +64,11 @@ impl TryFrom<String> for Baseline {
     type Error = FormatError;
 
     fn try_from(text: String) -> Result<Self, FormatError> {
-        if text == "auto" { Ok(Self::Auto) } else { text.parse().map(Self::Manifest) }
+        if text == "auto" {
+            Ok(Self::Auto)
+        } else {
+            text.parse().map(Self::Manifest)
+        }
     }
 }
 
@@ -112,7 +116,8 @@ impl EncodedPush {
     pub fn from_document(document: PushDocument, queries: &LocalQueries) -> ApiResult<Self> {
         let mut push = Self::default();
         for (index, blob) in document.blobs.iter().enumerate() {
-            push.add_blob(blob).map_err(|error| error.with_context(format!("blobs[{index}]")))?;
+            push.add_blob(blob)
+                .map_err(|error| error.with_context(format!("blobs[{index}]")))?;
         }
         for (index, manifest) in document.manifests.into_iter().enumerate() {
             push.add_manifest(manifest, queries)
@@ -127,8 +132,21 @@ impl EncodedPush {
         push.add_manifest(document, queries).map(|()| push)
     }
 
-    fn add_manifest(&mut self, document: ManifestDocument, queries: &LocalQueries) -> ApiResult<()> {
-        let ManifestDocument { parents, baseline, branch, closed, author, time, message, entries } = document;
+    fn add_manifest(
+        &mut self,
+        document: ManifestDocument,
+        queries: &LocalQueries,
+    ) -> ApiResult<()> {
+        let ManifestDocument {
+            parents,
+            baseline,
+            branch,
+            closed,
+            author,
+            time,
+            message,
+            entries,
+        } = document;
         let time_microseconds = time.as_microsecond();
         let header = ManifestHeader {
             parents,
@@ -141,16 +159,21 @@ impl EncodedPush {
         };
         let mut files = Vec::with_capacity(entries.len());
         for (index, entry) in entries.iter().enumerate() {
-            let file =
-                self.add_entry(entry).map_err(|error| error.with_context(format!("entries[{index}]")))?;
+            let file = self
+                .add_entry(entry)
+                .map_err(|error| error.with_context(format!("entries[{index}]")))?;
             files.push((unescape_path(&entry.path), file));
         }
         let entries = files.iter().map(|(path, file)| Entry { path, file: *file });
         let manifest = match baseline {
             None => Manifest::build(&header, entries)?,
-            Some(Baseline::Manifest(id)) => {
-                Manifest::build(&ManifestHeader { baseline: Some(id), ..header }, entries)?
-            }
+            Some(Baseline::Manifest(id)) => Manifest::build(
+                &ManifestHeader {
+                    baseline: Some(id),
+                    ..header
+                },
+                entries,
+            )?,
             Some(Baseline::Auto) => {
                 for &parent in &header.parents {
                     let result = queries.require_visible(parent);
@@ -159,10 +182,13 @@ impl EncodedPush {
                     })?;
                 }
                 let first_parent = header.parents.first().copied();
-                queries.history().build_manifest(header, first_parent, entries)?
+                queries
+                    .history()
+                    .build_manifest(header, first_parent, entries)?
             }
         };
-        self.manifest_records.push(Record::from_artifact(&Artifact::Manifest(manifest.clone())));
+        self.manifest_records
+            .push(Record::from_artifact(&Artifact::Manifest(manifest.clone())));
         self.manifests.push(manifest);
         Ok(())
     }
@@ -177,7 +203,8 @@ impl EncodedPush {
 
     fn add_blob(&mut self, blob: &BlobDocument) -> ApiResult<()> {
         let content = decode_content(&blob.text, &blob.base64)?;
-        let content = content.ok_or_else(|| create_input_error("a blob needs `text` or `base64`"))?;
+        let content =
+            content.ok_or_else(|| create_input_error("a blob needs `text` or `base64`"))?;
         let reference = self.add_content(&content, blob.id)?;
         self.blob_references.push(reference);
         Ok(())
@@ -191,7 +218,9 @@ impl EncodedPush {
             EntryMode::Symlink => Mode::Symlink,
             EntryMode::Deleted if content.is_none() && entry.id.is_none() => return Ok(None),
             EntryMode::Deleted => {
-                return Err(create_input_error("a deletion takes no `id`, `text` or `base64`"));
+                return Err(create_input_error(
+                    "a deletion takes no `id`, `text` or `base64`",
+                ));
             }
         };
         if let (Mode::Symlink, Some(target)) = (mode, &content) {
@@ -199,9 +228,17 @@ impl EncodedPush {
         }
         let content = match (content, entry.id, entry.kind) {
             (Some(content), expected_id, _) => self.add_content(&content, expected_id)?,
-            (None, Some(id), None | Some(ContentKind::Blob)) => Reference { id, kind: Kind::Blob },
-            (None, Some(id), Some(ContentKind::ChunkList)) => Reference { id, kind: Kind::ChunkList },
-            (None, None, _) => return Err(create_input_error("a file needs `id`, `text` or `base64`")),
+            (None, Some(id), None | Some(ContentKind::Blob)) => Reference {
+                id,
+                kind: Kind::Blob,
+            },
+            (None, Some(id), Some(ContentKind::ChunkList)) => Reference {
+                id,
+                kind: Kind::ChunkList,
+            },
+            (None, None, _) => {
+                return Err(create_input_error("a file needs `id`, `text` or `base64`"));
+            }
         };
         Ok(Some(FileState { mode, content }))
     }
@@ -209,14 +246,21 @@ impl EncodedPush {
     fn add_content(&mut self, content: &[u8], expected_id: Option<Id>) -> ApiResult<Reference> {
         let (reference, records) = encode_file(content)?;
         if let Some(expected) = expected_id.filter(|&expected| expected != reference.id) {
-            return Err(FormatError::HashMismatch { expected, actual: reference.id }.into());
+            return Err(FormatError::HashMismatch {
+                expected,
+                actual: reference.id,
+            }
+            .into());
         }
         self.content_records.extend(records);
         Ok(reference)
     }
 }
 
-fn decode_content<'a>(text: &'a Option<String>, base64: &Option<String>) -> ApiResult<Option<Cow<'a, [u8]>>> {
+fn decode_content<'a>(
+    text: &'a Option<String>,
+    base64: &Option<String>,
+) -> ApiResult<Option<Cow<'a, [u8]>>> {
     match (text, base64) {
         (None, None) => Ok(None),
         (Some(text), None) => Ok(Some(text.as_bytes().into())),

@@ -60,12 +60,19 @@ impl FileEncoder {
 
 /// Hashes and compresses `chunks`.
 pub fn encode_chunks(chunks: Vec<Bytes>) -> ApiResult<Vec<Record>> {
-    chunks.into_iter().map(|chunk| Ok(Record::from_content(Kind::Blob, chunk)?)).collect()
+    chunks
+        .into_iter()
+        .map(|chunk| Ok(Record::from_content(Kind::Blob, chunk)?))
+        .collect()
 }
 
 /// Returns the reference and the records of a whole file.
 pub fn encode_file(content: &[u8]) -> ApiResult<(Reference, Vec<Record>)> {
-    FileEncoder { buffer: content.into(), chunk_ids: Vec::new() }.finish()
+    FileEncoder {
+        buffer: content.into(),
+        chunk_ids: Vec::new(),
+    }
+    .finish()
 }
 
 #[cfg(test)]
@@ -84,7 +91,11 @@ mod tests {
         content[2 * MAX_BLOB_BYTES..9 * MAX_BLOB_BYTES / 2].fill(0);
         let lengths = [0, MAX_BLOB_BYTES, MAX_BLOB_BYTES + 1, 4 * MAX_BLOB_BYTES];
         let zeros = &content[2 * MAX_BLOB_BYTES..4 * MAX_BLOB_BYTES];
-        for file in lengths.map(|length| &content[..length]).into_iter().chain([zeros, &content]) {
+        for file in lengths
+            .map(|length| &content[..length])
+            .into_iter()
+            .chain([zeros, &content])
+        {
             let expected = weir_history::hash_file(file).unwrap();
             assert_eq!(encode_file(file).unwrap().0, expected);
 
@@ -98,7 +109,9 @@ mod tests {
             assert_eq!(reference, expected, "for {} bytes", file.len());
             records.extend(last_records);
             let blobs = records.iter().filter(|record| record.kind == Kind::Blob);
-            let chunks: Vec<_> = blobs.map(|record| record.decode_unverified(&[]).unwrap()).collect();
+            let chunks: Vec<_> = blobs
+                .map(|record| record.decode_unverified(&[]).unwrap())
+                .collect();
             assert!(chunks.concat() == file);
         }
     }

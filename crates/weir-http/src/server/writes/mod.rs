@@ -44,7 +44,9 @@ pub async fn post_blob(writer: Writer, _: Parameters<NoParameters>, mut body: Bo
     let context = &writer.context;
     let max_buffered_bytes = (PIPELINE_DEPTH + 1) * UPLOAD_WINDOW_BYTES;
     let declared_bytes = body.size_hint().exact().unwrap_or(u64::MAX);
-    let _permit = context.reserve_body_bytes(declared_bytes.min(max_buffered_bytes as u64) as usize).await?;
+    let _permit = context
+        .reserve_body_bytes(declared_bytes.min(max_buffered_bytes as u64) as usize)
+        .await?;
 
     let mut encoder = FileEncoder::default();
     let mut acknowledged_by = HubNames::new();
@@ -55,18 +57,26 @@ pub async fn post_blob(writer: Writer, _: Parameters<NoParameters>, mut body: Bo
             continue;
         }
         let chunks;
-        (chunks, encoder) = context.run_blocking(move |_| Ok((encoder.take_chunks()?, encoder))).await?;
+        (chunks, encoder) = context
+            .run_blocking(move |_| Ok((encoder.take_chunks()?, encoder)))
+            .await?;
         acknowledged_by.extend(join_windows(&mut windows, PIPELINE_DEPTH - 1).await?);
         let writer = writer.clone();
         windows.spawn(async move {
-            let records = writer.context.run_blocking(|_| encode_chunks(chunks)).await?;
+            let records = writer
+                .context
+                .run_blocking(|_| encode_chunks(chunks))
+                .await?;
             writer.push_records(records, false).await
         });
     }
     let (result, records) = context.run_blocking(|_| encoder.finish()).await?;
     acknowledged_by.extend(writer.push_records(records, false).await?);
     acknowledged_by.extend(join_windows(&mut windows, 0).await?);
-    Ok(create_json_response(&Acknowledged { result, acknowledged_by }))
+    Ok(create_json_response(&Acknowledged {
+        result,
+        acknowledged_by,
+    }))
 }
 
 /// `PUT /v1/blobs/{id}`
@@ -76,17 +86,28 @@ pub async fn put_blob(
     _: Parameters<NoParameters>,
     body: Body,
 ) -> HttpResult {
-    let (content, _permit) =
-        read_body(&writer.context, body, MAX_BLOB_BYTES).await.map_err(|error| match error.code {
+    let (content, _permit) = read_body(&writer.context, body, MAX_BLOB_BYTES)
+        .await
+        .map_err(|error| match error.code {
             ErrorCode::LimitExceeded => error.with_hint("send a larger file with POST /v1/blobs"),
             _ => error,
         })?;
-    let record = writer.context.run_blocking(|_| Ok(Record::from_content(Kind::Blob, content)?)).await?;
+    let record = writer
+        .context
+        .run_blocking(|_| Ok(Record::from_content(Kind::Blob, content)?))
+        .await?;
     if record.id != id {
-        return Err(FormatError::HashMismatch { expected: id, actual: record.id }.into());
+        return Err(FormatError::HashMismatch {
+            expected: id,
+            actual: record.id,
+        }
+        .into());
     }
     let acknowledged_by = writer.push_records(vec![record], false).await?;
-    Ok(create_json_response(&Acknowledged { result: Reference::blob(id), acknowledged_by }))
+    Ok(create_json_response(&Acknowledged {
+        result: Reference::blob(id),
+        acknowledged_by,
+    }))
 }
 
 /// `POST /v1/manifests`
@@ -101,10 +122,15 @@ pub async fn post_manifest(
         .run_blocking(move |queries| EncodedPush::from_manifest(parse_json(&body)?, queries))
         .await?;
     if dry_run {
-        return Ok(create_json_response(&json!({"id": push.manifest_records[0].id})));
+        return Ok(create_json_response(
+            &json!({"id": push.manifest_records[0].id}),
+        ));
     }
     let (results, acknowledged_by) = writer.store_push(push).await?;
-    Ok(create_json_response(&Acknowledged { result: &results[0], acknowledged_by }))
+    Ok(create_json_response(&Acknowledged {
+        result: &results[0],
+        acknowledged_by,
+    }))
 }
 
 /// `POST /v1/push`
@@ -120,8 +146,14 @@ pub async fn post_push(
         .await?;
     let blobs = std::mem::take(&mut push.blob_references);
     if dry_run {
-        let manifests: Vec<_> = push.manifest_records.iter().map(|record| json!({"id": record.id})).collect();
-        return Ok(create_json_response(&json!({"blobs": blobs, "manifests": manifests})));
+        let manifests: Vec<_> = push
+            .manifest_records
+            .iter()
+            .map(|record| json!({"id": record.id}))
+            .collect();
+        return Ok(create_json_response(
+            &json!({"blobs": blobs, "manifests": manifests}),
+        ));
     }
     #[derive(Serialize)]
     struct PushResult {
@@ -129,7 +161,10 @@ pub async fn post_push(
         manifests: Vec<ManifestResult>,
     }
     let (manifests, acknowledged_by) = writer.store_push(push).await?;
-    Ok(create_json_response(&Acknowledged { result: PushResult { blobs, manifests }, acknowledged_by }))
+    Ok(create_json_response(&Acknowledged {
+        result: PushResult { blobs, manifests },
+        acknowledged_by,
+    }))
 }
 
 /// Waits until at most `max_pending_count` windows of an upload are unacknowledged.

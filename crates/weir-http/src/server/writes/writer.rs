@@ -30,7 +30,11 @@ pub struct ManifestResult {
 
 impl ManifestResult {
     fn create_visible(id: Id) -> Self {
-        Self { id, state: "visible", missing: Some(Vec::new()) }
+        Self {
+            id,
+            state: "visible",
+            missing: Some(Vec::new()),
+        }
     }
 
     fn is_visible(&self) -> bool {
@@ -48,39 +52,70 @@ pub struct Writer {
 impl FromRequestParts<Context> for Writer {
     type Rejection = std::convert::Infallible;
 
-    async fn from_request_parts(parts: &mut Parts, context: &Context) -> Result<Self, Self::Rejection> {
+    async fn from_request_parts(
+        parts: &mut Parts,
+        context: &Context,
+    ) -> Result<Self, Self::Rejection> {
         let caller: &Caller = parts.extensions.get().expect("the route requires a token");
-        Ok(Self { context: context.clone(), sender_name: caller.name.clone() })
+        Ok(Self {
+            context: context.clone(),
+            sender_name: caller.name.clone(),
+        })
     }
 }
 
 impl Writer {
     /// Stores a push on two hubs, and returns the state of each manifest.
-    pub async fn store_push(&self, push: EncodedPush) -> ApiResult<(Vec<ManifestResult>, HubNames)> {
+    pub async fn store_push(
+        &self,
+        push: EncodedPush,
+    ) -> ApiResult<(Vec<ManifestResult>, HubNames)> {
         let check_push = |queries: &LocalQueries| {
             let records = push.content_records.iter().chain(&push.manifest_records);
             let is_one_group = records.map(count_group_bytes).sum::<usize>() <= GROUP_BYTES;
             Ok((is_one_group && push.is_complete(queries.store()), push))
         };
         let (is_complete_group, push) = self.context.run_blocking(check_push).await?;
-        let EncodedPush { content_records: mut records, manifest_records, .. } = push;
+        let EncodedPush {
+            content_records: mut records,
+            manifest_records,
+            ..
+        } = push;
         records.extend(manifest_records.iter().cloned());
         let mut hub_names = self.push_records(records, is_complete_group).await?;
         let ids: Vec<Id> = manifest_records.iter().map(|record| record.id).collect();
         if is_complete_group {
-            return Ok((ids.into_iter().map(ManifestResult::create_visible).collect(), hub_names));
+            return Ok((
+                ids.into_iter()
+                    .map(ManifestResult::create_visible)
+                    .collect(),
+                hub_names,
+            ));
         }
 
-        let results = self.context.run_blocking(move |queries| describe_manifests(queries, &ids)).await?;
+        let results = self
+            .context
+            .run_blocking(move |queries| describe_manifests(queries, &ids))
+            .await?;
         // This hub may hold the only copy of a blob from an unacknowledged push. `visible` must survive its loss, so a
         // second hub confirms that it shows the manifest too.
-        let visible = manifest_records.into_iter().zip(&results).filter(|(_, result)| result.is_visible());
-        hub_names.extend(self.push_records(visible.map(|(record, _)| record).collect(), true).await?);
+        let visible = manifest_records
+            .into_iter()
+            .zip(&results)
+            .filter(|(_, result)| result.is_visible());
+        hub_names.extend(
+            self.push_records(visible.map(|(record, _)| record).collect(), true)
+                .await?,
+        );
         Ok((results, hub_names))
     }
 
     /// Returns once two hubs hold each of `records`, and with `require_visible` show its manifests.
-    pub async fn push_records(&self, records: Vec<Record>, require_visible: bool) -> ApiResult<HubNames> {
+    pub async fn push_records(
+        &self,
+        records: Vec<Record>,
+        require_visible: bool,
+    ) -> ApiResult<HubNames> {
         let mut groups: Vec<Vec<Record>> = Vec::new();
         let mut group_bytes = 0;
         for record in records {
@@ -95,7 +130,10 @@ impl Writer {
             }
         }
         stream::iter(groups)
-            .map(|group| self.context.push_records(group, require_visible, &self.sender_name))
+            .map(|group| {
+                self.context
+                    .push_records(group, require_visible, &self.sender_name)
+            })
             .buffered(PIPELINE_DEPTH)
             .try_concat()
             .await
@@ -112,11 +150,17 @@ fn describe_manifests(queries: &LocalQueries, ids: &[Id]) -> ApiResult<Vec<Manif
             None if !queries.store().is_visible(id)? => None,
             _ => return Ok(ManifestResult::create_visible(id)),
         };
-        Ok(ManifestResult { id, state: "deferred", missing })
+        Ok(ManifestResult {
+            id,
+            state: "deferred",
+            missing,
+        })
     };
     ids.iter().map(describe_manifest).collect()
 }
 
 fn count_group_bytes(record: &Record) -> usize {
-    record.get_encoded_length().max(record.content_length as usize)
+    record
+        .get_encoded_length()
+        .max(record.content_length as usize)
 }

@@ -64,7 +64,11 @@ struct ParkedPush {
 
 impl Pushes {
     pub fn count_pending(&self) -> usize {
-        self.queues.iter().map(VecDeque::len).chain(self.pending.iter().map(BTreeMap::len)).sum::<usize>()
+        self.queues
+            .iter()
+            .map(VecDeque::len)
+            .chain(self.pending.iter().map(BTreeMap::len))
+            .sum::<usize>()
             + self.awaiting_base.len()
     }
 
@@ -74,21 +78,27 @@ impl Pushes {
     }
 
     /// Removes the pushes whose admitted pushes match `predicate`.
-    fn extract_admitted_pushes(&mut self, predicate: impl Fn(&AdmittedPush) -> bool) -> Vec<AdmittedPush> {
+    fn extract_admitted_pushes(
+        &mut self,
+        predicate: impl Fn(&AdmittedPush) -> bool,
+    ) -> Vec<AdmittedPush> {
         let mut admitted_pushes: Vec<AdmittedPush> = self
             .awaiting_base
             .extract_if(.., |awaiting_base| predicate(&awaiting_base.admitted))
             .map(|awaiting_base| awaiting_base.admitted)
             .collect();
         for queue in &mut self.queues {
-            let (extracted, kept): (VecDeque<_>, _) =
-                queue.drain(..).partition(|(admitted, _)| predicate(admitted));
+            let (extracted, kept): (VecDeque<_>, _) = queue
+                .drain(..)
+                .partition(|(admitted, _)| predicate(admitted));
             *queue = kept;
             admitted_pushes.extend(extracted.into_iter().map(|(admitted, _)| admitted));
         }
         for pending in &mut self.pending {
             admitted_pushes.extend(
-                pending.extract_if(.., |_, push| predicate(&push.admitted)).map(|(_, push)| push.admitted),
+                pending
+                    .extract_if(.., |_, push| predicate(&push.admitted))
+                    .map(|(_, push)| push.admitted),
             );
         }
         admitted_pushes
@@ -96,7 +106,10 @@ impl Pushes {
 
     fn release(&mut self, admitted: &AdmittedPush) {
         self.unanswered_bytes[admitted.lane as usize] -= admitted.byte_count;
-        if let Some(count) = admitted.connection.and_then(|id| self.unanswered_counts.get_mut(&id)) {
+        if let Some(count) = admitted
+            .connection
+            .and_then(|id| self.unanswered_counts.get_mut(&id))
+        {
             *count -= 1;
         }
     }
@@ -109,8 +122,12 @@ impl Hub {
         push: WirePush,
         result: Result<PreparedPush, StoreError>,
     ) {
-        let Some(connection) = self.replica.connections.get(&id) else { return };
-        let Role::Client { access, .. } = connection.role else { return self.replica.refuse_message(id) };
+        let Some(connection) = self.replica.connections.get(&id) else {
+            return;
+        };
+        let Role::Client { access, .. } = connection.role else {
+            return self.replica.refuse_message(id);
+        };
         let admitted = self.register_push(
             Some(id),
             push.request_id,
@@ -120,8 +137,10 @@ impl Hub {
         );
         match access {
             Access::Write => self.finish_push_verification(admitted, push, result),
-            Access::Read => self
-                .reject_push(admitted, SyncError::new(ErrorCode::PermissionDenied, "the token is read-only")),
+            Access::Read => self.reject_push(
+                admitted,
+                SyncError::new(ErrorCode::PermissionDenied, "the token is read-only"),
+            ),
         }
     }
 
@@ -132,7 +151,13 @@ impl Hub {
         require_visible: bool,
         sender: &str,
     ) {
-        let admitted = self.register_push(None, request_id, sender.into(), Lane::Small, records.body().len());
+        let admitted = self.register_push(
+            None,
+            request_id,
+            sender.into(),
+            Lane::Small,
+            records.body().len(),
+        );
         match PreparedPush::new(&self.replica.store, records, require_visible) {
             Ok(prepared) => self.queue_push(admitted, prepared),
             Err(error) => self.reject_push(admitted, error.into()),
@@ -147,9 +172,15 @@ impl Hub {
         lane: Lane,
         byte_count: usize,
     ) -> AdmittedPush {
-        let lane = if byte_count > self.replica.tuning.bulk_threshold_bytes { Lane::Bulk } else { lane };
+        let lane = if byte_count > self.replica.tuning.bulk_threshold_bytes {
+            Lane::Bulk
+        } else {
+            lane
+        };
         self.pushes.unanswered_bytes[lane as usize] += byte_count;
-        connection.into_iter().for_each(|id| *self.pushes.unanswered_counts.entry(id).or_default() += 1);
+        connection
+            .into_iter()
+            .for_each(|id| *self.pushes.unanswered_counts.entry(id).or_default() += 1);
         AdmittedPush {
             connection,
             request_id,
@@ -170,7 +201,12 @@ impl Hub {
         match result {
             Ok(prepared) => self.queue_push(admitted, prepared),
             Err(StoreError::MissingBase(base)) => match self.check_admission(&admitted) {
-                Ok(()) => self.pushes.awaiting_base.push(ParkedPush { admitted, push, base, is_requested: false }),
+                Ok(()) => self.pushes.awaiting_base.push(ParkedPush {
+                    admitted,
+                    push,
+                    base,
+                    is_requested: false,
+                }),
                 Err(error) => self.reject_push(admitted, error),
             },
             Err(error) => self.reject_push(admitted, error.into()),
@@ -195,32 +231,50 @@ impl Hub {
             NodeState::Isolated | NodeState::Recovering if is_administrative => {
                 self.replica.storage.get_fault().is_none()
             }
-            NodeState::Isolated => self.replica.get_state_age() < self.replica.tuning.connection_timeout / 2,
+            NodeState::Isolated => {
+                self.replica.get_state_age() < self.replica.tuning.connection_timeout / 2
+            }
             _ => false,
         }
     }
 
     fn check_admission(&self, admitted: &AdmittedPush) -> Result<(), SyncError> {
         let limit_bytes = self.replica.tuning.max_pending_bytes;
-        let other_bytes = self.pushes.unanswered_bytes[admitted.lane as usize] - admitted.byte_count;
-        let push_count = admitted.connection.and_then(|id| self.pushes.unanswered_counts.get(&id));
+        let other_bytes =
+            self.pushes.unanswered_bytes[admitted.lane as usize] - admitted.byte_count;
+        let push_count = admitted
+            .connection
+            .and_then(|id| self.pushes.unanswered_counts.get(&id));
         let reason = if !self.is_accepting_pushes(admitted.is_administrative) {
             return Err(self.make_state_error());
-        } else if other_bytes > limit_bytes || self.replica.storage.get_staged_bytes() > 2 * limit_bytes {
+        } else if other_bytes > limit_bytes
+            || self.replica.storage.get_staged_bytes() > 2 * limit_bytes
+        {
             format!("more than {limit_bytes} bytes of pushes are unacknowledged")
         } else if push_count.is_some_and(|&count| count > MAX_PENDING_PUSH_COUNT) {
-            format!("more than {MAX_PENDING_PUSH_COUNT} pushes of this connection are unacknowledged")
+            format!(
+                "more than {MAX_PENDING_PUSH_COUNT} pushes of this connection are unacknowledged"
+            )
         } else {
             return Ok(());
         };
-        Err(SyncError::new(ErrorCode::Overloaded, format!("{} is overloaded: {reason}", self.replica.name)))
+        Err(SyncError::new(
+            ErrorCode::Overloaded,
+            format!("{} is overloaded: {reason}", self.replica.name),
+        ))
     }
 
     fn check_records(&self, sender: &str, records: &VerifiedRecords) -> Result<(), SyncError> {
-        records.artifacts().iter().try_for_each(|artifact| match artifact.reference().kind {
-            Kind::Admin => self.administration.verify_record(artifact.content()).map(drop),
-            _ => self.check_quota(sender),
-        })
+        records
+            .artifacts()
+            .iter()
+            .try_for_each(|artifact| match artifact.reference().kind {
+                Kind::Admin => self
+                    .administration
+                    .verify_record(artifact.content())
+                    .map(drop),
+                _ => self.check_quota(sender),
+            })
     }
 
     /// Appends the queued pushes, many to a batch.
@@ -234,16 +288,23 @@ impl Hub {
     }
 
     fn append_batch(&mut self, lane: Lane) {
-        let (mut pushes, mut parts, mut total_bytes, mut decoded_bytes) = (Vec::new(), Vec::new(), 0, 0);
+        let (mut pushes, mut parts, mut total_bytes, mut decoded_bytes) =
+            (Vec::new(), Vec::new(), 0, 0);
         // A batch has one sender, so a manifest that may stay deferred is not mixed with other senders' pushes.
         let mut sender: Option<Arc<str>> = None;
         let batch_bytes = self.replica.tuning.batch_bytes;
-        while let Some((admitted, push)) = self.pushes.queues[lane as usize].pop_front_if(|(admitted, push)| {
-            let fits = total_bytes == 0
-                || (total_bytes + push.new_records.body().len() <= batch_bytes
-                    && decoded_bytes + push.new_records.get_decoded_bytes() <= MAX_DECODED_BATCH_BYTES);
-            fits && (push.is_complete || sender.as_ref().is_none_or(|sender| *sender == admitted.sender))
-        }) {
+        while let Some((admitted, push)) =
+            self.pushes.queues[lane as usize].pop_front_if(|(admitted, push)| {
+                let fits = total_bytes == 0
+                    || (total_bytes + push.new_records.body().len() <= batch_bytes
+                        && decoded_bytes + push.new_records.get_decoded_bytes()
+                            <= MAX_DECODED_BATCH_BYTES);
+                fits && (push.is_complete
+                    || sender
+                        .as_ref()
+                        .is_none_or(|sender| *sender == admitted.sender))
+            })
+        {
             total_bytes += push.new_records.body().len();
             decoded_bytes += push.new_records.get_decoded_bytes();
             if !push.is_complete {
@@ -257,7 +318,9 @@ impl Hub {
         let sender = sender.unwrap_or_else(|| pushes[0].0.sender.clone());
         let sequence = match parts.is_empty() {
             true => Ok(0),
-            false => self.replica.append(origin, VerifiedRecords::concatenate(parts), sender),
+            false => self
+                .replica
+                .append(origin, VerifiedRecords::concatenate(parts), sender),
         };
         for (admitted, mut condition, has_records) in pushes {
             match &sequence {
@@ -265,7 +328,11 @@ impl Hub {
                     condition.position = has_records.then_some((origin, *sequence));
                     self.pushes.last_number += 1;
                     let number = self.pushes.last_number;
-                    let push = PendingPush { admitted, condition: condition.clone(), confirmed_by: Vec::new() };
+                    let push = PendingPush {
+                        admitted,
+                        condition: condition.clone(),
+                        confirmed_by: Vec::new(),
+                    };
                     self.pushes.pending[lane as usize].insert(number, push);
                     self.check_condition((None, number), condition);
                 }
@@ -276,8 +343,10 @@ impl Hub {
 
     fn verify_pushes_awaiting_base(&mut self) {
         let store = self.replica.store.clone();
-        for ParkedPush { admitted, push, .. } in
-            self.pushes.awaiting_base.extract_if(.., |awaiting_base| has_base(&store, awaiting_base.base))
+        for ParkedPush { admitted, push, .. } in self
+            .pushes
+            .awaiting_base
+            .extract_if(.., |awaiting_base| has_base(&store, awaiting_base.base))
         {
             self.replica.spawn_job(move |store| Output::PushVerified {
                 result: push.prepare(store),
@@ -291,35 +360,58 @@ impl Hub {
         self.pushes.release(&admitted);
         self.replica.counters.rejected_push_count += 1;
         match admitted.connection {
-            Some(id) => self.replica.send(id, &Message::Rejected { request_id: admitted.request_id, error }),
+            Some(id) => self.replica.send(
+                id,
+                &Message::Rejected {
+                    request_id: admitted.request_id,
+                    error,
+                },
+            ),
             None => self.replica.reply(admitted.request_id, Err(error)),
         }
     }
 
     pub(super) fn remove_connection_pushes(&mut self, id: ConnectionId) {
-        if self.pushes.unanswered_counts.remove(&id).is_some_and(|count| count > 0) {
+        if self
+            .pushes
+            .unanswered_counts
+            .remove(&id)
+            .is_some_and(|count| count > 0)
+        {
             self.drop_pushes(|admitted| admitted.connection == Some(id));
         }
     }
 
     pub(super) fn cancel_local_push(&mut self, request_id: u64) {
-        self.drop_pushes(|admitted| admitted.connection.is_none() && admitted.request_id == request_id);
+        self.drop_pushes(|admitted| {
+            admitted.connection.is_none() && admitted.request_id == request_id
+        });
     }
 
     fn drop_pushes(&mut self, predicate: impl Fn(&AdmittedPush) -> bool) {
-        self.pushes.extract_admitted_pushes(predicate).iter().for_each(|admitted| self.pushes.release(admitted));
+        self.pushes
+            .extract_admitted_pushes(predicate)
+            .iter()
+            .for_each(|admitted| self.pushes.release(admitted));
     }
 
     pub(super) fn tick_pushes(&mut self) {
         if !self.is_accepting_pushes(false) {
             let (now, timeout) = (self.replica.now, self.replica.tuning.connection_timeout);
-            let may_wait = |admitted: &AdmittedPush| admitted.is_administrative && now - admitted.start_time < timeout;
-            for admitted in self.pushes.extract_admitted_pushes(|admitted| !may_wait(admitted)) {
+            let may_wait = |admitted: &AdmittedPush| {
+                admitted.is_administrative && now - admitted.start_time < timeout
+            };
+            for admitted in self
+                .pushes
+                .extract_admitted_pushes(|admitted| !may_wait(admitted))
+            {
                 self.reject_push(admitted, self.make_state_error());
             }
         }
         self.tick_pushes_awaiting_base();
-        if self.replica.get_age(self.pushes.last_repeat_time) >= self.replica.tuning.connection_timeout / 2 {
+        if self.replica.get_age(self.pushes.last_repeat_time)
+            >= self.replica.tuning.connection_timeout / 2
+        {
             self.repeat_conditions();
         }
     }
@@ -332,11 +424,22 @@ impl Hub {
         for mut awaiting_base in std::mem::take(&mut self.pushes.awaiting_base) {
             let age = self.replica.get_age(awaiting_base.admitted.start_time);
             if age >= timeout {
-                self.reject_push(awaiting_base.admitted, StoreError::MissingBase(awaiting_base.base).into());
+                self.reject_push(
+                    awaiting_base.admitted,
+                    StoreError::MissingBase(awaiting_base.base).into(),
+                );
                 continue;
             }
-            let delay = if is_receiving { timeout / 4 } else { request_delay };
-            if let Some(id) = awaiting_base.admitted.connection.filter(|_| !awaiting_base.is_requested && age >= delay) {
+            let delay = if is_receiving {
+                timeout / 4
+            } else {
+                request_delay
+            };
+            if let Some(id) = awaiting_base
+                .admitted
+                .connection
+                .filter(|_| !awaiting_base.is_requested && age >= delay)
+            {
                 let bases = find_absent_bases(&self.replica.store, &awaiting_base.push.body);
                 awaiting_base.is_requested = self.replica.fetch(id, bases, FetchPurpose::Repair);
             }

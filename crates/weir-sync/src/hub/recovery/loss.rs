@@ -18,13 +18,18 @@ impl Hub {
         report: &RecoveryReport,
     ) {
         let log_position = self.replica.store.get_status().durable_position;
-        let is_behind = recorded_position.map(RecordedPosition::decode).is_some_and(|position| {
-            let Ok(position) = position else { return true };
-            for (name, vector) in position.peer_vectors {
-                self.peers.entry(name).and_modify(|peer| peer.remembered = vector);
-            }
-            !self.recovery.start_vector.includes(&position.vector) || position.log_position > log_position
-        });
+        let is_behind = recorded_position
+            .map(RecordedPosition::decode)
+            .is_some_and(|position| {
+                let Ok(position) = position else { return true };
+                for (name, vector) in position.peer_vectors {
+                    self.peers
+                        .entry(name)
+                        .and_modify(|peer| peer.remembered = vector);
+                }
+                !self.recovery.start_vector.includes(&position.vector)
+                    || position.log_position > log_position
+            });
         let loss = match self.replica.store.get_metadata(METADATA_KEY).as_deref() {
             None => "its disk is new or empty",
             Some(INCOMPLETE) => "it restarted before it had recovered from an empty or old disk",
@@ -52,9 +57,18 @@ impl Hub {
     /// batch because they hold the old one.
     pub(in crate::hub) fn detect_process_rollback(&mut self, name: &str, peer: &PeerState) -> bool {
         let sent = self.replica.mesh.sent();
-        let lacking = peer.remembered.get_changes_since(&self.replica.storage.durable);
-        let is_rolled_back = self.origins.iter().any(|&origin| peer.durable.get(origin) > sent.get(origin))
-            || self.recovery.first_remembered.get(name).is_some_and(|earlier| !earlier.includes(&lacking));
+        let lacking = peer
+            .remembered
+            .get_changes_since(&self.replica.storage.durable);
+        let is_rolled_back = self
+            .origins
+            .iter()
+            .any(|&origin| peer.durable.get(origin) > sent.get(origin))
+            || self
+                .recovery
+                .first_remembered
+                .get(name)
+                .is_some_and(|earlier| !earlier.includes(&lacking));
         if is_rolled_back {
             self.record_loss("it was rolled back while it ran");
             // The next start finds its log behind this position, even if the note of the loss is not durable.
@@ -62,7 +76,8 @@ impl Hub {
                 vector: peer.durable.iter().chain(lacking.iter()).collect(),
                 ..self.get_position()
             };
-            self.replica.push_action(Action::RecordPosition(position.encode()));
+            self.replica
+                .push_action(Action::RecordPosition(position.encode()));
             let reason = format!(
                 "the hub was rolled back while it ran: {name} knows of batches that it no longer has"
             );
@@ -75,9 +90,13 @@ impl Hub {
     /// is would, after a crash, wait for every peer again, even for one that has died since.
     pub(super) fn record_completion(&mut self) -> bool {
         if self.recovery.completion_position.is_none() {
-            self.recovery.completion_position =
-                self.replica.write_entry(|writer| writer.set_metadata(METADATA_KEY, COMPLETE.into())).ok();
+            self.recovery.completion_position = self
+                .replica
+                .write_entry(|writer| writer.set_metadata(METADATA_KEY, COMPLETE.into()))
+                .ok();
         }
-        self.recovery.completion_position.is_some_and(|position| self.replica.storage.is_durable(position))
+        self.recovery
+            .completion_position
+            .is_some_and(|position| self.replica.storage.is_durable(position))
     }
 }

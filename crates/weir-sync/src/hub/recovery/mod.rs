@@ -86,14 +86,33 @@ impl Recovery {
 
 impl Hub {
     /// Takes a peer's vector. `is_first` means that it cannot have heard from this process before.
-    pub(super) fn set_recovery_target(&mut self, name: &Arc<str>, peer: &PeerState, is_first: bool) {
+    pub(super) fn set_recovery_target(
+        &mut self,
+        name: &Arc<str>,
+        peer: &PeerState,
+        is_first: bool,
+    ) {
         let durable = &self.replica.storage.durable;
-        let held = if is_first { &self.recovery.start_vector } else { durable };
+        let held = if is_first {
+            &self.recovery.start_vector
+        } else {
+            durable
+        };
         let is_behind =
             !self.recovery.first_remembered.contains_key(name) && !held.includes(&peer.remembered);
-        self.recovery.first_remembered.entry(name.clone()).or_insert_with(|| peer.remembered.clone());
-        if !self.recovery.targets.get(name).is_some_and(|target| durable.includes(target)) {
-            self.recovery.targets.insert(name.clone(), peer.durable.clone());
+        self.recovery
+            .first_remembered
+            .entry(name.clone())
+            .or_insert_with(|| peer.remembered.clone());
+        if !self
+            .recovery
+            .targets
+            .get(name)
+            .is_some_and(|target| durable.includes(target))
+        {
+            self.recovery
+                .targets
+                .insert(name.clone(), peer.durable.clone());
         }
         if peer.state == NodeState::Recovering || self.recovery.renewals.contains_key(name) {
             self.request_recovery_target(name.clone());
@@ -118,7 +137,12 @@ impl Hub {
         }
     }
 
-    pub(super) fn renew_recovery_target(&mut self, name: Arc<str>, request_id: u64, vector: VersionVector) {
+    pub(super) fn renew_recovery_target(
+        &mut self,
+        name: Arc<str>,
+        request_id: u64,
+        vector: VersionVector,
+    ) {
         if self.recovery.renewals.get(&name) == Some(&request_id) {
             self.recovery.renewals.remove(&name);
             if self.recovery.needs_renewed_targets() {
@@ -129,21 +153,29 @@ impl Hub {
 
     /// Whether every member has had time to supply what this hub has been requesting since `start_time`.
     pub(super) fn has_asked_every_member(&self, start_time: Time) -> bool {
-        self.replica.get_age(start_time.max(self.recovery.absence_time))
+        self.replica
+            .get_age(start_time.max(self.recovery.absence_time))
             >= self.replica.tuning.max_fetch_interval
     }
 
     pub(super) fn tick_recovery(&mut self) {
-        if self.peers.values().any(|peer| peer.is_member && !peer.is_responsive(&self.replica)) {
+        if self
+            .peers
+            .values()
+            .any(|peer| peer.is_member && !peer.is_responsive(&self.replica))
+        {
             self.recovery.absence_time = self.replica.now;
         }
         if self.replica.get_state() == NodeState::Recovering
             && self.replica.get_state_age() >= self.replica.tuning.connection_timeout
             && !std::mem::replace(&mut self.recovery.has_logged_delay, true)
         {
-            self.replica.log_warning(self.describe_state().unwrap_or_default());
+            self.replica
+                .log_warning(self.describe_state().unwrap_or_default());
         }
-        self.recovery.target_requests.retain(|&(id, _)| self.replica.is_established(id));
+        self.recovery
+            .target_requests
+            .retain(|&(id, _)| self.replica.is_established(id));
         // Two hubs may be recovering, so neither waits for the other's renewed target first.
         let is_behind = |(name, peer): (&Arc<str>, &Peer)| self.is_waiting_for(name, peer, false);
         match self.recovery.lost_batch_recovery {
@@ -170,10 +202,14 @@ impl Hub {
     /// Whether this hub holds the target of the peer `name`. With `awaits_renewal`, one that is being renewed does not count.
     fn has_reached_target(&self, name: &str, awaits_renewal: bool) -> bool {
         let recovery = &self.recovery;
-        let is_outdated =
-            awaits_renewal && recovery.needs_renewed_targets() && recovery.renewals.contains_key(name);
+        let is_outdated = awaits_renewal
+            && recovery.needs_renewed_targets()
+            && recovery.renewals.contains_key(name);
         !is_outdated
-            && recovery.targets.get(name).is_some_and(|target| self.replica.storage.durable.includes(target))
+            && recovery
+                .targets
+                .get(name)
+                .is_some_and(|target| self.replica.storage.durable.includes(target))
     }
 
     fn is_waiting_for(&self, name: &str, peer: &Peer, awaits_renewal: bool) -> bool {
@@ -184,11 +220,15 @@ impl Hub {
         // A removed peer that still has both connections is draining, and may hold what no member has yet.
         let is_draining = is_alive && peer.get_connection(&self.replica, Lane::Bulk).is_some();
         !self.has_reached_target(name, awaits_renewal)
-            && (is_draining || (peer.may_connect() && (self.recovery.loss.is_some() || is_early || is_alive)))
+            && (is_draining
+                || (peer.may_connect() && (self.recovery.loss.is_some() || is_early || is_alive)))
     }
 
     pub(super) fn list_awaited_peers(&self) -> Vec<String> {
-        let awaited = self.peers.iter().filter(|(name, peer)| self.is_waiting_for(name, peer, true));
+        let awaited = self
+            .peers
+            .iter()
+            .filter(|(name, peer)| self.is_waiting_for(name, peer, true));
         awaited.map(|(name, _)| name.to_string()).collect()
     }
 
@@ -206,7 +246,11 @@ impl Hub {
                 .for_each(|name| self.request_recovery_target(name));
         }
         if self.recovery.first_catch_up_time.is_none()
-            && self.recovery.targets.keys().any(|name| self.has_reached_target(name, true))
+            && self
+                .recovery
+                .targets
+                .keys()
+                .any(|name| self.has_reached_target(name, true))
         {
             self.recovery.first_catch_up_time = Some(self.replica.now);
         }
@@ -218,7 +262,10 @@ impl Hub {
             && !self.is_waiting_for_repair()
             && self.replica.storage.is_gate_idle()
             && !self.replica.storage.has_stalled_promotion()
-            && !self.peers.iter().any(|(name, peer)| self.is_waiting_for(name, peer, true))
+            && !self
+                .peers
+                .iter()
+                .any(|(name, peer)| self.is_waiting_for(name, peer, true))
             && (self.recovery.loss.is_none() || self.record_completion())
         {
             self.recovery.is_complete = true;

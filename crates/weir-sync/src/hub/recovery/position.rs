@@ -33,13 +33,18 @@ impl RecordedPosition {
     /// A file of 0.1.0 ends after the vector, and one of 0.2.0 after the log position.
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
         let reader = &mut Reader::new(bytes);
-        let mut position = Self { vector: VersionVector::read_from(reader)?, ..Self::default() };
+        let mut position = Self {
+            vector: VersionVector::read_from(reader)?,
+            ..Self::default()
+        };
         if !reader.is_empty() {
             position.log_position = reader.read_varint("log position")?;
         }
         while !reader.is_empty() {
             let name = reader.read_text("peer name", usize::MAX)?;
-            position.peer_vectors.insert(name.into(), VersionVector::read_from(reader)?);
+            position
+                .peer_vectors
+                .insert(name.into(), VersionVector::read_from(reader)?);
         }
         Ok(position)
     }
@@ -49,20 +54,30 @@ impl Hub {
     pub(super) fn get_position(&self) -> RecordedPosition {
         let vector = self.replica.storage.durable.clone();
         // A batch that only the peer held may be permanently lost after it has recovered from a loss.
-        let peers =
-            self.peers.iter().map(|(name, peer)| (name.clone(), peer.get_announced().intersect(&vector)));
+        let peers = self
+            .peers
+            .iter()
+            .map(|(name, peer)| (name.clone(), peer.get_announced().intersect(&vector)));
         let log_position = self.replica.store.get_status().durable_position;
-        RecordedPosition { peer_vectors: peers.collect(), vector, log_position }
+        RecordedPosition {
+            peer_vectors: peers.collect(),
+            vector,
+            log_position,
+        }
     }
 
     /// Records the position if it has changed, at most once in `recovery_timeout` until the hub stops.
     pub(in crate::hub) fn record_position(&mut self) {
         let is_due = self.recovery.recorded.as_ref().is_none_or(|&(_, time)| {
-            self.recovery.is_stopping || self.replica.get_age(time) >= self.replica.tuning.recovery_timeout
+            self.recovery.is_stopping
+                || self.replica.get_age(time) >= self.replica.tuning.recovery_timeout
         });
         if self.recovery.is_complete && is_due {
             let position = self.get_position().encode();
-            let previous = self.recovery.recorded.replace((position.clone(), self.replica.now));
+            let previous = self
+                .recovery
+                .recorded
+                .replace((position.clone(), self.replica.now));
             if previous.is_none_or(|(recorded, _)| recorded != position) {
                 self.replica.push_action(Action::RecordPosition(position));
             }
@@ -78,17 +93,26 @@ mod tests {
 
     #[test]
     fn position_files_of_every_release_decode() {
-        let vector: VersionVector = [(Origin::from_random(42, Lane::Small), 7)].into_iter().collect();
+        let vector: VersionVector = [(Origin::from_random(42, Lane::Small), 7)]
+            .into_iter()
+            .collect();
         let peer_vectors = BTreeMap::from([("hub-b".into(), vector.clone())]);
         let mut bytes = Vec::new();
         vector.write_to(&mut bytes);
         let additions = [Vec::new(), vec![9], [b"\x05hub-b", &bytes[..]].concat()];
-        let expected_fields = [(0, BTreeMap::new()), (9, BTreeMap::new()), (9, peer_vectors)];
+        let expected_fields = [
+            (0, BTreeMap::new()),
+            (9, BTreeMap::new()),
+            (9, peer_vectors),
+        ];
         for (addition, expected) in additions.into_iter().zip(expected_fields) {
             bytes.extend(addition);
             let position = RecordedPosition::decode(&bytes).unwrap();
             assert_eq!(
-                (&position.vector, (position.log_position, position.peer_vectors)),
+                (
+                    &position.vector,
+                    (position.log_position, position.peer_vectors)
+                ),
                 (&vector, expected)
             );
         }

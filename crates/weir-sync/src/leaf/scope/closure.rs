@@ -37,10 +37,18 @@ pub(super) struct Target {
 
 impl Target {
     /// The target of a manifest that was fetched only because a deferred one needs it.
-    const REFERENCED: Self = Self { depth: 1, is_head: false, is_required: false };
+    const REFERENCED: Self = Self {
+        depth: 1,
+        is_head: false,
+        is_required: false,
+    };
 
     fn get_parent_target(self) -> Option<Self> {
-        BranchRule::get_parent_depth(self.depth).map(|depth| Self { depth, is_head: false, ..self })
+        BranchRule::get_parent_depth(self.depth).map(|depth| Self {
+            depth,
+            is_head: false,
+            ..self
+        })
     }
 }
 
@@ -73,20 +81,32 @@ pub(super) struct Closure {
 
 /// Whether the visible manifest `id` is a head on this node.
 pub(super) fn is_local_head(store: &Store, id: Id) -> bool {
-    let Ok(Some(info)) = store.get_manifest_info(id) else { return false };
-    let heads =
-        store.list_heads(HeadQuery { branch: Some(&info.branch), ..HeadQuery::default() }, usize::MAX);
+    let Ok(Some(info)) = store.get_manifest_info(id) else {
+        return false;
+    };
+    let heads = store.list_heads(
+        HeadQuery {
+            branch: Some(&info.branch),
+            ..HeadQuery::default()
+        },
+        usize::MAX,
+    );
     heads.is_ok_and(|heads| heads.iter().any(|head| head.id == id))
 }
 
 fn write_record(replica: &mut Replica, record: ScopeRecord) -> bool {
-    replica.write_entry(|writer| writer.append_scope_record(record)).is_ok()
+    replica
+        .write_entry(|writer| writer.append_scope_record(record))
+        .is_ok()
 }
 
 impl Closure {
     /// Resumes the fetches that the previous process left incomplete.
     pub fn load(replica: &Replica) -> Self {
-        let mut closure = Self { ancestor_limit: MIN_ANCESTOR_COUNT, ..Self::default() };
+        let mut closure = Self {
+            ancestor_limit: MIN_ANCESTOR_COUNT,
+            ..Self::default()
+        };
         for deferred in replica.store.list_deferred(0, usize::MAX) {
             if deferred.reference.kind == Kind::Manifest {
                 closure.incomplete.insert(deferred.reference.id, false);
@@ -123,9 +143,14 @@ impl Closure {
     /// Drops the unexamined heads of an earlier listing, which may be stale, and returns every manifest that may
     /// still become visible.
     pub fn remove_queued_heads(&mut self) -> impl Iterator<Item = Id> + '_ {
-        self.queue.extend(self.unreadable.drain(..).map(|(_, id, target)| (id, target)));
+        self.queue.extend(
+            self.unreadable
+                .drain(..)
+                .map(|(_, id, target)| (id, target)),
+        );
         self.queue.retain(|(_, target)| !target.is_head);
-        self.list_incomplete().chain(self.queue.iter().map(|&(id, _)| id))
+        self.list_incomplete()
+            .chain(self.queue.iter().map(|&(id, _)| id))
     }
 
     pub fn list_required(&self) -> impl Iterator<Item = Id> + '_ {
@@ -158,7 +183,9 @@ impl Closure {
         for (lane, references) in std::mem::take(&mut self.sent).into_values() {
             self.unsent[lane as usize].extend(references);
         }
-        self.retries.values_mut().for_each(|retry| *retry = (0, Some(Time::ZERO)));
+        self.retries
+            .values_mut()
+            .for_each(|retry| *retry = (0, Some(Time::ZERO)));
         self.ancestor_request_id = None;
     }
 
@@ -171,8 +198,11 @@ impl Closure {
 
     /// Requests the absent `references` of an artifact of `kind`. The manifests among them get `target`.
     fn request_references(&mut self, kind: Kind, references: Vec<Reference>, target: Target) {
-        let lane =
-            if kind == Kind::ChunkList || references.len() > FETCH_SIZE { Lane::Bulk } else { Lane::Small };
+        let lane = if kind == Kind::ChunkList || references.len() > FETCH_SIZE {
+            Lane::Bulk
+        } else {
+            Lane::Small
+        };
         for reference in references {
             match reference.kind {
                 Kind::Manifest => self.add_target(reference.id, target),
@@ -185,29 +215,45 @@ impl Closure {
         if replica.storage.get_fault().is_some() {
             return;
         }
-        while let Some((_, id, target)) = self.unreadable.pop_front_if(|(time, ..)| *time <= replica.now) {
+        while let Some((_, id, target)) = self
+            .unreadable
+            .pop_front_if(|(time, ..)| *time <= replica.now)
+        {
             self.add_target(id, target);
         }
         for _ in 0..STEP_SIZE {
-            let Some((id, target)) = self.queue.pop_front() else { break };
+            let Some((id, target)) = self.queue.pop_front() else {
+                break;
+            };
             self.examine_target(replica, id, target);
         }
-        self.unreadable.front().into_iter().for_each(|&(time, ..)| replica.wake_at(time));
+        self.unreadable
+            .front()
+            .into_iter()
+            .for_each(|&(time, ..)| replica.wake_at(time));
         if !self.queue.is_empty() {
             return replica.wake_at(replica.now);
         }
         self.retry_absent(replica);
-        let Some(small_id) = connections[0] else { return };
+        let Some(small_id) = connections[0] else {
+            return;
+        };
         if self.ancestor_request_id.is_none() && !self.ancestor_roots.is_empty() {
-            let (request_id, mut roots) =
-                (replica.allocate_number(), std::mem::take(&mut self.ancestor_roots));
+            let (request_id, mut roots) = (
+                replica.allocate_number(),
+                std::mem::take(&mut self.ancestor_roots),
+            );
             roots.truncate(STEP_SIZE);
             self.ancestor_request_id = Some(request_id);
-            let query = ListingQuery::Ancestors { roots, limit: self.ancestor_limit };
+            let query = ListingQuery::Ancestors {
+                roots,
+                limit: self.ancestor_limit,
+            };
             replica.send(small_id, &Message::List { request_id, query });
         }
         for (lane, id) in [Lane::Small, Lane::Bulk].into_iter().zip(connections) {
-            id.into_iter().for_each(|id| self.send_fetches(replica, lane, id));
+            id.into_iter()
+                .for_each(|id| self.send_fetches(replica, lane, id));
         }
     }
 
@@ -244,7 +290,9 @@ impl Closure {
     }
 
     fn add_parents(&mut self, replica: &Replica, id: Id, parents: &[Id], target: Target) {
-        let Some(parent_target) = target.get_parent_target() else { return };
+        let Some(parent_target) = target.get_parent_target() else {
+            return;
+        };
         if self.depths.len() >= MAX_REMEMBERED_COUNT && self.queue.is_empty() {
             self.depths = HashMap::new();
         }
@@ -261,13 +309,28 @@ impl Closure {
     }
 
     pub fn handle_ancestors(&mut self, replica: &Replica, request_id: u64, mut listing: Listing) {
-        if self.ancestor_request_id.take_if(|pending_id| *pending_id == request_id).is_some() {
-            listing.entries.retain(|&(id, _)| replica.needs_artifact(Reference::manifest(id)));
+        if self
+            .ancestor_request_id
+            .take_if(|pending_id| *pending_id == request_id)
+            .is_some()
+        {
+            listing
+                .entries
+                .retain(|&(id, _)| replica.needs_artifact(Reference::manifest(id)));
             let is_useful = listing.entries.len() > self.ancestor_limit as usize / 2;
-            self.ancestor_limit =
-                if is_useful { (self.ancestor_limit * 4).min(STEP_SIZE as u32) } else { MIN_ANCESTOR_COUNT };
+            self.ancestor_limit = if is_useful {
+                (self.ancestor_limit * 4).min(STEP_SIZE as u32)
+            } else {
+                MIN_ANCESTOR_COUNT
+            };
             for (id, depth) in listing.entries {
-                self.add_target(id, Target { depth, ..Target::REFERENCED });
+                self.add_target(
+                    id,
+                    Target {
+                        depth,
+                        ..Target::REFERENCED
+                    },
+                );
             }
         }
     }
@@ -282,8 +345,10 @@ impl Closure {
             }
         }
         for reference @ Reference { id, kind } in due {
-            let is_awaited =
-                self.is_required(id) || replica.list_awaited_manifests().any(|awaited| awaited == id);
+            let is_awaited = self.is_required(id)
+                || replica
+                    .list_awaited_manifests()
+                    .any(|awaited| awaited == id);
             if !replica.needs_artifact(reference) {
                 self.retries.remove(&reference);
             } else if kind == Kind::Manifest && !is_awaited {
@@ -297,9 +362,13 @@ impl Closure {
 
     fn send_fetches(&mut self, replica: &mut Replica, lane: Lane, id: ConnectionId) {
         let unsent = &mut self.unsent[lane as usize];
-        let mut fetch_count = self.sent.values().filter(|(sent_lane, _)| *sent_lane == lane).count();
-        let has_capacity =
-            replica.storage.get_staged_bytes() < 2 * replica.tuning.window_bytes[Lane::Bulk as usize];
+        let mut fetch_count = self
+            .sent
+            .values()
+            .filter(|(sent_lane, _)| *sent_lane == lane)
+            .count();
+        let has_capacity = replica.storage.get_staged_bytes()
+            < 2 * replica.tuning.window_bytes[Lane::Bulk as usize];
         while has_capacity && fetch_count < MAX_FETCH_COUNT && !unsent.is_empty() {
             let references: Vec<Reference> = unsent.iter().take(FETCH_SIZE).copied().collect();
             let number = replica.allocate_number();
@@ -321,12 +390,21 @@ impl Closure {
             _ => true,
         });
         if is_admitted && replica.store_fetched(reply.connection, reply.records) {
-            artifacts.iter().for_each(|artifact| self.expand_artifact(replica, artifact));
+            artifacts
+                .iter()
+                .for_each(|artifact| self.expand_artifact(replica, artifact));
         }
-        let FetchPurpose::Scope { number } = reply.purpose else { return Vec::new() };
-        let Some((lane, mut references)) = self.sent.remove(&number) else { return Vec::new() };
+        let FetchPurpose::Scope { number } = reply.purpose else {
+            return Vec::new();
+        };
+        let Some((lane, mut references)) = self.sent.remove(&number) else {
+            return Vec::new();
+        };
         let unsearched = references.split_off(reply.searched_count.min(references.len()));
-        unsearched.into_iter().rev().for_each(|reference| self.unsent[lane as usize].push_front(reference));
+        unsearched
+            .into_iter()
+            .rev()
+            .for_each(|reference| self.unsent[lane as usize].push_front(reference));
         let mut absent_ids = Vec::new();
         for reference in references {
             self.requested.remove(&reference);
@@ -342,10 +420,15 @@ impl Closure {
             } else {
                 tuning.max_fetch_interval
             };
-            *retry_time =
-                Some(replica.now + compute_backoff(tuning.heartbeat_interval / 16, *attempt_count, limit));
+            *retry_time = Some(
+                replica.now
+                    + compute_backoff(tuning.heartbeat_interval / 16, *attempt_count, limit),
+            );
             *attempt_count = attempt_count.saturating_add(1);
-            if reference.kind == Kind::Manifest && *attempt_count >= ABSENCE_ATTEMPT_COUNT && is_admitted {
+            if reference.kind == Kind::Manifest
+                && *attempt_count >= ABSENCE_ATTEMPT_COUNT
+                && is_admitted
+            {
                 absent_ids.push(reference.id);
             }
         }
@@ -353,7 +436,12 @@ impl Closure {
     }
 
     /// Writes the scope records of a manifest that is about to be appended, together with `siblings`.
-    fn admit_manifest(&self, replica: &mut Replica, manifest: &Manifest, siblings: &[Artifact]) -> bool {
+    fn admit_manifest(
+        &self,
+        replica: &mut Replica,
+        manifest: &Manifest,
+        siblings: &[Artifact],
+    ) -> bool {
         let (id, header) = (manifest.id(), manifest.header());
         let target = self.absent.get(&id).copied().unwrap_or(Target::REFERENCED);
         // A child ends its parent's time as a head, so it must take over even if the hub has newer ones.
@@ -362,19 +450,29 @@ impl Closure {
                 && is_local_head(&replica.store, parent)
         };
         let is_head = target.is_head || header.parents.iter().any(succeeds_head);
-        let mut records =
-            vec![if is_head { ScopeRecord::RestoreHead(id) } else { ScopeRecord::SuppressHead(id) }];
+        let mut records = vec![if is_head {
+            ScopeRecord::RestoreHead(id)
+        } else {
+            ScopeRecord::SuppressHead(id)
+        }];
         let is_past_horizon = |&&parent: &&Id| {
             let reference = Reference::manifest(parent);
             target.get_parent_target().is_none()
                 && Some(parent) != header.baseline
                 && !self.is_required(parent)
                 && replica.needs_artifact(reference)
-                && !siblings.iter().any(|sibling| sibling.reference() == reference)
+                && !siblings
+                    .iter()
+                    .any(|sibling| sibling.reference() == reference)
         };
         let exempt_parents = header.parents.iter().filter(is_past_horizon);
-        records.extend(exempt_parents.map(|&parent| ScopeRecord::ExemptParent { manifest: id, parent }));
-        records.into_iter().all(|record| write_record(replica, record))
+        records.extend(exempt_parents.map(|&parent| ScopeRecord::ExemptParent {
+            manifest: id,
+            parent,
+        }));
+        records
+            .into_iter()
+            .all(|record| write_record(replica, record))
     }
 
     /// Requests what an artifact that was just appended references.
@@ -383,7 +481,10 @@ impl Closure {
         let mut baseline_target = Target::REFERENCED;
         let mut references: Vec<Reference> = artifact.references().collect();
         if let Artifact::Manifest(manifest) = artifact {
-            let (target, header) = (self.absent.remove(&id).unwrap_or(Target::REFERENCED), manifest.header());
+            let (target, header) = (
+                self.absent.remove(&id).unwrap_or(Target::REFERENCED),
+                manifest.header(),
+            );
             self.add_parents(replica, id, &header.parents, target);
             references.retain(|reference| {
                 reference.kind != Kind::Manifest || Some(reference.id) == header.baseline

@@ -60,8 +60,13 @@ enum Barrier {
 
 impl ScopedSync {
     /// Returns `None` if the leaf is a full replica.
-    pub fn load(replica: &mut Replica, configured: Option<Scope>) -> Result<Option<Self>, StoreError> {
-        let Some(rules) = Rules::load(replica, configured)? else { return Ok(None) };
+    pub fn load(
+        replica: &mut Replica,
+        configured: Option<Scope>,
+    ) -> Result<Option<Self>, StoreError> {
+        let Some(rules) = Rules::load(replica, configured)? else {
+            return Ok(None);
+        };
         replica.is_scoped = true;
         let mut scope = Self {
             rules,
@@ -103,15 +108,30 @@ impl ScopedSync {
     }
 
     fn restart(&mut self) {
-        (self.stage, self.query) = (Stage::Heads { after: None, seen: HashSet::new() }, None);
+        (self.stage, self.query) = (
+            Stage::Heads {
+                after: None,
+                seen: HashSet::new(),
+            },
+            None,
+        );
         self.late_ids = self.closure.remove_queued_heads().collect();
-        self.barriers.values_mut().for_each(|barrier| *barrier = Barrier::Unsent);
+        self.barriers
+            .values_mut()
+            .for_each(|barrier| *barrier = Barrier::Unsent);
         self.add_revisions();
     }
 
     fn add_revisions(&mut self) {
         for (id, depth, is_head) in self.rules.list_revisions() {
-            self.closure.add_target(id, Target { depth, is_head, is_required: true });
+            self.closure.add_target(
+                id,
+                Target {
+                    depth,
+                    is_head,
+                    is_required: true,
+                },
+            );
         }
     }
 
@@ -135,14 +155,21 @@ impl ScopedSync {
     pub fn fetch_manifest(&mut self, id: Id) {
         self.closure.add_target(
             id,
-            Target { depth: self.rules.get_first_depth(), is_head: false, is_required: false },
+            Target {
+                depth: self.rules.get_first_depth(),
+                is_head: false,
+                is_required: false,
+            },
         );
     }
 
     /// Notes the manifests that were just appended to the outbox.
     pub fn record_write(&mut self, replica: &Replica, manifest_ids: Vec<Id>) {
-        self.written_ids
-            .extend(manifest_ids.into_iter().filter(|&id| replica.store.is_visible(id) != Ok(true)));
+        self.written_ids.extend(
+            manifest_ids
+                .into_iter()
+                .filter(|&id| replica.store.is_visible(id) != Ok(true)),
+        );
     }
 
     pub fn cancel_request(&mut self, request_id: u64) {
@@ -159,7 +186,8 @@ impl ScopedSync {
         for id in self.closure.handle_fetched(replica, reply) {
             if self.rules.remove_absent_revision(replica, id) {
                 self.closure.abandon_target(id);
-                let error = SyncError::new(ErrorCode::NotFound, format!("the hub has no manifest {id}"));
+                let error =
+                    SyncError::new(ErrorCode::NotFound, format!("the hub has no manifest {id}"));
                 self.fail_requests(replica, &error);
             }
         }
@@ -176,11 +204,22 @@ impl ScopedSync {
     }
 
     pub fn handle_listing(&mut self, replica: &mut Replica, request_id: u64, listing: Listing) {
-        if self.query.take_if(|(pending_id, _)| *pending_id == request_id).is_none() {
+        if self
+            .query
+            .take_if(|(pending_id, _)| *pending_id == request_id)
+            .is_none()
+        {
             return self.closure.handle_ancestors(replica, request_id, listing);
         }
         for &(id, depth) in &listing.entries {
-            self.closure.add_target(id, Target { depth, is_head: true, is_required: true });
+            self.closure.add_target(
+                id,
+                Target {
+                    depth,
+                    is_head: true,
+                    is_required: true,
+                },
+            );
         }
         match &mut self.stage {
             Stage::Heads { after, seen } => {
@@ -192,8 +231,10 @@ impl ScopedSync {
                 if after.is_none() {
                     self.late_ids.extend(&self.written_ids);
                     let rules = self.rules.list_branch_rules();
-                    let heads =
-                        replica.store.list_heads(HeadQuery::default(), usize::MAX).unwrap_or_default();
+                    let heads = replica
+                        .store
+                        .list_heads(HeadQuery::default(), usize::MAX)
+                        .unwrap_or_default();
                     let stale = heads.iter().filter(|head| {
                         !seen.contains(&head.id) && find_depth(&rules, &head.branch).is_some()
                     });
@@ -202,9 +243,9 @@ impl ScopedSync {
                 }
             }
             // The newest manifests of a partial list may have descendants of their own.
-            Stage::Descendants if listing.last_id.is_some() => {
-                self.late_ids.extend(listing.entries.iter().map(|&(id, _)| id))
-            }
+            Stage::Descendants if listing.last_id.is_some() => self
+                .late_ids
+                .extend(listing.entries.iter().map(|&(id, _)| id)),
             Stage::Descendants => {}
             Stage::Timeline => {
                 self.cursor = listing.cursor;
@@ -225,7 +266,10 @@ impl ScopedSync {
     /// Sends the requests that are due on `connections`, and answers the barriers that are complete.
     pub fn advance(&mut self, replica: &mut Replica, connections: [Option<ConnectionId>; 2]) {
         let Some(id) = connections[0] else { return };
-        if self.query.is_none() && matches!(self.stage, Stage::Descendants) && self.stale_heads.is_empty() {
+        if self.query.is_none()
+            && matches!(self.stage, Stage::Descendants)
+            && self.stale_heads.is_empty()
+        {
             self.stage = Stage::Timeline;
         }
         // Fetching waits for the listing, so that no parent is exempted which the listing is about to name.
@@ -235,7 +279,11 @@ impl ScopedSync {
                 if !self.stale_heads.is_empty() {
                     (self.stage, self.query) = (Stage::Descendants, None);
                     self.advance_barriers(&Barrier::Sent, || Barrier::Unsent);
-                } else if self.barriers.values().any(|barrier| *barrier == Barrier::Listed) {
+                } else if self
+                    .barriers
+                    .values()
+                    .any(|barrier| *barrier == Barrier::Listed)
+                {
                     let required: Vec<Id> = self.closure.list_required().collect();
                     self.advance_barriers(&Barrier::Listed, || Barrier::Fetching(required.clone()));
                 }
@@ -243,22 +291,32 @@ impl ScopedSync {
         }
         self.send_query(replica, id);
         self.barriers.retain(|&request_id, barrier| {
-            let Barrier::Fetching(ids) = barrier else { return true };
+            let Barrier::Fetching(ids) = barrier else {
+                return true;
+            };
             while ids.pop_if(|id| !self.closure.is_required(*id)).is_some() {}
             // The flush publishes the records that restore heads.
-            ids.is_empty().then(|| replica.request_flush(request_id)).is_none()
+            ids.is_empty()
+                .then(|| replica.request_flush(request_id))
+                .is_none()
         });
     }
 
     fn send_query(&mut self, replica: &mut Replica, id: ConnectionId) {
         let has_barrier = |state: Barrier| self.barriers.values().any(|barrier| *barrier == state);
         let should_wait = !has_barrier(Barrier::Unsent) && !has_barrier(Barrier::Sent);
-        if self.query.is_some_and(|(_, is_waiting)| !is_waiting || should_wait) {
+        if self
+            .query
+            .is_some_and(|(_, is_waiting)| !is_waiting || should_wait)
+        {
             return;
         }
         let rules = self.rules.list_branch_rules();
         let query = match &self.stage {
-            Stage::Heads { after, .. } => ListingQuery::Heads { rules, after: *after },
+            Stage::Heads { after, .. } => ListingQuery::Heads {
+                rules,
+                after: *after,
+            },
             Stage::Descendants => match self.stale_heads.pop() {
                 Some(id) => ListingQuery::Descendants { rules, id },
                 None => return,
@@ -266,11 +324,18 @@ impl ScopedSync {
             Stage::Timeline if self.closure.is_planning() => return,
             Stage::Timeline => {
                 self.advance_barriers(&Barrier::Unsent, || Barrier::Sent);
-                ListingQuery::Timeline { rules, cursor: self.cursor, should_wait }
+                ListingQuery::Timeline {
+                    rules,
+                    cursor: self.cursor,
+                    should_wait,
+                }
             }
         };
         let request_id = replica.allocate_number();
-        self.query = Some((request_id, should_wait && matches!(self.stage, Stage::Timeline)));
+        self.query = Some((
+            request_id,
+            should_wait && matches!(self.stage, Stage::Timeline),
+        ));
         replica.send(id, &Message::List { request_id, query });
     }
 }

@@ -16,7 +16,9 @@ const MAX_REVISION_RULE_COUNT: usize = 32;
 pub(super) struct Rules(Vec<Scope>);
 
 fn get_depth(scope: &Scope) -> u32 {
-    scope.depth.map_or(BranchRule::UNLIMITED_DEPTH, |depth| depth.max(1))
+    scope
+        .depth
+        .map_or(BranchRule::UNLIMITED_DEPTH, |depth| depth.max(1))
 }
 
 /// Makes "every branch" explicit, and checks the limits of the patterns.
@@ -25,29 +27,45 @@ fn normalize_scope(mut scope: Scope, other_pattern_count: usize) -> Result<Scope
         scope.branches.push("*".to_owned());
     }
     let pattern_count = (scope.branches.len() + other_pattern_count) as u64;
-    FormatError::check_limit("branch pattern count", pattern_count, MAX_BRANCH_PATTERN_COUNT)?;
+    FormatError::check_limit(
+        "branch pattern count",
+        pattern_count,
+        MAX_BRANCH_PATTERN_COUNT,
+    )?;
     for pattern in &scope.branches {
-        FormatError::check_limit("branch pattern length", pattern.len() as u64, MAX_BRANCH_BYTES)?;
+        FormatError::check_limit(
+            "branch pattern length",
+            pattern.len() as u64,
+            MAX_BRANCH_BYTES,
+        )?;
     }
     Ok(scope)
 }
 
 impl Rules {
     /// Returns `None` for a full replica. A store that has followed a feed stays one, whatever is configured.
-    pub fn load(replica: &mut Replica, configured: Option<Scope>) -> Result<Option<Self>, StoreError> {
+    pub fn load(
+        replica: &mut Replica,
+        configured: Option<Scope>,
+    ) -> Result<Option<Self>, StoreError> {
         if let Some(note) = replica.store.get_metadata(METADATA_KEY) {
-            let rules: Vec<Scope> =
-                serde_json::from_slice(&note).map_err(|error| FormatError::malformed("scope note", error))?;
+            let rules: Vec<Scope> = serde_json::from_slice(&note)
+                .map_err(|error| FormatError::malformed("scope note", error))?;
             return Ok(Some(Self(rules)));
         }
-        let Some(scope) = configured.filter(|_| replica.storage.staged.is_empty()) else { return Ok(None) };
+        let Some(scope) = configured.filter(|_| replica.storage.staged.is_empty()) else {
+            return Ok(None);
+        };
         let rules = Self(vec![normalize_scope(scope, 0)?]);
         rules.save(replica);
         Ok(Some(rules))
     }
 
     fn save(&self, replica: &mut Replica) -> bool {
-        replica.set_metadata(METADATA_KEY, serde_json::to_vec(&self.0).expect("a scope serializes"))
+        replica.set_metadata(
+            METADATA_KEY,
+            serde_json::to_vec(&self.0).expect("a scope serializes"),
+        )
     }
 
     pub fn add(&mut self, replica: &mut Replica, scope: Scope) -> Result<(), SyncError> {
@@ -55,7 +73,9 @@ impl Rules {
         let mut scope = normalize_scope(scope, rules.len())?;
         let depth = get_depth(&scope);
         let is_covered = |pattern: &str| {
-            rules.iter().any(|rule| rule.depth >= depth && (rule.pattern == "*" || rule.pattern == pattern))
+            rules
+                .iter()
+                .any(|rule| rule.depth >= depth && (rule.pattern == "*" || rule.pattern == pattern))
         };
         scope.branches.retain(|pattern| !is_covered(pattern));
         if (scope.branches.is_empty() && scope.revisions.is_empty()) || self.0.contains(&scope) {
@@ -63,9 +83,11 @@ impl Rules {
         }
         let previous_rules = self.0.clone();
         self.0.push(scope);
-        let revision_rules = || (1..self.0.len()).filter(|&index| self.0[index].branches.is_empty());
-        if let Some(oldest) =
-            revision_rules().next().filter(|_| revision_rules().count() > MAX_REVISION_RULE_COUNT)
+        let revision_rules =
+            || (1..self.0.len()).filter(|&index| self.0[index].branches.is_empty());
+        if let Some(oldest) = revision_rules()
+            .next()
+            .filter(|_| revision_rules().count() > MAX_REVISION_RULE_COUNT)
         {
             self.0.remove(oldest);
         }
@@ -81,7 +103,10 @@ impl Rules {
     pub fn remove_absent_revision(&mut self, replica: &mut Replica, id: Id) -> bool {
         let is_revision = self.0.iter().any(|scope| scope.revisions.contains(&id));
         if is_revision {
-            self.0.iter_mut().skip(1).for_each(|scope| scope.revisions.retain(|&revision| revision != id));
+            self.0
+                .iter_mut()
+                .skip(1)
+                .for_each(|scope| scope.revisions.retain(|&revision| revision != id));
             self.save(replica);
         }
         is_revision
@@ -94,7 +119,11 @@ impl Rules {
     pub fn list_branch_rules(&self) -> Vec<BranchRule> {
         let list_rules = |scope: &Scope| {
             let depth = get_depth(scope);
-            scope.branches.clone().into_iter().map(move |pattern| BranchRule { pattern, depth })
+            scope
+                .branches
+                .clone()
+                .into_iter()
+                .map(move |pattern| BranchRule { pattern, depth })
         };
         self.0.iter().flat_map(list_rules).collect()
     }
@@ -103,7 +132,11 @@ impl Rules {
     pub fn list_revisions(&self) -> Vec<(Id, u32, bool)> {
         let list_revisions = |(index, scope): (usize, &Scope)| {
             let (depth, is_head) = (get_depth(scope), index == 0 && scope.branches.is_empty());
-            scope.revisions.clone().into_iter().map(move |id| (id, depth, is_head))
+            scope
+                .revisions
+                .clone()
+                .into_iter()
+                .map(move |id| (id, depth, is_head))
         };
         self.0.iter().enumerate().flat_map(list_revisions).collect()
     }
@@ -111,15 +144,24 @@ impl Rules {
     /// Returns one scope with all the branches and revisions, and the greatest depth of a rule that is not just a
     /// widening by revision, which merges make by themselves.
     pub fn summarize(&self) -> Scope {
-        let mut summary = Scope { depth: Some(1), ..Scope::default() };
+        let mut summary = Scope {
+            depth: Some(1),
+            ..Scope::default()
+        };
         for (index, scope) in self.0.iter().enumerate() {
             summary.branches.extend(scope.branches.iter().cloned());
             summary.revisions.extend(&scope.revisions);
             if index == 0
                 || !scope.branches.is_empty()
-                || self.0[0].revisions.iter().any(|id| scope.revisions.contains(id))
+                || self.0[0]
+                    .revisions
+                    .iter()
+                    .any(|id| scope.revisions.contains(id))
             {
-                summary.depth = summary.depth.zip(scope.depth).map(|(first, second)| first.max(second));
+                summary.depth = summary
+                    .depth
+                    .zip(scope.depth)
+                    .map(|(first, second)| first.max(second));
             }
         }
         summary.branches.sort_unstable();

@@ -12,8 +12,8 @@ use weir_format::{
 };
 use weir_store::{Store, StoreOptions, StoreWriter};
 use weir_sync::{
-    Access, AdminKey, ConnectionId, Hello, Hub, HubAddress, HubOptions, Input, Leaf, LeafOptions, Message,
-    NodeState, Request, Response, Status, SyncError, Token, Tuning, hash_token,
+    Access, AdminKey, ConnectionId, Hello, Hub, HubAddress, HubOptions, Input, Leaf, LeafOptions,
+    Message, NodeState, Request, Response, Status, SyncError, Token, Tuning, hash_token,
 };
 
 pub use self::network::Network;
@@ -41,30 +41,50 @@ pub fn make_blob(seed: u64, length: usize) -> Record {
 
 /// Returns a blob that is a delta on `base`, which must be from [`make_blob`].
 pub fn make_delta(base: &Record, suffix: &str) -> Record {
-    let artifact = Artifact::parse(Kind::Blob, [&base.payload, suffix.as_bytes()].concat().into()).unwrap();
+    let artifact = Artifact::parse(
+        Kind::Blob,
+        [&base.payload, suffix.as_bytes()].concat().into(),
+    )
+    .unwrap();
     let record = Record::from_artifact_with_base(&artifact, base.id, &base.payload);
     assert_eq!(record.base(), Some(base.id));
     record
 }
 
 /// Returns a manifest that has one file for each of `files`.
-pub fn make_manifest(branch: &str, parents: &[Id], baseline: Option<Id>, files: &[Reference]) -> Record {
+pub fn make_manifest(
+    branch: &str,
+    parents: &[Id],
+    baseline: Option<Id>,
+    files: &[Reference],
+) -> Record {
     let header = ManifestHeader {
         parents: parents.to_vec(),
         baseline,
         branch: branch.to_owned(),
         ..Default::default()
     };
-    let paths: Vec<String> = files.iter().map(|file| format!("{:.16}", file.id)).collect();
+    let paths: Vec<String> = files
+        .iter()
+        .map(|file| format!("{:.16}", file.id))
+        .collect();
     let entries = paths.iter().zip(files).map(|(path, &content)| Entry {
         path: path.as_bytes(),
-        file: Some(FileState { mode: Mode::File, content }),
+        file: Some(FileState {
+            mode: Mode::File,
+            content,
+        }),
     });
-    Record::from_artifact(&Artifact::Manifest(Manifest::build(&header, entries).unwrap()))
+    Record::from_artifact(&Artifact::Manifest(
+        Manifest::build(&header, entries).unwrap(),
+    ))
 }
 
 pub fn make_address(name: &str) -> HubAddress {
-    HubAddress { name: name.to_owned(), address: format!("{name}:1") }
+    HubAddress {
+        name: name.to_owned(),
+        address: format!("{name}:1"),
+    }
 }
 
 /// Hubs named `hub-a`, `hub-b` and so on, with any number of leaves and raw clients.
@@ -80,30 +100,42 @@ impl Cluster {
     }
 
     pub fn start_with(hub_count: u8, tuning: Tuning) -> Self {
-        let names: Vec<String> =
-            (b'a'..b'a' + hub_count).map(|letter| format!("hub-{}", letter as char)).collect();
+        let names: Vec<String> = (b'a'..b'a' + hub_count)
+            .map(|letter| format!("hub-{}", letter as char))
+            .collect();
         let hubs = names.iter().map(|name| make_address(name)).collect();
-        let mut cluster = Self { network: Network::default(), hubs, tuning };
+        let mut cluster = Self {
+            network: Network::default(),
+            hubs,
+            tuning,
+        };
         names.iter().for_each(|name| cluster.start_hub(name));
-        names.iter().for_each(|name| cluster.wait_for_state(name, NodeState::Serving));
+        names
+            .iter()
+            .for_each(|name| cluster.wait_for_state(name, NodeState::Serving));
         cluster
     }
 
     fn open_store(&mut self, name: &str) -> (StoreWriter, weir_store::RecoveryReport) {
-        let options = StoreOptions { max_prewritten_bytes: 64 << 10, ..StoreOptions::for_leaf() };
+        let options = StoreOptions {
+            max_prewritten_bytes: 64 << 10,
+            ..StoreOptions::for_leaf()
+        };
         StoreWriter::open(Arc::new(self.network.add_node(name).disk.clone()), options).unwrap()
     }
 
     pub fn start_hub(&mut self, name: &str) {
         let (writer, report) = self.open_store(name);
-        let tokens = [("writer", WRITE_TOKEN, Access::Write), ("reader", READ_TOKEN, Access::Read)].map(
-            |(name, secret, access)| Token {
-                name: name.to_owned(),
-                hash: hash_token(secret),
-                access,
-                expiry_time: None,
-            },
-        );
+        let tokens = [
+            ("writer", WRITE_TOKEN, Access::Write),
+            ("reader", READ_TOKEN, Access::Read),
+        ]
+        .map(|(name, secret, access)| Token {
+            name: name.to_owned(),
+            hash: hash_token(secret),
+            access,
+            expiry_time: None,
+        });
         let options = HubOptions {
             repository: REPOSITORY.to_owned(),
             name: name.to_owned(),
@@ -120,7 +152,12 @@ impl Cluster {
     }
 
     /// Starts a leaf with options that `configure` has changed, and does not wait for it to connect.
-    pub fn start_leaf_with(&mut self, name: &str, hub: &str, configure: impl FnOnce(&mut LeafOptions)) {
+    pub fn start_leaf_with(
+        &mut self,
+        name: &str,
+        hub: &str,
+        configure: impl FnOnce(&mut LeafOptions),
+    ) {
         let mut options = LeafOptions {
             repository: REPOSITORY.to_owned(),
             name: name.to_owned(),
@@ -158,16 +195,19 @@ impl Cluster {
     /// Blocks both directions between `name` and each of `others`.
     pub fn partition(&mut self, name: &str, others: &[&str]) {
         for other in others {
-            self.network
-                .blocked
-                .extend([(name.to_owned(), other.to_string()), (other.to_string(), name.to_owned())]);
+            self.network.blocked.extend([
+                (name.to_owned(), other.to_string()),
+                (other.to_string(), name.to_owned()),
+            ]);
         }
     }
 
     /// Unblocks both directions between two nodes.
     pub fn heal_link(&mut self, [first, second]: [&str; 2]) {
         for (sender, receiver) in [(first, second), (second, first)] {
-            self.network.blocked.remove(&(sender.to_owned(), receiver.to_owned()));
+            self.network
+                .blocked
+                .remove(&(sender.to_owned(), receiver.to_owned()));
         }
     }
 
@@ -209,7 +249,10 @@ impl Cluster {
     }
 
     fn get_machine(&self, name: &str) -> &dyn weir_sync::StateMachine {
-        self.network.nodes[name].machine.as_deref().expect("the node is running")
+        self.network.nodes[name]
+            .machine
+            .as_deref()
+            .expect("the node is running")
     }
 
     pub fn get_status(&self, name: &str) -> Status {
@@ -221,7 +264,10 @@ impl Cluster {
     }
 
     pub fn get_attempt_count(&self, name: &str, id: Id) -> u32 {
-        self.get_machine(name).shared().get_attempts(Reference::manifest(id)).attempt_count
+        self.get_machine(name)
+            .shared()
+            .get_attempts(Reference::manifest(id))
+            .attempt_count
     }
 
     pub fn is_visible(&self, name: &str, id: Id) -> bool {
@@ -239,7 +285,13 @@ impl Cluster {
 
     pub fn begin_request(&mut self, name: &str, request: Request) -> u64 {
         let request_id = self.network.allocate_number();
-        self.network.give_input(name, Input::Request { request_id, request });
+        self.network.give_input(
+            name,
+            Input::Request {
+                request_id,
+                request,
+            },
+        );
         request_id
     }
 
@@ -264,7 +316,11 @@ impl Cluster {
         let records = self.get_store(hub).verify_records(records).unwrap();
         self.begin_request(
             hub,
-            Request::Push { records, require_visible: false, sender: "writer".to_owned() },
+            Request::Push {
+                records,
+                require_visible: false,
+                sender: "writer".to_owned(),
+            },
         )
     }
 
@@ -276,7 +332,10 @@ impl Cluster {
 
     pub fn write(&mut self, leaf: &str, records: &[Record]) {
         let records = self.get_store(leaf).verify_records(records).unwrap();
-        assert_eq!(self.request(leaf, Request::Write { records }), Ok(Response::Done));
+        assert_eq!(
+            self.request(leaf, Request::Write { records }),
+            Ok(Response::Done)
+        );
     }
 
     /// Writes a manifest with one new blob, and returns its id.
@@ -301,7 +360,8 @@ impl Cluster {
         self.network.add_node(name).inbox.clear();
         self.network.kill(name);
         self.run_for(seconds(0.01));
-        self.network.connect((name.to_owned(), CLIENT_CONNECTION), hub, None);
+        self.network
+            .connect((name.to_owned(), CLIENT_CONNECTION), hub, None);
         self.send(name, &Message::Hello(hello));
         self.receive(name, Some)
     }
@@ -311,7 +371,8 @@ impl Cluster {
     }
 
     pub fn send_bytes(&mut self, client: &str, frames: bytes::Bytes) {
-        self.network.send(&(client.to_owned(), CLIENT_CONNECTION), frames);
+        self.network
+            .send(&(client.to_owned(), CLIENT_CONNECTION), frames);
     }
 
     pub fn send(&mut self, client: &str, message: &Message) {
@@ -342,7 +403,11 @@ impl Cluster {
     ) -> Result<[String; 2], SyncError> {
         self.send(
             client,
-            &Message::Push { request_id: 1, require_visible, records: encode_records(records) },
+            &Message::Push {
+                request_id: 1,
+                require_visible,
+                records: encode_records(records),
+            },
         );
         self.receive(client, |message| match message {
             Message::Acknowledged { hubs, .. } => Some(Ok(hubs)),

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use bytes::{Buf, Bytes, BytesMut};
 use weir_store::disk::MemoryDisk;
 use weir_sync::{
-    Action, ConnectionId, Endpoint, FRAME_HEADER_BYTES, Inbound, Input, Job, Message, ParsedFrame, Response,
-    StateMachine, SyncError, Time, parse_frame_header,
+    Action, ConnectionId, Endpoint, FRAME_HEADER_BYTES, Inbound, Input, Job, Message, ParsedFrame,
+    Response, StateMachine, SyncError, Time, parse_frame_header,
 };
 
 const LATENCY: Duration = Duration::from_millis(1);
@@ -100,18 +100,33 @@ impl Network {
         let node = self.get_node(name);
         (node.machine, node.jobs, node.is_paused) = (None, Vec::new(), false);
         node.disk.lose_power();
-        let sockets: Vec<Socket> = self.peers.keys().filter(|socket| socket.0 == name).cloned().collect();
+        let sockets: Vec<Socket> = self
+            .peers
+            .keys()
+            .filter(|socket| socket.0 == name)
+            .cloned()
+            .collect();
         sockets.into_iter().for_each(|socket| self.close(&socket));
     }
 
     /// Resets every connection of the nodes whose names start with `prefix`.
     pub fn reset_connections(&mut self, prefix: &str) {
-        let sockets: Vec<Socket> =
-            self.peers.keys().filter(|socket| socket.0.starts_with(prefix)).cloned().collect();
+        let sockets: Vec<Socket> = self
+            .peers
+            .keys()
+            .filter(|socket| socket.0.starts_with(prefix))
+            .cloned()
+            .collect();
         for socket in sockets {
             self.close(&socket);
             let reason = "connection reset".to_owned();
-            self.give_input(&socket.0, Input::Disconnected { connection: socket.1, reason });
+            self.give_input(
+                &socket.0,
+                Input::Disconnected {
+                    connection: socket.1,
+                    reason,
+                },
+            );
         }
     }
 
@@ -125,8 +140,12 @@ impl Network {
     }
 
     pub fn connect(&mut self, socket: Socket, target: &str, certified_hub: Option<String>) {
-        let remote = (target.to_owned(), ConnectionId::Inbound(self.allocate_number()));
-        self.peers.extend([(socket.clone(), remote.clone()), (remote, socket.clone())]);
+        let remote = (
+            target.to_owned(),
+            ConnectionId::Inbound(self.allocate_number()),
+        );
+        self.peers
+            .extend([(socket.clone(), remote.clone()), (remote, socket.clone())]);
         self.transmit(&socket, Packet::Open { certified_hub });
     }
 
@@ -136,7 +155,10 @@ impl Network {
 
     /// Sends `frames` on the first connection between two nodes, as if `sender` had.
     pub fn inject_frames(&mut self, sender: &str, receiver: &str, frames: Bytes) {
-        let sockets = self.peers.iter().find(|(local, remote)| local.0 == sender && remote.0 == receiver);
+        let sockets = self
+            .peers
+            .iter()
+            .find(|(local, remote)| local.0 == sender && remote.0 == receiver);
         self.send(&sockets.expect("the nodes are connected").0.clone(), frames);
     }
 
@@ -146,21 +168,33 @@ impl Network {
     }
 
     fn transmit(&mut self, socket: &Socket, packet: Packet) {
-        let Some(remote) = self.peers.get(socket) else { return };
+        let Some(remote) = self.peers.get(socket) else {
+            return;
+        };
         let direction = (socket.0.clone(), remote.0.clone());
-        let pipe = self.pipes.entry((remote.clone(), socket.0.clone())).or_default();
-        let mut time = pipe.packets.back().map_or(Time::ZERO, |(time, _)| *time).max(self.now + LATENCY);
-        let Packet::Data(mut data) = packet else { return pipe.packets.push_back((time, packet)) };
+        let pipe = self
+            .pipes
+            .entry((remote.clone(), socket.0.clone()))
+            .or_default();
+        let mut time = pipe
+            .packets
+            .back()
+            .map_or(Time::ZERO, |(time, _)| *time)
+            .max(self.now + LATENCY);
+        let Packet::Data(mut data) = packet else {
+            return pipe.packets.push_back((time, packet));
+        };
         let node = self.nodes.get_mut(&socket.0).expect("the node exists");
         if let Some(rate) = node.link_rate {
-            node.link_free_time =
-                node.link_free_time.max(self.now) + Duration::from_secs_f64(data.len() as f64 / rate);
+            node.link_free_time = node.link_free_time.max(self.now)
+                + Duration::from_secs_f64(data.len() as f64 / rate);
             time = time.max(node.link_free_time + LATENCY);
         }
         let bandwidth = self.bandwidths.get(&direction).copied();
         *self.traffic.entry(direction).or_default() += data.len();
         while !data.is_empty() {
-            let part = data.split_to(bandwidth.map_or(data.len(), |rate| data.len().min(rate as usize / 20)));
+            let part = data
+                .split_to(bandwidth.map_or(data.len(), |rate| data.len().min(rate as usize / 20)));
             time += Duration::from_secs_f64(bandwidth.map_or(0.0, |rate| part.len() as f64 / rate));
             pipe.packets.push_back((time, Packet::Data(part)));
         }
@@ -168,35 +202,50 @@ impl Network {
 
     fn can_deliver(&self, (socket, sender): &(Socket, String)) -> bool {
         !self.nodes[&socket.0].is_paused
-            && (self.blocked.is_empty() || !self.blocked.contains(&(sender.clone(), socket.0.clone())))
+            && (self.blocked.is_empty()
+                || !self.blocked.contains(&(sender.clone(), socket.0.clone())))
     }
 
     /// Handles everything that is due, and advances the time to the next event or to `deadline`.
     pub fn step(&mut self, deadline: Time) {
         let now = self.now;
         let is_due = |pipe: &Pipe| pipe.packets.front().is_some_and(|(time, _)| *time <= now);
-        let due_pipes = self.pipes.iter().filter(|(key, pipe)| is_due(pipe) && self.can_deliver(key));
+        let due_pipes = self
+            .pipes
+            .iter()
+            .filter(|(key, pipe)| is_due(pipe) && self.can_deliver(key));
         for key in due_pipes.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
-            while let Some((_, packet)) =
-                self.pipes.get_mut(&key).and_then(|pipe| pipe.packets.pop_front_if(|(time, _)| *time <= now))
+            while let Some((_, packet)) = self
+                .pipes
+                .get_mut(&key)
+                .and_then(|pipe| pipe.packets.pop_front_if(|(time, _)| *time <= now))
             {
                 self.deliver(&key, packet);
             }
         }
-        self.pipes.retain(|_, pipe| !pipe.packets.is_empty() || !pipe.buffer.is_empty());
+        self.pipes
+            .retain(|_, pipe| !pipe.packets.is_empty() || !pipe.buffer.is_empty());
         for name in self.nodes.keys().cloned().collect::<Vec<_>>() {
             self.run_node(&name);
         }
         let pipes = self.pipes.iter().filter(|(key, _)| self.can_deliver(key));
-        let packet_times = pipes.filter_map(|(_, pipe)| pipe.packets.front().map(|(time, _)| *time));
-        let node_times = self.nodes.values().filter(|node| !node.is_paused).flat_map(|node| {
-            node.jobs
-                .iter()
-                .map(|(time, _)| *time)
-                .chain(node.machine.as_ref().map(|machine| machine.get_next_timeout()))
-        });
-        self.now =
-            packet_times.chain(node_times).fold(deadline, Time::min).max(now + Duration::from_micros(10));
+        let packet_times =
+            pipes.filter_map(|(_, pipe)| pipe.packets.front().map(|(time, _)| *time));
+        let node_times = self
+            .nodes
+            .values()
+            .filter(|node| !node.is_paused)
+            .flat_map(|node| {
+                node.jobs.iter().map(|(time, _)| *time).chain(
+                    node.machine
+                        .as_ref()
+                        .map(|machine| machine.get_next_timeout()),
+                )
+            });
+        self.now = packet_times
+            .chain(node_times)
+            .fold(deadline, Time::min)
+            .max(now + Duration::from_micros(10));
     }
 
     fn deliver(&mut self, key: &(Socket, String), packet: Packet) {
@@ -206,7 +255,13 @@ impl Network {
             _ if !self.peers.contains_key(socket) => {}
             Packet::Open { .. } if self.nodes[name].machine.is_none() => self.close(socket),
             Packet::Open { certified_hub } => {
-                self.give_input(name, Input::Accepted { connection, certified_hub });
+                self.give_input(
+                    name,
+                    Input::Accepted {
+                        connection,
+                        certified_hub,
+                    },
+                );
                 self.transmit(socket, Packet::Opened);
             }
             Packet::Opened => self.give_input(name, Input::Connected { connection }),
@@ -214,7 +269,10 @@ impl Network {
                 self.peers.remove(socket);
                 self.give_input(
                     name,
-                    Input::Disconnected { connection, reason: "connection reset".to_owned() },
+                    Input::Disconnected {
+                        connection,
+                        reason: "connection reset".to_owned(),
+                    },
                 );
             }
             Packet::Data(data) => {
@@ -231,7 +289,13 @@ impl Network {
                 };
                 let frames = bodies.into_iter().map(ParsedFrame::parse).collect();
                 for inbound in Inbound::verify_frames(machine.store(), frames) {
-                    self.give_input(name, Input::Received { connection, inbound });
+                    self.give_input(
+                        name,
+                        Input::Received {
+                            connection,
+                            inbound,
+                        },
+                    );
                 }
             }
         }
@@ -240,7 +304,9 @@ impl Network {
     fn run_node(&mut self, name: &str) {
         let now = self.now;
         let node = self.get_node(name);
-        let Some(machine) = node.machine.as_mut().filter(|_| !node.is_paused) else { return };
+        let Some(machine) = node.machine.as_mut().filter(|_| !node.is_paused) else {
+            return;
+        };
         for (_, job) in node.jobs.extract_if(.., |(time, _)| *time <= now) {
             let input = Input::JobFinished(job.run());
             measure_time(&mut node.busy_time, || machine.handle_input(now, input));
@@ -248,17 +314,27 @@ impl Network {
         }
         let mut actions = Vec::new();
         if std::mem::take(&mut node.needs_poll) || machine.get_next_timeout() <= now {
-            measure_time(&mut node.busy_time, || machine.poll_actions(now, &mut actions));
+            measure_time(&mut node.busy_time, || {
+                machine.poll_actions(now, &mut actions)
+            });
         }
-        node.send_count += actions.iter().filter(|action| matches!(action, Action::Send { .. })).count();
-        actions.into_iter().for_each(|action| self.perform(name, action));
+        node.send_count += actions
+            .iter()
+            .filter(|action| matches!(action, Action::Send { .. }))
+            .count();
+        actions
+            .into_iter()
+            .for_each(|action| self.perform(name, action));
     }
 
     fn perform(&mut self, name: &str, action: Action) {
         let now = self.now;
         let node = self.get_node(name);
         match action {
-            Action::Connect { connection, endpoint } => {
+            Action::Connect {
+                connection,
+                endpoint,
+            } => {
                 let target = match endpoint {
                     Endpoint::Hub(hub) => hub.name,
                     Endpoint::Relay => node.relay.clone().expect("the leaf has a relay"),
@@ -269,7 +345,9 @@ impl Network {
                     name.starts_with("hub").then(|| name.to_owned()),
                 );
             }
-            Action::Send { connection, frames } => self.send(&(name.to_owned(), connection), frames),
+            Action::Send { connection, frames } => {
+                self.send(&(name.to_owned(), connection), frames)
+            }
             Action::Close { connection } => self.close(&(name.to_owned(), connection)),
             Action::RunJob(job) => node.jobs.push((now + JOB_TIME, job)),
             Action::Reply { request_id, result } => {

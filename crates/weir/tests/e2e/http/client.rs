@@ -29,19 +29,31 @@ impl Api {
     /// Uses the cluster's certificate authority and write token.
     pub fn connect(cluster: &Cluster, hub_name: &str) -> Self {
         let authority =
-            Certificate::from_pem(cluster.read_client_setting("ca_certificate").as_bytes()).unwrap();
+            Certificate::from_pem(cluster.read_client_setting("ca_certificate").as_bytes())
+                .unwrap();
         let config = Agent::config_builder()
-            .tls_config(TlsConfig::builder().root_certs(RootCerts::new_with_certs(&[authority])).build())
+            .tls_config(
+                TlsConfig::builder()
+                    .root_certs(RootCerts::new_with_certs(&[authority]))
+                    .build(),
+            )
             .proxy(None)
             .http_status_as_error(false)
             .timeout_global(Some(TEST_TIMEOUT));
         let authorization = format!("Bearer {}", cluster.read_client_setting("token"));
-        Self { agent: config.build().into(), url: cluster.get_hub(hub_name).api_url, authorization }
+        Self {
+            agent: config.build().into(),
+            url: cluster.get_hub(hub_name).api_url,
+            authorization,
+        }
     }
 
     /// Returns a client that sends this `Authorization` header, or none if it is empty.
     pub fn with_authorization(&self, authorization: &str) -> Self {
-        Self { authorization: authorization.to_owned(), ..self.clone() }
+        Self {
+            authorization: authorization.to_owned(),
+            ..self.clone()
+        }
     }
 
     /// Sends a request, and returns the response with its body unread.
@@ -52,11 +64,21 @@ impl Api {
         headers: &[(&str, &str)],
         body: impl AsSendBody,
     ) -> Result<Response<Body>, ureq::Error> {
-        let request = Request::builder().method(method).uri(format!("{}{target}", self.url));
+        let request = Request::builder()
+            .method(method)
+            .uri(format!("{}{target}", self.url));
         let authorization = [("authorization", self.authorization.as_str())];
-        let headers = headers.iter().chain(&authorization).filter(|(_, value)| !value.is_empty());
-        self.agent
-            .run(headers.fold(request, |request, &(name, value)| request.header(name, value)).body(body)?)
+        let headers = headers
+            .iter()
+            .chain(&authorization)
+            .filter(|(_, value)| !value.is_empty());
+        self.agent.run(
+            headers
+                .fold(request, |request, &(name, value)| {
+                    request.header(name, value)
+                })
+                .body(body)?,
+        )
     }
 
     /// Sends a request, and checks the exchange against the OpenAPI document.
@@ -84,7 +106,10 @@ impl Api {
     /// Stores a manifest and returns its id.
     #[track_caller]
     pub fn push_manifest(&self, manifest: &Value) -> String {
-        get_string(&self.post_json("/v1/manifests", manifest).expect_json(), "id")
+        get_string(
+            &self.post_json("/v1/manifests", manifest).expect_json(),
+            "id",
+        )
     }
 
     /// Returns the array `key` of every page of `target`, which has a query string.
@@ -108,12 +133,18 @@ impl Reply {
         let (parts, mut reader) = response.into_parts();
         let mut body = Vec::new();
         reader.as_reader().read_to_end(&mut body).unwrap();
-        Self { status: parts.status.as_u16(), headers: parts.headers, body }
+        Self {
+            status: parts.status.as_u16(),
+            headers: parts.headers,
+            body,
+        }
     }
 
     /// Returns a header, or the empty string.
     pub fn get_header(&self, name: &str) -> &str {
-        self.headers.get(name).map_or("", |value| value.to_str().unwrap())
+        self.headers
+            .get(name)
+            .map_or("", |value| value.to_str().unwrap())
     }
 
     pub fn parse_json(&self) -> Value {
@@ -137,7 +168,11 @@ impl Reply {
     #[track_caller]
     pub fn expect_error(&self, expected_status: u16, expected_code: &str) -> Value {
         let error = self.parse_json()["error"].take();
-        assert_eq!((self.status, error["code"].as_str()), (expected_status, Some(expected_code)), "{error}");
+        assert_eq!(
+            (self.status, error["code"].as_str()),
+            (expected_status, Some(expected_code)),
+            "{error}"
+        );
         assert_eq!(error["retryable"], self.headers.contains_key("retry-after"));
         error
     }

@@ -18,18 +18,26 @@ impl EventStream {
     /// Opens the stream and reads its `ready` event. An empty `last_event_id` sends no header.
     pub fn open(api: &Api, query: &str, last_event_id: &str) -> Self {
         let headers = [("last-event-id", last_event_id)];
-        let response = api.start_request("GET", &format!("/v1/events{query}"), &headers, ()).unwrap();
+        let response = api
+            .start_request("GET", &format!("/v1/events{query}"), &headers, ())
+            .unwrap();
         assert_eq!(response.headers()["content-type"], "text/event-stream");
         let lines = BufReader::new(response.into_body().into_reader()).lines();
-        let mut stream = Self { lines, cursor: String::new() };
+        let mut stream = Self {
+            lines,
+            cursor: String::new(),
+        };
         assert_eq!(stream.read_event().unwrap().0, "ready");
         stream
     }
 
     /// Returns the next event's name and data, or `None` once the connection has ended.
     pub fn read_event(&mut self) -> Option<(String, Value)> {
-        let mut fields =
-            self.lines.by_ref().map_while(Result::ok).filter(|line| line.starts_with(char::is_alphabetic));
+        let mut fields = self
+            .lines
+            .by_ref()
+            .map_while(Result::ok)
+            .filter(|line| line.starts_with(char::is_alphabetic));
         let mut read_field = |prefix| Some(fields.next()?.strip_prefix(prefix).unwrap().to_owned());
         let name = read_field("event: ")?;
         self.cursor = read_field("id: ")?;
@@ -37,7 +45,9 @@ impl EventStream {
     }
 
     fn read_messages(&mut self, count: usize) -> Vec<String> {
-        (0..count).map(|_| get_string(&self.read_event().unwrap().1, "message")).collect()
+        (0..count)
+            .map(|_| get_string(&self.read_event().unwrap().1, "message"))
+            .collect()
     }
 }
 
@@ -59,15 +69,25 @@ fn events_follow_visibility_and_resume_after_a_restart_and_on_another_hub() {
     cluster.kill_hub("hub-1");
     assert!(events.read_event().is_none());
     cluster.restart();
-    Api::connect(&cluster, "hub-2").push_manifest(&build_manifest(&[&deferred], "after", json!([])));
+    Api::connect(&cluster, "hub-2").push_manifest(&build_manifest(
+        &[&deferred],
+        "after",
+        json!([]),
+    ));
     for hub_name in ["hub-1", "hub-2"] {
         let api = Api::connect(&cluster, hub_name);
         assert_eq!(
             EventStream::open(&api, &format!("?cursor={}", events.cursor), "").read_messages(1),
             ["after"]
         );
-        assert_eq!(EventStream::open(&api, "?cursor=start", &events.cursor).read_messages(1), ["after"]);
-        assert_eq!(EventStream::open(&api, "?cursor=start", "").read_messages(1), ["before"]);
+        assert_eq!(
+            EventStream::open(&api, "?cursor=start", &events.cursor).read_messages(1),
+            ["after"]
+        );
+        assert_eq!(
+            EventStream::open(&api, "?cursor=start", "").read_messages(1),
+            ["before"]
+        );
     }
 }
 
@@ -78,9 +98,12 @@ fn a_client_that_reads_late_gets_every_event_once() {
     let mut events = EventStream::open(&Api::connect(&cluster, "hub-2"), "", "");
     // 12 MB of events do not fit the socket buffers.
     let expected: Vec<String> = (0..600).map(|index| format!("{index:020000}")).collect();
-    let manifests: Vec<Value> =
-        expected.iter().map(|message| build_manifest(&[], message, json!([]))).collect();
-    api.post_json("/v1/push", &json!({"manifests": manifests})).expect_json();
+    let manifests: Vec<Value> = expected
+        .iter()
+        .map(|message| build_manifest(&[], message, json!([])))
+        .collect();
+    api.post_json("/v1/push", &json!({"manifests": manifests}))
+        .expect_json();
     let mut actual = events.read_messages(expected.len());
     actual.sort();
     assert!(actual == expected);

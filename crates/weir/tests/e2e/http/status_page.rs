@@ -20,10 +20,25 @@ fn push_history(api: &Api) {
         api.push_manifest(&manifest)
     };
     let root = push(&[], "main", "agent-1", "Add the parser\n\nWith tests.");
-    let topic = push(&[&root], "faster-lexer", "agent-2", "Tokenize without copying");
-    let main = push(&[&root], "main", "agent-3", "Report the line of a syntax error");
+    let topic = push(
+        &[&root],
+        "faster-lexer",
+        "agent-2",
+        "Tokenize without copying",
+    );
+    let main = push(
+        &[&root],
+        "main",
+        "agent-3",
+        "Report the line of a syntax error",
+    );
     push(&[&main], MARKUP, MARKUP, MARKUP);
-    let topic = push(&[&topic], "faster-lexer", "agent-2", &"A long message. ".repeat(1000));
+    let topic = push(
+        &[&topic],
+        "faster-lexer",
+        "agent-2",
+        &"A long message. ".repeat(1000),
+    );
     let merge = push(&[&main, &topic], "main", "agent-2", "Merge faster-lexer");
     let paths = [MARKUP, "src/a.rs", "src/b.rs"];
     let entries = paths.map(|path| json!({"path": path, "mode": "file", "id": hash_blob(path)}));
@@ -32,12 +47,18 @@ fn push_history(api: &Api) {
 
 #[track_caller]
 fn check_page(page: &str) {
-    assert!(!page.contains("<script") && !page.contains("<img"), "{page}");
+    assert!(
+        !page.contains("<script") && !page.contains("<img"),
+        "{page}"
+    );
     assert_eq!(page.matches(ESCAPED_MARKUP).count(), 4, "{page}");
     assert_eq!(page.matches("<circle").count(), 6, "{page}");
-    for expected in
-        ["<title>hub-1 - weir</title>", "<td>hub-2</td>", "Merge faster-lexer", &hash_blob(MARKUP)]
-    {
+    for expected in [
+        "<title>hub-1 - weir</title>",
+        "<td>hub-2</td>",
+        "Merge faster-lexer",
+        &hash_blob(MARKUP),
+    ] {
         assert!(page.contains(expected), "expected {expected:?} in {page}");
     }
 }
@@ -47,9 +68,16 @@ fn the_page_takes_a_basic_password_and_escapes_text() {
     let cluster = Cluster::start(2);
     let api = Api::connect(&cluster, "hub-1");
     push_history(&api);
-    let with_password =
-        |password| api.with_authorization(&format!("Basic {}", STANDARD.encode(format!(":{password}"))));
-    for client in [api.with_authorization(""), with_password("wrong".to_owned())] {
+    let with_password = |password| {
+        api.with_authorization(&format!(
+            "Basic {}",
+            STANDARD.encode(format!(":{password}"))
+        ))
+    };
+    for client in [
+        api.with_authorization(""),
+        with_password("wrong".to_owned()),
+    ] {
         let reply = client.get("/");
         reply.expect_error(401, "unauthenticated");
         assert!(reply.get_header("www-authenticate").starts_with("Basic "));
@@ -57,10 +85,16 @@ fn the_page_takes_a_basic_password_and_escapes_text() {
 
     let browser = with_password(cluster.read_client_setting("token"));
     let reply = browser.get("/");
-    assert!(reply.get_header("content-security-policy").starts_with("default-src 'none'"));
+    assert!(
+        reply
+            .get_header("content-security-policy")
+            .starts_with("default-src 'none'")
+    );
     check_page(&String::from_utf8(reply.expect_bytes()).unwrap());
     // A browser would attach these credentials to another site's form, so they open nothing else.
-    browser.send("POST", "/v1/blobs", b"").expect_error(401, "unauthenticated");
+    browser
+        .send("POST", "/v1/blobs", b"")
+        .expect_error(401, "unauthenticated");
 }
 
 /// Set `WEIR_SCREENSHOT` to a PNG file's path to keep a screenshot.
@@ -80,13 +114,29 @@ fn chromium_renders_the_page_with_text_as_text() {
             "--no-proxy-server",
             "--window-size=1280,740",
         ])
-        .args(["--disable-background-networking", "--disable-component-update", "--disable-sync"])
+        .args([
+            "--disable-background-networking",
+            "--disable-component-update",
+            "--disable-sync",
+        ])
         // The cluster's certificate authority is not in the browser's trust store.
         .args(["--ignore-certificate-errors", "--dump-dom"])
-        .args(rustix::process::geteuid().is_root().then_some("--no-sandbox"))
+        .args(
+            rustix::process::geteuid()
+                .is_root()
+                .then_some("--no-sandbox"),
+        )
         .args(screenshot)
-        .arg(format!("--user-data-dir={}", cluster.get_root().join("chromium").display()))
-        .arg(cluster.get_hub("hub-1").api_url.replace("://", &credentials))
+        .arg(format!(
+            "--user-data-dir={}",
+            cluster.get_root().join("chromium").display()
+        ))
+        .arg(
+            cluster
+                .get_hub("hub-1")
+                .api_url
+                .replace("://", &credentials),
+        )
         .run();
     check_page(&outcome.expect_success());
 }
@@ -96,20 +146,32 @@ fn the_example_alerts_use_only_metrics_that_a_hub_exports() {
     let cluster = Cluster::start(2);
     let api = Api::connect(&cluster, "hub-1");
     let entries = json!([{"path": "a", "mode": "file", "id": hash_blob("absent")}]);
-    let result = api.post_json("/v1/manifests", &build_manifest(&[], "Deferred", entries)).expect_json();
+    let result = api
+        .post_json("/v1/manifests", &build_manifest(&[], "Deferred", entries))
+        .expect_json();
     assert_eq!(get_string(&result, "state"), "deferred");
     let metrics = String::from_utf8(api.get("/metrics").expect_bytes()).unwrap();
-    assert!(metrics.contains("\nweir_deferred_manifests 1\n"), "{metrics}");
+    assert!(
+        metrics.contains("\nweir_deferred_manifests 1\n"),
+        "{metrics}"
+    );
 
     let list_names = |text: &str| -> Vec<String> {
-        let words = text.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
-        words.filter(|word| word.starts_with("weir_")).map(str::to_owned).collect()
+        let words =
+            text.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
+        words
+            .filter(|word| word.starts_with("weir_"))
+            .map(str::to_owned)
+            .collect()
     };
     let exported_names = list_names(&metrics);
     for path in ["examples/prometheus/alerts.yml", "docs/monitoring.md"] {
-        let text = std::fs::read_to_string(format!("{}/../../{path}", env!("CARGO_MANIFEST_DIR"))).unwrap();
+        let text = std::fs::read_to_string(format!("{}/../../{path}", env!("CARGO_MANIFEST_DIR")))
+            .unwrap();
         let names = list_names(&text);
         assert!(!names.is_empty());
-        names.iter().for_each(|name| assert!(exported_names.contains(name), "{path} names {name}"));
+        names
+            .iter()
+            .for_each(|name| assert!(exported_names.contains(name), "{path} names {name}"));
     }
 }

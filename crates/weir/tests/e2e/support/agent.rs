@@ -7,7 +7,9 @@ use std::process::Command;
 use serde_json::Value;
 
 use super::{CommandExt, Outcome, Signal};
-use super::{build_command, get_string, is_process_in, is_process_running, send_signal, wait_until};
+use super::{
+    build_command, get_string, is_process_in, is_process_running, send_signal, wait_until,
+};
 
 /// Runs commands in one working tree. Dropping it kills the leaf's daemon, if this directory has one.
 pub struct Agent {
@@ -18,13 +20,18 @@ pub struct Agent {
 impl Agent {
     /// Wraps `directory`, which `clone` or `worktree add` creates.
     pub fn new(directory: PathBuf, author: &str) -> Self {
-        Agent { directory, author: author.to_owned() }
+        Agent {
+            directory,
+            author: author.to_owned(),
+        }
     }
 
     /// Builds `weir ARGUMENTS`, run in the working tree.
     pub fn build_command(&self, arguments: &[&str]) -> Command {
         let mut command = build_command(arguments);
-        command.current_dir(&self.directory).env("WEIR_AUTHOR", &self.author);
+        command
+            .current_dir(&self.directory)
+            .env("WEIR_AUTHOR", &self.author);
         command
     }
 
@@ -65,7 +72,11 @@ impl Agent {
 
     /// Returns the process id of the leaf's daemon, if one is running.
     pub fn get_daemon_pid(&self) -> Option<u32> {
-        let pid = fs::read_to_string(self.directory.join(".weir/daemon.pid")).ok()?.trim().parse().ok()?;
+        let pid = fs::read_to_string(self.directory.join(".weir/daemon.pid"))
+            .ok()?
+            .trim()
+            .parse()
+            .ok()?;
         is_process_in(pid, &self.directory).then_some(pid)
     }
 

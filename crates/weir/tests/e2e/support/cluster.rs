@@ -8,7 +8,9 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use super::{Agent, CommandExt, Outcome, Signal};
-use super::{build_command, get_string, is_process_in, is_process_running, send_signal, wait_until};
+use super::{
+    build_command, get_string, is_process_in, is_process_running, send_signal, wait_until,
+};
 
 /// One hub, as `cluster status` describes it.
 #[derive(Clone, Debug)]
@@ -29,8 +31,13 @@ pub struct Cluster {
 impl Cluster {
     /// Starts `hub_count` hubs, named `hub-1` and so on, and returns when they serve.
     pub fn start(hub_count: usize) -> Self {
-        let cluster = Cluster { temporary_directory: TempDir::new().unwrap(), hubs: Mutex::default() };
-        cluster.run_cluster_command(&["up", "--hubs", &hub_count.to_string()]).expect_success();
+        let cluster = Cluster {
+            temporary_directory: TempDir::new().unwrap(),
+            hubs: Mutex::default(),
+        };
+        cluster
+            .run_cluster_command(&["up", "--hubs", &hub_count.to_string()])
+            .expect_success();
         cluster
     }
 
@@ -51,7 +58,10 @@ impl Cluster {
 
     /// Returns the string `key` of `client.toml`, such as `token` or `ca_certificate`.
     pub fn read_client_setting(&self, key: &str) -> String {
-        let table: toml::Table = std::fs::read_to_string(self.get_client_config()).unwrap().parse().unwrap();
+        let table: toml::Table = std::fs::read_to_string(self.get_client_config())
+            .unwrap()
+            .parse()
+            .unwrap();
         table[key].as_str().unwrap().to_owned()
     }
 
@@ -83,7 +93,12 @@ impl Cluster {
 
     /// Returns the hub named `name`.
     pub fn get_hub(&self, name: &str) -> Hub {
-        self.hubs.lock().iter().find(|hub| hub.name == name).expect("the hub exists").clone()
+        self.hubs
+            .lock()
+            .iter()
+            .find(|hub| hub.name == name)
+            .expect("the hub exists")
+            .clone()
     }
 
     /// Sends `signal`, such as `STOP` or `CONT`, to the hub named `name`.
@@ -93,13 +108,25 @@ impl Cluster {
 
     /// Kills the hub named `name` with SIGKILL and returns when it has exited.
     pub fn kill_hub(&self, name: &str) {
-        let pid = self.hubs.lock().iter_mut().find(|hub| hub.name == name).and_then(|hub| hub.pid.take());
+        let pid = self
+            .hubs
+            .lock()
+            .iter_mut()
+            .find(|hub| hub.name == name)
+            .and_then(|hub| hub.pid.take());
         let pid = pid.expect("the hub is running");
         send_signal(pid, Signal::KILL);
         // A listing of `/proc` can miss a thread while others exit, and `cluster up` goes by this lock.
-        let pid_file = std::fs::File::open(self.get_directory().join(format!("{name}.pid"))).unwrap();
-        let is_locked = || fcntl_getlk(&pid_file, &Flock::from(FlockType::WriteLock)).unwrap().is_some();
-        wait_until("the hub has exited", || !is_process_running(pid) && !is_locked());
+        let pid_file =
+            std::fs::File::open(self.get_directory().join(format!("{name}.pid"))).unwrap();
+        let is_locked = || {
+            fcntl_getlk(&pid_file, &Flock::from(FlockType::WriteLock))
+                .unwrap()
+                .is_some()
+        };
+        wait_until("the hub has exited", || {
+            !is_process_running(pid) && !is_locked()
+        });
     }
 
     /// Runs `weir clone` with the extra `options` into the directory `name`, which is also the author.
@@ -107,17 +134,29 @@ impl Cluster {
     pub fn clone_agent(&self, name: &str, options: &[&str]) -> Agent {
         let agent = Agent::new(self.get_root().join(name), name);
         let mut command = build_command(["--json", "clone"]);
-        command.arg(self.get_client_config()).arg(&agent.directory).args(options).run().expect_success();
+        command
+            .arg(self.get_client_config())
+            .arg(&agent.directory)
+            .args(options)
+            .run()
+            .expect_success();
         agent
     }
 }
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        let mut pids: Vec<u32> = self.hubs.get_mut().iter().filter_map(|hub| hub.pid).collect();
+        let mut pids: Vec<u32> = self
+            .hubs
+            .get_mut()
+            .iter()
+            .filter_map(|hub| hub.pid)
+            .collect();
         pids.retain(|pid| is_process_in(*pid, self.get_root()));
         pids.iter().for_each(|pid| send_signal(*pid, Signal::KILL));
-        wait_until("the hubs have exited", || !pids.iter().any(|pid| is_process_running(*pid)));
+        wait_until("the hubs have exited", || {
+            !pids.iter().any(|pid| is_process_running(*pid))
+        });
     }
 }
 

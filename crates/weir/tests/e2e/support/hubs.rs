@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use rand::{RngCore, SeedableRng};
 use weir_api::{ApiResult, HubStatus, PageRequest, Queries};
-use weir_format::{Artifact, Entry, FileState, Id, Kind, Lane, Manifest, ManifestHeader, Mode, Record};
+use weir_format::{
+    Artifact, Entry, FileState, Id, Kind, Lane, Manifest, ManifestHeader, Mode, Record,
+};
 use weir_http::HubClient;
 use weir_node::{ClientConfig, NodeError, WireClient};
 use weir_sync::NodeState;
@@ -20,22 +22,34 @@ use super::{Agent, Cluster, CommandExt, TEST_TIMEOUT, build_command, wait_until}
 /// Returns `length` incompressible bytes that depend only on `seed`.
 pub fn generate_bytes(seed: &str, length: usize) -> Vec<u8> {
     let mut bytes = vec![0; length];
-    rand::rngs::StdRng::from_seed(Id::compute(Kind::Blob, seed.as_bytes()).0).fill_bytes(&mut bytes);
+    rand::rngs::StdRng::from_seed(Id::compute(Kind::Blob, seed.as_bytes()).0)
+        .fill_bytes(&mut bytes);
     bytes
 }
 
 /// Runs `future` on a runtime of its own, and panics after [`TEST_TIMEOUT`].
 pub fn block_on<T>(future: impl Future<Output = T>) -> T {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    runtime.block_on(async { tokio::time::timeout(TEST_TIMEOUT, future).await }).expect("it finishes in time")
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()
+        .unwrap();
+    runtime
+        .block_on(async { tokio::time::timeout(TEST_TIMEOUT, future).await })
+        .expect("it finishes in time")
 }
 
 /// Applies `damage` to every copy of `content` in the files of `directory`.
 pub fn damage_stored_blob(directory: &Path, content: &[u8], damage: fn(&mut [u8])) {
     let mut damaged_count = 0;
-    for path in fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
+    for path in fs::read_dir(directory)
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+    {
         let mut bytes = fs::read(&path).unwrap();
-        while let Some(offset) = bytes.windows(content.len()).position(|window| window == content) {
+        while let Some(offset) = bytes
+            .windows(content.len())
+            .position(|window| window == content)
+        {
             damage(&mut bytes[offset..offset + content.len()]);
             fs::write(&path, &bytes).unwrap();
             damaged_count += 1;
@@ -57,8 +71,12 @@ pub struct CheckIn {
 impl CheckIn {
     /// Generates `file_count` files of 1 KiB that depend only on `seed`.
     pub fn generate(seed: &str, file_count: usize) -> Self {
-        let generate_file =
-            |index| (format!("file-{index:05}"), generate_bytes(&format!("{seed}/{index}"), 1024));
+        let generate_file = |index| {
+            (
+                format!("file-{index:05}"),
+                generate_bytes(&format!("{seed}/{index}"), 1024),
+            )
+        };
         let files: Vec<_> = (0..file_count).map(generate_file).collect();
         let mut records: Vec<_> = files
             .iter()
@@ -66,24 +84,48 @@ impl CheckIn {
             .collect();
         let entries = files.iter().zip(&records).map(|((path, _), record)| Entry {
             path: path.as_bytes(),
-            file: Some(FileState { mode: Mode::File, content: record.reference() }),
+            file: Some(FileState {
+                mode: Mode::File,
+                content: record.reference(),
+            }),
         });
-        let header = ManifestHeader { branch: "main".into(), message: seed.into(), ..Default::default() };
+        let header = ManifestHeader {
+            branch: "main".into(),
+            message: seed.into(),
+            ..Default::default()
+        };
         let manifest = Manifest::build(&header, entries).unwrap();
         records.push(Record::from_artifact(&Artifact::Manifest(manifest.clone())));
-        Self { id: manifest.id(), files, records }
+        Self {
+            id: manifest.id(),
+            files,
+            records,
+        }
     }
 
     /// Reads the whole tree from `hub`. A refusal is returned; a wrong answer panics.
     #[track_caller]
     pub fn check_served_by(&self, hub: &HubClient) -> ApiResult<()> {
-        let page = PageRequest { limit: Some(self.files.len() + 1), cursor: None };
+        let page = PageRequest {
+            limit: Some(self.files.len() + 1),
+            cursor: None,
+        };
         let files = hub.list_files(self.id, &page)?.files;
-        assert!(files.iter().map(|file| &file.path).eq(self.files.iter().map(|(path, _)| path)), "{files:?}");
+        assert!(
+            files
+                .iter()
+                .map(|file| &file.path)
+                .eq(self.files.iter().map(|(path, _)| path)),
+            "{files:?}"
+        );
         for (path, expected) in &self.files {
             let mut content = Vec::new();
             hub.write_file(self.id, path.as_bytes(), &mut content)?;
-            assert!(content == *expected, "{path} of {} has wrong content", self.id);
+            assert!(
+                content == *expected,
+                "{path} of {} has wrong content",
+                self.id
+            );
         }
         Ok(())
     }
@@ -96,7 +138,8 @@ pub async fn push_records(
     records: &[Record],
     require_visible: bool,
 ) -> Result<[String; 2], NodeError> {
-    let (mut client, _) = WireClient::connect(config, config.find_hub(name)?, "test", Lane::Small).await?;
+    let (mut client, _) =
+        WireClient::connect(config, config.find_hub(name)?, "test", Lane::Small).await?;
     client.push(records, require_visible).await
 }
 
@@ -113,7 +156,11 @@ impl Cluster {
 
     /// Returns the names in `client.toml`.
     pub fn list_hub_names(&self) -> Vec<String> {
-        self.load_client_config().hubs.into_iter().map(|hub| hub.name).collect()
+        self.load_client_config()
+            .hubs
+            .into_iter()
+            .map(|hub| hub.name)
+            .collect()
     }
 
     /// Returns the path of the configuration of the hub `name`.
@@ -136,7 +183,10 @@ impl Cluster {
     ) -> HubStatus {
         let mut status = None;
         wait_until(&format!("{name} {description}"), || {
-            status = self.connect_http(name).and_then(|hub| hub.get_status()).ok();
+            status = self
+                .connect_http(name)
+                .and_then(|hub| hub.get_status())
+                .ok();
             status.as_ref().is_some_and(&condition)
         });
         status.unwrap()
@@ -145,7 +195,9 @@ impl Cluster {
     /// Polls the hub `name` until it is in `state`.
     #[track_caller]
     pub fn wait_for_state(&self, name: &str, state: NodeState) -> HubStatus {
-        self.wait_for_status(name, &format!("is {state:?}"), |status| status.node.state == state)
+        self.wait_for_status(name, &format!("is {state:?}"), |status| {
+            status.node.state == state
+        })
     }
 
     /// Pushes `records` to the hub `name` until they are acknowledged, and returns by which hubs.
@@ -154,7 +206,9 @@ impl Cluster {
         let (config, mut hubs) = (self.load_client_config(), None);
         wait_until("the push is acknowledged", || {
             let result = block_on(push_records(&config, name, records, require_visible));
-            hubs = result.inspect_err(|error| assert!(is_retryable(error), "{error}")).ok();
+            hubs = result
+                .inspect_err(|error| assert!(is_retryable(error), "{error}"))
+                .ok();
             hubs.is_some()
         });
         hubs.unwrap()
@@ -172,15 +226,19 @@ impl Cluster {
     #[track_caller]
     pub fn assert_converged(&self, names: &[impl AsRef<str>], check_ins: &[CheckIn]) {
         wait_until("the hubs agree", || {
-            let statuses: Vec<_> =
-                names.iter().map(|name| self.wait_for_state(name.as_ref(), NodeState::Serving)).collect();
-            statuses
+            let statuses: Vec<_> = names
                 .iter()
-                .all(|status| status.summary == statuses[0].summary && status.node.backlog_batch_count == 0)
+                .map(|name| self.wait_for_state(name.as_ref(), NodeState::Serving))
+                .collect();
+            statuses.iter().all(|status| {
+                status.summary == statuses[0].summary && status.node.backlog_batch_count == 0
+            })
         });
         for name in names {
             let hub = self.connect_http(name.as_ref()).unwrap();
-            check_ins.iter().for_each(|check_in| check_in.check_served_by(&hub).unwrap());
+            check_ins
+                .iter()
+                .for_each(|check_in| check_in.check_served_by(&hub).unwrap());
         }
     }
 
@@ -190,7 +248,11 @@ impl Cluster {
         let config_path = self.get_root().join(format!("{name}.toml"));
         config.save(&config_path).unwrap();
         let agent = Agent::new(self.get_root().join(name), name);
-        build_command(["clone"]).arg(config_path).arg(&agent.directory).run().expect_success();
+        build_command(["clone"])
+            .arg(config_path)
+            .arg(&agent.directory)
+            .run()
+            .expect_success();
         agent
     }
 
@@ -201,9 +263,15 @@ impl Cluster {
 
     /// Starts a second process of the hub `name`, whose configuration has the string values `changes`.
     pub fn spawn_hub_variant(&self, name: &str, changes: &[(&str, &str)]) -> ChildProcess {
-        let mut config: toml::Table =
-            std::fs::read_to_string(self.get_hub_config(name)).unwrap().parse().unwrap();
-        config.extend(changes.iter().map(|&(key, value)| (key.to_owned(), value.into())));
+        let mut config: toml::Table = std::fs::read_to_string(self.get_hub_config(name))
+            .unwrap()
+            .parse()
+            .unwrap();
+        config.extend(
+            changes
+                .iter()
+                .map(|&(key, value)| (key.to_owned(), value.into())),
+        );
         let variant_name = format!("{name}-variant");
         std::fs::write(self.get_hub_config(&variant_name), config.to_string()).unwrap();
         self.spawn_hub(&variant_name)
@@ -216,7 +284,13 @@ pub struct ChildProcess(pub Child);
 impl ChildProcess {
     /// Starts `command` without output.
     pub fn spawn(command: &mut Command) -> Self {
-        Self(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
+        Self(
+            command
+                .stdout(Stdio::null())
+                .stderr(Stdio::null())
+                .spawn()
+                .unwrap(),
+        )
     }
 }
 
@@ -241,22 +315,37 @@ impl BackgroundLoad {
 
     /// Starts pushing, and returns after the first acknowledgements.
     pub fn start(cluster: &Cluster) -> Self {
-        let mut load = Self { is_stopped: Arc::default(), acknowledged_count: Arc::default(), thread: None };
-        let (is_stopped, acknowledged_count) = (load.is_stopped.clone(), load.acknowledged_count.clone());
+        let mut load = Self {
+            is_stopped: Arc::default(),
+            acknowledged_count: Arc::default(),
+            thread: None,
+        };
+        let (is_stopped, acknowledged_count) =
+            (load.is_stopped.clone(), load.acknowledged_count.clone());
         let config_path = cluster.get_client_config();
         let try_push = move |index: usize| {
             std::thread::sleep(Self::PUSH_INTERVAL);
-            let (config, check_in) =
-                (ClientConfig::load(&config_path).unwrap(), CheckIn::generate(&format!("load-{index}"), 1));
-            let push =
-                push_records(&config, &config.hubs[index % config.hubs.len()].name, &check_in.records, true);
-            let hubs = block_on(async { tokio::time::timeout(Self::PUSH_TIMEOUT, push).await }).ok()?.ok()?;
+            let (config, check_in) = (
+                ClientConfig::load(&config_path).unwrap(),
+                CheckIn::generate(&format!("load-{index}"), 1),
+            );
+            let push = push_records(
+                &config,
+                &config.hubs[index % config.hubs.len()].name,
+                &check_in.records,
+                true,
+            );
+            let hubs = block_on(async { tokio::time::timeout(Self::PUSH_TIMEOUT, push).await })
+                .ok()?
+                .ok()?;
             assert_ne!(hubs[0], hubs[1]);
             acknowledged_count.fetch_add(1, SeqCst);
             Some(check_in)
         };
         let indexes = (0..Self::MAX_PUSH_COUNT).take_while(move |_| !is_stopped.load(SeqCst));
-        load.thread = Some(std::thread::spawn(move || indexes.filter_map(try_push).collect()));
+        load.thread = Some(std::thread::spawn(move || {
+            indexes.filter_map(try_push).collect()
+        }));
         load.wait_for_progress();
         load
     }
@@ -265,7 +354,9 @@ impl BackgroundLoad {
     #[track_caller]
     pub fn wait_for_progress(&self) {
         let expected_count = self.acknowledged_count.load(SeqCst) + 10;
-        wait_until("more pushes are acknowledged", || self.acknowledged_count.load(SeqCst) >= expected_count);
+        wait_until("more pushes are acknowledged", || {
+            self.acknowledged_count.load(SeqCst) >= expected_count
+        });
     }
 
     /// Stops pushing, and returns the check-ins that were acknowledged.

@@ -25,7 +25,10 @@ pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
     let deadline = Instant::now() + TEST_TIMEOUT;
     while !condition() {
-        assert!(Instant::now() < deadline, "timed out waiting until {description}");
+        assert!(
+            Instant::now() < deadline,
+            "timed out waiting until {description}"
+        );
         std::thread::sleep(Duration::from_millis(20));
     }
 }
@@ -33,12 +36,17 @@ pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
 /// Returns the string `field` of every object in the array `list`.
 #[track_caller]
 pub fn collect_field(list: &serde_json::Value, field: &str) -> Vec<String> {
-    let items = list.as_array().unwrap_or_else(|| panic!("expected an array: {list}"));
+    let items = list
+        .as_array()
+        .unwrap_or_else(|| panic!("expected an array: {list}"));
     items.iter().map(|item| get_string(item, field)).collect()
 }
 
 /// Returns the string `field` of `document`.
 #[track_caller]
 pub fn get_string(document: &serde_json::Value, field: &str) -> String {
-    document[field].as_str().unwrap_or_else(|| panic!("expected a string {field:?} in {document}")).to_owned()
+    document[field]
+        .as_str()
+        .unwrap_or_else(|| panic!("expected a string {field:?} in {document}"))
+        .to_owned()
 }

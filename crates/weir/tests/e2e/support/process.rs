@@ -12,7 +12,11 @@ use serde_json::Value;
 /// Builds a `weir` command that inherits none of the user's weir settings.
 pub fn build_command(arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_weir"));
-    command.args(arguments).env("WEIR_AUTHOR", "tester").env_remove("WEIR_TOKEN").stdin(Stdio::null());
+    command
+        .args(arguments)
+        .env("WEIR_AUTHOR", "tester")
+        .env_remove("WEIR_TOKEN")
+        .stdin(Stdio::null());
     command
 }
 
@@ -20,7 +24,10 @@ pub fn build_command(arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> 
 pub fn run_git(directory: &Path, arguments: &[&str], input: &[u8]) -> String {
     std::fs::create_dir_all(directory).unwrap();
     let mut command = Command::new("git");
-    command.current_dir(directory).args(arguments).env("GIT_CONFIG_GLOBAL", "/dev/null");
+    command
+        .current_dir(directory)
+        .args(arguments)
+        .env("GIT_CONFIG_GLOBAL", "/dev/null");
     command.run_with_input(input).expect_success()
 }
 
@@ -39,8 +46,12 @@ impl CommandExt for Command {
     }
 
     fn run_with_input(&mut self, input: &[u8]) -> Outcome {
-        let mut child =
-            self.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut child = self
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap();
         let mut stdin = child.stdin.take().unwrap();
         let output = std::thread::scope(|scope| {
             // The command may fail before it has read all of its input.
@@ -110,7 +121,12 @@ impl Outcome {
 
 impl std::fmt::Debug for Outcome {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Outcome { command_line, exit_status, stderr, .. } = self;
+        let Outcome {
+            command_line,
+            exit_status,
+            stderr,
+            ..
+        } = self;
         write!(
             formatter,
             "weir {command_line}: exit {exit_status:?}\nstdout: {}\nstderr: {stderr}",
@@ -127,19 +143,29 @@ pub fn send_signal(pid: u32, signal: Signal) {
 /// Returns whether an argument of the process `pid` starts with the path `directory`. A recorded process id may
 /// have been reused, so a fixture checks this before it kills one.
 pub fn is_process_in(pid: u32, directory: &Path) -> bool {
-    let directory = directory.canonicalize().unwrap_or_else(|_| directory.to_owned());
+    let directory = directory
+        .canonicalize()
+        .unwrap_or_else(|_| directory.to_owned());
     let command_line = std::fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
     command_line.split(|byte| *byte == 0).any(|argument| {
         let path = Path::new(OsStr::from_bytes(argument));
-        path.is_absolute() && path.canonicalize().as_deref().unwrap_or(path).starts_with(&directory)
+        path.is_absolute()
+            && path
+                .canonicalize()
+                .as_deref()
+                .unwrap_or(path)
+                .starts_with(&directory)
     })
 }
 
 /// Returns whether any thread of `pid` still runs. A zombie holds no lock or port, so it counts as exited.
 pub fn is_process_running(pid: u32) -> bool {
-    let Ok(threads) = std::fs::read_dir(format!("/proc/{pid}/task")) else { return false };
+    let Ok(threads) = std::fs::read_dir(format!("/proc/{pid}/task")) else {
+        return false;
+    };
     threads.flatten().any(|thread| {
         let stat = std::fs::read_to_string(thread.path().join("stat")).unwrap_or_default();
-        stat.rsplit_once(") ").is_some_and(|(_, fields)| !fields.starts_with(['Z', 'X']))
+        stat.rsplit_once(") ")
+            .is_some_and(|(_, fields)| !fields.starts_with(['Z', 'X']))
     })
 }

@@ -38,7 +38,11 @@ struct ProxyState {
 impl Proxy {
     /// Starts a proxy to `target_address` with both directions unlimited.
     pub fn start(target_address: &str) -> Self {
-        Self::start_with_rates(target_address, Arc::new(UNLIMITED.into()), Arc::new(UNLIMITED.into()))
+        Self::start_with_rates(
+            target_address,
+            Arc::new(UNLIMITED.into()),
+            Arc::new(UNLIMITED.into()),
+        )
     }
 
     fn start_with_rates(target_address: &str, request_rate: Rate, reply_rate: Rate) -> Self {
@@ -50,14 +54,28 @@ impl Proxy {
             request_bytes: 0.into(),
             is_stopped: false.into(),
         });
-        let proxy = Self { address: listener.local_addr().unwrap().to_string(), state: state.clone() };
+        let proxy = Self {
+            address: listener.local_addr().unwrap().to_string(),
+            state: state.clone(),
+        };
         let target_address = target_address.to_owned();
         thread::spawn(move || {
-            for client in listener.incoming().flatten().take_while(|_| !state.is_stopped.load(SeqCst)) {
-                let Ok(server) = TcpStream::connect(&target_address) else { continue };
-                for (source, target, is_request) in [(&client, &server, true), (&server, &client, false)] {
-                    let (source, target, state) =
-                        (source.try_clone().unwrap(), target.try_clone().unwrap(), state.clone());
+            for client in listener
+                .incoming()
+                .flatten()
+                .take_while(|_| !state.is_stopped.load(SeqCst))
+            {
+                let Ok(server) = TcpStream::connect(&target_address) else {
+                    continue;
+                };
+                for (source, target, is_request) in
+                    [(&client, &server, true), (&server, &client, false)]
+                {
+                    let (source, target, state) = (
+                        source.try_clone().unwrap(),
+                        target.try_clone().unwrap(),
+                        state.clone(),
+                    );
                     thread::spawn(move || state.forward_bytes(source, target, is_request));
                 }
             }
@@ -73,13 +91,19 @@ impl Proxy {
 
     /// Blocks every reply once clients have sent `byte_count` more bytes. Their requests still arrive.
     pub fn block_replies_after(&self, byte_count: u64) {
-        self.state.reply_cutoff_bytes.store(self.state.request_bytes.load(SeqCst) + byte_count, SeqCst);
+        self.state
+            .reply_cutoff_bytes
+            .store(self.state.request_bytes.load(SeqCst) + byte_count, SeqCst);
     }
 }
 
 impl ProxyState {
     fn forward_bytes(&self, mut source: TcpStream, mut target: TcpStream, is_request: bool) {
-        let rate = if is_request { &self.request_rate } else { &self.reply_rate };
+        let rate = if is_request {
+            &self.request_rate
+        } else {
+            &self.reply_rate
+        };
         let mut buffer = vec![0; 16 << 10];
         let _ = target.set_nodelay(true);
         while let Ok(length @ 1..) = source.read(&mut buffer) {
@@ -92,7 +116,9 @@ impl ProxyState {
             self.wait_until_unblocked(rate);
             let bytes_per_second = rate.load(SeqCst);
             if ![BLOCKED, UNLIMITED].contains(&bytes_per_second) {
-                thread::sleep(Duration::from_secs_f64(length as f64 / bytes_per_second as f64));
+                thread::sleep(Duration::from_secs_f64(
+                    length as f64 / bytes_per_second as f64,
+                ));
             }
             if self.is_stopped.load(SeqCst) || target.write_all(&buffer[..length]).is_err() {
                 break;
@@ -149,7 +175,10 @@ impl Network {
             config.save(&path).unwrap();
         }
         cluster.restart();
-        Self { rates, _proxies: proxies }
+        Self {
+            rates,
+            _proxies: proxies,
+        }
     }
 
     /// Sets the rate of each direction for whose sender and receiver `is_selected` is true.
@@ -163,7 +192,9 @@ impl Network {
 
     /// Cuts the hub `name` off from its peers.
     pub fn isolate_hub(&self, name: &str) {
-        self.set_rates(BLOCKED, |sender, receiver| sender == name || receiver == name);
+        self.set_rates(BLOCKED, |sender, receiver| {
+            sender == name || receiver == name
+        });
     }
 
     /// Removes every limit.

@@ -14,7 +14,10 @@ pub fn run_on_terminal(mut command: Command) -> (Outcome, String) {
     let controller = openpt(flags).unwrap();
     unlockpt(&controller).unwrap();
     let open_terminal = || ioctl_tiocgptpeer(&controller, flags).unwrap();
-    command.stdin(open_terminal()).stdout(open_terminal()).stderr(open_terminal());
+    command
+        .stdin(open_terminal())
+        .stdout(open_terminal())
+        .stderr(open_terminal());
     let reader = std::thread::spawn(move || {
         let mut bytes = Vec::new();
         // Reading fails with EIO once the terminal's last descriptor is closed.

@@ -11,7 +11,9 @@ use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use tokio::task::JoinSet;
 use weir_bench::workload::{TextGenerator, make_random, sample_zipf};
-use weir_format::{Artifact, Entry, FileState, Id, Kind, Lane, Manifest, ManifestHeader, Mode, Record};
+use weir_format::{
+    Artifact, Entry, FileState, Id, Kind, Lane, Manifest, ManifestHeader, Mode, Record,
+};
 use weir_node::{ClientConfig, NodeError, WireClient};
 
 const HOT_FILE_COUNT: usize = 2000;
@@ -64,8 +66,14 @@ impl Agent {
         seed: u64,
         number: u64,
     ) -> Result<Self> {
-        let (client, _) = WireClient::connect(config, &config.hubs[hub_index], "catch-up", lane).await?;
-        Ok(Self { client, random: make_random(seed, number), branch: format!("agent-{number}"), head: None })
+        let (client, _) =
+            WireClient::connect(config, &config.hubs[hub_index], "catch-up", lane).await?;
+        Ok(Self {
+            client,
+            random: make_random(seed, number),
+            branch: format!("agent-{number}"),
+            head: None,
+        })
     }
 
     /// Pushes a commit of `file_count` new random files.
@@ -85,27 +93,38 @@ impl Agent {
             let index = sample_zipf(&mut self.random, HOT_FILE_COUNT);
             let base = hot_files.lock()[index].clone();
             let content = match &base {
-                Some(base) => text
-                    .edit_text(&mut self.random, &base.content()[..base.content().len().min(HOT_FILE_BYTES)]),
+                Some(base) => text.edit_text(
+                    &mut self.random,
+                    &base.content()[..base.content().len().min(HOT_FILE_BYTES)],
+                ),
                 None => text.generate_text(&mut self.random, HOT_FILE_BYTES),
             };
             let blob = Artifact::parse(Kind::Blob, content.into())?;
             records.push(match &base {
-                Some(base) => Record::from_artifact_with_base(&blob, base.reference().id, base.content()),
+                Some(base) => {
+                    Record::from_artifact_with_base(&blob, base.reference().id, base.content())
+                }
                 None => Record::from_artifact(&blob),
             });
             edits.push((index, blob));
         }
         self.push_commit(records).await?;
-        edits.into_iter().for_each(|(index, blob)| hot_files.lock()[index] = Some(blob));
+        edits
+            .into_iter()
+            .for_each(|(index, blob)| hot_files.lock()[index] = Some(blob));
         Ok(())
     }
 
     async fn push_commit(&mut self, mut records: Vec<Record>) -> Result<()> {
-        let paths: Vec<_> = (0..records.len()).map(|index| format!("src/file-{index}")).collect();
+        let paths: Vec<_> = (0..records.len())
+            .map(|index| format!("src/file-{index}"))
+            .collect();
         let entries = paths.iter().zip(&records).map(|(path, record)| Entry {
             path: path.as_bytes(),
-            file: Some(FileState { mode: Mode::File, content: record.reference() }),
+            file: Some(FileState {
+                mode: Mode::File,
+                content: record.reference(),
+            }),
         });
         let header = ManifestHeader {
             parents: self.head.into_iter().collect(),
@@ -118,7 +137,8 @@ impl Agent {
         loop {
             match self.client.push(&records, true).await {
                 // The base was acknowledged by two other hubs, and is about to arrive at this one.
-                Err(NodeError::Refused(error)) if error.code == weir_sync::ErrorCode::MissingBase => {}
+                Err(NodeError::Refused(error))
+                    if error.code == weir_sync::ErrorCode::MissingBase => {}
                 result => return Ok(result.map(drop)?),
             }
         }
@@ -126,13 +146,32 @@ impl Agent {
 }
 
 /// Makes `push_count` pushes of `shape`, spread over every hub.
-pub async fn push_history(config: &ClientConfig, shape: Shape, push_count: usize, seed: u64) -> Result<()> {
-    let shared =
-        Arc::new((TextGenerator::new(seed), Mutex::new(vec![None; HOT_FILE_COUNT]), AtomicUsize::new(0)));
-    let lane = if shape == Shape::Large { Lane::Bulk } else { Lane::Small };
+pub async fn push_history(
+    config: &ClientConfig,
+    shape: Shape,
+    push_count: usize,
+    seed: u64,
+) -> Result<()> {
+    let shared = Arc::new((
+        TextGenerator::new(seed),
+        Mutex::new(vec![None; HOT_FILE_COUNT]),
+        AtomicUsize::new(0),
+    ));
+    let lane = if shape == Shape::Large {
+        Lane::Bulk
+    } else {
+        Lane::Small
+    };
     let mut agents = JoinSet::<Result<()>>::new();
     for number in 0..config.hubs.len() * shape.get_agents_per_hub() {
-        let mut agent = Agent::connect(config, number % config.hubs.len(), lane, seed, number as u64).await?;
+        let mut agent = Agent::connect(
+            config,
+            number % config.hubs.len(),
+            lane,
+            seed,
+            number as u64,
+        )
+        .await?;
         let shared = shared.clone();
         agents.spawn(async move {
             let (text, hot_files, started_count) = &*shared;

@@ -68,13 +68,17 @@ struct Benchmark {
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let weir = Weir::find_sibling()?;
-    let directory = tempfile::Builder::new().prefix("weir-catch-up-").tempdir_in(&arguments.directory)?;
+    let directory = tempfile::Builder::new()
+        .prefix("weir-catch-up-")
+        .tempdir_in(&arguments.directory)?;
     let cluster = LocalCluster::start(&weir, directory.path(), arguments.hubs)?;
     let benchmark = Benchmark {
         weir,
         runtime: Runtime::new()?,
         config: ClientConfig::load(&cluster.get_client_config())?,
-        hub_config_path: cluster.get_client_config().with_file_name(format!("hub-{}.toml", arguments.hubs)),
+        hub_config_path: cluster
+            .get_client_config()
+            .with_file_name(format!("hub-{}.toml", arguments.hubs)),
         seed: rand::random(),
     };
     let push_count = arguments.pushes.unwrap_or(arguments.shape.get_push_count());
@@ -84,10 +88,18 @@ fn main() -> Result<()> {
         push_count,
         benchmark.seed,
     ))?;
-    println!("{}", measure_clone(&benchmark.weir, &cluster.get_client_config(), directory.path())?);
+    println!(
+        "{}",
+        measure_clone(
+            &benchmark.weir,
+            &cluster.get_client_config(),
+            directory.path()
+        )?
+    );
     let pid = cluster.run_command(&["status"])?["hubs"][arguments.hubs - 1]["pid"].as_i64();
     let pid = pid.and_then(|pid| rustix::process::Pid::from_raw(pid as i32));
-    pid.map(|pid| rustix::process::kill_process(pid, rustix::process::Signal::KILL)).transpose()?;
+    pid.map(|pid| rustix::process::kill_process(pid, rustix::process::Signal::KILL))
+        .transpose()?;
     for run in 0..=arguments.repeats {
         let mut report = benchmark.measure_catch_up(run, run == arguments.repeats)?;
         report["shape"] = json!(arguments.shape);
@@ -114,7 +126,8 @@ impl Benchmark {
                 drop(hub);
                 hub = self.spawn_hub()?;
             }
-            let status = self.wait_for_status(hub_index, |status| status.node.state == NodeState::Serving)?;
+            let status =
+                self.wait_for_status(hub_index, |status| status.node.state == NodeState::Serving)?;
             Ok((start_time.elapsed().as_secs_f64(), status, hub))
         })?;
         ensure!(
@@ -123,7 +136,8 @@ impl Benchmark {
         );
         let peak_resident_kilobytes = read_peak_resident_kilobytes(hub.0.id());
         self.wait_for_status(hub_index, |status| {
-            self.fetch_status(0).is_some_and(|other| other.summary == status.summary)
+            self.fetch_status(0)
+                .is_some_and(|other| other.summary == status.summary)
         })?;
         let counters = status.node.counters;
         Ok(json!({
@@ -142,11 +156,21 @@ impl Benchmark {
 
     /// Runs `work` while an agent pushes to the first hub, which the catch-up reads from, at a fixed rate.
     /// Returns p50, p99 and max of the acknowledgements, timed from their scheduled starts.
-    fn probe_latency<T>(&self, number: u64, work: impl FnOnce() -> Result<T>) -> Result<([f64; 3], T)> {
+    fn probe_latency<T>(
+        &self,
+        number: u64,
+        work: impl FnOnce() -> Result<T>,
+    ) -> Result<([f64; 3], T)> {
         let is_finished = AtomicBool::new(false);
         let probe = async {
-            let mut agent =
-                Agent::connect(&self.config, 0, Lane::Small, self.seed, FIRST_PROBE_NUMBER + number).await?;
+            let mut agent = Agent::connect(
+                &self.config,
+                0,
+                Lane::Small,
+                self.seed,
+                FIRST_PROBE_NUMBER + number,
+            )
+            .await?;
             let (mut scheduled_time, mut samples) = (Instant::now(), Vec::new());
             while !is_finished.load(Ordering::Relaxed) {
                 // Tokio's timer would add up to a millisecond to each sample.
@@ -162,28 +186,46 @@ impl Benchmark {
             let result = work();
             is_finished.store(true, Ordering::Relaxed);
             let summary = thread.join().expect("the probe does not panic")?;
-            Ok(([summary.p50, summary.p99, summary.max].map(|value| (value * 10.0).round() / 10.0), result?))
+            Ok((
+                [summary.p50, summary.p99, summary.max].map(|value| (value * 10.0).round() / 10.0),
+                result?,
+            ))
         })
     }
 
     fn spawn_hub(&self) -> Result<HubProcess> {
         let mut command = Command::new(&self.weir.0);
         Ok(HubProcess(
-            command.args(["hub", "--config"]).arg(&self.hub_config_path).stderr(Stdio::null()).spawn()?,
+            command
+                .args(["hub", "--config"])
+                .arg(&self.hub_config_path)
+                .stderr(Stdio::null())
+                .spawn()?,
         ))
     }
 
     fn fetch_status(&self, hub_index: usize) -> Option<HubStatus> {
-        let client = HubClient::connect(&self.config, &self.config.hubs[hub_index].name, CATCH_UP_TIMEOUT);
+        let client = HubClient::connect(
+            &self.config,
+            &self.config.hubs[hub_index].name,
+            CATCH_UP_TIMEOUT,
+        );
         client.and_then(|client| client.get_status()).ok()
     }
 
-    fn wait_for_status(&self, hub_index: usize, condition: impl Fn(&HubStatus) -> bool) -> Result<HubStatus> {
+    fn wait_for_status(
+        &self,
+        hub_index: usize,
+        condition: impl Fn(&HubStatus) -> bool,
+    ) -> Result<HubStatus> {
         let deadline = Instant::now() + CATCH_UP_TIMEOUT;
         loop {
             match self.fetch_status(hub_index) {
                 Some(status) if condition(&status) => return Ok(status),
-                status => ensure!(Instant::now() < deadline, "timed out with the status {status:?}"),
+                status => ensure!(
+                    Instant::now() < deadline,
+                    "timed out with the status {status:?}"
+                ),
             }
             std::thread::sleep(POLL_INTERVAL);
         }
@@ -195,7 +237,13 @@ fn measure_clone(weir: &Weir, client_config: &Path, directory: &Path) -> Result<
     let start_time = Instant::now();
     weir.run(
         directory,
-        &["clone", &client_config.to_string_lossy(), "leaf", "--no-checkout", "--no-daemon"],
+        &[
+            "clone",
+            &client_config.to_string_lossy(),
+            "leaf",
+            "--no-checkout",
+            "--no-daemon",
+        ],
     )?;
     let seconds = start_time.elapsed().as_secs_f64();
     remove_directory(&directory.join("leaf"))?;

@@ -21,11 +21,18 @@ pub struct MemoryStore {
 impl MemoryStore {
     pub fn new(workload: &Workload) -> Self {
         let durable = HashSet::with_capacity(workload.manifests.len() + workload.blobs.len());
-        Self { durable, load_count: Cell::new(0), records: workload.manifests.iter().cloned().collect() }
+        Self {
+            durable,
+            load_count: Cell::new(0),
+            records: workload.manifests.iter().cloned().collect(),
+        }
     }
 
     fn list_references(&self, reference: Reference) -> Vec<Reference> {
-        self.load_manifest(reference.id).expect("the workload is valid").references().collect()
+        self.load_manifest(reference.id)
+            .expect("the workload is valid")
+            .references()
+            .collect()
     }
 }
 
@@ -39,12 +46,19 @@ impl Lookup for MemoryStore {
     }
 
     fn load_references(&self, reference: Reference) -> Option<References> {
-        self.load_manifest(reference.id).as_ref().map(References::of_manifest)
+        self.load_manifest(reference.id)
+            .as_ref()
+            .map(References::of_manifest)
     }
 
     fn load_manifest(&self, id: Id) -> Option<Manifest> {
         self.load_count.update(|count| count + 1);
-        match self.records.get(&Reference::manifest(id))?.decode(&[]).ok()? {
+        match self
+            .records
+            .get(&Reference::manifest(id))?
+            .decode(&[])
+            .ok()?
+        {
             Artifact::Manifest(manifest) => Some(manifest),
             _ => None,
         }
@@ -95,7 +109,8 @@ impl DeferredSet for Gate {
     }
 
     fn run_step(&mut self, store: &MemoryStore) -> Option<usize> {
-        self.has_work().then(|| self.promote(store, WORK_BUDGET).len())
+        self.has_work()
+            .then(|| self.promote(store, WORK_BUDGET).len())
     }
 }
 
@@ -121,14 +136,21 @@ struct CountingIndex {
 
 impl CountingIndex {
     fn new(window_size: u32) -> Self {
-        Self { window_size, ..Self::default() }
+        Self {
+            window_size,
+            ..Self::default()
+        }
     }
 }
 
 impl DeferredSet for CountingIndex {
     fn add_manifest(&mut self, _: &MemoryStore, reference: Reference) {
         self.ready.push(self.counters.len() as u32);
-        self.counters.push(Counter { reference, missing_count: 0, next_index: Some(0) });
+        self.counters.push(Counter {
+            reference,
+            missing_count: 0,
+            next_index: Some(0),
+        });
         self.deferred.insert(reference);
     }
 
@@ -137,7 +159,12 @@ impl DeferredSet for CountingIndex {
     }
 
     fn run_step(&mut self, store: &MemoryStore) -> Option<usize> {
-        for index in self.closed.drain(..).filter_map(|closed| self.watchers.remove(&closed)).flatten() {
+        for index in self
+            .closed
+            .drain(..)
+            .filter_map(|closed| self.watchers.remove(&closed))
+            .flatten()
+        {
             let counter = &mut self.counters[index as usize];
             counter.missing_count -= 1;
             if counter.missing_count == 0 {
@@ -180,7 +207,8 @@ struct Rescan {
 
 impl DeferredSet for Rescan {
     fn add_manifest(&mut self, store: &MemoryStore, reference: Reference) {
-        self.entries.push((reference, store.list_references(reference)));
+        self.entries
+            .push((reference, store.list_references(reference)));
         self.deferred.insert(reference);
     }
 

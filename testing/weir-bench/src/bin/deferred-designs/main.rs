@@ -33,7 +33,11 @@ struct Arguments {
 }
 
 fn select_or_all<T: ValueEnum>(selected: &[T]) -> &[T] {
-    if selected.is_empty() { T::value_variants() } else { selected }
+    if selected.is_empty() {
+        T::value_variants()
+    } else {
+        selected
+    }
 }
 
 fn main() -> Result<()> {
@@ -41,8 +45,11 @@ fn main() -> Result<()> {
     for &name in select_or_all(&arguments.workload) {
         let workload = name.generate(arguments.seed)?;
         for &design in select_or_all(&arguments.design) {
-            let mut result =
-                run_design(design, &workload, Duration::from_secs(arguments.time_limit_seconds))?;
+            let mut result = run_design(
+                design,
+                &workload,
+                Duration::from_secs(arguments.time_limit_seconds),
+            )?;
             result["workload"] = format!("{name:?}").into();
             result["design"] = format!("{design:?}").into();
             println!("{result}");
@@ -51,7 +58,11 @@ fn main() -> Result<()> {
     Ok(())
 }
 
-fn run_design(design: Design, workload: &Workload, time_limit: Duration) -> Result<serde_json::Value> {
+fn run_design(
+    design: Design,
+    workload: &Workload,
+    time_limit: Duration,
+) -> Result<serde_json::Value> {
     let mut store = MemoryStore::new(workload);
     let base_bytes = heap::reset_peak();
     let mut set = design.create();
@@ -78,7 +89,9 @@ fn run_design(design: Design, workload: &Workload, time_limit: Duration) -> Resu
             let step_closed_count = set.run_step(&store);
             let now = Instant::now();
             longest_step = longest_step.max(now - std::mem::replace(&mut step_start, now));
-            let Some(step_closed_count) = step_closed_count else { break };
+            let Some(step_closed_count) = step_closed_count else {
+                break;
+            };
             closed_count += step_closed_count;
         }
         arrival_count += 1;

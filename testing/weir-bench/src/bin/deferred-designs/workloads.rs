@@ -37,7 +37,11 @@ pub struct Workload {
 
 impl WorkloadName {
     pub fn generate(self, seed: u64) -> Result<Workload> {
-        let make_blobs = |count| (0..count).map(|number| make_placeholder_blob(seed, number)).collect();
+        let make_blobs = |count| {
+            (0..count)
+                .map(|number| make_placeholder_blob(seed, number))
+                .collect()
+        };
         let mut workload = Workload::default();
         match self {
             Self::Unrelated | Self::Deltas => {
@@ -57,8 +61,11 @@ impl WorkloadName {
                 workload.blobs = make_blobs(60_000);
                 workload.add(make_placeholder_manifest(0, None, &workload.blobs)?);
                 for number in 1..1000_u32 {
-                    let reference = Reference::manifest(Id::compute(Kind::Manifest, &number.to_le_bytes()));
-                    workload.manifests.push((reference, workload.manifests[0].1.clone()));
+                    let reference =
+                        Reference::manifest(Id::compute(Kind::Manifest, &number.to_le_bytes()));
+                    workload
+                        .manifests
+                        .push((reference, workload.manifests[0].1.clone()));
                 }
             }
             Self::Chains => workload.add_chains(make_blobs(5000), 40)?,
@@ -67,9 +74,13 @@ impl WorkloadName {
         workload.expected_closed_count = workload.manifests.len();
         match self {
             Self::FullReversed => workload.blobs.reverse(),
-            Self::FullShuffled | Self::Deltas => workload.blobs.shuffle(&mut ChaCha8Rng::seed_from_u64(seed)),
+            Self::FullShuffled | Self::Deltas => {
+                workload.blobs.shuffle(&mut ChaCha8Rng::seed_from_u64(seed))
+            }
             Self::Unrelated => {
-                workload.blobs = (0..1_000_000).map(|number| make_placeholder_blob(!seed, number)).collect();
+                workload.blobs = (0..1_000_000)
+                    .map(|number| make_placeholder_blob(!seed, number))
+                    .collect();
                 workload.expected_closed_count = 0;
             }
             _ => {}

@@ -28,11 +28,23 @@ pub struct TestCluster {
 
 impl TestCluster {
     pub fn start(parent_directory: &Path) -> Result<Self> {
-        let (weir, directory) = (Weir::find_sibling()?, tempfile::tempdir_in(parent_directory)?);
+        let (weir, directory) = (
+            Weir::find_sibling()?,
+            tempfile::tempdir_in(parent_directory)?,
+        );
         let hubs = LocalCluster::start(&weir, &directory.path().join("cluster"), 2)?;
         let config = ClientConfig::load(&hubs.get_client_config())?;
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
-        Ok(Self { weir, config, hubs, directory, runtime })
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(4)
+            .enable_all()
+            .build()?;
+        Ok(Self {
+            weir,
+            config,
+            hubs,
+            directory,
+            runtime,
+        })
     }
 
     /// Sends each item of `pushes` to the first hub, several at a time, and returns the time that
@@ -56,7 +68,12 @@ impl TestCluster {
             };
             tasks.spawn_on(task, self.runtime.handle());
         }
-        Ok(self.runtime.block_on(tasks.join_all()).into_iter().collect::<Result<Vec<_>>>()?.concat())
+        Ok(self
+            .runtime
+            .block_on(tasks.join_all())
+            .into_iter()
+            .collect::<Result<Vec<_>>>()?
+            .concat())
     }
 
     /// Pushes each of `manifests` in turn until it is visible, while `is_running` holds.
@@ -65,13 +82,15 @@ impl TestCluster {
         manifests: impl Iterator<Item = Result<Record>>,
         mut is_running: impl FnMut() -> Result<bool>,
     ) -> Result<Vec<Duration>> {
-        let connecting = WireClient::connect(&self.config, &self.config.hubs[0], "probe", Lane::Small);
+        let connecting =
+            WireClient::connect(&self.config, &self.config.hubs[0], "probe", Lane::Small);
         let (mut client, _) = self.runtime.block_on(connecting)?;
         let mut latencies = Vec::new();
         for record in manifests {
             let (records, start) = ([record?], Instant::now());
-            self.runtime
-                .block_on(async { tokio::time::timeout(TIMEOUT, client.push(&records, true)).await })??;
+            self.runtime.block_on(async {
+                tokio::time::timeout(TIMEOUT, client.push(&records, true)).await
+            })??;
             latencies.push(start.elapsed());
             if !is_running()? {
                 break;
@@ -81,7 +100,11 @@ impl TestCluster {
     }
 
     pub fn connect_http(&self, hub_index: usize) -> Result<HubClient> {
-        Ok(HubClient::connect(&self.config, &self.config.hubs[hub_index].name, TIMEOUT)?)
+        Ok(HubClient::connect(
+            &self.config,
+            &self.config.hubs[hub_index].name,
+            TIMEOUT,
+        )?)
     }
 
     /// Polls the first hub until `predicate` holds for its status.
@@ -92,25 +115,41 @@ impl TestCluster {
             if predicate(&status) {
                 return Ok(());
             }
-            ensure!(start.elapsed() < TIMEOUT, "the hub is still at {status:?} after {TIMEOUT:?}");
+            ensure!(
+                start.elapsed() < TIMEOUT,
+                "the hub is still at {status:?} after {TIMEOUT:?}"
+            );
             std::thread::sleep(Duration::from_millis(5));
         }
     }
 
     fn get_pid(&self) -> Result<u64> {
-        self.hubs.run_command(&["status"])?["hubs"][0]["pid"].as_u64().context("the first hub has no pid")
+        self.hubs.run_command(&["status"])?["hubs"][0]["pid"]
+            .as_u64()
+            .context("the first hub has no pid")
     }
 
     /// Returns the first hub's anonymous resident memory.
     pub fn read_anonymous_mb(&self) -> Result<f64> {
-        Ok((read_process_field(self.get_pid()?, "status", "RssAnon:")? as f64 * 1.024 / 1000.0).round())
+        Ok(
+            (read_process_field(self.get_pid()?, "status", "RssAnon:")? as f64 * 1.024 / 1000.0)
+                .round(),
+        )
     }
 
     /// Returns the user and system time of the first hub.
     pub fn read_cpu_time(&self) -> Result<Duration> {
         let text = std::fs::read_to_string(format!("/proc/{}/stat", self.get_pid()?))?;
-        let fields = text.rsplit(')').next().unwrap_or_default().split_whitespace();
-        let tick_count = fields.skip(11).take(2).map(str::parse::<u64>).sum::<Result<u64, _>>()?;
+        let fields = text
+            .rsplit(')')
+            .next()
+            .unwrap_or_default()
+            .split_whitespace();
+        let tick_count = fields
+            .skip(11)
+            .take(2)
+            .map(str::parse::<u64>)
+            .sum::<Result<u64, _>>()?;
         Ok(Duration::from_millis(tick_count * 10))
     }
 }

@@ -70,29 +70,55 @@ enum Command {
 fn main() -> Result<()> {
     let Arguments { directory, command } = Arguments::parse();
     match command {
-        Command::Arrivals { deferred_counts, blob_count, repeat_count } => {
-            for &deferred_count in deferred_counts.iter().cycle().take(deferred_counts.len() * repeat_count) {
-                println!("{}", measure_arrivals(&directory, deferred_count, blob_count)?);
+        Command::Arrivals {
+            deferred_counts,
+            blob_count,
+            repeat_count,
+        } => {
+            for &deferred_count in deferred_counts
+                .iter()
+                .cycle()
+                .take(deferred_counts.len() * repeat_count)
+            {
+                println!(
+                    "{}",
+                    measure_arrivals(&directory, deferred_count, blob_count)?
+                );
             }
         }
-        Command::Memory { delta_count, full_count } => {
+        Command::Memory {
+            delta_count,
+            full_count,
+        } => {
             println!("{}", measure_memory(&directory, delta_count, full_count)?);
         }
         Command::Promotion { manifest_count } => {
             for is_chain in [false, true] {
-                println!("{}", measure_promotion(&directory, manifest_count, is_chain)?);
+                println!(
+                    "{}",
+                    measure_promotion(&directory, manifest_count, is_chain)?
+                );
             }
         }
-        Command::Requests { deferred_count, leaf_count, duration_seconds } => {
+        Command::Requests {
+            deferred_count,
+            leaf_count,
+            duration_seconds,
+        } => {
             let duration = Duration::from_secs(duration_seconds);
-            println!("{}", measure_requests(&directory, deferred_count, leaf_count, duration)?);
+            println!(
+                "{}",
+                measure_requests(&directory, deferred_count, leaf_count, duration)?
+            );
         }
     }
     Ok(())
 }
 
 fn make_manifest_record(number: usize, parent: Option<Id>, files: &[Reference]) -> Result<Record> {
-    Ok(Record::from_artifact(&Artifact::Manifest(make_placeholder_manifest(number, parent, files)?)))
+    Ok(Record::from_artifact(&Artifact::Manifest(
+        make_placeholder_manifest(number, parent, files)?,
+    )))
 }
 
 fn make_pushes(
@@ -108,7 +134,10 @@ fn make_pushes(
 
 fn make_blob_pushes(seed: u64, count: usize) -> Result<Vec<Vec<Record>>> {
     make_pushes(0..count, |number| {
-        Ok(Record::from_content(Kind::Blob, make_placeholder_content(seed, number))?)
+        Ok(Record::from_content(
+            Kind::Blob,
+            make_placeholder_content(seed, number),
+        )?)
     })
 }
 
@@ -121,8 +150,9 @@ fn defer_deltas(cluster: &TestCluster, seed: u64, count: usize) -> Result<()> {
     let root = make_manifest_record(0, None, &[])?;
     cluster.push_all(vec![vec![root.clone()]])?;
     cluster.push_all(make_pushes(0..count, |number| {
-        let files: [_; FILES_PER_DELTA] =
-            std::array::from_fn(|index| make_placeholder_blob(seed, number * FILES_PER_DELTA + index));
+        let files: [_; FILES_PER_DELTA] = std::array::from_fn(|index| {
+            make_placeholder_blob(seed, number * FILES_PER_DELTA + index)
+        });
         make_manifest_record(number, Some(root.id), &files)
     })?)?;
     cluster.wait_until(|status| status.summary.deferred_count == count as u64)
@@ -148,8 +178,9 @@ fn measure_arrivals(directory: &Path, deferred_count: usize, blob_count: usize) 
     let unrelated = time_pushes(!seed, blob_count, 0)?;
     let promoted_count = deferred_count.min(blob_count / FILES_PER_DELTA);
     let awaited_count = promoted_count * FILES_PER_DELTA;
-    let awaited =
-        (awaited_count > 0).then(|| time_pushes(seed, awaited_count, promoted_count)).transpose()?;
+    let awaited = (awaited_count > 0)
+        .then(|| time_pushes(seed, awaited_count, promoted_count))
+        .transpose()?;
     cluster.wait_until(|status| status.blob_count == (blob_count + awaited_count) as u64)?;
     Ok(json!({ "deferred_count": deferred_count, "unrelated": unrelated, "awaited": awaited }))
 }
@@ -166,18 +197,27 @@ fn measure_memory(directory: &Path, delta_count: usize, full_count: usize) -> Re
         let start = Instant::now();
         let result = client.list_deferred(&DeferredQuery::default(), &page)?;
         page_latencies.push(start.elapsed());
-        ensure!(result.deferred.iter().all(|record| record.missing.len() == FILES_PER_DELTA), "wrong report");
+        ensure!(
+            result
+                .deferred
+                .iter()
+                .all(|record| record.missing.len() == FILES_PER_DELTA),
+            "wrong report"
+        );
         page.cursor = result.next_cursor;
     }
 
     // Each full manifest has files of its own, which is the worst case for the index of watchers.
     for first_number in (0..full_count).step_by(4) {
-        let pushes = (first_number..full_count.min(first_number + 4)).into_par_iter().map(|number| {
-            let tree_seed = seed ^ (number as u64 + 1);
-            let files: Vec<_> =
-                (0..FILES_PER_TREE).map(|index| make_placeholder_blob(tree_seed, index)).collect();
-            Ok(vec![make_manifest_record(number, None, &files)?])
-        });
+        let pushes = (first_number..full_count.min(first_number + 4))
+            .into_par_iter()
+            .map(|number| {
+                let tree_seed = seed ^ (number as u64 + 1);
+                let files: Vec<_> = (0..FILES_PER_TREE)
+                    .map(|index| make_placeholder_blob(tree_seed, index))
+                    .collect();
+                Ok(vec![make_manifest_record(number, None, &files)?])
+            });
         cluster.push_all(pushes.collect::<Result<_>>()?)?;
     }
     let total_count = (delta_count + full_count) as u64;
@@ -207,10 +247,19 @@ fn measure_promotion(directory: &Path, manifest_count: usize, is_chain: bool) ->
     let mut records: Vec<Record> = Vec::new();
     for number in 0..manifest_count {
         let parent = records.last().filter(|_| is_chain).map(|record| record.id);
-        records.push(make_manifest_record(number, parent, if parent.is_some() { &[] } else { &files })?);
+        records.push(make_manifest_record(
+            number,
+            parent,
+            if parent.is_some() { &[] } else { &files },
+        )?);
     }
     records.reverse();
-    cluster.push_all(records.chunks(RECORDS_PER_PUSH).map(<[_]>::to_vec).collect())?;
+    cluster.push_all(
+        records
+            .chunks(RECORDS_PER_PUSH)
+            .map(<[_]>::to_vec)
+            .collect(),
+    )?;
     cluster.wait_until(|status| status.summary.deferred_count == manifest_count as u64)?;
 
     let mut probes = (0..).map(|number| make_manifest_record(number, None, &[]));
@@ -220,7 +269,10 @@ fn measure_promotion(directory: &Path, manifest_count: usize, is_chain: bool) ->
     let busy_latencies = std::thread::scope(|scope| {
         let blob_push = scope.spawn(|| cluster.push_all(make_blob_pushes(seed, 1)?));
         let latencies = cluster.push_while(probes.take(1_000_000), is_running);
-        blob_push.join().expect("the push does not panic").and(latencies)
+        blob_push
+            .join()
+            .expect("the push does not panic")
+            .and(latencies)
     })?;
     Ok(json!({
         "is_chain": is_chain,
@@ -239,10 +291,15 @@ fn measure_requests(
     let (cluster, seed) = (TestCluster::start(directory)?, rand::random());
     // The daemons exit when the cluster's directory is deleted.
     let (root, config_path) = (cluster.directory.path(), cluster.hubs.get_client_config());
-    let leaves: Vec<_> = (0..leaf_count).map(|index| root.join(format!("leaf-{index}"))).collect();
-    leaves
-        .par_iter()
-        .try_for_each(|leaf| cluster.weir.run(root, &[Path::new("clone"), &config_path, leaf]).map(drop))?;
+    let leaves: Vec<_> = (0..leaf_count)
+        .map(|index| root.join(format!("leaf-{index}")))
+        .collect();
+    leaves.par_iter().try_for_each(|leaf| {
+        cluster
+            .weir
+            .run(root, &[Path::new("clone"), &config_path, leaf])
+            .map(drop)
+    })?;
     let measure_traffic = |duration: Duration| -> Result<Value> {
         let read_totals = || -> Result<[u64; 4]> {
             let counters = cluster.connect_http(0)?.get_status()?.node.counters;
@@ -256,16 +313,31 @@ fn measure_requests(
         };
         let old_totals = read_totals()?;
         std::thread::sleep(duration);
-        let names = ["hub_requested_references", "hub_sent_bytes", "hub_received_bytes", "hub_cpu_ms"];
-        let differences = read_totals()?.into_iter().zip(old_totals).map(|(new, old)| new - old);
-        Ok(names.into_iter().zip(differences.map(|difference| difference / duration.as_secs())).collect())
+        let names = [
+            "hub_requested_references",
+            "hub_sent_bytes",
+            "hub_received_bytes",
+            "hub_cpu_ms",
+        ];
+        let differences = read_totals()?
+            .into_iter()
+            .zip(old_totals)
+            .map(|(new, old)| new - old);
+        Ok(names
+            .into_iter()
+            .zip(differences.map(|difference| difference / duration.as_secs()))
+            .collect())
     };
     let idle = measure_traffic(Duration::from_secs(5))?;
     defer_deltas(&cluster, seed, deferred_count)?;
     for leaf in &leaves {
         cluster.weir.run(leaf, &["pull", "--timeout", "300"])?;
         let status = cluster.weir.run(leaf, &["status"])?;
-        ensure!(status["deferred_count"] == deferred_count, "{} has the status {status}", leaf.display());
+        ensure!(
+            status["deferred_count"] == deferred_count,
+            "{} has the status {status}",
+            leaf.display()
+        );
     }
     let (first, second) = (measure_traffic(duration)?, measure_traffic(duration)?);
     Ok(

@@ -10,7 +10,9 @@ use serde_json::json;
 use weir_bench::statistics::summarize_samples;
 use weir_bench::workload::{self, SourceTree, sample_zipf};
 use weir_format::limits::MAX_BASELINE_CHAIN_LENGTH;
-use weir_format::{Artifact, FileState, Id, Kind, Manifest, ManifestHeader, Mode, Record, Reference};
+use weir_format::{
+    Artifact, FileState, Id, Kind, Manifest, ManifestHeader, Mode, Record, Reference,
+};
 use weir_history::{Change, Tree};
 
 use crate::measure;
@@ -26,7 +28,12 @@ pub struct Arguments {
     agent_count: usize,
     #[arg(long, default_value_t = 20_000)]
     push_count: usize,
-    #[arg(long, value_enum, value_delimiter = ',', default_value = "tiered,skip-list,periodic-full,fixed")]
+    #[arg(
+        long,
+        value_enum,
+        value_delimiter = ',',
+        default_value = "tiered,skip-list,periodic-full,fixed"
+    )]
     strategies: Vec<Strategy>,
 }
 
@@ -49,23 +56,41 @@ struct Writer {
 
 impl Writer {
     /// Builds the manifest of `tree`, which is the first of `parents` with a few changes.
-    fn build_manifest(&mut self, header: ManifestHeader, tree: &Tree, parents: &[Tree]) -> Result<Manifest> {
+    fn build_manifest(
+        &mut self,
+        header: ManifestHeader,
+        tree: &Tree,
+        parents: &[Tree],
+    ) -> Result<Manifest> {
         let chain = parents[0].layers();
-        let level =
-            Id::compute(Kind::Blob, &header.time_microseconds.to_le_bytes()).get_prefix().trailing_zeros()
-                / LEVEL_BITS;
+        let level = Id::compute(Kind::Blob, &header.time_microseconds.to_le_bytes())
+            .get_prefix()
+            .trailing_zeros()
+            / LEVEL_BITS;
         let baseline = match self.strategy {
             Strategy::Tiered => return Ok(tree.build_manifest(header, parents)?),
             Strategy::SkipList => {
-                let mut links =
-                    chain.iter().skip((chain.len() + 1).saturating_sub(MAX_BASELINE_CHAIN_LENGTH));
-                links.find(|link| self.levels.get(&link.id()).is_none_or(|&link_level| link_level >= level))
+                let mut links = chain
+                    .iter()
+                    .skip((chain.len() + 1).saturating_sub(MAX_BASELINE_CHAIN_LENGTH));
+                links.find(|link| {
+                    self.levels
+                        .get(&link.id())
+                        .is_none_or(|&link_level| link_level >= level)
+                })
             }
-            Strategy::PeriodicFull => chain.first().filter(|_| chain.len() < FULL_MANIFEST_INTERVAL),
+            Strategy::PeriodicFull => chain
+                .first()
+                .filter(|_| chain.len() < FULL_MANIFEST_INTERVAL),
             Strategy::Fixed => chain.last(),
         };
-        let baseline = baseline.map(|link| derive_tree(parents, link)).unwrap_or_default();
-        let header = ManifestHeader { baseline: baseline.id(), ..header };
+        let baseline = baseline
+            .map(|link| derive_tree(parents, link))
+            .unwrap_or_default();
+        let header = ManifestHeader {
+            baseline: baseline.id(),
+            ..header
+        };
         let manifest = Manifest::build(&header, baseline.diff(tree).iter().map(Change::to_entry))?;
         self.levels.insert(manifest.id(), level);
         Ok(manifest)
@@ -73,7 +98,10 @@ impl Writer {
 }
 
 fn generate_file(random: &mut impl Rng) -> Option<FileState> {
-    Some(FileState { mode: Mode::File, content: Reference::blob(Id(random.random())) })
+    Some(FileState {
+        mode: Mode::File,
+        content: Reference::blob(Id(random.random())),
+    })
 }
 
 fn generate_changes(source: &SourceTree, random: &mut impl Rng) -> Changes {
@@ -81,7 +109,12 @@ fn generate_changes(source: &SourceTree, random: &mut impl Rng) -> Changes {
     change
         .0
         .into_iter()
-        .map(|(key, content)| (source.get_path(key).into_bytes(), content.and(generate_file(random))))
+        .map(|(key, content)| {
+            (
+                source.get_path(key).into_bytes(),
+                content.and(generate_file(random)),
+            )
+        })
         .collect()
 }
 
@@ -89,15 +122,25 @@ fn count_record_bytes(manifest: &Manifest) -> f64 {
     Record::from_artifact(&Artifact::Manifest(manifest.clone())).get_encoded_length() as f64
 }
 
-pub fn run_benchmark(arguments: &Arguments, source: &SourceTree, random: &mut ChaCha8Rng) -> Result<()> {
+pub fn run_benchmark(
+    arguments: &Arguments,
+    source: &SourceTree,
+    random: &mut ChaCha8Rng,
+) -> Result<()> {
     let files: Changes = (0..source.get_file_count() as u64)
         .map(|key| (source.get_path(key).into_bytes(), generate_file(random)))
         .collect();
-    let root = derive_tree(&[], &Manifest::build(&make_header("main", &[], 0), to_entries(&files))?);
+    let root = derive_tree(
+        &[],
+        &Manifest::build(&make_header("main", &[], 0), to_entries(&files))?,
+    );
     let mut digests = Vec::new();
     for &strategy in &arguments.strategies {
         let main = measure_strategy(
-            Writer { strategy, levels: HashMap::new() },
+            Writer {
+                strategy,
+                levels: HashMap::new(),
+            },
             arguments,
             source,
             &root,
@@ -105,7 +148,10 @@ pub fn run_benchmark(arguments: &Arguments, source: &SourceTree, random: &mut Ch
         )?;
         digests.push(main.build_manifest(make_header("main", &[], 0), &[])?.id());
     }
-    ensure!(digests.iter().all(|digest| *digest == digests[0]), "the strategies end with different trees");
+    ensure!(
+        digests.iter().all(|digest| *digest == digests[0]),
+        "the strategies end with different trees"
+    );
     Ok(())
 }
 
@@ -120,21 +166,41 @@ fn measure_strategy(
     let mut main = root.clone();
     // Each agent's tip and its changes since it forked, unless it has just landed.
     let mut agents: Vec<Option<(Tree, Changes)>> = vec![None; arguments.agent_count];
-    let [mut sizes, mut depths, mut build_times, mut diff_times, mut lookup_times, mut resolve_times] =
-        [const { Vec::new() }; 6];
+    let [
+        mut sizes,
+        mut depths,
+        mut build_times,
+        mut diff_times,
+        mut lookup_times,
+        mut resolve_times,
+    ] = [const { Vec::new() }; 6];
     let (mut largest_size, mut worst_parent) = (0.0, root.clone());
     for sequence in 1..=arguments.push_count {
         // Every agent forks first, and the busy ones then push most often.
-        let index = if sequence <= agents.len() { sequence - 1 } else { sample_zipf(random, agents.len()) };
+        let index = if sequence <= agents.len() {
+            sequence - 1
+        } else {
+            sample_zipf(random, agents.len())
+        };
         let is_landing = agents[index].is_some() && random.random_bool(0.3);
-        let (tip, mut own_changes) = agents[index].take().unwrap_or((main.clone(), Changes::new()));
+        let (tip, mut own_changes) = agents[index]
+            .take()
+            .unwrap_or((main.clone(), Changes::new()));
         let (parents, changes) = match is_landing {
             true => (vec![main.clone(), tip], own_changes.clone()),
             false => (vec![tip], generate_changes(source, random)),
         };
-        let header = make_header("main", &Vec::from_iter(parents.iter().filter_map(Tree::id)), sequence);
+        let header = make_header(
+            "main",
+            &Vec::from_iter(parents.iter().filter_map(Tree::id)),
+            sequence,
+        );
         let (manifest, build_time) = measure(|| {
-            writer.build_manifest(header, &parents[0].apply_changes(to_entries(&changes))?, &parents)
+            writer.build_manifest(
+                header,
+                &parents[0].apply_changes(to_entries(&changes))?,
+                &parents,
+            )
         });
         let manifest = manifest?;
         let tree = derive_tree(&parents, &manifest);
@@ -149,8 +215,12 @@ fn measure_strategy(
         let path = source.get_path(random.random_range(0..source.get_file_count() as u64));
         lookup_times.push(measure(|| tree.find_file(path.as_bytes())).1 * 1000.0);
         if sequence % 200 == 0 {
-            let parse_chain =
-                || tree.layers().iter().filter_map(|link| Manifest::parse(link.bytes().clone()).ok()).count();
+            let parse_chain = || {
+                tree.layers()
+                    .iter()
+                    .filter_map(|link| Manifest::parse(link.bytes().clone()).ok())
+                    .count()
+            };
             resolve_times.push(measure(|| (parse_chain(), tree.iterate_files().count())).1);
         }
         if is_landing {
@@ -164,9 +234,16 @@ fn measure_strategy(
     let mut burst_bytes = 0.0;
     for fork_index in 1..=arguments.agent_count {
         let tree = worst_parent.apply_changes(to_entries(&generate_changes(source, random)))?;
-        let header = make_header("main", worst_parent.id().as_slice(), arguments.push_count + fork_index);
-        burst_bytes +=
-            count_record_bytes(&writer.build_manifest(header, &tree, std::slice::from_ref(&worst_parent))?);
+        let header = make_header(
+            "main",
+            worst_parent.id().as_slice(),
+            arguments.push_count + fork_index,
+        );
+        burst_bytes += count_record_bytes(&writer.build_manifest(
+            header,
+            &tree,
+            std::slice::from_ref(&worst_parent),
+        )?);
     }
     let report = json!({
         "strategy": format!("{:?}", writer.strategy),

@@ -29,19 +29,33 @@ pub fn run_benchmark(source: &SourceTree, random: &mut ChaCha8Rng) -> Result<()>
 fn measure_commits(source: &SourceTree, random: &mut ChaCha8Rng, uses_deltas: bool) -> Result<()> {
     let (repository, mut head) = Repository::create_with_tree(source)?;
     let initial_log_bytes = repository.store.get_status().log_bytes;
-    let [mut blob_bytes, mut payload_bytes, mut plain_bytes, mut skip_bytes] = [0; 4];
+    let [
+        mut blob_bytes,
+        mut payload_bytes,
+        mut plain_bytes,
+        mut skip_bytes,
+    ] = [0; 4];
     let (mut encode_time, mut store_time) = (0.0, 0.0);
     for sequence in 1..=COMMIT_COUNT {
         let (tree, mut changes) = (repository.history.load_tree(head)?, Changes::new());
         while changes.len() < FILES_PER_COMMIT {
-            let path = source.get_path(source.choose_popular_key(random)).into_bytes();
+            let path = source
+                .get_path(source.choose_popular_key(random))
+                .into_bytes();
             if changes.contains_key(&path) {
                 continue;
             }
-            let base_id = tree.find_file(&path).context("no file is deleted")?.content.id;
+            let base_id = tree
+                .find_file(&path)
+                .context("no file is deleted")?
+                .content
+                .id;
             let artifact = Artifact::parse(
                 Kind::Blob,
-                source.text.edit_text(random, &repository.history.read_blob(base_id)?).into(),
+                source
+                    .text
+                    .edit_text(random, &repository.history.read_blob(base_id)?)
+                    .into(),
             )?;
             let (record, time) = measure(|| match uses_deltas {
                 true => repository
@@ -57,13 +71,23 @@ fn measure_commits(source: &SourceTree, random: &mut ChaCha8Rng, uses_deltas: bo
             let (result, time) = measure(|| repository.sink.write_record(record));
             result?;
             store_time += time;
-            changes.insert(path, Some(FileState { mode: Mode::File, content: artifact.reference() }));
+            changes.insert(
+                path,
+                Some(FileState {
+                    mode: Mode::File,
+                    content: artifact.reference(),
+                }),
+            );
         }
-        let manifest = repository.commit(make_header("main", &[head], sequence), Some(head), &changes)?;
+        let manifest =
+            repository.commit(make_header("main", &[head], sequence), Some(head), &changes)?;
         let is_plain = manifest.header().baseline == Some(head);
         head = manifest.id();
-        *if is_plain { &mut plain_bytes } else { &mut skip_bytes } +=
-            Record::from_artifact(&Artifact::Manifest(manifest)).get_encoded_length();
+        *if is_plain {
+            &mut plain_bytes
+        } else {
+            &mut skip_bytes
+        } += Record::from_artifact(&Artifact::Manifest(manifest)).get_encoded_length();
     }
     let report = json!({
         "uses_deltas": uses_deltas,
@@ -90,7 +114,9 @@ fn measure_chain_reads(
     version_count: usize,
 ) -> Result<()> {
     let repository = Repository::open(MemoryDisk::new(0))?;
-    let mut files: Vec<_> = (0..CHAINED_FILE_COUNT).map(|key| (source.generate_content(key), None)).collect();
+    let mut files: Vec<_> = (0..CHAINED_FILE_COUNT)
+        .map(|key| (source.generate_content(key), None))
+        .collect();
     for _ in 0..version_count {
         for (content, file) in &mut files {
             *content = source.text.edit_text(random, content);

@@ -51,7 +51,10 @@ impl Samples {
         let read_clock = || get_process_cpu_time().as_secs_f64() * 1e3;
         let start_time = read_clock();
         let result = function();
-        self.0.entry(name).or_default().push(read_clock() - start_time);
+        self.0
+            .entry(name)
+            .or_default()
+            .push(read_clock() - start_time);
         result
     }
 }
@@ -86,17 +89,32 @@ impl BufferSink {
     }
 }
 
-pub fn run_benchmark(arguments: &Arguments, source: &SourceTree, random: &mut ChaCha8Rng) -> Result<()> {
+pub fn run_benchmark(
+    arguments: &Arguments,
+    source: &SourceTree,
+    random: &mut ChaCha8Rng,
+) -> Result<()> {
     let (repository, root) = Repository::create_with_tree(source)?;
-    repository.store.set_base_cache_capacity(arguments.base_cache_megabytes << 20);
+    repository
+        .store
+        .set_base_cache_capacity(arguments.base_cache_megabytes << 20);
     let mut heads = vec![root; arguments.machine_count * AGENTS_PER_MACHINE];
     let (mut samples, mut digest) = (Samples::default(), root);
     for sequence in 1..=arguments.push_count {
         let first_agent = random.random_range(0..arguments.machine_count) * AGENTS_PER_MACHINE;
         let sender = first_agent + sample_zipf(random, AGENTS_PER_MACHINE);
-        let (ours, theirs) = (heads[sender], heads[first_agent + random.random_range(0..AGENTS_PER_MACHINE)]);
+        let (ours, theirs) = (
+            heads[sender],
+            heads[first_agent + random.random_range(0..AGENTS_PER_MACHINE)],
+        );
         let id = match random.random_bool(0.2) && ours != theirs {
-            true => merge_heads(&repository, arguments, [ours, theirs], sequence, &mut samples)?,
+            true => merge_heads(
+                &repository,
+                arguments,
+                [ours, theirs],
+                sequence,
+                &mut samples,
+            )?,
             false => commit_edits(&repository, ours, "task", sequence, source, random)?,
         };
         let receiver = random.random_range(0..heads.len());
@@ -107,9 +125,13 @@ pub fn run_benchmark(arguments: &Arguments, source: &SourceTree, random: &mut Ch
         digest = Id::compute(Kind::Blob, &[digest.0, id.0].concat());
         if sequence % arguments.window == 0 {
             let summaries = std::mem::take(&mut samples).0.into_iter();
-            let summaries: BTreeMap<_, _> =
-                summaries.map(|(name, values)| (name, summarize_samples(values))).collect();
-            println!("{}", json!({"push_count": sequence, "digest": digest, "stages": summaries}));
+            let summaries: BTreeMap<_, _> = summaries
+                .map(|(name, values)| (name, summarize_samples(values)))
+                .collect();
+            println!(
+                "{}",
+                json!({"push_count": sequence, "digest": digest, "stages": summaries})
+            );
         }
     }
     Ok(())
@@ -123,41 +145,68 @@ fn merge_heads(
     sequence: usize,
     samples: &mut Samples,
 ) -> Result<Id> {
-    let (history, sink, mut new_blobs) = (&repository.history, BufferSink::default(), NewBlobs::new());
-    let request = MergeRequest { ours, others: &[theirs], keep_all_parents: false };
+    let (history, sink, mut new_blobs) =
+        (&repository.history, BufferSink::default(), NewBlobs::new());
+    let request = MergeRequest {
+        ours,
+        others: &[theirs],
+        keep_all_parents: false,
+    };
     let merge = samples.measure("merge_ms", || history.merge(request, &sink))?;
     sink.store_records(repository, &mut new_blobs)?;
-    let mut changes: Changes =
-        merge.tree.changes.iter().map(|change| (change.path.clone(), change.new)).collect();
+    let mut changes: Changes = merge
+        .tree
+        .changes
+        .iter()
+        .map(|change| (change.path.clone(), change.new))
+        .collect();
     let (ours_tree, sink) = (history.load_tree(ours)?, BufferSink::default());
     for conflict in &merge.tree.conflicts {
-        let Some(Some(file)) = changes.get_mut(&conflict.path) else { continue };
-        let content = history.read_content(file.content, usize::MAX)?.unwrap_or_default();
+        let Some(Some(file)) = changes.get_mut(&conflict.path) else {
+            continue;
+        };
+        let content = history
+            .read_content(file.content, usize::MAX)?
+            .unwrap_or_default();
         if !arguments.push_conflict_markers {
             new_blobs.remove(&file.content.id);
         }
-        let lines = content.split_inclusive(|&byte| byte == b'\n').filter(|line| !b"<|=>".contains(&line[0]));
+        let lines = content
+            .split_inclusive(|&byte| byte == b'\n')
+            .filter(|line| !b"<|=>".contains(&line[0]));
         let previous = ours_tree.find_file(&conflict.path).map(|file| file.content);
-        file.content = history.write_content(lines.collect::<Vec<_>>().concat().into(), previous, &sink)?;
+        file.content =
+            history.write_content(lines.collect::<Vec<_>>().concat().into(), previous, &sink)?;
     }
     sink.store_records(repository, &mut new_blobs)?;
     let header = make_header("task", &merge.parents, sequence);
-    let manifest = samples
-        .measure("manifest_ms", || history.build_manifest(header, Some(ours), to_entries(&changes)))?;
+    let manifest = samples.measure("manifest_ms", || {
+        history.build_manifest(header, Some(ours), to_entries(&changes))
+    })?;
     repository.sink.write_manifest(&manifest)?;
     repository.sink.flush()?;
     samples.add("changed_file_count", changes.len());
     samples.add("conflict_count", merge.tree.conflicts.len());
     samples.add("manifest_entry_count", manifest.entry_count());
     samples.add("new_blob_count", new_blobs.len());
-    samples.add("new_blob_payload_bytes", new_blobs.values().map(|record| record.payload.len()).sum());
-    samples
-        .add("new_blob_content_bytes", new_blobs.values().map(|record| record.content_length as usize).sum());
+    samples.add(
+        "new_blob_payload_bytes",
+        new_blobs.values().map(|record| record.payload.len()).sum(),
+    );
+    samples.add(
+        "new_blob_content_bytes",
+        new_blobs
+            .values()
+            .map(|record| record.content_length as usize)
+            .sum(),
+    );
     Ok(manifest.id())
 }
 
 fn read_checkout(repository: &Repository, old: Id, new: Id, samples: &mut Samples) -> Result<()> {
-    let changes = samples.measure("checkout_diff_ms", || repository.history.diff(Some(old), Some(new)))?;
+    let changes = samples.measure("checkout_diff_ms", || {
+        repository.history.diff(Some(old), Some(new))
+    })?;
     let read_blobs = || {
         let files = changes.iter().filter_map(|change| change.new);
         files

@@ -40,7 +40,11 @@ enum Command {
 }
 
 fn main() -> Result<()> {
-    let Arguments { seed, file_count, command } = Arguments::parse();
+    let Arguments {
+        seed,
+        file_count,
+        command,
+    } = Arguments::parse();
     let source = weir_bench::workload::SourceTree::new(seed, file_count);
     let random = &mut weir_bench::workload::make_random(seed, 1 << 60);
     match command {

@@ -26,13 +26,16 @@ pub struct Arguments {
     delays: Vec<usize>,
 }
 
-pub fn run_benchmark(arguments: &Arguments, source: &SourceTree, random: &mut ChaCha8Rng) -> Result<()> {
+pub fn run_benchmark(
+    arguments: &Arguments,
+    source: &SourceTree,
+    random: &mut ChaCha8Rng,
+) -> Result<()> {
     let (repository, root) = Repository::create_with_tree(source)?;
     measure_many_heads(&repository, root, arguments.agent_count, source)?;
-    arguments
-        .delays
-        .iter()
-        .try_for_each(|&delay| measure_landings(&repository, root, arguments, delay, source, random))
+    arguments.delays.iter().try_for_each(|&delay| {
+        measure_landings(&repository, root, arguments, delay, source, random)
+    })
 }
 
 /// Every agent edits a file of its own, and one merge joins them all.
@@ -45,18 +48,33 @@ fn measure_many_heads(
     let commit_file = |index: usize| {
         let file = repository.write_file(index.to_string().into_bytes(), None)?;
         let changes = Changes::from([(source.get_path(index as u64).into_bytes(), Some(file))]);
-        Ok(repository.commit(make_header("forks", &[root], index), Some(root), &changes)?.id())
+        Ok(repository
+            .commit(make_header("forks", &[root], index), Some(root), &changes)?
+            .id())
     };
-    let heads = (0..head_count).map(commit_file).collect::<Result<Vec<_>>>()?;
-    let request = MergeRequest { ours: heads[0], others: &heads, keep_all_parents: true };
+    let heads = (0..head_count)
+        .map(commit_file)
+        .collect::<Result<Vec<_>>>()?;
+    let request = MergeRequest {
+        ours: heads[0],
+        others: &heads,
+        keep_all_parents: true,
+    };
     let history = repository.create_cold_history();
-    let (manifest, merge_ms) =
-        measure(|| history.build_merge_manifest(&history.merge(request, &repository.sink)?, "forks"));
+    let (manifest, merge_ms) = measure(|| {
+        history.build_merge_manifest(&history.merge(request, &repository.sink)?, "forks")
+    });
     let manifest = manifest?;
     repository.sink.write_manifest(&manifest)?;
     repository.sink.flush()?;
-    ensure!(history.diff(Some(root), Some(manifest.id()))?.len() == head_count, "the merge lost a change");
-    println!("{}", json!({"head_count": head_count, "merge_ms": merge_ms.round()}));
+    ensure!(
+        history.diff(Some(root), Some(manifest.id()))?.len() == head_count,
+        "the merge lost a change"
+    );
+    println!(
+        "{}",
+        json!({"head_count": head_count, "merge_ms": merge_ms.round()})
+    );
     Ok(())
 }
 
@@ -72,24 +90,49 @@ fn measure_landings(
     // The landings that are not visible yet, each with its sequence number and its parents.
     let mut in_flight: VecDeque<(usize, Id, Vec<Id>)> = VecDeque::new();
     let mut tips: Vec<Option<Id>> = vec![None; arguments.agent_count];
-    let [mut warm_times, mut cold_times, mut head_counts, mut change_counts] = [const { Vec::new() }; 4];
+    let [
+        mut warm_times,
+        mut cold_times,
+        mut head_counts,
+        mut change_counts,
+    ] = [const { Vec::new() }; 4];
     let mut conflicted_count = 0;
     for sequence in 1..=arguments.push_count {
-        while let Some((_, id, parents)) = in_flight.pop_front_if(|landing| landing.0 + delay < sequence) {
+        while let Some((_, id, parents)) =
+            in_flight.pop_front_if(|landing| landing.0 + delay < sequence)
+        {
             visible_heads.retain(|head| !parents.contains(head));
             visible_heads.insert(id);
         }
-        let index = if sequence <= tips.len() { sequence - 1 } else { sample_zipf(random, tips.len()) };
+        let index = if sequence <= tips.len() {
+            sequence - 1
+        } else {
+            sample_zipf(random, tips.len())
+        };
         let Some(ours) = tips[index].take_if(|_| random.random_bool(0.3)) else {
-            let parent = tips[index].or(visible_heads.first().copied()).context("main has a head")?;
-            tips[index] =
-                Some(commit_edits(repository, parent, &format!("agent-{index}"), sequence, source, random)?);
+            let parent = tips[index]
+                .or(visible_heads.first().copied())
+                .context("main has a head")?;
+            tips[index] = Some(commit_edits(
+                repository,
+                parent,
+                &format!("agent-{index}"),
+                sequence,
+                source,
+                random,
+            )?);
             continue;
         };
         let heads = Vec::from_iter(visible_heads.iter().copied());
         let land = |history: &History| -> Result<_> {
-            let merge = history
-                .merge(MergeRequest { ours, others: &heads, keep_all_parents: true }, &repository.sink)?;
+            let merge = history.merge(
+                MergeRequest {
+                    ours,
+                    others: &heads,
+                    keep_all_parents: true,
+                },
+                &repository.sink,
+            )?;
             let changes = resolve_conflicts(history, &merge, heads[0])?;
             let manifest = history.build_manifest(
                 make_header("main", &merge.parents, sequence),
@@ -127,11 +170,19 @@ fn measure_landings(
 
 /// Returns the merge's changes, with the file of `winner` at each conflict.
 fn resolve_conflicts(history: &History, merge: &Merge, winner: Id) -> Result<Changes> {
-    let mut changes: Changes =
-        merge.tree.changes.iter().map(|change| (change.path.clone(), change.new)).collect();
+    let mut changes: Changes = merge
+        .tree
+        .changes
+        .iter()
+        .map(|change| (change.path.clone(), change.new))
+        .collect();
     let tree = history.load_tree(winner)?;
     changes.extend(
-        merge.tree.conflicts.iter().map(|conflict| (conflict.path.clone(), tree.find_file(&conflict.path))),
+        merge
+            .tree
+            .conflicts
+            .iter()
+            .map(|conflict| (conflict.path.clone(), tree.find_file(&conflict.path))),
     );
     Ok(changes)
 }
@@ -159,8 +210,16 @@ pub fn commit_edits(
     };
     let mut changes = Changes::new();
     for (key, content) in workload::Change::generate(source, random, read_file).0 {
-        let file = content.map(|content| repository.write_file(content, find_file(key))).transpose()?;
+        let file = content
+            .map(|content| repository.write_file(content, find_file(key)))
+            .transpose()?;
         changes.insert(source.get_path(key).into_bytes(), file);
     }
-    Ok(repository.commit(make_header(branch, &[parent], sequence), Some(parent), &changes)?.id())
+    Ok(repository
+        .commit(
+            make_header(branch, &[parent], sequence),
+            Some(parent),
+            &changes,
+        )?
+        .id())
 }

@@ -24,7 +24,12 @@ impl Repository {
     pub fn open(disk: MemoryDisk) -> Result<Self> {
         let (writer, _) = StoreWriter::open(Arc::new(disk.clone()), StoreOptions::for_leaf())?;
         let store = writer.store().clone();
-        Ok(Self { disk, history: History::new(Arc::new(store.clone())), store, sink: StoreSink::new(writer) })
+        Ok(Self {
+            disk,
+            history: History::new(Arc::new(store.clone())),
+            store,
+            sink: StoreSink::new(writer),
+        })
     }
 
     /// Returns a repository with one commit of all the files of `source`.
@@ -36,8 +41,12 @@ impl Repository {
                 Some(repository.write_file(source.generate_content(key), None)?),
             ))
         };
-        let files = (0..source.get_file_count() as u64).map(write_file).collect::<Result<_>>()?;
-        let root = repository.commit(make_header("main", &[], 0), None, &files)?.id();
+        let files = (0..source.get_file_count() as u64)
+            .map(write_file)
+            .collect::<Result<_>>()?;
+        let root = repository
+            .commit(make_header("main", &[], 0), None, &files)?
+            .id();
         Ok((repository, root))
     }
 
@@ -47,13 +56,26 @@ impl Repository {
     }
 
     pub fn write_file(&self, content: Vec<u8>, previous: Option<FileState>) -> Result<FileState> {
-        let content =
-            self.history.write_content(content.into(), previous.map(|file| file.content), &self.sink)?;
-        Ok(FileState { mode: Mode::File, content })
+        let content = self.history.write_content(
+            content.into(),
+            previous.map(|file| file.content),
+            &self.sink,
+        )?;
+        Ok(FileState {
+            mode: Mode::File,
+            content,
+        })
     }
 
-    pub fn commit(&self, header: ManifestHeader, base: Option<Id>, changes: &Changes) -> Result<Manifest> {
-        let manifest = self.history.build_manifest(header, base, to_entries(changes))?;
+    pub fn commit(
+        &self,
+        header: ManifestHeader,
+        base: Option<Id>,
+        changes: &Changes,
+    ) -> Result<Manifest> {
+        let manifest = self
+            .history
+            .build_manifest(header, base, to_entries(changes))?;
         self.sink.write_manifest(&manifest)?;
         self.sink.flush()?;
         Ok(manifest)
@@ -78,5 +100,7 @@ pub fn to_entries(changes: &Changes) -> impl Iterator<Item = Entry<'_>> {
 /// Returns the tree of `manifest`, whose baseline is in the chain of one of `parents`.
 pub fn derive_tree(parents: &[Tree], manifest: &Manifest) -> Tree {
     let mut trees = parents.iter().cloned().chain([Tree::default()]);
-    trees.find_map(|parent| parent.derive_tree(manifest)).expect("the baseline is in a parent's chain")
+    trees
+        .find_map(|parent| parent.derive_tree(manifest))
+        .expect("the baseline is in a parent's chain")
 }

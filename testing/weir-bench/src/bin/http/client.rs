@@ -17,22 +17,43 @@ pub struct Client {
 
 impl Client {
     pub fn new(config: &ClientConfig, hub_index: usize) -> Result<Self> {
-        let roots = RootCerts::new_with_certs(&[Certificate::from_pem(config.ca_certificate.as_bytes())?]);
+        let roots =
+            RootCerts::new_with_certs(&[Certificate::from_pem(config.ca_certificate.as_bytes())?]);
         let tls_config = TlsConfig::builder().root_certs(roots).build();
-        let agent = Agent::config_builder().tls_config(tls_config).proxy(None).http_status_as_error(false);
+        let agent = Agent::config_builder()
+            .tls_config(tls_config)
+            .proxy(None)
+            .http_status_as_error(false);
         Ok(Self {
             agent: agent.build().into(),
-            url: format!("https://{}", config.hubs[hub_index % config.hubs.len()].address),
+            url: format!(
+                "https://{}",
+                config.hubs[hub_index % config.hubs.len()].address
+            ),
             authorization: format!("Bearer {}", config.token),
         })
     }
 
     /// Returns the body of a successful response.
-    pub fn send(&self, method: &str, target: &str, body: impl AsSendBody) -> Result<BodyReader<'static>> {
-        let request = Request::builder().method(method).uri(format!("{}{target}", self.url));
-        let mut response =
-            self.agent.run(request.header("authorization", &self.authorization).body(body)?)?;
-        ensure!(response.status() == 200, "{method} {target}: {}", response.body_mut().read_to_string()?);
+    pub fn send(
+        &self,
+        method: &str,
+        target: &str,
+        body: impl AsSendBody,
+    ) -> Result<BodyReader<'static>> {
+        let request = Request::builder()
+            .method(method)
+            .uri(format!("{}{target}", self.url));
+        let mut response = self.agent.run(
+            request
+                .header("authorization", &self.authorization)
+                .body(body)?,
+        )?;
+        ensure!(
+            response.status() == 200,
+            "{method} {target}: {}",
+            response.body_mut().read_to_string()?
+        );
         Ok(response.into_body().into_reader())
     }
 
@@ -45,7 +66,9 @@ impl Client {
     }
 
     pub fn post(&self, target: &str, body: &[u8]) -> Result<Value> {
-        Ok(serde_json::from_slice(&read_all(self.send("POST", target, body)?)?)?)
+        Ok(serde_json::from_slice(&read_all(
+            self.send("POST", target, body)?,
+        )?)?)
     }
 }
 

@@ -41,7 +41,10 @@ fn main() -> Result<()> {
     let directory = tempfile::tempdir()?;
     let cluster = LocalCluster::start(&Weir::find_sibling()?, directory.path(), 3)?;
     let config = ClientConfig::load(&cluster.get_client_config())?;
-    let (client, tree) = (Client::new(&config, 0)?, SourceTree::new(arguments.seed, arguments.file_count));
+    let (client, tree) = (
+        Client::new(&config, 0)?,
+        SourceTree::new(arguments.seed, arguments.file_count),
+    );
     let root_id = measure_tree(&client, &tree)?;
     measure_small_requests(&config, &tree, &root_id, &arguments)?;
     measure_concurrent_check_ins(&config, &tree, &root_id, &arguments)?;
@@ -61,8 +64,14 @@ fn measure<I, T>(
         results.push(operation(input).context(name.to_owned())?);
         samples.push(to_milliseconds(start_time.elapsed()));
     }
-    let (total, summary) = (samples.iter().sum::<f64>().round(), summarize_samples(samples));
-    println!("{name} {}", json!({"n": summary.count, "p50": summary.p50, "p99": summary.p99, "sum": total}));
+    let (total, summary) = (
+        samples.iter().sum::<f64>().round(),
+        summarize_samples(samples),
+    );
+    println!(
+        "{name} {}",
+        json!({"n": summary.count, "p50": summary.p50, "p99": summary.p99, "sum": total})
+    );
     Ok(results)
 }
 
@@ -81,7 +90,11 @@ fn build_check_in(tree: &SourceTree, parent: &str, seed: u64, index: usize) -> R
         let text = String::from_utf8(tree.text.generate_text(random, 2048))?;
         Ok(json!({"path": tree.get_path(key), "mode": "file", "text": text}))
     });
-    Ok(build_manifest(Some(parent), "Edit", entries.collect::<Result<_>>()?).to_string().into())
+    Ok(
+        build_manifest(Some(parent), "Edit", entries.collect::<Result<_>>()?)
+            .to_string()
+            .into(),
+    )
 }
 
 fn post_visible_manifest(client: &Client, body: &[u8]) -> Result<String> {
@@ -91,14 +104,27 @@ fn post_visible_manifest(client: &Client, body: &[u8]) -> Result<String> {
 }
 
 /// Times each page of a list, and checks the number of records.
-fn measure_pages(name: &str, client: &Client, target: &str, key: &str, min_count: usize) -> Result<()> {
+fn measure_pages(
+    name: &str,
+    client: &Client,
+    target: &str,
+    key: &str,
+    min_count: usize,
+) -> Result<()> {
     let cursor = std::cell::RefCell::new(Some(String::new()));
     let counts = measure(name, std::iter::from_fn(|| cursor.take()), |parameter| {
         let page = client.get_json(&format!("{target}{parameter}"))?;
-        cursor.replace(page["next_cursor"].as_str().map(|cursor| format!("&cursor={cursor}")));
+        cursor.replace(
+            page["next_cursor"]
+                .as_str()
+                .map(|cursor| format!("&cursor={cursor}")),
+        );
         Ok(page[key].as_array().context("no records")?.len())
     })?;
-    ensure!(counts.iter().sum::<usize>() >= min_count, "{name} listed fewer than {min_count} records");
+    ensure!(
+        counts.iter().sum::<usize>() >= min_count,
+        "{name} listed fewer than {min_count} records"
+    );
     Ok(())
 }
 
@@ -116,10 +142,15 @@ fn measure_tree(client: &Client, tree: &SourceTree) -> Result<String> {
         });
         json!({"blobs": blobs.collect::<Value>()}).to_string()
     });
-    measure("push_5000_blobs", bodies, |body| client.post("/v1/push", body.as_bytes()))?;
-    let bodies = (0..5).map(|index| build_manifest(None, &index.to_string(), json!(entries)).to_string());
-    let id = measure("post_full_manifest", bodies, |body| post_visible_manifest(client, body.as_bytes()))?
-        .remove(0);
+    measure("push_5000_blobs", bodies, |body| {
+        client.post("/v1/push", body.as_bytes())
+    })?;
+    let bodies =
+        (0..5).map(|index| build_manifest(None, &index.to_string(), json!(entries)).to_string());
+    let id = measure("post_full_manifest", bodies, |body| {
+        post_visible_manifest(client, body.as_bytes())
+    })?
+    .remove(0);
 
     measure_pages(
         "files_page",
@@ -129,9 +160,14 @@ fn measure_tree(client: &Client, tree: &SourceTree) -> Result<String> {
         keys.len(),
     )?;
     measure("archive", 0..3, |_| {
-        let length =
-            io::copy(&mut client.send("GET", &format!("/v1/manifests/{id}/archive"), ())?, &mut io::sink())?;
-        ensure!(length > content_bytes, "the archive has {length} bytes for {content_bytes} of content");
+        let length = io::copy(
+            &mut client.send("GET", &format!("/v1/manifests/{id}/archive"), ())?,
+            &mut io::sink(),
+        )?;
+        ensure!(
+            length > content_bytes,
+            "the archive has {length} bytes for {content_bytes} of content"
+        );
         Ok(())
     })?;
     Ok(id)
@@ -144,40 +180,69 @@ fn measure_small_requests(
     arguments: &Arguments,
 ) -> Result<()> {
     let (client, indexes) = (Client::new(config, 0)?, 0..arguments.request_count);
-    measure("healthz_new_connection", indexes.clone(), |_| Client::new(config, 0)?.get_json("/healthz"))?;
+    measure("healthz_new_connection", indexes.clone(), |_| {
+        Client::new(config, 0)?.get_json("/healthz")
+    })?;
     measure("healthz", indexes.clone(), |_| client.get_json("/healthz"))?;
     measure("status", indexes.clone(), |_| client.get_json("/v1/status"))?;
 
     let random = &mut make_random(arguments.seed, u64::MAX);
-    let files =
-        indexes.clone().map(|_| tree.choose_popular_key(random)).map(|key| (key, tree.generate_content(key)));
+    let files = indexes
+        .clone()
+        .map(|_| tree.choose_popular_key(random))
+        .map(|key| (key, tree.generate_content(key)));
     measure("get_file", files, |(key, expected)| {
         ensure!(
-            client.get_bytes(&format!("/v1/manifests/{root_id}/files/{}", tree.get_path(key)))? == expected
+            client.get_bytes(&format!(
+                "/v1/manifests/{root_id}/files/{}",
+                tree.get_path(key)
+            ))? == expected
         );
         Ok(())
     })?;
-    measure("post_blob", indexes.clone().map(|_| tree.text.generate_text(random, 2048)), |content| {
-        ensure!(client.post("/v1/blobs", &content)?["id"] == json!(Id::compute(Kind::Blob, &content)));
-        Ok(())
-    })?;
-    let build_bodies = |seed| indexes.clone().map(move |index| build_check_in(tree, root_id, seed, index));
+    measure(
+        "post_blob",
+        indexes
+            .clone()
+            .map(|_| tree.text.generate_text(random, 2048)),
+        |content| {
+            ensure!(
+                client.post("/v1/blobs", &content)?["id"]
+                    == json!(Id::compute(Kind::Blob, &content))
+            );
+            Ok(())
+        },
+    )?;
+    let build_bodies = |seed| {
+        indexes
+            .clone()
+            .map(move |index| build_check_in(tree, root_id, seed, index))
+    };
     let ids = measure("post_check_in", build_bodies(arguments.seed ^ 1), |body| {
         post_visible_manifest(&client, &body?)
     })?;
 
     let other_client = Client::new(config, 1)?;
-    other_client
-        .get_json(&format!("/v1/manifests/{}?wait_seconds=30", ids.last().context("no requests")?))?;
+    other_client.get_json(&format!(
+        "/v1/manifests/{}?wait_seconds=30",
+        ids.last().context("no requests")?
+    ))?;
     let mut event_lines = BufReader::new(other_client.send("GET", "/v1/events", ())?).lines();
-    measure("check_in_until_event_on_other_hub", build_bodies(arguments.seed ^ 2), |body| {
-        let prefix = format!("data: {{\"id\":\"{}\"", post_visible_manifest(&client, &body?)?);
-        event_lines
-            .by_ref()
-            .map_while(Result::ok)
-            .find(|line| line.starts_with(&prefix))
-            .context("the stream ended")
-    })?;
+    measure(
+        "check_in_until_event_on_other_hub",
+        build_bodies(arguments.seed ^ 2),
+        |body| {
+            let prefix = format!(
+                "data: {{\"id\":\"{}\"",
+                post_visible_manifest(&client, &body?)?
+            );
+            event_lines
+                .by_ref()
+                .map_while(Result::ok)
+                .find(|line| line.starts_with(&prefix))
+                .context("the stream ended")
+        },
+    )?;
     Ok(())
 }
 
@@ -194,29 +259,52 @@ fn measure_concurrent_check_ins(
         .collect::<Result<Vec<_>>>()?;
     let run_client = |(hub_index, bodies): (usize, &[Vec<u8>])| {
         let client = Client::new(config, hub_index)?;
-        bodies.iter().try_for_each(|body| post_visible_manifest(&client, body).map(drop))
+        bodies
+            .iter()
+            .try_for_each(|body| post_visible_manifest(&client, body).map(drop))
     };
-    measure(&format!("{}_check_ins_by_{CONCURRENT_CLIENT_COUNT}_clients", bodies.len()), [()], |()| {
-        std::thread::scope(|scope| {
-            let shares = bodies.chunks(count_per_client).enumerate();
-            let threads: Vec<_> = shares.map(|share| scope.spawn(move || run_client(share))).collect();
-            threads.into_iter().try_for_each(|thread| thread.join().expect("the client does not panic"))
-        })
-    })?;
+    measure(
+        &format!(
+            "{}_check_ins_by_{CONCURRENT_CLIENT_COUNT}_clients",
+            bodies.len()
+        ),
+        [()],
+        |()| {
+            std::thread::scope(|scope| {
+                let shares = bodies.chunks(count_per_client).enumerate();
+                let threads: Vec<_> = shares
+                    .map(|share| scope.spawn(move || run_client(share)))
+                    .collect();
+                threads
+                    .into_iter()
+                    .try_for_each(|thread| thread.join().expect("the client does not panic"))
+            })
+        },
+    )?;
     Ok(())
 }
 
 fn measure_large_file(client: &Client, arguments: &Arguments) -> Result<()> {
     let mut content = vec![0; arguments.upload_megabytes * 1_000_000];
     make_random(arguments.seed, u64::MAX - 1).fill_bytes(&mut content);
-    let result = measure("upload_large_file", [()], |()| client.post("/v1/blobs", &content))?.remove(0);
+    let result = measure("upload_large_file", [()], |()| {
+        client.post("/v1/blobs", &content)
+    })?
+    .remove(0);
     let target = format!("/v1/blobs/{}", get_text(&result, "id")?);
-    measure("download_large_file", [blake3::hash(&content); 3], |expected| {
-        ensure!(
-            blake3::Hasher::new().update_reader(client.send("GET", &target, ())?)?.finalize() == expected
-        );
-        Ok(())
-    })?;
+    measure(
+        "download_large_file",
+        [blake3::hash(&content); 3],
+        |expected| {
+            ensure!(
+                blake3::Hasher::new()
+                    .update_reader(client.send("GET", &target, ())?)?
+                    .finalize()
+                    == expected
+            );
+            Ok(())
+        },
+    )?;
     Ok(())
 }
 
@@ -224,27 +312,52 @@ fn measure_lists(client: &Client, root_id: &str, manifest_count: usize) -> Resul
     let indexes: Vec<usize> = (0..manifest_count).collect();
     let push_manifests = |name, expected_state: &str, build_entries: &dyn Fn(usize) -> Value| {
         let bodies = indexes.chunks(BATCH_SIZE).map(|indexes| {
-            let build =
-                |&index: &usize| build_manifest(Some(root_id), &index.to_string(), build_entries(index));
+            let build = |&index: &usize| {
+                build_manifest(Some(root_id), &index.to_string(), build_entries(index))
+            };
             json!({"manifests": indexes.iter().map(build).collect::<Value>()}).to_string()
         });
         measure(name, bodies, |body| {
             let result = client.post("/v1/push", body.as_bytes())?;
             let manifests = result["manifests"].as_array().context("no manifests")?;
-            ensure!(manifests.iter().all(|manifest| manifest["state"] == expected_state));
+            ensure!(
+                manifests
+                    .iter()
+                    .all(|manifest| manifest["state"] == expected_state)
+            );
             Ok(())
         })
     };
     push_manifests("push_5000_manifests", "visible", &|_| json!([]))?;
-    measure_pages("timeline_page", client, "/v1/timeline?limit=1000", "manifests", manifest_count)?;
-    measure_pages("leaves_page", client, "/v1/leaves?limit=1000", "leaves", manifest_count)?;
-    measure("resolve_branch_with_all_heads", 0..10, |_| client.get_json("/v1/revision?name=main"))?;
+    measure_pages(
+        "timeline_page",
+        client,
+        "/v1/timeline?limit=1000",
+        "manifests",
+        manifest_count,
+    )?;
+    measure_pages(
+        "leaves_page",
+        client,
+        "/v1/leaves?limit=1000",
+        "leaves",
+        manifest_count,
+    )?;
+    measure("resolve_branch_with_all_heads", 0..10, |_| {
+        client.get_json("/v1/revision?name=main")
+    })?;
     push_manifests(
         "push_5000_deferred",
         "deferred",
         &|index| json!([{"path": "absent", "mode": "file", "id": Id::compute(Kind::Blob, &index.to_le_bytes())}]),
     )?;
-    measure_pages("deferred_page", client, "/v1/deferred?limit=1000", "deferred", manifest_count)?;
+    measure_pages(
+        "deferred_page",
+        client,
+        "/v1/deferred?limit=1000",
+        "deferred",
+        manifest_count,
+    )?;
     measure("status_page", 0..100, |_| client.get_bytes("/"))?;
     Ok(())
 }

@@ -14,7 +14,9 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::{Distribution, Zipf};
 use serde_json::{Value, json};
 use weir_bench::usage::read_process_field;
-use weir_format::{Artifact, Entry, FileState, Id, Kind, Manifest, ManifestHeader, Mode, Record, Reference};
+use weir_format::{
+    Artifact, Entry, FileState, Id, Kind, Manifest, ManifestHeader, Mode, Record, Reference,
+};
 use weir_history::{GraphNode, History, HistoryError, Repository};
 use weir_store::StoreOptions;
 
@@ -106,15 +108,19 @@ impl Generator {
     fn choose_branch(&mut self) -> usize {
         self.topic_count += 1;
         match self.topic_count / 10 {
-            index if self.topic_count.is_multiple_of(10) && index < self.branch_heads.len() => index,
+            index if self.topic_count.is_multiple_of(10) && index < self.branch_heads.len() => {
+                index
+            }
             _ => self.branch_distribution.sample(&mut self.random) as usize - 1,
         }
     }
 
     fn create_manifest(&mut self, manifest_index: u64, blobs: &[Record]) -> Result<Manifest> {
         let slot = self.random.random_range(0..CONCURRENT_TOPIC_COUNT);
-        let mut header =
-            ManifestHeader { time_microseconds: manifest_index as i64, ..ManifestHeader::default() };
+        let mut header = ManifestHeader {
+            time_microseconds: manifest_index as i64,
+            ..ManifestHeader::default()
+        };
         let topic = match (self.topics[slot].take(), self.main_tip) {
             (Some(topic), _) if topic.commit_count < COMMITS_PER_TOPIC => {
                 header.parents = vec![topic.tip];
@@ -126,10 +132,18 @@ impl Generator {
                     .take()
                     .filter(|_| !self.random.random_bool(FORK_PROBABILITY));
                 header.parents = [tip].into_iter().chain(head).collect();
-                Some(Topic { branch_index, tip, commit_count: 0 })
+                Some(Topic {
+                    branch_index,
+                    tip,
+                    commit_count: 0,
+                })
             }
             (finished, _) => {
-                header.parents = self.main_tip.into_iter().chain(finished.map(|topic| topic.tip)).collect();
+                header.parents = self
+                    .main_tip
+                    .into_iter()
+                    .chain(finished.map(|topic| topic.tip))
+                    .collect();
                 finished.inspect(|topic| self.branch_heads[topic.branch_index] = Some(topic.tip));
                 None
             }
@@ -137,19 +151,32 @@ impl Generator {
         let path_indexes = sample(&mut self.random, PATH_COUNT, blobs.len());
         let entries = path_indexes.iter().zip(blobs).map(|(index, blob)| Entry {
             path: self.paths[index].as_bytes(),
-            file: Some(FileState { mode: Mode::File, content: blob.reference() }),
+            file: Some(FileState {
+                mode: Mode::File,
+                content: blob.reference(),
+            }),
         });
         if let Some(topic) = topic {
-            (header.branch, header.baseline) = (format!("agent-{}", topic.branch_index), Some(topic.tip));
+            (header.branch, header.baseline) =
+                (format!("agent-{}", topic.branch_index), Some(topic.tip));
             let manifest = Manifest::build(&header, entries)?;
-            self.topics[slot] =
-                Some(Topic { tip: manifest.id(), commit_count: topic.commit_count + 1, ..topic });
+            self.topics[slot] = Some(Topic {
+                tip: manifest.id(),
+                commit_count: topic.commit_count + 1,
+                ..topic
+            });
             return Ok(manifest);
         }
         header.branch = "main".to_owned();
         let tree = self.history.load_tree(self.main_tip)?;
-        let parent_trees = if self.main_tip.is_some() { std::slice::from_ref(&tree) } else { &[] };
-        let manifest = tree.apply_changes(entries)?.build_manifest(header, parent_trees)?;
+        let parent_trees = if self.main_tip.is_some() {
+            std::slice::from_ref(&tree)
+        } else {
+            &[]
+        };
+        let manifest = tree
+            .apply_changes(entries)?
+            .build_manifest(header, parent_trees)?;
         self.main_tip = Some(manifest.id());
         let mut manifests = self.main_manifests.0.lock();
         if manifest.header().baseline.is_none() {
@@ -162,9 +189,14 @@ impl Generator {
 
 pub fn build_store(directory: &Path, manifest_count: u64) -> Result<Value> {
     let (mut writer, recovery) = open_store(directory, StoreOptions::for_hub())?;
-    ensure!(recovery.is_new, "{} holds a store already", directory.display());
+    ensure!(
+        recovery.is_new,
+        "{} holds a store already",
+        directory.display()
+    );
     let store = writer.store().clone();
-    let (artifact_sender, artifact_batches) = mpsc::sync_channel::<(Vec<Record>, Vec<Manifest>)>(1024);
+    let (artifact_sender, artifact_batches) =
+        mpsc::sync_channel::<(Vec<Record>, Vec<Manifest>)>(1024);
     let generator = std::thread::spawn(move || -> Result<()> {
         let mut generator = Generator::new(manifest_count)?;
         for first_index in (0..manifest_count).step_by(MANIFESTS_PER_BATCH as usize) {
@@ -172,7 +204,10 @@ pub fn build_store(directory: &Path, manifest_count: u64) -> Result<Value> {
             for index in first_index..manifest_count.min(first_index + MANIFESTS_PER_BATCH) {
                 let start = records.len();
                 for blob_index in index * BLOBS_PER_MANIFEST..(index + 1) * BLOBS_PER_MANIFEST {
-                    records.push(Record::from_content(Kind::Blob, make_blob_content(blob_index))?);
+                    records.push(Record::from_content(
+                        Kind::Blob,
+                        make_blob_content(blob_index),
+                    )?);
                 }
                 manifests.push(generator.create_manifest(index, &records[start..])?);
             }
@@ -184,7 +219,9 @@ pub fn build_store(directory: &Path, manifest_count: u64) -> Result<Value> {
     let verifier = std::thread::spawn(move || -> Result<()> {
         for (mut records, manifests) in artifact_batches {
             records.extend(
-                manifests.into_iter().map(|manifest| Record::from_artifact(&Artifact::Manifest(manifest))),
+                manifests
+                    .into_iter()
+                    .map(|manifest| Record::from_artifact(&Artifact::Manifest(manifest))),
             );
             sender.send(store.verify_records(&records)?)?;
         }
@@ -196,7 +233,8 @@ pub fn build_store(directory: &Path, manifest_count: u64) -> Result<Value> {
         .try_for_each(|thread| thread.join().map_err(|_| anyhow!("a thread panicked"))?)?;
     let status = writer.store().get_status();
     ensure!(
-        (status.visible_count, status.blob_count) == (manifest_count, manifest_count * BLOBS_PER_MANIFEST)
+        (status.visible_count, status.blob_count)
+            == (manifest_count, manifest_count * BLOBS_PER_MANIFEST)
     );
     report["store"] = json!({
         "head_count": status.head_count,

@@ -19,12 +19,17 @@ const HUB_COUNT: usize = 3;
 /// Hard-links the files that a hub never writes again, and copies the last two segments.
 fn link_store(source: &Path, destination: &Path) -> Result<()> {
     fs::create_dir_all(destination)?;
-    let mut paths = fs::read_dir(source)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+    let mut paths = fs::read_dir(source)?
+        .map(|entry| Ok(entry?.path()))
+        .collect::<Result<Vec<_>>>()?;
     paths.sort();
     let mut remaining_copy_count = 4;
     for path in paths.iter().rev() {
         let target = destination.join(path.file_name().context("a directory entry has a name")?);
-        if remaining_copy_count > 0 && path.extension().is_some_and(|text| text == "log" || text == "summary")
+        if remaining_copy_count > 0
+            && path
+                .extension()
+                .is_some_and(|text| text == "log" || text == "summary")
         {
             remaining_copy_count -= 1;
             fs::copy(path, target)?;
@@ -36,11 +41,21 @@ fn link_store(source: &Path, destination: &Path) -> Result<()> {
 }
 
 /// `directory` holds a store, or is empty. It is left unchanged.
-pub fn measure_hubs(directory: &Path, hub_core_count: usize, load: &SmallPushOptions) -> Result<Value> {
-    let cluster_directory =
-        tempfile::tempdir_in(directory.parent().context("the store has no parent directory")?)?;
+pub fn measure_hubs(
+    directory: &Path,
+    hub_core_count: usize,
+    load: &SmallPushOptions,
+) -> Result<Value> {
+    let cluster_directory = tempfile::tempdir_in(
+        directory
+            .parent()
+            .context("the store has no parent directory")?,
+    )?;
     for number in 1..=HUB_COUNT {
-        link_store(directory, &cluster_directory.path().join(format!("hub-{number}.data")))?;
+        link_store(
+            directory,
+            &cluster_directory.path().join(format!("hub-{number}.data")),
+        )?;
     }
     rustix::fs::syncfs(fs::File::open(directory)?)?;
     confine_to_cores(0..hub_core_count)?;
@@ -57,7 +72,10 @@ pub fn measure_hubs(directory: &Path, hub_core_count: usize, load: &SmallPushOpt
             latency.max
         ])
     };
-    ensure!(reports.iter().all(|report| report.failure_count == 0), "a push failed");
+    ensure!(
+        reports.iter().all(|report| report.failure_count == 0),
+        "a push failed"
+    );
     let loaded_rss_mb = read_hub_megabytes(&get_first_hub(&cluster)?)?;
     confine_to_cores(0..hub_core_count)?;
     Ok(json!({
@@ -81,8 +99,10 @@ fn measure_restart(cluster: &LocalCluster, is_cold: bool) -> Result<Value> {
     let status = cluster.run_command(&["status"])?;
     for index in 0..if is_cold { HUB_COUNT } else { 1 } {
         let hub = &status["hubs"][index];
-        let pid =
-            hub["pid"].as_i64().and_then(|pid| Pid::from_raw(pid as i32)).context("the hub has no pid")?;
+        let pid = hub["pid"]
+            .as_i64()
+            .and_then(|pid| Pid::from_raw(pid as i32))
+            .context("the hub has no pid")?;
         kill_process(pid, Signal::KILL)?;
         let deadline = Instant::now() + std::time::Duration::from_secs(30);
         while cluster.run_command(&["status"])?["hubs"][index]["state"] != "stopped" {

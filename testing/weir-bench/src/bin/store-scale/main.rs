@@ -77,18 +77,27 @@ fn main() -> Result<()> {
         Command::Hubs { hub_cores, load } => {
             hubs::measure_hubs(&directory.canonicalize()?, hub_cores, &load)?
         }
-        Command::Ingest { blobs, blob_bytes } => writes::measure_ingest(&directory, blobs, blob_bytes)?,
-        Command::Flush { pushes, no_prewrite } => writes::measure_flushes(&directory, pushes, !no_prewrite)?,
-        Command::Feed { batches, base_cache_bytes } => {
-            feed::measure_feed(&directory, batches, base_cache_bytes)?
+        Command::Ingest { blobs, blob_bytes } => {
+            writes::measure_ingest(&directory, blobs, blob_bytes)?
         }
+        Command::Flush {
+            pushes,
+            no_prewrite,
+        } => writes::measure_flushes(&directory, pushes, !no_prewrite)?,
+        Command::Feed {
+            batches,
+            base_cache_bytes,
+        } => feed::measure_feed(&directory, batches, base_cache_bytes)?,
     };
     println!("{report}");
     Ok(())
 }
 
 fn open_store(directory: &Path, options: StoreOptions) -> Result<(StoreWriter, RecoveryReport)> {
-    Ok(StoreWriter::open(Arc::new(FileDisk::open(directory)?), options)?)
+    Ok(StoreWriter::open(
+        Arc::new(FileDisk::open(directory)?),
+        options,
+    )?)
 }
 
 /// Returns the 50th and 99th percentiles and the maximum.

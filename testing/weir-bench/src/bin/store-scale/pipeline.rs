@@ -23,9 +23,18 @@ enum Completion {
 }
 
 /// Appends `batch` to the stream that `batch_index` selects, and returns its log position.
-pub fn append_batch(writer: &mut StoreWriter, batch_index: u64, batch: VerifiedRecords) -> Result<u64> {
+pub fn append_batch(
+    writer: &mut StoreWriter,
+    batch_index: u64,
+    batch: VerifiedRecords,
+) -> Result<u64> {
     let origin = Origin::from_random(2 * (batch_index % ORIGIN_COUNT), Lane::Small);
-    Ok(writer.append(origin, writer.get_last_sequence(origin) + 1, batch, Arrival::default())?)
+    Ok(writer.append(
+        origin,
+        writer.get_last_sequence(origin) + 1,
+        batch,
+        Arrival::default(),
+    )?)
 }
 
 /// Makes all `batches` durable. Reports the time until the last was, and the latency from append to publication.
@@ -37,19 +46,27 @@ pub fn run_pipeline(
     let (flush_sender, flush_jobs) = mpsc::channel::<FlushJob>();
     let flush_results = completion_sender.clone();
     std::thread::spawn(move || {
-        flush_jobs.iter().try_for_each(|job| flush_results.send(Completion::Flush(job.run())).ok())
+        flush_jobs
+            .iter()
+            .try_for_each(|job| flush_results.send(Completion::Flush(job.run())).ok())
     });
     let start_time = Instant::now();
     let mut elapsed = Duration::ZERO;
     let mut pending: VecDeque<(u64, usize, Instant)> = VecDeque::new();
     let (mut latencies, start_cpu_time) = (Vec::new(), get_thread_cpu_time());
-    let (mut batch_index, mut pending_record_count, mut job_count, mut is_exhausted) = (0, 0, 0, false);
+    let (mut batch_index, mut pending_record_count, mut job_count, mut is_exhausted) =
+        (0, 0, 0, false);
     while !is_exhausted || !pending.is_empty() || job_count > 0 {
-        let is_full =
-            writer.get_staged_bytes() >= MAX_STAGED_BYTES || pending_record_count >= MAX_STAGED_RECORD_COUNT;
-        let completion =
-            if is_full || is_exhausted { Some(completions.recv()?) } else { completions.try_recv().ok() };
-        let batch = completion.is_none().then(|| batches.recv_timeout(Duration::from_micros(100)));
+        let is_full = writer.get_staged_bytes() >= MAX_STAGED_BYTES
+            || pending_record_count >= MAX_STAGED_RECORD_COUNT;
+        let completion = if is_full || is_exhausted {
+            Some(completions.recv()?)
+        } else {
+            completions.try_recv().ok()
+        };
+        let batch = completion
+            .is_none()
+            .then(|| batches.recv_timeout(Duration::from_micros(100)));
         let step_start_time = Instant::now();
         match (completion, batch) {
             (Some(Completion::Flush(result)), _) => {
@@ -68,7 +85,11 @@ pub fn run_pipeline(
             }
             (_, Some(Ok(batch))) => {
                 let record_count = batch.records().len();
-                pending.push_back((append_batch(writer, batch_index, batch)?, record_count, step_start_time));
+                pending.push_back((
+                    append_batch(writer, batch_index, batch)?,
+                    record_count,
+                    step_start_time,
+                ));
                 pending_record_count += record_count;
                 batch_index += 1;
             }
@@ -77,7 +98,10 @@ pub fn run_pipeline(
         while writer.has_promotion_work() {
             writer.promote()?;
         }
-        writer.begin_flush().map(|job| flush_sender.send(job)).transpose()?;
+        writer
+            .begin_flush()
+            .map(|job| flush_sender.send(job))
+            .transpose()?;
         while let Some(job) = writer.poll_job() {
             job_count += 1;
             let results = completion_sender.clone();

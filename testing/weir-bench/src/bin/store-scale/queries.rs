@@ -67,20 +67,39 @@ fn measure_visible_index(store: &Store, report: &mut Value) -> Result<()> {
     report["timeline_page"] = time_calls(200, || {
         let end = random.random_range(PAGE_SIZE as u64..manifest_count) + 1;
         let page = store.list_timeline_before(end, PAGE_SIZE)?;
-        ensure!(page.iter().map(|info| info.ordinal).eq((end - PAGE_SIZE as u64..end).rev()));
+        ensure!(
+            page.iter()
+                .map(|info| info.ordinal)
+                .eq((end - PAGE_SIZE as u64..end).rev())
+        );
         Ok(())
     })?;
     let mut after = None;
     report["heads_page"] = time_calls(200, || {
-        let page = store.list_heads(HeadQuery { after, ..HeadQuery::default() }, PAGE_SIZE)?;
+        let page = store.list_heads(
+            HeadQuery {
+                after,
+                ..HeadQuery::default()
+            },
+            PAGE_SIZE,
+        )?;
         ensure!(page.is_sorted_by_key(|head| &head.branch));
         after = page.get(PAGE_SIZE - 1).map(|head| head.id);
         Ok(())
     })?;
     report["branch_head"] = time_calls(200, || {
         let branch = format!("agent-{}", random.random_range(0..manifest_count / 200));
-        let heads = store.list_heads(HeadQuery { branch: Some(&branch), ..HeadQuery::default() }, 1)?;
-        ensure!(heads.first().is_some_and(|head| head.branch == branch), "{branch} has no head");
+        let heads = store.list_heads(
+            HeadQuery {
+                branch: Some(&branch),
+                ..HeadQuery::default()
+            },
+            1,
+        )?;
+        ensure!(
+            heads.first().is_some_and(|head| head.branch == branch),
+            "{branch} has no head"
+        );
         Ok(())
     })?;
     Ok(())
@@ -91,7 +110,11 @@ fn measure_history(store: &Store, report: &mut Value) -> Result<()> {
     // Each query has a new manifest cache, and starts at a random point of the history.
     let find_main_manifest = |ordinal: u64| -> Result<Id> {
         let page = store.list_timeline_after(ordinal, PAGE_SIZE)?;
-        Ok(page.iter().find(|info| info.branch == "main").context("no merge is in the page")?.id)
+        Ok(page
+            .iter()
+            .find(|info| info.branch == "main")
+            .context("no merge is in the page")?
+            .id)
     };
     let ordinals = manifest_count / 2..manifest_count - 2000;
     report["path_history_of_10"] = time_calls(50, || {
@@ -101,14 +124,22 @@ fn measure_history(store: &Store, report: &mut Value) -> Result<()> {
         let manifests = log.take(10).collect::<Result<Vec<_>, _>>()?;
         ensure!(
             manifests.len() == 10
-                && manifests.iter().all(|manifest| manifest.find_entry(&paths[0]).is_some())
+                && manifests
+                    .iter()
+                    .all(|manifest| manifest.find_entry(&paths[0]).is_some())
         );
         Ok(())
     })?;
     report["merge_base_at_1000"] = time_calls(50, || {
         let ordinal = random.random_range(ordinals.clone());
-        let (ancestor, descendant) = (find_main_manifest(ordinal)?, find_main_manifest(ordinal + 1000)?);
-        ensure!(History::new(Arc::new(store.clone())).find_merge_bases(ancestor, descendant)? == [ancestor]);
+        let (ancestor, descendant) = (
+            find_main_manifest(ordinal)?,
+            find_main_manifest(ordinal + 1000)?,
+        );
+        ensure!(
+            History::new(Arc::new(store.clone())).find_merge_bases(ancestor, descendant)?
+                == [ancestor]
+        );
         Ok(())
     })?;
     Ok(())
@@ -123,12 +154,17 @@ fn measure_blobs(store: &Store, report: &mut Value) -> Result<()> {
     let start_time = Instant::now();
     report["blob_read"] = time_calls(BLOB_READ_COUNT, || {
         let content = make_blob_content(random.random_range(0..blob_count));
-        ensure!(store.read_blob(Id::compute(Kind::Blob, content.as_bytes()))? == Some(content.into()));
+        ensure!(
+            store.read_blob(Id::compute(Kind::Blob, content.as_bytes()))? == Some(content.into())
+        );
         Ok(())
     })?;
     report["blob_reads_ms"] = json!(start_time.elapsed().as_millis());
     report["present_lookup"] = time_calls(BLOB_READ_COUNT / 10, || {
-        let id = Id::compute(Kind::Blob, make_blob_content(random.random_range(0..blob_count)).as_bytes());
+        let id = Id::compute(
+            Kind::Blob,
+            make_blob_content(random.random_range(0..blob_count)).as_bytes(),
+        );
         ensure!(store.get_presence(Reference::blob(id))? == Presence::Durable);
         Ok(())
     })?;

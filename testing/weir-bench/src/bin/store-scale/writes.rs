@@ -32,7 +32,11 @@ fn create_batch(store: &Store, blob_count: u64, blob_bytes: usize) -> Result<Ver
             payload,
         })
     };
-    Ok(store.verify_records(&(0..blob_count).map(create_record).collect::<Result<Vec<_>>>()?)?)
+    Ok(store.verify_records(
+        &(0..blob_count)
+            .map(create_record)
+            .collect::<Result<Vec<_>>>()?,
+    )?)
 }
 
 pub fn measure_ingest(directory: &Path, blob_count: u64, blob_bytes: usize) -> Result<Value> {
@@ -44,7 +48,8 @@ pub fn measure_ingest(directory: &Path, blob_count: u64, blob_bytes: usize) -> R
     let start_producer = |_| {
         let (store, sender) = (writer.store().clone(), sender.clone());
         std::thread::spawn(move || -> Result<()> {
-            (0..batch_count).try_for_each(|_| Ok(sender.send(create_batch(&store, batch_size, blob_bytes)?)?))
+            (0..batch_count)
+                .try_for_each(|_| Ok(sender.send(create_batch(&store, batch_size, blob_bytes)?)?))
         })
     };
     let producers: Vec<_> = (0..PRODUCER_COUNT).map(start_producer).collect();
@@ -76,14 +81,20 @@ pub fn measure_flushes(directory: &Path, push_count: u64, is_prewritten: bool) -
         append_batch(&mut writer, push_index, batch)?;
         ensure!(writer.flush()?.artifacts.len() == 5);
         samples.push(start_time.elapsed().as_micros() as f64);
-        results.try_iter().try_for_each(|result| writer.finish_job(result))?;
+        results
+            .try_iter()
+            .try_for_each(|result| writer.finish_job(result))?;
         while let Some(job) = writer.poll_job() {
             let sender = sender.clone();
             std::thread::spawn(move || sender.send(job.run()).ok());
         }
     }
     drop(sender);
-    results.iter().try_for_each(|result| writer.finish_job(result))?;
+    results
+        .iter()
+        .try_for_each(|result| writer.finish_job(result))?;
     let written_bytes = read_process_field("self", "io", "write_bytes:")?;
-    Ok(json!({ "flush_us": list_percentiles(samples), "written_bytes_per_push": written_bytes / push_count }))
+    Ok(
+        json!({ "flush_us": list_percentiles(samples), "written_bytes_per_push": written_bytes / push_count }),
+    )
 }

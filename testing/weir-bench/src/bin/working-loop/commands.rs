@@ -65,7 +65,9 @@ impl Setup {
         operation: impl FnOnce(&dyn Tool) -> Result<T>,
     ) -> Result<T> {
         std::thread::sleep(THINK_TIME);
-        report.measure(&format!("{name}, {}", self.tool.name()), || operation(&*self.tool))
+        report.measure(&format!("{name}, {}", self.tool.name()), || {
+            operation(&*self.tool)
+        })
     }
 }
 
@@ -87,12 +89,26 @@ pub fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> Result<R
         };
         let [writer, reader] =
             ["writer", "reader"].map(|role| directory.join(format!("{}-{role}", tool.name())));
-        setups.push(Setup { tool, writer, reader });
+        setups.push(Setup {
+            tool,
+            writer,
+            reader,
+        });
     }
-    let (tree, random) = (SourceTree::new(seed, options.file_count), make_random(seed, u64::MAX - 2));
-    let mut benchmark =
-        Benchmark { options, tree, random, overlay: Overlay::new(), report: Report::default() };
-    setups.iter().try_for_each(|setup| benchmark.measure_first_commit_and_clones(setup))?;
+    let (tree, random) = (
+        SourceTree::new(seed, options.file_count),
+        make_random(seed, u64::MAX - 2),
+    );
+    let mut benchmark = Benchmark {
+        options,
+        tree,
+        random,
+        overlay: Overlay::new(),
+        report: Report::default(),
+    };
+    setups
+        .iter()
+        .try_for_each(|setup| benchmark.measure_first_commit_and_clones(setup))?;
     (0..options.round_count).try_for_each(|_| benchmark.measure_round(&setups))?;
     benchmark.measure_branch_switches(&setups)?;
     for setup in &setups {
@@ -100,9 +116,10 @@ pub fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> Result<R
         setup.tool.stop_daemon(&setup.writer)?;
         setup.tool.stop_daemon(&setup.reader)?;
         for _ in 0..options.round_count.min(10) {
-            let change_count = setup.measure(&mut benchmark.report, "status, no daemon", |tool| {
-                tool.count_changes(&setup.reader)
-            })?;
+            let change_count =
+                setup.measure(&mut benchmark.report, "status, no daemon", |tool| {
+                    tool.count_changes(&setup.reader)
+                })?;
             ensure!(
                 change_count == 0,
                 "{} reports {change_count} changes in a clean tree",
@@ -116,11 +133,16 @@ pub fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> Result<R
 impl Benchmark<'_> {
     fn measure_first_commit_and_clones(&mut self, setup: &Setup) -> Result<()> {
         setup.tool.initialize(&setup.writer)?;
-        (0..self.options.file_count as u64).into_par_iter().try_for_each(|key| {
-            Change([(key, self.get_content(&self.overlay, key))].into()).apply(&self.tree, &setup.writer)
-        })?;
+        (0..self.options.file_count as u64)
+            .into_par_iter()
+            .try_for_each(|key| {
+                Change([(key, self.get_content(&self.overlay, key))].into())
+                    .apply(&self.tree, &setup.writer)
+            })?;
         rustix::fs::sync();
-        setup.measure(&mut self.report, "T21 first commit", |tool| tool.commit(&setup.writer, &[]))?;
+        setup.measure(&mut self.report, "T21 first commit", |tool| {
+            tool.commit(&setup.writer, &[])
+        })?;
         setup.tool.push(&setup.writer)?;
         setup.tool.optimize_server()?;
         // The clones are kept, since ext4 is slow to create files just after others were deleted.
@@ -136,7 +158,9 @@ impl Benchmark<'_> {
             setup.tool.stop_daemon(root)?;
         }
         rustix::fs::sync();
-        setup.measure(&mut self.report, "full clone", |tool| tool.clone_repository(&setup.reader, &[]))?;
+        setup.measure(&mut self.report, "full clone", |tool| {
+            tool.clone_repository(&setup.reader, &[])
+        })?;
         std::thread::sleep(SETTLE_TIME);
         setup.tool.count_changes(&setup.reader)?;
         rustix::fs::sync();
@@ -148,15 +172,31 @@ impl Benchmark<'_> {
         let first_change = self.generate_edits(&BTreeSet::new());
         let writer_change = self.generate_edits(&BTreeSet::new());
         let reader_change = self.generate_edits(&writer_change.0.keys().copied().collect());
-        let writer_paths: Vec<String> = writer_change.0.keys().map(|&key| self.tree.get_path(key)).collect();
-        for setup @ Setup { tool, writer, reader } in setups {
+        let writer_paths: Vec<String> = writer_change
+            .0
+            .keys()
+            .map(|&key| self.tree.get_path(key))
+            .collect();
+        for setup @ Setup {
+            tool,
+            writer,
+            reader,
+        } in setups
+        {
             first_change.apply(&self.tree, writer)?;
-            let change_count =
-                setup.measure(&mut self.report, "T16 status", |tool| tool.count_changes(writer))?;
-            ensure!(change_count == COMMIT_FILE_COUNT, "{} reports {change_count} changes", tool.name());
+            let change_count = setup.measure(&mut self.report, "T16 status", |tool| {
+                tool.count_changes(writer)
+            })?;
+            ensure!(
+                change_count == COMMIT_FILE_COUNT,
+                "{} reports {change_count} changes",
+                tool.name()
+            );
             // Writing again keeps the commit from profiting from the status.
             first_change.apply(&self.tree, writer)?;
-            setup.measure(&mut self.report, "T17 commit", |tool| tool.commit(writer, &[]))?;
+            setup.measure(&mut self.report, "T17 commit", |tool| {
+                tool.commit(writer, &[])
+            })?;
             let id = tool.push(writer)?;
             setup.measure(&mut self.report, "T18 pull, checkout", |tool| {
                 tool.pull(reader).and_then(|()| tool.check_out(reader, &id))
@@ -164,23 +204,34 @@ impl Benchmark<'_> {
             self.check_files(reader, &first_change.0, first_change.0.keys())?;
 
             writer_change.apply(&self.tree, writer)?;
-            setup.measure(&mut self.report, "T17 named commit", |tool| tool.commit(writer, &writer_paths))?;
+            setup.measure(&mut self.report, "T17 named commit", |tool| {
+                tool.commit(writer, &writer_paths)
+            })?;
             let id = tool.push(writer)?;
             reader_change.apply(&self.tree, reader)?;
             tool.commit(reader, &[])?;
             tool.pull(reader)?;
-            setup.measure(&mut self.report, "T19 merge", |tool| tool.merge(reader, &id))?;
+            setup.measure(&mut self.report, "T19 merge", |tool| {
+                tool.merge(reader, &id)
+            })?;
             let id = tool.push(reader)?;
-            tool.pull(writer).and_then(|()| tool.check_out(writer, &id))?;
-            self.check_files(writer, &self.overlay, writer_change.0.keys().chain(reader_change.0.keys()))?;
+            tool.pull(writer)
+                .and_then(|()| tool.check_out(writer, &id))?;
+            self.check_files(
+                writer,
+                &self.overlay,
+                writer_change.0.keys().chain(reader_change.0.keys()),
+            )?;
         }
         Ok(())
     }
 
     /// Times the checkout of a handoff: from one agent's branch to another's.
     fn measure_branch_switches(&mut self, setups: &[Setup]) -> Result<()> {
-        let base_ids =
-            setups.iter().map(|setup| setup.tool.push(&setup.writer)).collect::<Result<Vec<_>>>()?;
+        let base_ids = setups
+            .iter()
+            .map(|setup| setup.tool.push(&setup.writer))
+            .collect::<Result<Vec<_>>>()?;
         let mut branches = Vec::new();
         for _ in 0..2 {
             let mut overlay = self.overlay.clone();
@@ -190,7 +241,9 @@ impl Benchmark<'_> {
                 .try_for_each(|(setup, id)| setup.tool.check_out(&setup.writer, id))?;
             for _ in 0..self.options.branch_commit_count {
                 let mut random = make_random(self.random.random(), 0);
-                let change = Change::generate(&self.tree, &mut random, |key| self.get_content(&overlay, key));
+                let change = Change::generate(&self.tree, &mut random, |key| {
+                    self.get_content(&overlay, key)
+                });
                 for setup in setups {
                     change.apply(&self.tree, &setup.writer)?;
                     setup.tool.commit(&setup.writer, &[])?;
@@ -198,12 +251,23 @@ impl Benchmark<'_> {
                 overlay.extend(change.0);
             }
             let push_and_pull = |setup: &Setup| {
-                setup.tool.push(&setup.writer).and_then(|id| setup.tool.pull(&setup.reader).map(|()| id))
+                setup
+                    .tool
+                    .push(&setup.writer)
+                    .and_then(|id| setup.tool.pull(&setup.reader).map(|()| id))
             };
-            branches.push((setups.iter().map(push_and_pull).collect::<Result<Vec<_>>>()?, overlay));
+            branches.push((
+                setups
+                    .iter()
+                    .map(push_and_pull)
+                    .collect::<Result<Vec<_>>>()?,
+                overlay,
+            ));
         }
-        let mut keys: BTreeSet<FileKey> =
-            branches.iter().flat_map(|(_, overlay)| overlay.keys().copied()).collect();
+        let mut keys: BTreeSet<FileKey> = branches
+            .iter()
+            .flat_map(|(_, overlay)| overlay.keys().copied())
+            .collect();
         keys.retain(|key| branches[0].1.get(key) != branches[1].1.get(key));
         let byte_count: usize = keys
             .iter()
@@ -217,7 +281,9 @@ impl Benchmark<'_> {
             .try_for_each(|(setup, id)| setup.tool.check_out(&setup.reader, id))?;
         for (ids, overlay) in branches.iter().cycle().take(self.options.round_count) {
             for (setup, id) in setups.iter().zip(ids) {
-                setup.measure(&mut self.report, &name, |tool| tool.check_out(&setup.reader, id))?;
+                setup.measure(&mut self.report, &name, |tool| {
+                    tool.check_out(&setup.reader, id)
+                })?;
                 self.check_files(&setup.reader, overlay, keys.iter())?;
             }
             self.overlay.clone_from(overlay);
@@ -230,11 +296,14 @@ impl Benchmark<'_> {
         let mut change = Change::default();
         while change.0.len() < COMMIT_FILE_COUNT {
             let key = self.tree.choose_popular_key(&mut self.random);
-            if let Some(content) =
-                self.get_content(&self.overlay, key).filter(|_| !excluded_keys.contains(&key))
+            if let Some(content) = self
+                .get_content(&self.overlay, key)
+                .filter(|_| !excluded_keys.contains(&key))
             {
                 let edited = self.tree.text.edit_text(&mut self.random, &content);
-                change.0.extend((edited != content).then_some((key, Some(edited))));
+                change
+                    .0
+                    .extend((edited != content).then_some((key, Some(edited))));
             }
         }
         self.overlay.extend(change.0.clone());
@@ -251,8 +320,11 @@ impl Benchmark<'_> {
     }
 
     fn check_tree(&self, root: &Path, overlay: &Overlay) -> Result<()> {
-        let keys: Vec<FileKey> = (0..self.options.file_count as u64).chain(overlay.keys().copied()).collect();
-        keys.par_chunks(1024).try_for_each(|keys| self.check_files(root, overlay, keys.iter()))
+        let keys: Vec<FileKey> = (0..self.options.file_count as u64)
+            .chain(overlay.keys().copied())
+            .collect();
+        keys.par_chunks(1024)
+            .try_for_each(|keys| self.check_files(root, overlay, keys.iter()))
     }
 
     fn check_files<'a>(

@@ -29,17 +29,31 @@ pub struct Options {
 
 pub fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> Result<Report> {
     let source = SourceTree::new(seed, options.file_count);
-    let paths: Vec<_> =
-        (0..options.file_count as u64).map(|key| directory.join(source.get_path(key))).collect();
+    let paths: Vec<_> = (0..options.file_count as u64)
+        .map(|key| directory.join(source.get_path(key)))
+        .collect();
     // Finding a change does not depend on file sizes, so the files are tiny.
     for (index, path) in paths.iter().enumerate() {
         fs::create_dir_all(path.parent().expect("the path is below the directory"))?;
         fs::write(path, index.to_string())?;
     }
     let (repository, history) = MemoryRepository::create_with_history();
-    let context = Context { history: &history, sink: &*repository, progress: None, timings: None };
-    let description = Description { author: "benchmark", message: "Edit", time_microseconds: 0 };
-    let request = CommitRequest { description, branch: None, paths: &[] };
+    let context = Context {
+        history: &history,
+        sink: &*repository,
+        progress: None,
+        timings: None,
+    };
+    let description = Description {
+        author: "benchmark",
+        message: "Edit",
+        time_microseconds: 0,
+    };
+    let request = CommitRequest {
+        description,
+        branch: None,
+        paths: &[],
+    };
     WorkingTree::create(directory, "main", Default::default())?.commit(context, request)?;
 
     let mut report = Report::default();
@@ -47,21 +61,39 @@ pub fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> Result<R
     let mut version = 0;
     for _ in 0..options.round_count {
         for (mode, background) in [("watcher", true), ("scan", false)] {
-            let open_tree = || Ok(WorkingTree::open(directory, weir_worktree::Options { background })?);
+            let open_tree = || {
+                Ok(WorkingTree::open(
+                    directory,
+                    weir_worktree::Options { background },
+                )?)
+            };
             let tree = report.measure("open", open_tree)?;
-            report.measure(&format!("first status, {mode}"), || Ok(tree.get_status(context)?))?;
+            report.measure(&format!("first status, {mode}"), || {
+                Ok(tree.get_status(context)?)
+            })?;
             let measure_clean_status = |report: &mut Report, name: &str| {
-                let status = report.measure(&format!("{name}, {mode}"), || Ok(tree.get_status(context)?))?;
-                ensure!(status.changes.is_empty(), "{name} found {} changes", status.changes.len());
+                let status =
+                    report.measure(&format!("{name}, {mode}"), || Ok(tree.get_status(context)?))?;
+                ensure!(
+                    status.changes.is_empty(),
+                    "{name} found {} changes",
+                    status.changes.len()
+                );
                 Ok(())
             };
             measure_clean_status(&mut report, "status before the files are watched")?;
-            report.add_sample(&format!("CPU to watch the files, {mode}"), measure_background_cpu_time());
+            report.add_sample(
+                &format!("CPU to watch the files, {mode}"),
+                measure_background_cpu_time(),
+            );
             report.measure(&format!("reading every file, {mode}"), || {
                 Ok(paths.iter().try_for_each(|path| fs::read(path).map(drop))?)
             })?;
             measure_clean_status(&mut report, "status at once after reading every file")?;
-            report.add_sample(&format!("CPU to watch them again, {mode}"), measure_background_cpu_time());
+            report.add_sample(
+                &format!("CPU to watch them again, {mode}"),
+                measure_background_cpu_time(),
+            );
             for edit_count in [5, 1_000, OVERFLOW_FILE_COUNT].map(|count| count.min(paths.len())) {
                 version += 1;
                 for index in rand::seq::index::sample(&mut random, paths.len(), edit_count) {
@@ -71,7 +103,11 @@ pub fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> Result<R
                 std::thread::sleep(Duration::from_millis(30));
                 let name = format!("status after {edit_count} edits, {mode}");
                 let status = report.measure(&name, || Ok(tree.get_status(context)?))?;
-                ensure!(status.changes.len() == edit_count, "{name} found {} changes", status.changes.len());
+                ensure!(
+                    status.changes.len() == edit_count,
+                    "{name} found {} changes",
+                    status.changes.len()
+                );
                 tree.commit(context, request)?;
                 tree.get_status(context)?;
                 measure_background_cpu_time();

@@ -35,7 +35,11 @@ enum Benchmark {
 }
 
 fn main() -> Result<()> {
-    let Arguments { directory, seed, benchmark } = Arguments::parse();
+    let Arguments {
+        directory,
+        seed,
+        benchmark,
+    } = Arguments::parse();
     let temporary_directory = tempfile::tempdir_in(directory)?;
     let directory = temporary_directory.path().canonicalize()?;
     let report = match benchmark {
@@ -43,6 +47,9 @@ fn main() -> Result<()> {
         Benchmark::Detection(options) => detection::run_benchmark(&options, &directory, seed),
         Benchmark::Writes(options) => writes::run_benchmark(&options, &directory, seed),
     }?;
-    println!("seed {seed}, {} cores\n{report}", std::thread::available_parallelism()?);
+    println!(
+        "seed {seed}, {} cores\n{report}",
+        std::thread::available_parallelism()?
+    );
     Ok(())
 }

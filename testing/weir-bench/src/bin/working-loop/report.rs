@@ -29,7 +29,10 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "name: p50, p99, max (sample count), in ms unless the name has a unit")?;
+        write!(
+            formatter,
+            "name: p50, p99, max (sample count), in ms unless the name has a unit"
+        )?;
         self.0.iter().try_for_each(|(name, samples)| {
             let summary = summarize_samples(samples.iter().copied());
             write!(

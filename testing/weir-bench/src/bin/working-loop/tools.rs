@@ -38,11 +38,15 @@ pub struct WeirTool {
 impl WeirTool {
     pub fn start(directory: &Path) -> Result<Self> {
         let weir = Weir::find_sibling()?;
-        Ok(Self { cluster: LocalCluster::start(&weir, &directory.join("cluster"), 3)?, weir })
+        Ok(Self {
+            cluster: LocalCluster::start(&weir, &directory.join("cluster"), 3)?,
+            weir,
+        })
     }
 
     fn run(&self, root: &Path, arguments: &[&str]) -> Result<serde_json::Value> {
-        self.weir.run(root, &[&["--timeout", TIMEOUT_SECONDS], arguments].concat())
+        self.weir
+            .run(root, &[&["--timeout", TIMEOUT_SECONDS], arguments].concat())
     }
 }
 
@@ -56,12 +60,17 @@ impl Tool for WeirTool {
     }
 
     fn count_changes(&self, root: &Path) -> Result<usize> {
-        Ok(self.run(root, &["status"])?["changes"].as_array().context("status has no changes")?.len())
+        Ok(self.run(root, &["status"])?["changes"]
+            .as_array()
+            .context("status has no changes")?
+            .len())
     }
 
     fn commit(&self, root: &Path, paths: &[String]) -> Result<()> {
-        let arguments: Vec<&str> =
-            ["commit", "-m", "Edit"].into_iter().chain(paths.iter().map(String::as_str)).collect();
+        let arguments: Vec<&str> = ["commit", "-m", "Edit"]
+            .into_iter()
+            .chain(paths.iter().map(String::as_str))
+            .collect();
         self.run(root, &arguments).map(drop)
     }
 
@@ -77,7 +86,8 @@ impl Tool for WeirTool {
     fn clone_repository(&self, root: &Path, options: &[&str]) -> Result<()> {
         let config = self.cluster.get_client_config();
         let arguments = ["clone", &config.to_string_lossy(), &root.to_string_lossy()];
-        self.run(Path::new("/"), &[&arguments, options].concat()).map(drop)
+        self.run(Path::new("/"), &[&arguments, options].concat())
+            .map(drop)
     }
 
     fn pull(&self, root: &Path) -> Result<()> {
@@ -105,7 +115,10 @@ pub struct GitTool {
 
 impl GitTool {
     pub fn start(directory: &Path) -> Result<Self> {
-        let git = Self { config_path: directory.join("gitconfig"), server: directory.join("server.git") };
+        let git = Self {
+            config_path: directory.join("gitconfig"),
+            server: directory.join("server.git"),
+        };
         fs::write(&git.config_path, include_str!("gitconfig"))?;
         git.run(directory, &["init", "--bare", "server.git"])?;
         Ok(git)
@@ -113,9 +126,19 @@ impl GitTool {
 
     fn run(&self, root: &Path, arguments: &[&str]) -> Result<String> {
         let mut command = Command::new("git");
-        command.current_dir(root).args(arguments).env("GIT_CONFIG_GLOBAL", &self.config_path);
-        let output = command.env("GIT_CONFIG_NOSYSTEM", "1").output().context("cannot run git")?;
-        ensure!(output.status.success(), "git {arguments:?}: {}", String::from_utf8_lossy(&output.stderr));
+        command
+            .current_dir(root)
+            .args(arguments)
+            .env("GIT_CONFIG_GLOBAL", &self.config_path);
+        let output = command
+            .env("GIT_CONFIG_NOSYSTEM", "1")
+            .output()
+            .context("cannot run git")?;
+        ensure!(
+            output.status.success(),
+            "git {arguments:?}: {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
         Ok(String::from_utf8(output.stdout)?)
     }
 }
@@ -134,10 +157,13 @@ impl Tool for GitTool {
     }
 
     fn commit(&self, root: &Path, paths: &[String]) -> Result<()> {
-        let arguments: Vec<&str> =
-            ["add", "--all"].into_iter().chain(paths.iter().map(String::as_str)).collect();
+        let arguments: Vec<&str> = ["add", "--all"]
+            .into_iter()
+            .chain(paths.iter().map(String::as_str))
+            .collect();
         self.run(root, &arguments)?;
-        self.run(root, &["commit", "--quiet", "-m", "Edit"]).map(drop)
+        self.run(root, &["commit", "--quiet", "-m", "Edit"])
+            .map(drop)
     }
 
     fn push(&self, root: &Path) -> Result<String> {
@@ -147,12 +173,21 @@ impl Tool for GitTool {
     }
 
     fn optimize_server(&self) -> Result<()> {
-        self.run(&self.server, &["repack", "-a", "-d", "--write-bitmap-index"]).map(drop)
+        self.run(
+            &self.server,
+            &["repack", "-a", "-d", "--write-bitmap-index"],
+        )
+        .map(drop)
     }
 
     fn clone_repository(&self, root: &Path, options: &[&str]) -> Result<()> {
-        let arguments = ["clone", &format!("file://{}", self.server.display()), &root.to_string_lossy()];
-        self.run(&self.server, &[&arguments, options].concat()).map(drop)
+        let arguments = [
+            "clone",
+            &format!("file://{}", self.server.display()),
+            &root.to_string_lossy(),
+        ];
+        self.run(&self.server, &[&arguments, options].concat())
+            .map(drop)
     }
 
     fn pull(&self, root: &Path) -> Result<()> {
@@ -160,11 +195,13 @@ impl Tool for GitTool {
     }
 
     fn check_out(&self, root: &Path, id: &str) -> Result<()> {
-        self.run(root, &["checkout", "--quiet", "--detach", id]).map(drop)
+        self.run(root, &["checkout", "--quiet", "--detach", id])
+            .map(drop)
     }
 
     fn merge(&self, root: &Path, id: &str) -> Result<()> {
-        self.run(root, &["merge", "--quiet", "--no-edit", id]).map(drop)
+        self.run(root, &["merge", "--quiet", "--no-edit", id])
+            .map(drop)
     }
 
     fn stop_daemon(&self, _root: &Path) -> Result<()> {

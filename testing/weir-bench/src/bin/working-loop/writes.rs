@@ -32,14 +32,22 @@ type SyncMethod = fn(&[PathBuf]) -> io::Result<()>;
 const WRITE_METHODS: [(&str, WriteMethod); 5] = [
     ("in place", overwrite_file),
     ("O_TRUNC", |path, content| fs::write(path, content)),
-    ("unlink, create", |path, content| fs::remove_file(path).and_then(|()| fs::write(path, content))),
+    ("unlink, create", |path, content| {
+        fs::remove_file(path).and_then(|()| fs::write(path, content))
+    }),
     ("rename over", |path, content| {
         fs::write(path.with_extension("new"), content)?;
         fs::rename(path.with_extension("new"), path)
     }),
     ("exchange", |path, content| {
         fs::write(path.with_extension("new"), content)?;
-        rustix::fs::renameat_with(CWD, path.with_extension("new"), CWD, path, RenameFlags::EXCHANGE)?;
+        rustix::fs::renameat_with(
+            CWD,
+            path.with_extension("new"),
+            CWD,
+            path,
+            RenameFlags::EXCHANGE,
+        )?;
         fs::remove_file(path.with_extension("new"))
     }),
 ];
@@ -49,16 +57,22 @@ const SYNC_METHODS: [(&str, SyncMethod); 4] = [
         std::thread::sleep(Duration::from_millis(200));
         Ok(())
     }),
-    ("syncfs", |paths| Ok(rustix::fs::syncfs(File::open(&paths[0])?)?)),
+    ("syncfs", |paths| {
+        Ok(rustix::fs::syncfs(File::open(&paths[0])?)?)
+    }),
     ("fsync each", sync_each_file),
     ("write back each, fsync each", |paths| {
-        paths.iter().try_for_each(|path| write_back_file(&File::open(path)?))?;
+        paths
+            .iter()
+            .try_for_each(|path| write_back_file(&File::open(path)?))?;
         sync_each_file(paths)
     }),
 ];
 
 fn sync_each_file(paths: &[PathBuf]) -> io::Result<()> {
-    paths.iter().try_for_each(|path| File::open(path)?.sync_all())
+    paths
+        .iter()
+        .try_for_each(|path| File::open(path)?.sync_all())
 }
 
 /// Writes the data, without a journal commit or a flush of the disk's cache.
@@ -72,43 +86,65 @@ fn write_back_file(file: &File) -> io::Result<()> {
             libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER,
         )
     };
-    if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+    if status == 0 {
+        Ok(())
+    } else {
+        Err(io::Error::last_os_error())
+    }
 }
 
 fn overwrite_file(path: &Path, content: &[u8]) -> io::Result<()> {
     let mut file = File::options().write(true).open(path)?;
     let old_length = file.metadata()?.len();
     file.write_all(content)?;
-    if old_length > content.len() as u64 { file.set_len(content.len() as u64) } else { Ok(()) }
+    if old_length > content.len() as u64 {
+        file.set_len(content.len() as u64)
+    } else {
+        Ok(())
+    }
 }
 
 pub fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> Result<Report> {
     let source = SourceTree::new(seed, options.file_count);
     source.write_files(directory)?;
     let keys = 0..options.file_count as u64;
-    let paths: Vec<PathBuf> = keys.clone().map(|key| directory.join(source.get_path(key))).collect();
+    let paths: Vec<PathBuf> = keys
+        .clone()
+        .map(|key| directory.join(source.get_path(key)))
+        .collect();
     let mut contents: Vec<Vec<u8>> = keys.map(|key| source.generate_content(key)).collect();
     let mut random = make_random(seed, 0);
     let mut rewrite_files = |write_file: WriteMethod| -> io::Result<f64> {
-        contents.iter_mut().for_each(|content| *content = source.text.edit_text(&mut random, content));
+        contents
+            .iter_mut()
+            .for_each(|content| *content = source.text.edit_text(&mut random, content));
         let start_time = Instant::now();
-        paths.iter().zip(&contents).try_for_each(|(path, content)| write_file(path, content))?;
+        paths
+            .iter()
+            .zip(&contents)
+            .try_for_each(|(path, content)| write_file(path, content))?;
         Ok(start_time.elapsed().as_secs_f64() * 1e6 / paths.len() as f64)
     };
     let mut report = Report::default();
     for _ in 0..options.round_count {
         for (name, write_file) in WRITE_METHODS {
             rustix::fs::sync();
-            report.add_sample(&format!("{name}, old file synced, µs a file"), rewrite_files(write_file)?);
-            report
-                .add_sample(&format!("{name}, old file just written, µs a file"), rewrite_files(write_file)?);
+            report.add_sample(
+                &format!("{name}, old file synced, µs a file"),
+                rewrite_files(write_file)?,
+            );
+            report.add_sample(
+                &format!("{name}, old file just written, µs a file"),
+                rewrite_files(write_file)?,
+            );
         }
         for (name, sync_files) in SYNC_METHODS {
             let log = File::create(directory.join("log"))?;
             log.write_all_at(&[1; 4096], 0)?;
             rustix::fs::sync();
             let other_file = tempfile::tempfile_in(directory)?;
-            (0..options.other_dirty_megabytes).try_for_each(|_| (&other_file).write_all(&[1; 1 << 20]))?;
+            (0..options.other_dirty_megabytes)
+                .try_for_each(|_| (&other_file).write_all(&[1; 1 << 20]))?;
             rewrite_files(overwrite_file)?;
             let is_done = AtomicBool::new(false);
             let log_latencies = std::thread::scope(|scope| {
@@ -117,9 +153,9 @@ pub fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> Result<R
                 is_done.store(true, Ordering::Relaxed);
                 result.and(log_writer.join().expect("the log writer does not panic"))
             })?;
-            log_latencies
-                .into_iter()
-                .for_each(|latency| report.add_sample(&format!("log fdatasync during {name}"), latency));
+            log_latencies.into_iter().for_each(|latency| {
+                report.add_sample(&format!("log fdatasync during {name}"), latency)
+            });
         }
     }
     Ok(report)
