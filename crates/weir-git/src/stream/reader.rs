@@ -133,7 +133,9 @@ impl<'a> StreamReader<'a> {
                 Some(line) if line == delimiter => return Ok(data),
                 Some(line) => data.extend(line.iter().chain(b"\n")),
                 None => {
-                    return Err(self.make_error("the stream is cut off before the data's delimiter"));
+                    return Err(
+                        self.make_error("the stream is cut off before the data's delimiter")
+                    );
                 }
             }
         }

@@ -1,0 +1,1 @@
+//! The replicated log that orders the tips of protected branches.

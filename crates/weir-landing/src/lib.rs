@@ -1,0 +1,1 @@
+//! The queue that merges landings into protected branches.
