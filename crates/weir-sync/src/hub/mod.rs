@@ -192,7 +192,7 @@ impl Hub {
                 self.handle_local_push(request_id, records, require_visible, &sender);
             }
             Request::WaitUntilVisible { id } => {
-                drop(self.replica.wait_until_visible(request_id, id))
+                self.replica.wait_until_visible(request_id, id);
             }
             _ => {
                 let error =
