@@ -1,11 +1,9 @@
-//! The wire protocol and the replication state machines of weir. docs/protocol.md describes both.
+//! The replication state machines of weir, which docs/protocol.md describes.
 //!
 //! [`Hub`] and [`Leaf`] implement [`StateMachine`]: they take [`Input`]s and return [`Action`]s, so the same code
 //! runs on real sockets and in the simulator.
 
-mod admin;
 mod driver;
-mod error;
 mod hub;
 mod inbound;
 mod job;
@@ -13,23 +11,19 @@ mod leaf;
 mod options;
 mod replica;
 mod status;
-mod wire;
 
-pub use admin::{
-    Access, AdminChange, AdminKey, DRAINING_GENERATION, HubAddress, Membership, REVOKED_GENERATION,
-    Token, hash_token,
-};
 pub use driver::{
     Action, ConnectionId, Endpoint, Input, LogLevel, Request, Response, StateMachine, Time,
 };
-pub use error::{ErrorCode, SyncError};
 pub use hub::Hub;
 pub use inbound::{Inbound, ParsedFrame};
 pub use job::{Job, JobOutput};
 pub use leaf::{Leaf, load_membership};
 pub use options::{HubOptions, LeafOptions, Scope, Tuning};
 pub use status::{Counters, FetchAttempts, PeerStatus, SharedState, Status};
-pub use wire::{
-    BranchRule, Condition, Digest, FRAME_HEADER_BYTES, Hello, Listing, ListingQuery, Message,
-    NodeState, PROTOCOL_VERSION, PeerState, Progress, parse_frame_header,
+pub use weir_protocol::{
+    Access, AdminChange, AdminKey, BranchRule, Condition, DRAINING_GENERATION, Digest, ErrorCode,
+    FRAME_HEADER_BYTES, Hello, HubAddress, Listing, ListingQuery, Membership, Message, NodeState,
+    PROTOCOL_VERSION, PeerState, Progress, REVOKED_GENERATION, SyncError, Token, hash_token,
+    parse_frame_header,
 };

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 
 use weir_format::limits::MAX_MESSAGE_REFERENCE_COUNT;
 use weir_format::{Id, VersionVector};
+use weir_protocol::find_depth;
 use weir_store::{HeadQuery, ManifestInfo, Store, StoreError};
 
 use super::Hub;
 use crate::job::Output;
-use crate::wire::find_depth;
 use crate::{BranchRule, ConnectionId, Listing, ListingQuery, Message};
 
 /// The most heads, ancestors or timeline entries that one reply covers.

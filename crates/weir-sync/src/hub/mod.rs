@@ -156,7 +156,9 @@ impl Hub {
                     .and_modify(|connection| connection.is_scoped = true);
                 self.handle_listing_query(id, request_id, query);
             }
+            Message::Branch(_) => {}
             _ if !is_peer => self.replica.refuse_message(id),
+            Message::Ordering(_) => {}
             Message::Synchronize(state) => self.handle_synchronize(&name, state),
             Message::Progress(progress) => self.handle_peer_progress(id, &name, &progress),
             Message::SubscribeOrigin { origin, after } => {

@@ -143,6 +143,7 @@ impl Leaf {
                     self.set_upstream_state(id, state, is_lagging);
                 }
             }
+            Message::Branch(_) => {}
             _ if !is_upstream => self.replica.refuse_message(id),
             Message::Progress(progress) => {
                 self.set_upstream_state(id, progress.state, progress.is_lagging)

@@ -9,12 +9,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::Rng;
 use weir_format::{Batch, Lane, Origin, VersionVector};
+use weir_protocol::write_batch_header;
 use weir_store::{LogPosition, Store, StoreError};
 
 use super::connection::MAX_UNREPORTED_BYTES;
 use super::{Replica, Role};
 use crate::job::Output;
-use crate::wire::write_batch_header;
 use crate::{ConnectionId, Time};
 
 /// The time that the feed leaves between two rounds of writes, for each subscriber. A TLS write costs about half of

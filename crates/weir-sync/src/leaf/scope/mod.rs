@@ -9,12 +9,12 @@ mod rules;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use weir_format::Id;
+use weir_protocol::find_depth;
 use weir_store::{HeadQuery, Published, StoreError};
 
 use self::closure::{Closure, Target};
 use self::rules::Rules;
 use crate::replica::{FetchReply, Replica};
-use crate::wire::find_depth;
 use crate::{ConnectionId, ErrorCode, Listing, ListingQuery, Message, Scope, SyncError};
 
 pub(super) struct ScopedSync {

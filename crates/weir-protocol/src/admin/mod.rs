@@ -97,7 +97,7 @@ impl Membership {
     }
 
     /// Returns the members and the draining hubs. The address of a draining hub is empty if no configuration has it.
-    pub(crate) fn list_peers(&self) -> impl Iterator<Item = HubAddress> {
+    pub fn list_peers(&self) -> impl Iterator<Item = HubAddress> {
         let draining_hubs = self
             .removed_hubs
             .keys()
@@ -127,7 +127,7 @@ impl Membership {
 
     /// Returns the changes that turn the configured list of hubs into the current one. Configured addresses are left
     /// out, because a client may reach a hub by another address than its peers do.
-    pub(crate) fn list_hub_changes(&self) -> Vec<AdminChange> {
+    pub fn list_hub_changes(&self) -> Vec<AdminChange> {
         let added = self
             .added_hubs
             .iter()
@@ -168,7 +168,7 @@ impl Membership {
         self.check_token(hash_token(secret), unix_time)
     }
 
-    pub(crate) fn check_token(&self, hash: Id, unix_time: u64) -> Result<&Token, SyncError> {
+    pub fn check_token(&self, hash: Id, unix_time: u64) -> Result<&Token, SyncError> {
         let message = match self.tokens.get(&hash) {
             None => "the token is not known to this cluster".to_owned(),
             Some(token) if self.revoked_tokens.contains(&hash) => {

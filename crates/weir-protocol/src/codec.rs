@@ -5,11 +5,10 @@ use weir_format::codec::{Reader, write_bytes, write_reference, write_varint};
 use weir_format::limits::{MAX_ERROR_BYTES, MAX_MESSAGE_REFERENCE_COUNT, MAX_NAME_BYTES};
 use weir_format::{Batch, FormatError, Id, Lane, Origin, Reference, VersionVector};
 
-use super::{
-    Condition, Digest, Hello, Listing, ListingQuery, Message, NodeState, PROTOCOL_VERSION,
-    PeerState, Progress,
+use crate::{
+    AdminChange, BranchMessage, Condition, Digest, ErrorCode, Hello, Listing, ListingQuery,
+    Message, NodeState, PROTOCOL_VERSION, PeerState, Progress, SyncError,
 };
-use crate::{AdminChange, ErrorCode, SyncError};
 
 /// The size of the length that precedes each frame body.
 pub const FRAME_HEADER_BYTES: usize = 4;
@@ -29,7 +28,7 @@ pub fn parse_frame_header(
 }
 
 /// Appends the part of a batch's frame that precedes its body, so that the body need not be copied.
-pub(crate) fn write_batch_header(output: &mut Vec<u8>, batch: &Batch) {
+pub fn write_batch_header(output: &mut Vec<u8>, batch: &Batch) {
     Message::Batch(batch.clone()).write_header(output);
 }
 
@@ -195,6 +194,14 @@ impl Message {
                 write_ids(output, ids);
             }
             Self::Unsubscribe => output.push(21),
+            Self::Branch(message) => {
+                output.push(27);
+                message.write_to(output);
+            }
+            Self::Ordering(payload) => {
+                output.push(28);
+                output.extend_from_slice(payload);
+            }
             Self::HubChanges(changes) => {
                 output.push(22);
                 write_list(output, changes, |output, change| change.write_to(output));
@@ -226,7 +233,7 @@ impl Message {
     }
 
     /// Reverses [`Message::encode`].
-    pub(crate) fn decode_frame(frame: Bytes) -> Result<Self, SyncError> {
+    pub fn decode_frame(frame: Bytes) -> Result<Self, SyncError> {
         Self::decode(&frame.slice(FRAME_HEADER_BYTES.min(frame.len())..))
     }
 
@@ -338,6 +345,8 @@ impl Message {
                     read_sequence(reader)?,
                 ))
             })?),
+            27 => Self::Branch(BranchMessage::read_from(reader)?),
+            28 => Self::Ordering(read_rest(reader)),
             tag => {
                 return Err(
                     FormatError::malformed("message tag", format!("unknown tag {tag}")).into(),
@@ -349,7 +358,7 @@ impl Message {
     }
 }
 
-pub(super) type ReadResult<T> = Result<T, FormatError>;
+pub(crate) type ReadResult<T> = Result<T, FormatError>;
 
 fn read_hello(reader: &mut Reader<'_>) -> Result<Hello, SyncError> {
     if reader.read_array("magic number")? != MAGIC {
@@ -382,7 +391,7 @@ fn read_choice<T: Copy>(
     choice.ok_or_else(|| FormatError::malformed(field, format!("unknown tag {tag}")))
 }
 
-pub(super) fn read_flag(reader: &mut Reader<'_>) -> ReadResult<bool> {
+pub(crate) fn read_flag(reader: &mut Reader<'_>) -> ReadResult<bool> {
     read_choice(reader, "flag", &[false, true])
 }
 
@@ -457,7 +466,7 @@ fn read_error(reader: &mut Reader<'_>) -> ReadResult<SyncError> {
     ))
 }
 
-pub(super) fn write_list<T>(
+pub(crate) fn write_list<T>(
     output: &mut Vec<u8>,
     items: &[T],
     write_item: impl Fn(&mut Vec<u8>, &T),
@@ -466,7 +475,7 @@ pub(super) fn write_list<T>(
     items.iter().for_each(|item| write_item(output, item));
 }
 
-pub(super) fn read_list<T>(
+pub(crate) fn read_list<T>(
     reader: &mut Reader<'_>,
     read_item: impl Fn(&mut Reader<'_>) -> ReadResult<T>,
 ) -> ReadResult<Vec<T>> {

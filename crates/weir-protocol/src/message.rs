@@ -4,20 +4,11 @@
 //! receives [`Message::Acknowledged`] or [`Message::Rejected`]. It may ignore every other message, and must send
 //! something, such as an empty [`Message::Progress`], at least every 30 seconds.
 
-mod codec;
-mod listing;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_format::{Batch, Id, Lane, Origin, Reference, VersionVector};
 
-pub(crate) use codec::write_batch_header;
-pub use codec::{FRAME_HEADER_BYTES, parse_frame_header};
-
-pub(crate) use listing::find_depth;
-pub use listing::{BranchRule, Listing, ListingQuery};
-
-use crate::{AdminChange, SyncError};
+use crate::{AdminChange, BranchMessage, Listing, ListingQuery, SyncError};
 
 /// The version of the wire protocol. Nodes refuse any other.
 pub const PROTOCOL_VERSION: u64 = 1;
@@ -104,6 +95,10 @@ pub enum Message {
     /// Asks for copies of batches that the sender has lost, as origins with a first and a last sequence number. Those
     /// that the receiver can read and that fit one reply come as [`Message::Batch`].
     FetchBatches(Vec<(Origin, u64, u64)>),
+    /// Between a client and its hub: tips, landings and their outcomes.
+    Branch(BranchMessage),
+    /// Between hubs: a message about the order of landings, which has an encoding of its own.
+    Ordering(Bytes),
 }
 
 /// The introduction of the side that connects.

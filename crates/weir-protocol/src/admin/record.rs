@@ -116,7 +116,7 @@ impl AdminChange {
         Ok(change)
     }
 
-    pub(crate) fn write_to(&self, output: &mut Vec<u8>) {
+    pub fn write_to(&self, output: &mut Vec<u8>) {
         match self {
             Self::AddHub { hub, generation } => {
                 output.push(0);
@@ -142,7 +142,7 @@ impl AdminChange {
         }
     }
 
-    pub(crate) fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
+    pub fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
         let read_name = |reader: &mut Reader<'_>, field| {
             reader.read_text(field, MAX_NAME_BYTES).map(str::to_owned)
         };

@@ -87,6 +87,7 @@ impl From<weir_format::FormatError> for SyncError {
     }
 }
 
+#[cfg(feature = "store")]
 impl From<weir_store::StoreError> for SyncError {
     fn from(error: weir_store::StoreError) -> Self {
         let code = match error {

@@ -5,7 +5,7 @@ use weir_format::limits::{MAX_BRANCH_BYTES, MAX_BRANCH_PATTERN_COUNT};
 use weir_format::{FormatError, Id};
 use wildmatch::WildMatch;
 
-use super::codec::{ReadResult, read_flag, read_list, write_list};
+use crate::codec::{ReadResult, read_flag, read_list, write_list};
 
 /// Selects the branches that match a glob, and how much of their history.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,13 +21,13 @@ impl BranchRule {
     pub const UNLIMITED_DEPTH: u32 = u32::MAX;
 
     /// Returns the depth at the parents of a manifest that is held to `depth`, unless they are past the horizon.
-    pub(crate) fn get_parent_depth(depth: u32) -> Option<u32> {
+    pub fn get_parent_depth(depth: u32) -> Option<u32> {
         (depth > 1).then(|| depth - u32::from(depth != Self::UNLIMITED_DEPTH))
     }
 }
 
 /// Returns the greatest depth among the `rules` that match `branch`.
-pub(crate) fn find_depth(rules: &[BranchRule], branch: &str) -> Option<u32> {
+pub fn find_depth(rules: &[BranchRule], branch: &str) -> Option<u32> {
     let is_match = |rule: &&BranchRule| match rule.pattern.as_str() {
         "*" => true,
         pattern if pattern.contains(['*', '?']) => WildMatch::new(pattern).matches(branch),
@@ -36,7 +36,7 @@ pub(crate) fn find_depth(rules: &[BranchRule], branch: &str) -> Option<u32> {
     rules.iter().filter(is_match).map(|rule| rule.depth).max()
 }
 
-/// The body of [`super::Message::List`].
+/// The body of [`crate::Message::List`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ListingQuery {
     /// The heads of the matching branches, from after the head `after`.
@@ -57,7 +57,7 @@ pub enum ListingQuery {
     Ancestors { roots: Vec<(Id, u32)>, limit: u32 },
 }
 
-/// The body of [`super::Message::Listing`].
+/// The body of [`crate::Message::Listing`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Listing {
     /// Visible manifests, each with the depth to which to hold it.
@@ -69,7 +69,7 @@ pub struct Listing {
 }
 
 impl ListingQuery {
-    pub(super) fn write_to(&self, output: &mut Vec<u8>) {
+    pub(crate) fn write_to(&self, output: &mut Vec<u8>) {
         match self {
             Self::Heads { rules, after } => {
                 output.push(0);
@@ -99,7 +99,7 @@ impl ListingQuery {
         }
     }
 
-    pub(super) fn read_from(reader: &mut Reader<'_>) -> ReadResult<Self> {
+    pub(crate) fn read_from(reader: &mut Reader<'_>) -> ReadResult<Self> {
         Ok(match reader.read_byte("query tag")? {
             0 => Self::Heads {
                 rules: read_rules(reader)?,
@@ -129,13 +129,13 @@ impl ListingQuery {
 }
 
 impl Listing {
-    pub(super) fn write_to(&self, output: &mut Vec<u8>) {
+    pub(crate) fn write_to(&self, output: &mut Vec<u8>) {
         write_entries(output, &self.entries);
         write_varint(output, self.cursor);
         write_optional_id(output, self.last_id);
     }
 
-    pub(super) fn read_from(reader: &mut Reader<'_>) -> ReadResult<Self> {
+    pub(crate) fn read_from(reader: &mut Reader<'_>) -> ReadResult<Self> {
         Ok(Self {
             entries: read_entries(reader)?,
             cursor: reader.read_varint("cursor")?,
