@@ -232,7 +232,7 @@ pub(crate) enum ScopeKey<'a> {
         manifest: Id,
         parent: Id,
     },
-    /// The value is [`ScopeKey::SUPPRESSED`] or, once the head is restored, empty.
+    /// The value is [`ScopeKey::SUPPRESSED`], [`ScopeKey::RETIRED`] or, once the head is restored, empty.
     HeadSuppression(Id),
     /// A visible manifest on `branch` has the parent `id`, which was not a head at that time.
     Child {
@@ -243,6 +243,7 @@ pub(crate) enum ScopeKey<'a> {
 
 impl ScopeKey<'_> {
     pub const SUPPRESSED: &'static [u8] = &[1];
+    pub const RETIRED: &'static [u8] = &[2];
 
     pub fn encode(self) -> Key {
         match self {

@@ -63,6 +63,8 @@ pub enum ScopeRecord {
     SuppressHead(Id),
     /// The manifest is now within the scope: it is a head unless it has a visible child on its branch.
     RestoreHead(Id),
+    /// A hub shows a child of the manifest on its branch, so it is never a head again.
+    RetireHead(Id),
 }
 
 /// What one flush or promotion step made available to readers.

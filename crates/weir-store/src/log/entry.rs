@@ -16,6 +16,7 @@ const RESTORE_HEAD_TAG: u8 = 4;
 const WHOLE_BLOB_TAG: u8 = 0;
 const DELTA_BLOB_TAG: u8 = 1;
 const RECORD_COPY_TAG: u8 = 2;
+const RETIRE_HEAD_TAG: u8 = 5;
 
 /// One unit of the log. `Body` is a batch's records: [`Bytes`] in the log, a [`BatchSummary`] in the summary.
 #[derive(Clone, Debug)]
@@ -63,6 +64,7 @@ impl<Body> Entry<Body> {
             }
             Self::Scope(ScopeRecord::SuppressHead(id)) => write_ids(SUPPRESS_HEAD_TAG, &[id]),
             Self::Scope(ScopeRecord::RestoreHead(id)) => write_ids(RESTORE_HEAD_TAG, &[id]),
+            Self::Scope(ScopeRecord::RetireHead(id)) => write_ids(RETIRE_HEAD_TAG, &[id]),
             Self::Metadata { key, value } => {
                 output.push(NOTE_TAG);
                 write_bytes(output, key.as_bytes());
@@ -109,6 +111,7 @@ impl<Body> Entry<Body> {
             SUPPRESS_HEAD_TAG => {
                 Self::Scope(ScopeRecord::SuppressHead(reader.read_id("manifest id")?))
             }
+            RETIRE_HEAD_TAG => Self::Scope(ScopeRecord::RetireHead(reader.read_id("manifest id")?)),
             RESTORE_HEAD_TAG => {
                 Self::Scope(ScopeRecord::RestoreHead(reader.read_id("manifest id")?))
             }

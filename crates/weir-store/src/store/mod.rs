@@ -121,6 +121,16 @@ impl Store {
             .cloned()
     }
 
+    /// Returns the durable metadata values whose keys start with `key_prefix`, in key order.
+    pub fn list_metadata(&self, key_prefix: &str) -> Vec<Bytes> {
+        let state = self.shared.state.read();
+        let entries = state.checkpoint_state.notes.range(key_prefix.to_owned()..);
+        entries
+            .take_while(|(key, _)| key.starts_with(key_prefix))
+            .map(|(_, value)| value.clone())
+            .collect()
+    }
+
     /// Returns the counters.
     pub fn get_status(&self) -> StoreStatus {
         let damaged_count = self.shared.damaged.read().len() as u64;

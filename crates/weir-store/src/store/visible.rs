@@ -76,6 +76,14 @@ impl Store {
         })
     }
 
+    /// Returns whether the visible manifest `info` is a head.
+    pub fn is_head(&self, info: &ManifestInfo) -> Result<bool, StoreError> {
+        let is_present = self.get_value(Table::Heads, &make_head_key(info), |value| {
+            !value.is_empty()
+        })?;
+        Ok(is_present == Some(true))
+    }
+
     /// Returns up to `limit` visible manifests whose ids start with the hexadecimal digits `prefix`.
     pub fn find_visible_by_prefix(
         &self,

@@ -193,8 +193,25 @@ pub(super) fn apply_scope_record(store: &Store, record: ScopeRecord) -> Result<(
                 insert(key, ScopeKey::SUPPRESSED);
             }
         }
+        ScopeRecord::RetireHead(id) => {
+            let view = IndexView::new(store);
+            let head_key = match find_info(&view, id)? {
+                Some(info) if is_head(&view, &info)? => Some(make_head_key(&info)),
+                _ => None,
+            };
+            drop(view);
+            if let Some(head_key) = head_key {
+                let mut state = store.shared.state.write();
+                state.memtable.insert(Table::Heads, head_key, Value::new());
+                state.checkpoint_state.visible.head_count -= 1;
+            }
+            insert(ScopeKey::HeadSuppression(id), ScopeKey::RETIRED);
+        }
         ScopeRecord::RestoreHead(id) => {
             let view = IndexView::new(store);
+            if view.get_scope_value(ScopeKey::HeadSuppression(id))? == Some(ScopeKey::RETIRED) {
+                return Ok(());
+            }
             let info = if is_head_suppressed(&view, id)? {
                 find_info(&view, id)?
             } else {
@@ -244,7 +261,10 @@ fn is_head(view: &IndexView<'_>, info: &ManifestInfo) -> Result<bool, StoreError
 }
 
 fn is_head_suppressed(view: &IndexView<'_>, id: Id) -> Result<bool, StoreError> {
-    Ok(view.get_scope_value(ScopeKey::HeadSuppression(id))? == Some(ScopeKey::SUPPRESSED))
+    Ok(matches!(
+        view.get_scope_value(ScopeKey::HeadSuppression(id))?,
+        Some(ScopeKey::SUPPRESSED | ScopeKey::RETIRED)
+    ))
 }
 
 /// Whether a child on its branch became visible before the manifest could be a head.
