@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_format::Id;
+use weir_protocol::{BranchRequest, BranchResponse};
 use weir_store::{Store, VerifiedRecords};
 
 use crate::{HubAddress, Inbound, Job, JobOutput, SharedState, Status, SyncError};
@@ -158,6 +159,20 @@ pub enum Request {
     Flush,
     /// Scoped leaf: adds `scope` to its scope permanently. Replies [`Response::Done`] once it has fetched that.
     WidenScope { scope: crate::Scope },
+    /// Lands a pushed commit, or confirms the tips. Replies [`Response::Branch`].
+    ///
+    /// A leaf repeats a landing until it has an outcome, and replies before the new tip is visible.
+    /// It replies to a confirmation once it shows the confirmed tips of its scope.
+    Branch(BranchRequest),
+    /// Leaf: replies [`Response::Done`] once it shows the newest tip of `branch` that it knows of. With
+    /// `should_list_heads`, a scoped leaf also fetches the heads that its hub has on that branch.
+    /// Fails with a retryable error if it needs a hub and every hub is unreachable.
+    FetchBranch {
+        branch: String,
+        should_list_heads: bool,
+    },
+    /// Scoped leaf: replies [`Response::MergeBases`] with a hub's answer for two pushed manifests.
+    FindMergeBases { heads: [Id; 2] },
 }
 
 /// The successful outcome of a [`Request`].
@@ -168,6 +183,10 @@ pub enum Response {
     Acknowledged {
         hubs: Vec<String>,
     },
+    /// The answer of the consensus group.
+    Branch(BranchResponse),
+    /// The best common ancestors, sorted.
+    MergeBases(Vec<Id>),
 }
 
 impl Response {

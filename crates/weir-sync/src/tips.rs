@@ -1,0 +1,207 @@
+//! The committed tips that a node shows (I11).
+//!
+//! A record is stored once its tip is visible, and shown once it is durable. The store's metadata
+//! is the only copy that queries read, so offline leaves and backups have the tips too.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use weir_format::codec::Reader;
+use weir_protocol::{BranchRecord, TipPosition};
+use weir_store::{LogPosition, Store, StoreError};
+
+use crate::replica::Replica;
+
+/// The start of the metadata key of a branch's record. The branch name follows.
+const KEY_PREFIX: &str = "branch/";
+/// The first byte of a stored record.
+const RECORD_VERSION: u8 = 1;
+/// The most records of one branch that wait for their tips. Past it every second one is dropped, so
+/// a node that is far behind still advances.
+const MAX_PENDING_COUNT: usize = 256;
+
+/// Returns the record that the node of `store` shows for `branch`.
+pub fn read_branch_record(store: &Store, branch: &str) -> Result<Option<BranchRecord>, StoreError> {
+    let value = store.get_metadata(&format!("{KEY_PREFIX}{branch}"));
+    value.map(|value| decode_record(&value)).transpose()
+}
+
+/// Returns the records that the node of `store` shows, in order of branch name.
+pub fn list_branch_records(store: &Store) -> Result<Vec<BranchRecord>, StoreError> {
+    store.list_metadata(KEY_PREFIX).iter().map(|value| decode_record(value)).collect()
+}
+
+fn encode_record(record: &BranchRecord) -> Vec<u8> {
+    let mut value = vec![RECORD_VERSION];
+    record.write_to(&mut value);
+    value
+}
+
+fn decode_record(value: &[u8]) -> Result<BranchRecord, StoreError> {
+    let mut reader = Reader::new(value);
+    reader.read_count("branch record version", RECORD_VERSION.into())?;
+    let record = BranchRecord::read_from(&mut reader)?;
+    reader.finish("branch record")?;
+    Ok(record)
+}
+
+/// The committed records that a node knows of, on their way to being shown.
+pub(crate) struct TipTable {
+    branches: BTreeMap<String, BranchTips>,
+    /// The branches that have a pending or a staged record.
+    changing_branches: BTreeSet<String>,
+}
+
+/// The records of one branch. Positions increase from `shown` through `staged` to `pending`.
+#[derive(Default)]
+struct BranchTips {
+    shown: Option<BranchRecord>,
+    /// Records that are in the log, each with the position at which it is durable.
+    staged: VecDeque<(LogPosition, BranchRecord)>,
+    /// Records whose tips were not visible when the store last had `checked_visible_count` manifests.
+    pending: BTreeMap<TipPosition, BranchRecord>,
+    checked_visible_count: Option<u64>,
+}
+
+impl TipTable {
+    /// Starts with the records that `store` shows.
+    pub(crate) fn load(store: &Store) -> Result<Self, StoreError> {
+        let mut branches = BTreeMap::new();
+        for record in list_branch_records(store)? {
+            branches.insert(record.branch.clone(), BranchTips { shown: Some(record), ..BranchTips::default() });
+        }
+        Ok(Self { branches, changing_branches: BTreeSet::new() })
+    }
+
+    /// Adds a committed record. Records may arrive in any order, and before their tips.
+    pub(crate) fn offer(&mut self, record: BranchRecord) {
+        let tips = self.branches.entry(record.branch.clone()).or_default();
+        if tips.get_stored().is_some_and(|stored| stored.position >= record.position)
+            || tips.pending.contains_key(&record.position)
+        {
+            return;
+        }
+        if tips.pending.len() >= MAX_PENDING_COUNT {
+            tips.pending = std::mem::take(&mut tips.pending).into_iter().rev().step_by(2).collect();
+        }
+        self.changing_branches.insert(record.branch.clone());
+        tips.pending.insert(record.position, record);
+        tips.checked_visible_count = None;
+    }
+
+    /// Stages the newest record of each branch whose tip is visible. Returns the records that have
+    /// become durable since the last call.
+    pub(crate) fn advance(&mut self, replica: &mut Replica) -> Vec<BranchRecord> {
+        let mut newly_shown = Vec::new();
+        self.changing_branches.retain(|branch| {
+            let tips = self.branches.get_mut(branch).expect("a changing branch has an entry");
+            while let Some((_, record)) = tips.staged.pop_front_if(|(position, _)| replica.storage.is_durable(*position)) {
+                newly_shown.push(record.clone());
+                tips.shown = Some(record);
+            }
+            if let Err(error) = tips.stage_visible_record(replica) {
+                replica.stop_if_failed(&error);
+            }
+            !tips.pending.is_empty() || !tips.staged.is_empty()
+        });
+        newly_shown
+    }
+
+    /// Whether `record` or a newer one of its branch is shown.
+    pub(crate) fn includes(&self, record: &BranchRecord) -> bool {
+        self.get_shown(&record.branch).is_some_and(|shown| shown.position >= record.position)
+    }
+
+    pub(crate) fn get_shown(&self, branch: &str) -> Option<&BranchRecord> {
+        self.branches.get(branch)?.shown.as_ref()
+    }
+
+    #[allow(dead_code, reason = "only hubs send records")]
+    pub(crate) fn list_shown(&self) -> Vec<BranchRecord> {
+        self.branches.values().filter_map(|tips| tips.shown.clone()).collect()
+    }
+
+    /// Returns the newest known record of `branch`, shown or not.
+    pub(crate) fn get_newest(&self, branch: &str) -> Option<&BranchRecord> {
+        let tips = self.branches.get(branch)?;
+        tips.pending.values().next_back().or_else(|| tips.get_stored())
+    }
+
+    /// Returns the newest known record of each branch where that is not shown yet.
+    pub(crate) fn list_unshown(&self) -> impl Iterator<Item = &BranchRecord> {
+        self.changing_branches.iter().filter_map(|branch| self.get_newest(branch))
+    }
+}
+
+impl BranchTips {
+    fn get_stored(&self) -> Option<&BranchRecord> {
+        self.staged.back().map(|(_, record)| record).or(self.shown.as_ref())
+    }
+
+    fn stage_visible_record(&mut self, replica: &mut Replica) -> Result<(), StoreError> {
+        let visible_count = Some(replica.store.get_visible_count());
+        if self.checked_visible_count == visible_count {
+            return Ok(());
+        }
+        if let Some(record) = self.find_visible_record(&replica.store)?.cloned() {
+            let key = format!("{KEY_PREFIX}{}", record.branch);
+            let result = replica.write_entry(|writer| writer.set_metadata(&key, encode_record(&record).into()));
+            // The disk is full, and the next call tries again; or the node is stopping.
+            let Ok(log_position) = result else { return Ok(()) };
+            self.pending.retain(|&position, _| position > record.position);
+            self.staged.push_back((log_position, record));
+        }
+        self.checked_visible_count = visible_count;
+        Ok(())
+    }
+
+    fn find_visible_record(&self, store: &Store) -> Result<Option<&BranchRecord>, StoreError> {
+        for record in self.pending.values().rev() {
+            if record.get_tip().map_or(Ok(true), |id| store.is_visible(id))? {
+                return Ok(Some(record));
+            }
+        }
+        Ok(None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_format::Id;
+    use weir_protocol::BranchState;
+
+    use super::*;
+
+    fn make_record(epoch: u64, index: u64) -> BranchRecord {
+        BranchRecord { branch: "main".to_owned(), position: TipPosition { epoch, index }, state: BranchState::Tip(Id([7; 32])) }
+    }
+
+    fn make_table() -> TipTable {
+        TipTable { branches: BTreeMap::new(), changing_branches: BTreeSet::new() }
+    }
+
+    #[test]
+    fn the_stored_encoding_is_fixed() {
+        let expected = [b"\x01\x04main\x02\x03\x02".as_slice(), &[7; 32]].concat();
+        assert_eq!(encode_record(&make_record(2, 3)), expected);
+        assert_eq!(decode_record(&expected), Ok(make_record(2, 3)));
+    }
+
+    #[test]
+    fn the_newest_record_is_that_of_the_greatest_epoch_and_is_not_shown_before_its_tip() {
+        let mut table = make_table();
+        table.offer(make_record(2, 1));
+        table.offer(make_record(1, 900));
+        assert_eq!(table.get_newest("main"), Some(&make_record(2, 1)));
+        assert!(!table.includes(&make_record(1, 900)));
+    }
+
+    #[test]
+    fn pending_records_are_bounded_and_keep_the_newest() {
+        let mut table = make_table();
+        for index in (1..=10_000).rev() {
+            table.offer(make_record(1, index));
+        }
+        assert!(table.branches["main"].pending.len() <= MAX_PENDING_COUNT);
+        assert_eq!(table.get_newest("main"), Some(&make_record(1, 10_000)));
+    }
+}
