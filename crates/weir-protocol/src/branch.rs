@@ -4,6 +4,9 @@ use weir_format::codec::{Reader, write_bytes, write_varint};
 use weir_format::limits::{MAX_BRANCH_BYTES, MAX_MESSAGE_BYTES, MAX_PATH_BYTES};
 use weir_format::{FormatError, Id, validate_branch};
 
+use crate::SyncError;
+use crate::codec::{read_error, write_error};
+
 /// The position of an entry in the tip log. Positions compare by epoch, then by index (I11).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TipPosition {
@@ -118,7 +121,7 @@ pub enum BranchResponse {
 /// A message about protected branches between a client and its hub.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum BranchMessage {
-    /// From a client. The hub sends a `Response`, or rejects the request with a retryable error.
+    /// From a client. The hub answers with `Response` or `Rejected`.
     Request {
         /// The client's number for the request.
         request_id: u64,
@@ -132,7 +135,14 @@ pub enum BranchMessage {
         /// The answer.
         response: BranchResponse,
     },
-    /// From a hub or relay: all its committed records after the handshake, then those that change.
+    /// From a hub. After a retryable error, the outcome of a landing is unknown.
+    Rejected {
+        /// The number of the request.
+        request_id: u64,
+        /// The cause.
+        error: SyncError,
+    },
+    /// From a hub: all its committed records after the handshake, then those that change.
     /// Each tip is visible on the sender.
     Records(Vec<BranchRecord>),
 }
@@ -334,6 +344,11 @@ impl BranchMessage {
                 write_varint(output, *request_id);
                 response.write_to(output);
             }
+            Self::Rejected { request_id, error } => {
+                output.push(3);
+                write_varint(output, *request_id);
+                write_error(output, error);
+            }
             Self::Records(records) => {
                 output.push(2);
                 write_records(output, records);
@@ -353,6 +368,10 @@ impl BranchMessage {
                 response: BranchResponse::read_from(reader)?,
             }),
             2 => Ok(Self::Records(read_records(reader)?)),
+            3 => Ok(Self::Rejected {
+                request_id: reader.read_varint("request id")?,
+                error: read_error(reader)?,
+            }),
             tag => Err(make_tag_error("branch message", tag)),
         }
     }

@@ -450,7 +450,7 @@ fn write_position(output: &mut Vec<u8>, origin: Origin, sequence: u64) {
     write_varint(output, sequence);
 }
 
-fn write_error(output: &mut Vec<u8>, error: &SyncError) {
+pub(crate) fn write_error(output: &mut Vec<u8>, error: &SyncError) {
     output.push(error.code as u8);
     write_bytes(
         output,
@@ -458,7 +458,7 @@ fn write_error(output: &mut Vec<u8>, error: &SyncError) {
     );
 }
 
-fn read_error(reader: &mut Reader<'_>) -> ReadResult<SyncError> {
+pub(crate) fn read_error(reader: &mut Reader<'_>) -> ReadResult<SyncError> {
     let code = read_choice(reader, "error code", &ErrorCode::ALL)?;
     Ok(SyncError::new(
         code,

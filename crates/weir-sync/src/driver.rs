@@ -164,13 +164,10 @@ pub enum Request {
     /// A leaf repeats a landing until it has an outcome, and replies before the new tip is visible.
     /// It replies to a confirmation once it shows the confirmed tips of its scope.
     Branch(BranchRequest),
-    /// Leaf: replies [`Response::Done`] once it shows the newest tip of `branch` that it knows of. With
-    /// `should_list_heads`, a scoped leaf also fetches the heads that its hub has on that branch.
-    /// Fails with a retryable error if it needs a hub and every hub is unreachable.
-    FetchBranch {
-        branch: String,
-        should_list_heads: bool,
-    },
+    /// Leaf: replies [`Response::Done`] once it shows the newest tip of `branch` that it knows of. A
+    /// scoped leaf also fetches its hub's heads of that branch, unless it follows that tip.
+    /// Fails with a retryable error if it needs a hub and reaches none.
+    FetchBranch { branch: String },
     /// Scoped leaf: replies [`Response::MergeBases`] with a hub's answer for two pushed manifests.
     FindMergeBases { heads: [Id; 2] },
 }

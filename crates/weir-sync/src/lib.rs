@@ -11,6 +11,7 @@ mod leaf;
 mod options;
 mod replica;
 mod status;
+mod tips;
 
 pub use driver::{
     Action, ConnectionId, Endpoint, Input, LogLevel, Request, Response, StateMachine, Time,
@@ -21,6 +22,7 @@ pub use job::{Job, JobOutput};
 pub use leaf::{Leaf, load_membership};
 pub use options::{HubOptions, LeafOptions, Scope, Tuning};
 pub use status::{Counters, FetchAttempts, PeerStatus, SharedState, Status};
+pub use tips::{list_branch_records, read_branch_record};
 pub use weir_protocol::{
     Access, AdminChange, AdminKey, BranchRule, Condition, DRAINING_GENERATION, Digest, ErrorCode,
     FRAME_HEADER_BYTES, Hello, HubAddress, Listing, ListingQuery, Membership, Message, NodeState,

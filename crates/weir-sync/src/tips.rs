@@ -27,7 +27,11 @@ pub fn read_branch_record(store: &Store, branch: &str) -> Result<Option<BranchRe
 
 /// Returns the records that the node of `store` shows, in order of branch name.
 pub fn list_branch_records(store: &Store) -> Result<Vec<BranchRecord>, StoreError> {
-    store.list_metadata(KEY_PREFIX).iter().map(|value| decode_record(value)).collect()
+    store
+        .list_metadata(KEY_PREFIX)
+        .iter()
+        .map(|value| decode_record(value))
+        .collect()
 }
 
 fn encode_record(record: &BranchRecord) -> Vec<u8> {
@@ -67,21 +71,36 @@ impl TipTable {
     pub(crate) fn load(store: &Store) -> Result<Self, StoreError> {
         let mut branches = BTreeMap::new();
         for record in list_branch_records(store)? {
-            branches.insert(record.branch.clone(), BranchTips { shown: Some(record), ..BranchTips::default() });
+            branches.insert(
+                record.branch.clone(),
+                BranchTips {
+                    shown: Some(record),
+                    ..BranchTips::default()
+                },
+            );
         }
-        Ok(Self { branches, changing_branches: BTreeSet::new() })
+        Ok(Self {
+            branches,
+            changing_branches: BTreeSet::new(),
+        })
     }
 
     /// Adds a committed record. Records may arrive in any order, and before their tips.
     pub(crate) fn offer(&mut self, record: BranchRecord) {
         let tips = self.branches.entry(record.branch.clone()).or_default();
-        if tips.get_stored().is_some_and(|stored| stored.position >= record.position)
+        if tips
+            .get_stored()
+            .is_some_and(|stored| stored.position >= record.position)
             || tips.pending.contains_key(&record.position)
         {
             return;
         }
         if tips.pending.len() >= MAX_PENDING_COUNT {
-            tips.pending = std::mem::take(&mut tips.pending).into_iter().rev().step_by(2).collect();
+            tips.pending = std::mem::take(&mut tips.pending)
+                .into_iter()
+                .rev()
+                .step_by(2)
+                .collect();
         }
         self.changing_branches.insert(record.branch.clone());
         tips.pending.insert(record.position, record);
@@ -93,8 +112,14 @@ impl TipTable {
     pub(crate) fn advance(&mut self, replica: &mut Replica) -> Vec<BranchRecord> {
         let mut newly_shown = Vec::new();
         self.changing_branches.retain(|branch| {
-            let tips = self.branches.get_mut(branch).expect("a changing branch has an entry");
-            while let Some((_, record)) = tips.staged.pop_front_if(|(position, _)| replica.storage.is_durable(*position)) {
+            let tips = self
+                .branches
+                .get_mut(branch)
+                .expect("a changing branch has an entry");
+            while let Some((_, record)) = tips
+                .staged
+                .pop_front_if(|(position, _)| replica.storage.is_durable(*position))
+            {
                 newly_shown.push(record.clone());
                 tips.shown = Some(record);
             }
@@ -108,7 +133,8 @@ impl TipTable {
 
     /// Whether `record` or a newer one of its branch is shown.
     pub(crate) fn includes(&self, record: &BranchRecord) -> bool {
-        self.get_shown(&record.branch).is_some_and(|shown| shown.position >= record.position)
+        self.get_shown(&record.branch)
+            .is_some_and(|shown| shown.position >= record.position)
     }
 
     pub(crate) fn get_shown(&self, branch: &str) -> Option<&BranchRecord> {
@@ -117,24 +143,36 @@ impl TipTable {
 
     #[allow(dead_code, reason = "only hubs send records")]
     pub(crate) fn list_shown(&self) -> Vec<BranchRecord> {
-        self.branches.values().filter_map(|tips| tips.shown.clone()).collect()
+        self.branches
+            .values()
+            .filter_map(|tips| tips.shown.clone())
+            .collect()
     }
 
     /// Returns the newest known record of `branch`, shown or not.
     pub(crate) fn get_newest(&self, branch: &str) -> Option<&BranchRecord> {
         let tips = self.branches.get(branch)?;
-        tips.pending.values().next_back().or_else(|| tips.get_stored())
+        tips.pending
+            .values()
+            .next_back()
+            .or_else(|| tips.get_stored())
     }
 
     /// Returns the newest known record of each branch where that is not shown yet.
+    #[allow(dead_code, reason = "only scoped leaves fetch tips")]
     pub(crate) fn list_unshown(&self) -> impl Iterator<Item = &BranchRecord> {
-        self.changing_branches.iter().filter_map(|branch| self.get_newest(branch))
+        self.changing_branches
+            .iter()
+            .filter_map(|branch| self.get_newest(branch))
     }
 }
 
 impl BranchTips {
     fn get_stored(&self) -> Option<&BranchRecord> {
-        self.staged.back().map(|(_, record)| record).or(self.shown.as_ref())
+        self.staged
+            .back()
+            .map(|(_, record)| record)
+            .or(self.shown.as_ref())
     }
 
     fn stage_visible_record(&mut self, replica: &mut Replica) -> Result<(), StoreError> {
@@ -144,10 +182,14 @@ impl BranchTips {
         }
         if let Some(record) = self.find_visible_record(&replica.store)?.cloned() {
             let key = format!("{KEY_PREFIX}{}", record.branch);
-            let result = replica.write_entry(|writer| writer.set_metadata(&key, encode_record(&record).into()));
+            let result = replica
+                .write_entry(|writer| writer.set_metadata(&key, encode_record(&record).into()));
             // The disk is full, and the next call tries again; or the node is stopping.
-            let Ok(log_position) = result else { return Ok(()) };
-            self.pending.retain(|&position, _| position > record.position);
+            let Ok(log_position) = result else {
+                return Ok(());
+            };
+            self.pending
+                .retain(|&position, _| position > record.position);
             self.staged.push_back((log_position, record));
         }
         self.checked_visible_count = visible_count;
@@ -156,7 +198,10 @@ impl BranchTips {
 
     fn find_visible_record(&self, store: &Store) -> Result<Option<&BranchRecord>, StoreError> {
         for record in self.pending.values().rev() {
-            if record.get_tip().map_or(Ok(true), |id| store.is_visible(id))? {
+            if record
+                .get_tip()
+                .map_or(Ok(true), |id| store.is_visible(id))?
+            {
                 return Ok(Some(record));
             }
         }
@@ -172,11 +217,18 @@ mod tests {
     use super::*;
 
     fn make_record(epoch: u64, index: u64) -> BranchRecord {
-        BranchRecord { branch: "main".to_owned(), position: TipPosition { epoch, index }, state: BranchState::Tip(Id([7; 32])) }
+        BranchRecord {
+            branch: "main".to_owned(),
+            position: TipPosition { epoch, index },
+            state: BranchState::Tip(Id([7; 32])),
+        }
     }
 
     fn make_table() -> TipTable {
-        TipTable { branches: BTreeMap::new(), changing_branches: BTreeSet::new() }
+        TipTable {
+            branches: BTreeMap::new(),
+            changing_branches: BTreeSet::new(),
+        }
     }
 
     #[test]

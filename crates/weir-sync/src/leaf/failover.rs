@@ -125,6 +125,11 @@ impl HubLinks {
             .filter(|_| self.is_serving() || self.failure_count + 1 >= self.order.len())
     }
 
+    /// Whether the leaf has tried every hub, and has found none that is serving.
+    pub fn is_cut_off(&self) -> bool {
+        !self.is_serving() && self.failure_count >= self.order.len()
+    }
+
     pub fn set_state(&mut self, id: ConnectionId, state: NodeState, is_lagging: bool) {
         let mut links = self.current.iter_mut().chain(&mut self.candidates);
         if let Some(link) = links.find(|link| link.connections[0] == Some(id)) {
@@ -178,7 +183,10 @@ impl HubLinks {
 impl Leaf {
     pub(super) fn update_hub_links(&mut self) {
         let is_slow = self.is_hub_slow();
-        let is_suspect = is_slow || !self.is_hub_healthy() || self.is_awaited_hub_silent();
+        let is_suspect = is_slow
+            || !self.is_hub_healthy()
+            || self.is_awaited_hub_silent()
+            || self.branches.is_hub_suspect(self.replica.now);
         for candidate in self
             .hubs
             .candidates

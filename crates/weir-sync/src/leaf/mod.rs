@@ -1,5 +1,6 @@
 //! The leaf: it follows one hub's feed, pushes its outbox, and can relay the feed to other leaves.
 
+mod branches;
 mod bulk_writes;
 mod failover;
 mod outbox;
@@ -27,6 +28,7 @@ pub struct Leaf {
     hubs: failover::HubLinks,
     relay: relay::RelayLink,
     outbox: outbox::Outbox,
+    branches: branches::BranchClient,
     /// `None` for a full replica.
     scope: Option<scope::ScopedSync>,
     pulls: BTreeMap<u64, Pull>,
@@ -73,6 +75,7 @@ impl Leaf {
                 options.use_relay && !options.hubs.is_empty() && scope.is_none(),
             ),
             outbox: outbox::Outbox::load(&mut replica),
+            branches: branches::BranchClient::load(&replica.store)?,
             replica,
             scope,
             token: options.token,
@@ -95,6 +98,7 @@ impl Leaf {
                 Event::Closed(id, reason) => {
                     self.handle_hub_closed(id, &reason);
                     self.handle_relay_closed(id);
+                    self.branches.remove_connection(id);
                 }
                 Event::Published(published) => self
                     .scope
@@ -120,6 +124,7 @@ impl Leaf {
                         .iter_mut()
                         .for_each(|scope| scope.cancel_request(request_id));
                     self.outbox.cancel_wait(request_id);
+                    self.branches.cancel_request(request_id);
                 }
             }
         }
@@ -143,7 +148,7 @@ impl Leaf {
                     self.set_upstream_state(id, state, is_lagging);
                 }
             }
-            Message::Branch(_) => {}
+
             _ if !is_upstream => self.replica.refuse_message(id),
             Message::Progress(progress) => {
                 self.set_upstream_state(id, progress.state, progress.is_lagging)
@@ -165,6 +170,15 @@ impl Leaf {
                 Some(scope) => scope.handle_listing(&mut self.replica, request_id, listing),
                 None => self.replica.refuse_message(id),
             },
+            Message::Branch(message) => {
+                let is_followed = |branch: &str| {
+                    self.scope
+                        .as_ref()
+                        .is_none_or(|scope| scope.is_followed(branch))
+                };
+                self.branches
+                    .handle_message(&mut self.replica, id, message, is_followed);
+            }
             Message::HubChanges(changes) => self.apply_hub_changes(changes),
             _ => self.replica.refuse_message(id),
         }
@@ -195,8 +209,17 @@ impl Leaf {
             (Request::WidenScope { .. } | Request::Flush, _) => {
                 self.replica.request_flush(request_id)
             }
-            (Request::Push { .. }, _) => {
-                let error = SyncError::new(ErrorCode::InvalidInput, "only a hub takes a push");
+            (Request::Branch(request), _) => self.branches.begin_request(request_id, request),
+            (Request::FetchBranch { branch }, _) => {
+                let records = Vec::from_iter(self.branches.tips().get_newest(&branch).cloned());
+                self.branches
+                    .reply_when_shown(request_id, records, Response::Done);
+            }
+            (Request::Push { .. } | Request::FindMergeBases { .. }, _) => {
+                let error = SyncError::new(
+                    ErrorCode::InvalidInput,
+                    "this leaf does not take the request",
+                );
                 self.replica.reply(request_id, Err(error));
             }
         }
@@ -205,6 +228,7 @@ impl Leaf {
     /// Starts again, at the next hub, everything that the previous one had not finished.
     fn reset_hub_requests(&mut self) {
         self.outbox.requeue_sent();
+        self.branches.reset_hub();
         self.scope.iter_mut().for_each(scope::ScopedSync::reset_hub);
         self.pulls
             .values_mut()
@@ -214,6 +238,7 @@ impl Leaf {
     /// Fails every request that needs a hub.
     fn fail_hub_requests(&mut self, error: &SyncError) {
         self.fail_acknowledgement_waiters(0, error);
+        self.branches.fail_requests(&mut self.replica, error);
         self.scope
             .iter_mut()
             .for_each(|scope| scope.fail_requests(&mut self.replica, error));
@@ -243,6 +268,16 @@ impl Leaf {
             }
             _ => true,
         });
+    }
+
+    fn advance_branches(&mut self) {
+        let connection = self.hubs.get_readable_connection();
+        if let Some(connection) = connection {
+            self.branches.send_requests(&mut self.replica, connection);
+        }
+        self.branches.advance_tips(&mut self.replica);
+        self.branches
+            .answer_waiters(&mut self.replica, connection, self.hubs.is_cut_off());
     }
 
     /// Returns when the oldest unanswered pull was sent.
@@ -293,6 +328,7 @@ impl Leaf {
         !self.pulls.is_empty()
             || self.replica.list_awaited_manifests().len() > 0
             || self.replica.feed.has_subscriptions()
+            || self.branches.has_requests()
     }
 
     /// Lets the feed hold batches while nothing waits for them. Most leaves are idle most of the time, and their
@@ -360,6 +396,7 @@ impl StateMachine for Leaf {
             .splice(.., self.hubs.get_connections()[0]);
         self.send_outbox();
         self.advance_pulls();
+        self.advance_branches();
         if let Some(scope) = &mut self.scope {
             scope.advance(
                 &mut self.replica,
@@ -374,6 +411,7 @@ impl StateMachine for Leaf {
             .suspend_digests(self.scope.is_some() || self.outbox.count_unacknowledged() > 0);
         self.replica.begin_output(
             !self.pulls.is_empty()
+                || self.branches.list_awaited().next().is_some()
                 || self
                     .scope
                     .as_ref()

@@ -87,6 +87,11 @@ impl ScopedSync {
         self.rules.summarize()
     }
 
+    /// Whether the leaf follows `branch`.
+    pub fn is_followed(&self, branch: &str) -> bool {
+        find_depth(&self.rules.list_branch_rules(), branch).is_some()
+    }
+
     /// Whether a request is waiting for the leaf's next flush.
     pub fn has_barriers(&self) -> bool {
         !self.barriers.is_empty()

@@ -1,0 +1,310 @@
+//! A leaf's side of protected branches: its requests to the hubs, and the tips that it learns.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use weir_protocol::{BranchMessage, BranchRecord, BranchRequest, BranchResponse, LandingOutcome};
+use weir_store::{Store, StoreError};
+
+use crate::replica::{Replica, compute_backoff};
+use crate::tips::TipTable;
+use crate::{ConnectionId, ErrorCode, Message, Response, SyncError, Time};
+
+/// The first and the greatest delay before a rejected landing is requested again.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(400);
+/// How long a request may stay unanswered before the leaf tries another hub. Each attempt doubles
+/// it, since a large landing is slow on every hub.
+const MIN_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_ANSWER_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long the leaf looks for another hub after its own reached no majority.
+const HUB_SEARCH_DURATION: Duration = Duration::from_millis(500);
+/// The least time between two such searches. Without any majority, every one is in vain.
+const HUB_SEARCH_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Sends [`BranchRequest`]s to the current hub, and shows the tips that hubs announce.
+pub(super) struct BranchClient {
+    tips: TipTable,
+    /// For each connection, the newest record of each branch that its hub has sent.
+    announced: BTreeMap<ConnectionId, BTreeMap<String, BranchRecord>>,
+    requests: BTreeMap<u64, HubRequest>,
+    waiters: BTreeMap<u64, TipWaiter>,
+    hub_search_end_time: Time,
+    next_hub_search_time: Time,
+}
+
+struct HubRequest {
+    request: BranchRequest,
+    delivery: Delivery,
+    attempt_count: u32,
+}
+
+enum Delivery {
+    Unsent { due_time: Time },
+    Sent { wire_id: u64, deadline: Time },
+}
+
+/// A request that is answered with `response` once the leaf shows `records`, or newer ones.
+struct TipWaiter {
+    records: Vec<BranchRecord>,
+    response: Response,
+}
+
+impl BranchClient {
+    pub(super) fn load(store: &Store) -> Result<Self, StoreError> {
+        Ok(Self {
+            tips: TipTable::load(store)?,
+            announced: BTreeMap::new(),
+            requests: BTreeMap::new(),
+            waiters: BTreeMap::new(),
+            hub_search_end_time: Time::ZERO,
+            next_hub_search_time: Time::ZERO,
+        })
+    }
+
+    pub(super) fn tips(&self) -> &TipTable {
+        &self.tips
+    }
+
+    pub(super) fn begin_request(&mut self, request_id: u64, request: BranchRequest) {
+        let delivery = Delivery::Unsent {
+            due_time: Time::ZERO,
+        };
+        self.requests.insert(
+            request_id,
+            HubRequest {
+                request,
+                delivery,
+                attempt_count: 0,
+            },
+        );
+    }
+
+    /// Replies `response` once the leaf shows `records`, or newer ones.
+    pub(super) fn reply_when_shown(
+        &mut self,
+        request_id: u64,
+        records: Vec<BranchRecord>,
+        response: Response,
+    ) {
+        self.waiters
+            .insert(request_id, TipWaiter { records, response });
+    }
+
+    /// Returns the records that the hub of `connection` has sent.
+    pub(super) fn list_announced(
+        &self,
+        connection: Option<ConnectionId>,
+    ) -> impl Iterator<Item = &BranchRecord> {
+        connection
+            .and_then(|id| self.announced.get(&id))
+            .into_iter()
+            .flat_map(BTreeMap::values)
+    }
+
+    /// Returns the records for which a request is waiting.
+    pub(super) fn list_awaited(&self) -> impl Iterator<Item = &BranchRecord> {
+        self.waiters
+            .values()
+            .flat_map(|waiter| &waiter.records)
+            .filter(|record| !self.tips.includes(record))
+    }
+
+    pub(super) fn has_requests(&self) -> bool {
+        !self.requests.is_empty() || !self.waiters.is_empty()
+    }
+
+    pub(super) fn cancel_request(&mut self, request_id: u64) {
+        self.requests.remove(&request_id);
+        self.waiters.remove(&request_id);
+    }
+
+    pub(super) fn fail_requests(&mut self, replica: &mut Replica, error: &SyncError) {
+        let requests = std::mem::take(&mut self.requests);
+        for request_id in requests
+            .into_keys()
+            .chain(std::mem::take(&mut self.waiters).into_keys())
+        {
+            replica.reply(request_id, Err(error.clone()));
+        }
+    }
+
+    pub(super) fn remove_connection(&mut self, connection: ConnectionId) {
+        self.announced.remove(&connection);
+    }
+
+    /// Sends every request again, to the next hub. Both kinds of request are idempotent.
+    pub(super) fn reset_hub(&mut self) {
+        self.hub_search_end_time = Time::ZERO;
+        for request in self.requests.values_mut() {
+            request.delivery = Delivery::Unsent {
+                due_time: Time::ZERO,
+            };
+        }
+    }
+
+    /// Whether another hub may reach a majority that the current one does not.
+    pub(super) fn is_hub_suspect(&self, now: Time) -> bool {
+        let is_overdue = |request: &HubRequest| matches!(request.delivery, Delivery::Sent { deadline, .. } if deadline <= now);
+        now < self.hub_search_end_time || self.requests.values().any(is_overdue)
+    }
+
+    /// `is_followed` says whether a branch is in the leaf's scope.
+    pub(super) fn handle_message(
+        &mut self,
+        replica: &mut Replica,
+        connection: ConnectionId,
+        message: BranchMessage,
+        is_followed: impl Fn(&str) -> bool,
+    ) {
+        match message {
+            BranchMessage::Records(records) => self.add_records(connection, &records),
+            BranchMessage::Response {
+                request_id: wire_id,
+                response,
+            } => {
+                let mut awaited = Vec::new();
+                match &response {
+                    BranchResponse::Landing(
+                        LandingOutcome::Landed { record, .. }
+                        | LandingOutcome::Conflicted { record, .. },
+                    ) => {
+                        self.add_records(connection, std::slice::from_ref(record));
+                    }
+                    BranchResponse::Landing(LandingOutcome::Refused { .. }) => {}
+                    BranchResponse::ConfirmedTips(records) => {
+                        self.add_records(connection, records);
+                        awaited.clone_from(records);
+                        awaited.retain(|record| {
+                            is_followed(&record.branch)
+                                || self.tips.get_shown(&record.branch).is_some()
+                        });
+                    }
+                }
+                if let Some(request_id) = self.find_request_id(wire_id) {
+                    self.requests.remove(&request_id);
+                    self.reply_when_shown(request_id, awaited, Response::Branch(response));
+                }
+            }
+            BranchMessage::Rejected {
+                request_id: wire_id,
+                error,
+            } => {
+                if let Some(request_id) = self.find_request_id(wire_id) {
+                    self.handle_rejection(replica, request_id, error);
+                }
+            }
+            BranchMessage::Request { .. } => replica.refuse_message(connection),
+        }
+    }
+
+    fn find_request_id(&self, expected_wire_id: u64) -> Option<u64> {
+        let (&request_id, _) = self.requests.iter().find(|(_, request)| matches!(request.delivery, Delivery::Sent { wire_id, .. } if wire_id == expected_wire_id))?;
+        Some(request_id)
+    }
+
+    fn add_records(&mut self, connection: ConnectionId, records: &[BranchRecord]) {
+        let announced = self.announced.entry(connection).or_default();
+        for record in records {
+            if announced
+                .get(&record.branch)
+                .is_none_or(|previous| previous.position < record.position)
+            {
+                announced.insert(record.branch.clone(), record.clone());
+                self.tips.offer(record.clone());
+            }
+        }
+    }
+
+    fn handle_rejection(&mut self, replica: &mut Replica, request_id: u64, error: SyncError) {
+        if error.code == ErrorCode::Unavailable && replica.now >= self.next_hub_search_time {
+            self.hub_search_end_time = replica.now + HUB_SEARCH_DURATION;
+            self.next_hub_search_time = replica.now + HUB_SEARCH_INTERVAL;
+        }
+        let pending = self
+            .requests
+            .get_mut(&request_id)
+            .expect("the request is pending");
+        if error.code.is_retryable() && matches!(pending.request, BranchRequest::Land(_)) {
+            let delay =
+                compute_backoff(MIN_RETRY_DELAY, pending.attempt_count - 1, MAX_RETRY_DELAY);
+            pending.delivery = Delivery::Unsent {
+                due_time: replica.now + delay,
+            };
+        } else {
+            self.requests.remove(&request_id);
+            replica.reply(request_id, Err(error));
+        }
+    }
+
+    /// Sends the requests that are due to the hub of `connection`.
+    pub(super) fn send_requests(&mut self, replica: &mut Replica, connection: ConnectionId) {
+        for pending in self.requests.values_mut() {
+            let Delivery::Unsent { due_time } = pending.delivery else {
+                continue;
+            };
+            if due_time > replica.now {
+                replica.wake_at(due_time);
+                continue;
+            }
+            let wire_id = replica.allocate_number();
+            let timeout = compute_backoff(
+                MIN_ANSWER_TIMEOUT,
+                pending.attempt_count,
+                MAX_ANSWER_TIMEOUT,
+            );
+            pending.delivery = Delivery::Sent {
+                wire_id,
+                deadline: replica.now + timeout,
+            };
+            pending.attempt_count = pending.attempt_count.saturating_add(1);
+            let message = BranchMessage::Request {
+                request_id: wire_id,
+                request: pending.request.clone(),
+            };
+            replica.send(connection, &Message::Branch(message));
+        }
+    }
+
+    /// Stores the records whose tips have become visible, and returns those that are newly shown.
+    pub(super) fn advance_tips(&mut self, replica: &mut Replica) -> Vec<BranchRecord> {
+        self.tips.advance(replica)
+    }
+
+    /// Answers the requests whose records are shown. If the leaf `is_cut_off` from every serving hub, it
+    /// fails those that wait for a tip which the hub of `connection` lacks.
+    pub(super) fn answer_waiters(
+        &mut self,
+        replica: &mut Replica,
+        connection: Option<ConnectionId>,
+        is_cut_off: bool,
+    ) {
+        for (request_id, mut waiter) in std::mem::take(&mut self.waiters) {
+            waiter.records.retain(|record| !self.tips.includes(record));
+            let Some(record) = waiter.records.first() else {
+                replica.reply(request_id, Ok(waiter.response));
+                continue;
+            };
+            let is_available = self.list_announced(connection).any(|announced| {
+                announced.branch == record.branch && announced.position >= record.position
+            });
+            if let Some(reason) = replica.storage.describe_fault() {
+                replica.reply(
+                    request_id,
+                    Err(SyncError::new(ErrorCode::StorageFailure, reason)),
+                );
+            } else if is_cut_off && !is_available {
+                let message = format!(
+                    "no reachable hub has the newest known tip of {}",
+                    record.branch
+                );
+                replica.reply(
+                    request_id,
+                    Err(SyncError::new(ErrorCode::Unavailable, message)),
+                );
+            } else {
+                self.waiters.insert(request_id, waiter);
+            }
+        }
+    }
+}
