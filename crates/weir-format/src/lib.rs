@@ -21,7 +21,9 @@ pub use artifact::Artifact;
 pub use chunk_list::{ChunkList, split_chunks};
 pub use error::FormatError;
 pub use id::{Id, Kind, Reference};
-pub use manifest::{Entry, FileState, Manifest, ManifestHeader, Mode};
+pub use manifest::{
+    Entry, FileState, GIT_HEADERS_EXTENSION, LandingTerm, Manifest, ManifestHeader, Mode,
+};
 pub use name::{
     escape_path, unescape_path, validate_branch, validate_path, validate_symlink_target,
 };

@@ -2,6 +2,7 @@
 
 mod entry;
 mod header;
+mod landing;
 
 use std::fmt;
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use bytes::Bytes;
 
 pub use self::entry::{Entry, FileState, Mode};
 pub use self::header::ManifestHeader;
+pub use self::landing::{GIT_HEADERS_EXTENSION, LandingTerm};
 use crate::codec::{Reader, write_varint};
 use crate::limits::MAX_MANIFEST_BYTES;
 use crate::name::make_path_error;

@@ -2,6 +2,7 @@
 
 mod ancestry;
 mod log;
+mod mainline;
 
 pub(crate) use self::ancestry::Ancestry;
 pub use self::log::Log;

@@ -3,6 +3,7 @@
 mod ancestry;
 mod content;
 mod git_merge;
+mod mainline;
 mod merge;
 mod patch;
 mod storm;

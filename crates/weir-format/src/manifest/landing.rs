@@ -1,0 +1,122 @@
+//! The header extensions of landings, and of the manifests that close landed sources.
+
+use super::ManifestHeader;
+use crate::Id;
+use crate::codec::{Reader, write_varint};
+
+/// The extension that holds the header lines of an imported git commit. Such a manifest has git's order of parents.
+pub const GIT_HEADERS_EXTENSION: &str = "git-headers";
+/// Marks the first parent as the mainline. The value is empty.
+const MAINLINE_EXTENSION: &str = "mainline";
+/// Holds a [`LandingTerm`] as two varints.
+const LANDING_EXTENSION: &str = "landing";
+/// Marks a closing manifest whose parent was landed. The value is empty.
+const LANDED_EXTENSION: &str = "landed";
+
+/// The leadership under which a landing manifest was proposed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LandingTerm {
+    /// The consensus group.
+    pub epoch: u64,
+    /// The leader's term in that group.
+    pub term: u64,
+}
+
+impl ManifestHeader {
+    /// Marks the first parent as the mainline.
+    pub fn mark_mainline(&mut self) {
+        self.extensions
+            .insert(MAINLINE_EXTENSION.to_owned(), Vec::new());
+    }
+
+    /// Returns whether the first parent is the mainline. The parents of any other merge are sorted by id.
+    pub fn has_ordered_parents(&self) -> bool {
+        self.parents.len() < 2
+            || self.extensions.contains_key(MAINLINE_EXTENSION)
+            || self.extensions.contains_key(GIT_HEADERS_EXTENSION)
+    }
+
+    /// Makes this the header of a landing manifest, whose first parent is the previous tip.
+    pub fn mark_landing(&mut self, LandingTerm { epoch, term }: LandingTerm) {
+        let mut value = Vec::new();
+        write_varint(&mut value, epoch);
+        write_varint(&mut value, term);
+        self.extensions.insert(LANDING_EXTENSION.to_owned(), value);
+        self.mark_mainline();
+    }
+
+    /// Returns the epoch and term of a landing manifest, and `None` for any other manifest.
+    pub fn get_landing_term(&self) -> Option<LandingTerm> {
+        let mut reader = Reader::new(self.extensions.get(LANDING_EXTENSION)?);
+        Some(LandingTerm {
+            epoch: reader.read_varint("epoch").ok()?,
+            term: reader.read_varint("term").ok()?,
+        })
+    }
+
+    /// Returns whether an open head with this header is a leader's proposal, and so no fork of a branch whose tip
+    /// has `tip_epoch`. A proposal commits or is closed. A landing of an earlier epoch is a lost tip, which is a fork.
+    pub fn is_proposal(&self, tip_epoch: u64) -> bool {
+        self.get_landing_term()
+            .is_some_and(|landing| landing.epoch >= tip_epoch)
+    }
+
+    /// Marks a closing manifest as that of a landed source.
+    pub fn mark_source_landed(&mut self) {
+        self.extensions
+            .insert(LANDED_EXTENSION.to_owned(), Vec::new());
+    }
+
+    /// Returns the landed source that this manifest closes. Work on the branch continues from that commit.
+    pub fn get_landed_source(&self) -> Option<Id> {
+        match self.parents[..] {
+            [source] if self.closed && self.extensions.contains_key(LANDED_EXTENSION) => {
+                Some(source)
+            }
+            _ => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Manifest;
+
+    fn make_header(parent_count: u8) -> ManifestHeader {
+        ManifestHeader {
+            parents: (0..parent_count).map(|index| Id([index; 32])).collect(),
+            branch: "main".to_owned(),
+            ..ManifestHeader::default()
+        }
+    }
+
+    #[test]
+    fn landing_keeps_its_term_and_its_order_of_parents() {
+        let mut header = make_header(2);
+        assert!(!header.has_ordered_parents());
+        assert!(!header.is_proposal(0));
+        let term = LandingTerm {
+            epoch: 300,
+            term: 7,
+        };
+        header.mark_landing(term);
+        assert_eq!(header.extensions["landing"], [0xac, 0x02, 0x07]);
+        let manifest = Manifest::build(&header, []).unwrap();
+        assert_eq!(manifest.header().get_landing_term(), Some(term));
+        assert!(manifest.header().has_ordered_parents());
+        assert!(manifest.header().is_proposal(300));
+        assert!(!manifest.header().is_proposal(301));
+    }
+
+    #[test]
+    fn only_a_marked_closing_manifest_names_a_landed_source() {
+        let mut header = make_header(1);
+        header.closed = true;
+        assert_eq!(header.get_landed_source(), None);
+        header.mark_source_landed();
+        assert_eq!(header.get_landed_source(), Some(Id([0; 32])));
+        header.closed = false;
+        assert_eq!(header.get_landed_source(), None);
+    }
+}
