@@ -11,9 +11,7 @@ use weir_format::limits::{MAX_HUB_COUNT, MIN_HUB_COUNT};
 use weir_sync::{HubAddress, NodeState};
 
 use super::directory::{ClusterDirectory, DirectoryOption};
-use super::process::{
-    POLL_INTERVAL, SpawnedHub, find_free_addresses, find_hub_process, stop_hub_processes,
-};
+use super::process::{LocalHub, POLL_INTERVAL, find_free_addresses, stop_hub_processes};
 use super::reconfigure::{NewHub, Reconfiguration, parse_new_hub};
 use super::status::{ClusterStatus, HubState, map_hubs, report_hub};
 use crate::context::Context;
@@ -191,8 +189,8 @@ pub fn start_local_cluster(
             "omit `--hubs`; `weir cluster add-hub` and `remove-hub` change the number",
         ));
     }
-    let spawned_hubs = spawn_stopped_hubs(&cluster, cluster.get_hubs())?;
-    wait_until_serving(&cluster, cluster.get_hubs(), spawned_hubs, context)?;
+    let local_hubs = spawn_stopped_hubs(&cluster, cluster.get_hubs())?;
+    wait_until_serving(&cluster, cluster.get_hubs(), local_hubs, context)?;
     ClusterStatus::collect(&cluster)
 }
 
@@ -208,7 +206,7 @@ fn open_or_create_cluster(
     hub_count: usize,
     context: &Context,
 ) -> ApiResult<ClusterDirectory> {
-    if !ClusterDirectory::exists(path) {
+    if !ClusterDirectory::exists(path)? {
         let addresses = find_free_addresses(hub_count)?.into_iter().zip(1..);
         let hubs = addresses.map(|(address, number)| HubAddress {
             name: format!("hub-{number}"),
@@ -217,7 +215,7 @@ fn open_or_create_cluster(
         match ClusterDirectory::create(path, hubs.collect(), context) {
             // A concurrent command created it first.
             Err(error)
-                if error.code == ErrorCode::AlreadyExists && ClusterDirectory::exists(path) => {}
+                if error.code == ErrorCode::AlreadyExists && ClusterDirectory::exists(path)? => {}
             result => return result,
         }
     }
@@ -228,8 +226,8 @@ fn open_or_create_cluster(
 pub(super) fn spawn_stopped_hubs(
     cluster: &ClusterDirectory,
     hubs: &[HubAddress],
-) -> ApiResult<Vec<SpawnedHub>> {
-    let mut stopped_paths = Vec::new();
+) -> ApiResult<Vec<LocalHub>> {
+    let mut configs = Vec::new();
     for hub in hubs {
         let config = cluster
             .load_hub_config(&hub.name)?
@@ -246,13 +244,11 @@ pub(super) fn spawn_stopped_hubs(
                 )),
             );
         };
-        if find_hub_process(&config).is_none() {
-            stopped_paths.push(cluster.get_hub_config_path(&hub.name));
-        }
+        configs.push((config, cluster.get_hub_config_path(&hub.name)));
     }
-    stopped_paths
-        .iter()
-        .map(|path| SpawnedHub::spawn(path))
+    configs
+        .into_iter()
+        .map(|(config, path)| LocalHub::start(config, path))
         .collect()
 }
 
@@ -263,12 +259,12 @@ pub(super) fn stop_hubs(cluster: &ClusterDirectory, hubs: &[HubAddress]) -> ApiR
     stop_hub_processes(&configs.collect::<ApiResult<Vec<_>>>()?)
 }
 
-/// Returns once each of `hubs` has served, or reports that it was removed. Fails early if one of `spawned_hubs` exits.
+/// Returns once each of `hubs` has served, or reports that it was removed. Fails early if one of `local_hubs` exits.
 /// The default timeout bounds a stall, not a catch-up that advances.
 pub(super) fn wait_until_serving(
     cluster: &ClusterDirectory,
     hubs: &[HubAddress],
-    mut spawned_hubs: Vec<SpawnedHub>,
+    mut local_hubs: Vec<LocalHub>,
     context: &Context,
 ) -> ApiResult<()> {
     let progress = Progress::start(context, "Catching up");
@@ -289,9 +285,9 @@ pub(super) fn wait_until_serving(
         if reports.is_empty() {
             return Ok(());
         }
-        spawned_hubs
+        local_hubs
             .iter_mut()
-            .try_for_each(SpawnedHub::check_running)?;
+            .try_for_each(LocalHub::ensure_running)?;
         let backlog: u64 = reports
             .iter()
             .filter_map(|report| report.backlog_batch_count)

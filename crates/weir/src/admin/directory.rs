@@ -7,7 +7,7 @@ use clap::Args;
 use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_node::provision::{generate_cluster, generate_hub_config};
 use weir_node::{
-    AdminConfig, HubConfig, keep_known_addresses, lock_directory, update_configured_hubs,
+    AdminConfig, HubConfig, IoContext, keep_known_addresses, lock_directory, update_configured_hubs,
 };
 use weir_sync::{HubAddress, Membership};
 
@@ -42,7 +42,7 @@ pub struct ClusterDirectory {
 impl ClusterDirectory {
     /// Opens the cluster in `path` for reading.
     pub fn open(path: &Path) -> ApiResult<Self> {
-        if !Self::exists(path) {
+        if !Self::exists(path)? {
             return Err(ApiError::new(
                 ErrorCode::NotFound,
                 format!("{} has no {ADMIN_FILE}", path.display()),
@@ -69,8 +69,8 @@ impl ClusterDirectory {
     }
 
     /// Whether `path` holds a cluster.
-    pub fn exists(path: &Path) -> bool {
-        path.join(ADMIN_FILE).exists()
+    pub fn exists(path: &Path) -> ApiResult<bool> {
+        is_present(&path.join(ADMIN_FILE))
     }
 
     /// Generates a cluster of `hubs` in `path`. Never overwrites keys: fails with [`ErrorCode::AlreadyExists`].
@@ -91,12 +91,14 @@ impl ClusterDirectory {
             .into_iter()
             .chain(hub_paths)
             .collect();
-        if let Some(existing) = paths.iter().find(|path| path.exists()) {
-            return Err(ApiError::new(
-                ErrorCode::AlreadyExists,
-                format!("{} exists", existing.display()),
-            )
-            .with_hint("choose another directory; a cluster's keys are never overwritten"));
+        for path in &paths {
+            if is_present(path)? {
+                return Err(ApiError::new(
+                    ErrorCode::AlreadyExists,
+                    format!("{} exists", path.display()),
+                )
+                .with_hint("choose another directory; a cluster's keys are never overwritten"));
+            }
         }
         if std::fs::read_dir(path)?.next().is_none() {
             exclude_from_commits(path)?;
@@ -135,7 +137,10 @@ impl ClusterDirectory {
     /// Returns the configuration of the hub `name`, unless its file was moved to its machine.
     pub fn load_hub_config(&self, name: &str) -> ApiResult<Option<HubConfig>> {
         let path = self.get_hub_config_path(name);
-        Ok(path.exists().then(|| HubConfig::load(&path)).transpose()?)
+        if !is_present(&path)? {
+            return Ok(None);
+        }
+        Ok(Some(HubConfig::load(&path)?))
     }
 
     /// Issues a key to the hub `name`, one of `members`, and writes its configuration.
@@ -158,11 +163,20 @@ impl ClusterDirectory {
         let hub_paths = members
             .iter()
             .map(|hub| self.get_hub_config_path(&hub.name));
-        let mut paths = hub_paths
-            .chain([self.get_client_config_path()])
-            .filter(|path| path.exists());
-        Ok(paths.try_for_each(|path| update_configured_hubs(&path, members))?)
+        for path in hub_paths.chain([self.get_client_config_path()]) {
+            if is_present(&path)? {
+                update_configured_hubs(&path, members)?;
+            }
+        }
+        Ok(())
     }
+}
+
+/// Whether `path` exists. An I/O error is not absence.
+pub(super) fn is_present(path: &Path) -> ApiResult<bool> {
+    Ok(path
+        .try_exists()
+        .with_operation(|| format!("look up {}", path.display()))?)
 }
 
 /// Refuses a hub name whose configuration would replace another file of the directory.

@@ -3,9 +3,12 @@
 //! A running hub holds a POSIX lock on a file beside its position file. The kernel reports the holder, so a
 //! stale or reused process id is never signalled.
 
+use std::fmt;
 use std::fs::{File, OpenOptions};
 use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr as UnixAddress, UnixListener};
 use std::path::{Path, PathBuf};
 use std::process::Child;
 use std::time::{Duration, Instant};
@@ -47,11 +50,11 @@ pub fn lock_pid_file(config: &HubConfig) -> ApiResult<()> {
     while let Err(error) = fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive) {
         if Instant::now() >= deadline {
             return Err(match get_lock_holder(&file) {
-                Some(pid) => ApiError::new(
+                Ok(Some(process)) => ApiError::new(
                     ErrorCode::AlreadyExists,
-                    format!("hub {} is already running as process {pid}", config.name),
+                    format!("hub {} is already running as {process}", config.name),
                 ),
-                None => ApiError::from(io::Error::from(error)).with_context(path.display()),
+                _ => ApiError::from(io::Error::from(error)).with_context(path.display()),
             });
         }
         std::thread::sleep(POLL_INTERVAL);
@@ -64,50 +67,101 @@ pub fn lock_pid_file(config: &HubConfig) -> ApiResult<()> {
     Ok(())
 }
 
+/// The process that holds a hub's lock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HubProcess {
+    Local(Pid),
+    /// It has no id in this PID namespace, so it cannot be signalled.
+    OtherNamespace,
+}
+
+impl HubProcess {
+    pub fn get_pid(self) -> Option<Pid> {
+        match self {
+            Self::Local(pid) => Some(pid),
+            Self::OtherNamespace => None,
+        }
+    }
+}
+
+impl fmt::Display for HubProcess {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Local(pid) => write!(formatter, "process {pid}"),
+            Self::OtherNamespace => formatter.write_str("a process in another PID namespace"),
+        }
+    }
+}
+
 /// Returns the process that runs the hub of `config` on this machine.
-pub fn find_hub_process(config: &HubConfig) -> Option<Pid> {
-    get_lock_holder(&File::open(get_pid_file(config)).ok()?)
+pub fn find_hub_process(config: &HubConfig) -> ApiResult<Option<HubProcess>> {
+    let path = get_pid_file(config);
+    let result = match File::open(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.and_then(|file| get_lock_holder(&file)),
+    };
+    Ok(result.with_operation(|| format!("read the lock of {}", path.display()))?)
 }
 
-fn get_lock_holder(file: &File) -> Option<Pid> {
-    fcntl_getlk(file, &Flock::from(FlockType::WriteLock))
-        .ok()??
-        .pid
+fn get_lock_holder(file: &File) -> io::Result<Option<HubProcess>> {
+    let lock = fcntl_getlk(file, &Flock::from(FlockType::WriteLock))?;
+    Ok(lock.map(|lock| {
+        lock.pid
+            .map_or(HubProcess::OtherNamespace, HubProcess::Local)
+    }))
 }
 
-/// A hub that this command started. It outlives the command.
-pub struct SpawnedHub {
-    child: Child,
-    log_path: PathBuf,
+/// A hub on this machine that a command has started or found running. It outlives the command.
+pub struct LocalHub {
+    config: HubConfig,
+    config_path: PathBuf,
+    /// `None` unless this command started it.
+    child: Option<Child>,
 }
 
-impl SpawnedHub {
-    /// Starts `weir hub` in the background, with its output appended to a log beside `config_path`.
-    pub fn spawn(config_path: &Path) -> ApiResult<Self> {
-        let log_path = config_path.with_extension("log");
-        let spawn = || {
-            let log = OpenOptions::new()
-                .create(true)
-                .append(true)
-                .open(&log_path)?;
-            build_detached_command()?
-                .args(["hub".as_ref(), "--config".as_ref(), config_path])
-                .stdout(log.try_clone()?)
-                .stderr(log)
-                .spawn()
+impl LocalHub {
+    /// Starts `weir hub` in the background unless it runs, with its output appended to a log beside `config_path`.
+    pub fn start(config: HubConfig, config_path: PathBuf) -> ApiResult<Self> {
+        let mut hub = Self {
+            config,
+            config_path,
+            child: None,
         };
-        let child =
-            spawn().with_operation(|| format!("start the hub of {}", config_path.display()))?;
-        Ok(Self { child, log_path })
+        hub.ensure_running()?;
+        Ok(hub)
     }
 
-    /// Fails with the hub's own error if it has exited.
-    pub fn check_running(&mut self) -> ApiResult<()> {
-        let Some(exit_status) = self.child.try_wait()? else {
+    fn spawn_process(&self, log_path: &Path) -> io::Result<Child> {
+        let log = OpenOptions::new()
+            .create(true)
+            .append(true)
+            .open(log_path)?;
+        build_detached_command()?
+            .args(["hub", "--config"])
+            .arg(&self.config_path)
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .spawn()
+    }
+
+    /// Starts the hub once if it has no process: one that was killed holds its lock for a moment longer. After that,
+    /// fails with the hub's own error if it has exited.
+    pub fn ensure_running(&mut self) -> ApiResult<()> {
+        let log_path = self.config_path.with_extension("log");
+        let Some(child) = &mut self.child else {
+            if find_hub_process(&self.config)?.is_none() {
+                let child = self.spawn_process(&log_path).with_operation(|| {
+                    format!("start the hub of {}", self.config_path.display())
+                })?;
+                self.child = Some(child);
+            }
+            return Ok(());
+        };
+        let Some(exit_status) = child.try_wait()? else {
             return Ok(());
         };
         let code = classify_exit(exit_status, ErrorCode::Io);
-        let log = read_log_tail(&self.log_path).unwrap_or_default();
+        let log = read_log_tail(&log_path).unwrap_or_default();
         // If the hub was killed, an error in its log is that of an earlier start.
         let logged_error = log
             .lines()
@@ -119,7 +173,7 @@ impl SpawnedHub {
             code,
             format!("a hub stopped while starting ({exit_status}): {cause}"),
         )
-        .with_hint(format!("see {}", self.log_path.display())))
+        .with_hint(format!("see {}", log_path.display())))
     }
 }
 
@@ -136,33 +190,47 @@ fn read_log_tail(path: &Path) -> io::Result<String> {
 
 /// Stops the hubs of `configs` that run on this machine, with SIGKILL if SIGTERM is not enough.
 pub fn stop_hub_processes(configs: &[HubConfig]) -> ApiResult<()> {
-    let list_processes = || {
-        configs
-            .iter()
-            .filter_map(find_hub_process)
-            .collect::<Vec<_>>()
-    };
     for signal in [Signal::TERM, Signal::KILL] {
-        for pid in list_processes() {
+        for pid in list_hub_pids(configs)? {
             // A paused process handles SIGTERM only after SIGCONT. One that has just exited needs neither.
             let _ = kill_process(pid, signal).and_then(|()| kill_process(pid, Signal::CONT));
         }
         let deadline = Instant::now() + EXIT_TIMEOUT;
         while Instant::now() < deadline {
-            if list_processes().is_empty() {
+            if list_hub_pids(configs)?.is_empty() {
                 return Ok(());
             }
             std::thread::sleep(POLL_INTERVAL);
         }
     }
-    let pids: Vec<_> = list_processes().iter().map(ToString::to_string).collect();
+    let pids: Vec<_> = list_hub_pids(configs)?
+        .iter()
+        .map(ToString::to_string)
+        .collect();
     Err(ApiError::new(
         ErrorCode::Timeout,
         format!("the hub processes {} did not exit", pids.join(", ")),
     ))
 }
 
-/// Returns `count` distinct loopback addresses that are free, and that no other cluster takes for a minute.
+/// Returns the processes of the hubs of `configs`. Fails if one cannot be signalled.
+fn list_hub_pids(configs: &[HubConfig]) -> ApiResult<Vec<Pid>> {
+    let mut pids = Vec::new();
+    for config in configs {
+        match find_hub_process(config)? {
+            Some(HubProcess::Local(pid)) => pids.push(pid),
+            Some(process @ HubProcess::OtherNamespace) => {
+                let message = format!("cannot stop {}: it runs as {process}", config.name);
+                return Err(ApiError::new(ErrorCode::InvalidState, message)
+                    .with_hint("run the command in the container that started the hub"));
+            }
+            None => {}
+        }
+    }
+    Ok(pids)
+}
+
+/// Returns `count` distinct loopback addresses that are free, and that no other cluster takes while this process runs.
 pub fn find_free_addresses(count: usize) -> ApiResult<Vec<String>> {
     let addresses: Vec<String> = (0..PORT_ATTEMPT_COUNT)
         .map(|_| SocketAddr::from((Ipv4Addr::LOCALHOST, rand::random_range(LOOPBACK_PORTS))))
@@ -179,21 +247,21 @@ pub fn find_free_addresses(count: usize) -> ApiResult<Vec<String>> {
     Ok(addresses)
 }
 
-/// Leaves a connection on `address` in `TIME_WAIT`. That fails the next call, which binds without
-/// `SO_REUSEADDR`, but not a hub, which binds with it. Clusters that start together then never collide.
+/// Reserves `address` against other calls until this process exits, so that clusters that start together never
+/// collide. The reservation is an abstract socket name, which belongs to the network namespace, as the port does.
 fn reserve_address(address: SocketAddr) -> io::Result<()> {
+    let name = UnixAddress::from_abstract_name(format!("weir-port-{}", address.port()))?;
+    let reservation = UnixListener::bind_addr(&name)?;
     let socket = net::socket_with(
         net::AddressFamily::INET,
         net::SocketType::STREAM,
         net::SocketFlags::CLOEXEC,
         None,
     )?;
+    // Without `SO_REUSEADDR`, this also fails on the port of a hub that has just stopped.
     net::bind(&socket, &address)?;
-    net::sockopt::set_socket_reuseaddr(&socket, true)?;
-    net::listen(&socket, 1)?;
-    let _client = TcpStream::connect(address)?;
-    // The side that closes first enters `TIME_WAIT`.
-    TcpListener::from(socket).accept().map(drop)
+    std::mem::forget(reservation);
+    Ok(())
 }
 
 #[cfg(test)]
@@ -207,6 +275,6 @@ mod tests {
             reserve_address(address).unwrap_err().kind(),
             io::ErrorKind::AddrInUse
         );
-        TcpListener::bind(address).unwrap();
+        std::net::TcpListener::bind(address).unwrap();
     }
 }

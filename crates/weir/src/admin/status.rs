@@ -1,14 +1,16 @@
 //! `weir cluster status`: what each hub is doing.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use serde::Serialize;
 use weir_api::ApiResult;
+use weir_os::threads::map_on_threads;
 use weir_sync::{HubAddress, NodeState};
 
 use super::directory::ClusterDirectory;
 use super::membership::connect_as_admin;
-use super::process::find_hub_process;
+use super::process::{HubProcess, find_hub_process};
 use crate::output::{escape_local_path, format_variant};
 use crate::terminal::escape_text;
 
@@ -109,25 +111,17 @@ pub(super) fn map_hubs<T: Send>(
     hubs: &[HubAddress],
     operation: impl Fn(&HubAddress) -> T + Sync,
 ) -> Vec<T> {
-    std::thread::scope(|scope| {
-        let threads: Vec<_> = hubs
-            .iter()
-            .map(|hub| scope.spawn(|| operation(hub)))
-            .collect();
-        let results = threads.into_iter().map(|thread| thread.join());
-        results
-            .map(|result| result.unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
-            .collect()
-    })
+    let Ok(results) = map_on_threads(hubs, hubs.len(), |hub| Ok::<_, Infallible>(operation(hub)));
+    results
 }
 
 pub(super) fn report_hub(cluster: &ClusterDirectory, hub: &HubAddress) -> ApiResult<HubReport> {
     let config = cluster.load_hub_config(&hub.name)?;
-    let pid = config.as_ref().and_then(find_hub_process);
+    let process = config.as_ref().map_or(Ok(None), find_hub_process)?;
     let is_loopback = config
         .as_ref()
         .is_some_and(|config| config.listen.ip().is_loopback());
-    let (state, detail, backlog_batch_count) = if is_loopback && pid.is_none() {
+    let (state, detail, backlog_batch_count) = if is_loopback && process.is_none() {
         (HubState::Stopped, None, None)
     } else {
         match connect_as_admin(cluster, hub).and_then(|client| client.get_status()) {
@@ -144,7 +138,9 @@ pub(super) fn report_hub(cluster: &ClusterDirectory, hub: &HubAddress) -> ApiRes
         state,
         detail,
         backlog_batch_count,
-        pid: pid.map(|pid| pid.as_raw_pid()),
+        pid: process
+            .and_then(HubProcess::get_pid)
+            .map(|pid| pid.as_raw_pid()),
         api_url: format!("https://{}", hub.address),
         config: escape_local_path(&cluster.get_hub_config_path(&hub.name)),
         data_directory: config.map(|config| escape_local_path(&config.data_directory)),
