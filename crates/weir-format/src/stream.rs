@@ -78,6 +78,9 @@ pub struct Batch {
     pub origin: Origin,
     /// Counts from 1 in each stream. It is 0 for [`Origin::LOCAL`].
     pub sequence: u64,
+    /// The name of the token that pushed the records. It is `None` for records that a hub fetched or
+    /// wrote itself, and for a batch that was read from a log.
+    pub pushed_by: Option<std::sync::Arc<str>>,
     /// The concatenated records, unverified.
     pub body: Bytes,
 }
@@ -88,6 +91,7 @@ impl Batch {
         Self {
             origin,
             sequence,
+            pushed_by: None,
             body: encode_records(records),
         }
     }

@@ -38,16 +38,11 @@ impl WireClient {
         lane: Lane,
     ) -> Result<(Self, NodeState), NodeError> {
         let mut client = Self::connect_without_hello(config, hub).await?;
-        let hello = Hello {
-            repository: config.repository.clone(),
-            name: client_name.to_owned(),
-            lane,
-            token: Some(config.token.clone()),
-        };
+        let hello = Hello::new(&config.repository, client_name, lane, Some(&config.token));
         client.sender.send(&Message::Hello(hello)).await?;
         loop {
-            if let Message::Welcome { state, .. } = client.receiver.receive().await? {
-                return Ok((client, state));
+            if let Message::Welcome(welcome) = client.receiver.receive().await? {
+                return Ok((client, welcome.state));
             }
         }
     }

@@ -3,17 +3,15 @@
 use bytes::Bytes;
 use weir_format::codec::{Reader, write_bytes, write_reference, write_varint};
 use weir_format::limits::{MAX_ERROR_BYTES, MAX_MESSAGE_REFERENCE_COUNT, MAX_NAME_BYTES};
-use weir_format::{Batch, FormatError, Id, Lane, Origin, Reference, VersionVector};
+use weir_format::{Batch, FormatError, Id, Origin, Reference, VersionVector};
 
 use crate::{
-    AdminChange, BranchMessage, Condition, Digest, ErrorCode, Hello, Listing, ListingQuery,
-    Message, NodeState, PROTOCOL_VERSION, PeerState, Progress, SyncError,
+    AdminChange, BatchHash, BatchIdentity, BranchMessage, Condition, Digest, ErrorCode, Hello,
+    Listing, ListingQuery, Message, NodeState, PeerState, Progress, SyncError, Welcome,
 };
 
 /// The size of the length that precedes each frame body.
 pub const FRAME_HEADER_BYTES: usize = 4;
-
-const MAGIC: [u8; 4] = *b"weir";
 
 /// Returns the body length that `header` announces, or an error if it exceeds `max_body_bytes`.
 pub fn parse_frame_header(
@@ -28,8 +26,17 @@ pub fn parse_frame_header(
 }
 
 /// Appends the part of a batch's frame that precedes its body, so that the body need not be copied.
+/// A log holds a lost batch as one without records, which is sent as [`Message::LostBatch`].
 pub fn write_batch_header(output: &mut Vec<u8>, batch: &Batch) {
-    Message::Batch(batch.clone()).write_header(output);
+    let message = if batch.body.is_empty() {
+        Message::LostBatch {
+            origin: batch.origin,
+            sequence: batch.sequence,
+        }
+    } else {
+        Message::Batch(batch.clone())
+    };
+    message.write_header(output);
 }
 
 impl Message {
@@ -70,23 +77,11 @@ impl Message {
         match self {
             Self::Hello(hello) => {
                 output.push(0);
-                output.extend_from_slice(&MAGIC);
-                write_varint(output, PROTOCOL_VERSION);
-                write_bytes(output, hello.repository.as_bytes());
-                write_bytes(output, hello.name.as_bytes());
-                output.extend_from_slice(&[hello.lane as u8, hello.token.is_some().into()]);
-                hello
-                    .token
-                    .iter()
-                    .for_each(|token| write_bytes(output, token.as_bytes()));
+                hello.write_to(output);
             }
-            Self::Welcome {
-                name,
-                state,
-                is_lagging,
-            } => {
-                output.extend_from_slice(&[1, *state as u8, (*is_lagging).into()]);
-                write_bytes(output, name.as_bytes());
+            Self::Welcome(welcome) => {
+                output.push(1);
+                welcome.write_to(output);
             }
             Self::Refused(error) => {
                 output.push(2);
@@ -99,9 +94,9 @@ impl Message {
             }
             Self::Synchronize(peer) => {
                 output.extend_from_slice(&[4, peer.state as u8]);
-                peer.origins
-                    .iter()
-                    .for_each(|origin| origin.write_to(output));
+                for origin in peer.origins {
+                    origin.write_to(output);
+                }
                 peer.durable.write_to(output);
                 peer.remembered.write_to(output);
             }
@@ -120,6 +115,10 @@ impl Message {
             Self::Batch(batch) => {
                 output.push(8);
                 write_position(output, batch.origin, batch.sequence);
+                write_bytes(
+                    output,
+                    batch.pushed_by.as_deref().unwrap_or_default().as_bytes(),
+                );
             }
             Self::Push {
                 request_id,
@@ -132,8 +131,9 @@ impl Message {
             Self::Acknowledged { request_id, hubs } => {
                 output.push(10);
                 write_varint(output, *request_id);
-                hubs.iter()
-                    .for_each(|name| write_bytes(output, name.as_bytes()));
+                for name in hubs {
+                    write_bytes(output, name.as_bytes());
+                }
             }
             Self::Rejected { request_id, error } => {
                 output.push(11);
@@ -229,12 +229,53 @@ impl Message {
                     write_varint(output, last);
                 });
             }
+            Self::LostBatch { origin, sequence } => {
+                output.push(29);
+                write_position(output, *origin, *sequence);
+            }
+            Self::Ping { payload } => {
+                output.push(30);
+                write_varint(output, *payload);
+            }
+            Self::Pong { payload } => {
+                output.push(31);
+                write_varint(output, *payload);
+            }
+            Self::ProbeLag => output.push(32),
+            Self::LagPosition { vector } => {
+                output.push(33);
+                vector.write_to(output);
+            }
+            Self::RequestRecoveryTarget { request_id } => {
+                output.push(34);
+                write_varint(output, *request_id);
+            }
+            Self::RecoveryTarget { request_id, vector } => {
+                output.push(35);
+                write_varint(output, *request_id);
+                vector.write_to(output);
+            }
+            Self::BatchMismatch { origin, sequence } => {
+                output.push(36);
+                write_position(output, *origin, *sequence);
+            }
+            Self::FindAbsent {
+                request_id,
+                references,
+            } => {
+                output.push(37);
+                write_varint(output, *request_id);
+                write_references(output, references);
+            }
+            Self::Absent {
+                request_id,
+                references,
+            } => {
+                output.push(38);
+                write_varint(output, *request_id);
+                write_references(output, references);
+            }
         }
-    }
-
-    /// Reverses [`Message::encode`].
-    pub fn decode_frame(frame: Bytes) -> Result<Self, SyncError> {
-        Self::decode(&frame.slice(FRAME_HEADER_BYTES.min(frame.len())..))
     }
 
     /// Decodes a frame body, without copying records. It does not parse or verify them.
@@ -244,12 +285,8 @@ impl Message {
             body.slice_ref(std::mem::replace(reader, Reader::new(&[])).get_remaining())
         };
         let message = match reader.read_byte("message tag")? {
-            0 => Self::Hello(read_hello(reader)?),
-            1 => Self::Welcome {
-                state: read_state(reader)?,
-                is_lagging: read_flag(reader)?,
-                name: read_name(reader, "node name")?,
-            },
+            0 => Self::Hello(Hello::read_from(reader)?),
+            1 => Self::Welcome(Welcome::read_from(reader)?),
             2 => Self::Refused(read_error(reader)?),
             3 => Self::Progress(Progress {
                 state: read_state(reader)?,
@@ -273,11 +310,19 @@ impl Message {
             7 => Self::UnsubscribeOrigin {
                 origin: read_origin(reader)?,
             },
-            8 => Self::Batch(Batch {
-                origin: read_origin(reader)?,
-                sequence: read_sequence(reader)?,
-                body: read_rest(reader),
-            }),
+            8 => {
+                let (origin, sequence) = (read_origin(reader)?, read_sequence(reader)?);
+                let token_name = reader.read_text("token name", MAX_NAME_BYTES)?;
+                if reader.is_empty() {
+                    return Err(FormatError::malformed("batch", "it has no record").into());
+                }
+                Self::Batch(Batch {
+                    origin,
+                    sequence,
+                    pushed_by: (!token_name.is_empty()).then(|| token_name.into()),
+                    body: read_rest(reader),
+                })
+            }
             9 => Self::Push {
                 require_visible: read_flag(reader)?,
                 request_id: read_request_id(reader)?,
@@ -347,6 +392,39 @@ impl Message {
             })?),
             27 => Self::Branch(BranchMessage::read_from(reader)?),
             28 => Self::Ordering(read_rest(reader)),
+            29 => Self::LostBatch {
+                origin: read_origin(reader)?,
+                sequence: read_sequence(reader)?,
+            },
+            30 => Self::Ping {
+                payload: reader.read_varint("payload")?,
+            },
+            31 => Self::Pong {
+                payload: reader.read_varint("payload")?,
+            },
+            32 => Self::ProbeLag,
+            33 => Self::LagPosition {
+                vector: read_vector(reader)?,
+            },
+            34 => Self::RequestRecoveryTarget {
+                request_id: read_request_id(reader)?,
+            },
+            35 => Self::RecoveryTarget {
+                request_id: read_request_id(reader)?,
+                vector: read_vector(reader)?,
+            },
+            36 => Self::BatchMismatch {
+                origin: read_origin(reader)?,
+                sequence: read_sequence(reader)?,
+            },
+            37 => Self::FindAbsent {
+                request_id: read_request_id(reader)?,
+                references: read_references(reader)?,
+            },
+            38 => Self::Absent {
+                request_id: read_request_id(reader)?,
+                references: read_references(reader)?,
+            },
             tag => {
                 return Err(
                     FormatError::malformed("message tag", format!("unknown tag {tag}")).into(),
@@ -360,28 +438,7 @@ impl Message {
 
 pub(crate) type ReadResult<T> = Result<T, FormatError>;
 
-fn read_hello(reader: &mut Reader<'_>) -> Result<Hello, SyncError> {
-    if reader.read_array("magic number")? != MAGIC {
-        return Err(FormatError::malformed("magic number", "the sender is not a weir node").into());
-    }
-    let version = reader.read_varint("protocol version")?;
-    if version != PROTOCOL_VERSION {
-        let message = format!(
-            "protocol version {version} is not supported: this node speaks {PROTOCOL_VERSION}"
-        );
-        return Err(SyncError::new(ErrorCode::UnsupportedVersion, message));
-    }
-    Ok(Hello {
-        repository: read_name(reader, "repository id")?,
-        name: read_name(reader, "node name")?,
-        lane: read_choice(reader, "lane", &[Lane::Small, Lane::Bulk])?,
-        token: read_flag(reader)?
-            .then(|| read_name(reader, "token"))
-            .transpose()?,
-    })
-}
-
-fn read_choice<T: Copy>(
+pub(crate) fn read_choice<T: Copy>(
     reader: &mut Reader<'_>,
     field: &'static str,
     choices: &[T],
@@ -395,7 +452,7 @@ pub(crate) fn read_flag(reader: &mut Reader<'_>) -> ReadResult<bool> {
     read_choice(reader, "flag", &[false, true])
 }
 
-fn read_state(reader: &mut Reader<'_>) -> ReadResult<NodeState> {
+pub(crate) fn read_state(reader: &mut Reader<'_>) -> ReadResult<NodeState> {
     use NodeState::*;
     read_choice(
         reader,
@@ -406,7 +463,7 @@ fn read_state(reader: &mut Reader<'_>) -> ReadResult<NodeState> {
     )
 }
 
-fn read_name(reader: &mut Reader<'_>, field: &'static str) -> ReadResult<String> {
+pub(crate) fn read_name(reader: &mut Reader<'_>, field: &'static str) -> ReadResult<String> {
     reader.read_text(field, MAX_NAME_BYTES).map(str::to_owned)
 }
 
@@ -424,13 +481,13 @@ fn read_sequence(reader: &mut Reader<'_>) -> ReadResult<u64> {
 }
 
 fn check_origin(origin: Origin) -> ReadResult<Origin> {
-    match origin.is_replicated() {
-        true => Ok(origin),
-        false => Err(FormatError::malformed(
+    if !origin.is_replicated() {
+        return Err(FormatError::malformed(
             "origin",
             format!("{origin} is not a hub's stream"),
-        )),
+        ));
     }
+    Ok(origin)
 }
 
 fn read_origin(reader: &mut Reader<'_>) -> ReadResult<Origin> {
@@ -472,7 +529,9 @@ pub(crate) fn write_list<T>(
     write_item: impl Fn(&mut Vec<u8>, &T),
 ) {
     write_varint(output, items.len() as u64);
-    items.iter().for_each(|item| write_item(output, item));
+    for item in items {
+        write_item(output, item);
+    }
 }
 
 pub(crate) fn read_list<T>(
@@ -503,22 +562,27 @@ fn read_ids(reader: &mut Reader<'_>) -> ReadResult<Vec<Id>> {
 }
 
 fn write_condition(output: &mut Vec<u8>, condition: &Condition) {
-    output.push(condition.position.is_some().into());
-    condition
-        .position
-        .iter()
-        .for_each(|&(origin, sequence)| write_position(output, origin, sequence));
+    output.push(condition.batch.is_some().into());
+    if let Some(batch) = condition.batch {
+        write_position(output, batch.origin, batch.sequence);
+        output.extend_from_slice(&batch.hash.0);
+    }
     write_references(output, &condition.durable);
     write_ids(output, &condition.visible);
 }
 
 fn read_condition(reader: &mut Reader<'_>) -> ReadResult<Condition> {
-    let position = match read_flag(reader)? {
-        true => Some((read_origin(reader)?, read_sequence(reader)?)),
-        false => None,
+    let batch = if read_flag(reader)? {
+        Some(BatchIdentity {
+            origin: read_origin(reader)?,
+            sequence: read_sequence(reader)?,
+            hash: BatchHash(reader.read_array("batch hash")?),
+        })
+    } else {
+        None
     };
     Ok(Condition {
-        position,
+        batch,
         durable: read_references(reader)?,
         visible: read_ids(reader)?,
     })

@@ -67,7 +67,9 @@ impl ErrorCode {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
 #[error("{message}")]
 pub struct SyncError {
+    /// The kind of refusal.
     pub code: ErrorCode,
+    /// The cause, for the user.
     pub message: String,
 }
 
@@ -93,6 +95,7 @@ impl From<weir_store::StoreError> for SyncError {
         let code = match error {
             weir_store::StoreError::Invalid(_) => ErrorCode::InvalidInput,
             weir_store::StoreError::MissingBase(_) => ErrorCode::MissingBase,
+
             _ => ErrorCode::StorageFailure,
         };
         Self::new(code, error)

@@ -4,12 +4,12 @@ mod admin;
 mod branch;
 mod codec;
 mod error;
+mod handshake;
 mod listing;
 mod message;
 
 pub use admin::{
-    Access, AdminChange, AdminKey, DRAINING_GENERATION, HubAddress, Membership, REVOKED_GENERATION,
-    Token, hash_token,
+    Access, AdminChange, AdminKey, HubAddress, Membership, Removal, Token, hash_token,
 };
 pub use branch::{
     BranchMessage, BranchRecord, BranchRequest, BranchResponse, BranchState, LandingConflict,
@@ -17,7 +17,8 @@ pub use branch::{
 };
 pub use codec::{FRAME_HEADER_BYTES, parse_frame_header, write_batch_header};
 pub use error::{ErrorCode, SyncError};
+pub use handshake::{Capabilities, Hello, PROTOCOL_VERSION, Welcome, explain_refusal};
 pub use listing::{BranchRule, Listing, ListingQuery, find_depth};
 pub use message::{
-    Condition, Digest, Hello, Message, NodeState, PROTOCOL_VERSION, PeerState, Progress,
+    BatchHash, BatchIdentity, Condition, Digest, Message, NodeState, PeerState, Progress,
 };

@@ -6,24 +6,23 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use weir_format::{Batch, Id, Lane, Origin, Reference, VersionVector};
+use weir_format::{Batch, Id, Origin, Record, Reference, VersionVector};
 
-use crate::{AdminChange, BranchMessage, Listing, ListingQuery, SyncError};
-
-/// The version of the wire protocol. Nodes refuse any other.
-pub const PROTOCOL_VERSION: u64 = 1;
+use crate::{
+    AdminChange, BranchMessage, Capabilities, Hello, Listing, ListingQuery, SyncError, Welcome,
+};
 
 /// One message. Cloning is cheap for those that carry records.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(
+    missing_docs,
+    reason = "the description of each message covers its fields"
+)]
 pub enum Message {
     /// The first message from the side that connects.
     Hello(Hello),
-    /// Accepts a connection. Its last two fields are those of [`Progress`].
-    Welcome {
-        name: String,
-        state: NodeState,
-        is_lagging: bool,
-    },
+    /// Accepts a connection.
+    Welcome(Welcome),
     /// Refuses a connection or ends it. The sender then closes it.
     Refused(SyncError),
     /// A heartbeat that also returns credit and reports new durable batches.
@@ -36,7 +35,7 @@ pub enum Message {
     SubscribeOrigin { origin: Origin, after: u64 },
     /// Between hubs: ends a [`Message::SubscribeOrigin`].
     UnsubscribeOrigin { origin: Origin },
-    /// The next batch of a subscribed stream.
+    /// The next batch of a subscribed stream. It has at least one record.
     Batch(Batch),
     /// Asks a hub to store `records` (see [`weir_format::encode_records`]) durably on two hubs. With
     /// `require_visible`, the manifests among them must also become visible on both.
@@ -53,7 +52,7 @@ pub enum Message {
     Confirm(Vec<(u64, Condition)>),
     /// The conditions with these numbers hold on the sender.
     Confirmed(Vec<u64>),
-    /// Asks for the receiver's current vector.
+    /// From a client: asks for the hub's current vector.
     Pull { request_id: u64 },
     /// Answers a [`Message::Pull`].
     Position {
@@ -99,18 +98,47 @@ pub enum Message {
     Branch(BranchMessage),
     /// Between hubs: a message about the order of landings, which has an encoding of its own.
     Ordering(Bytes),
+    /// Takes the place of a [`Message::Batch`] that no hub could read. The hub that gave it up has
+    /// appended its surviving artifacts to its own stream.
+    LostBatch { origin: Origin, sequence: u64 },
+    /// Asks for a [`Message::Pong`] at once, to measure the round trip.
+    Ping { payload: u64 },
+    /// Returns the `payload` of a [`Message::Ping`].
+    Pong { payload: u64 },
+    /// Between hubs: asks how far the receiver's small-lane streams are, to measure the sender's lag.
+    ProbeLag,
+    /// Answers a [`Message::ProbeLag`].
+    LagPosition { vector: VersionVector },
+    /// From a recovering hub: asks what it must hold to have caught up with the receiver (I9).
+    RequestRecoveryTarget { request_id: u64 },
+    /// Answers a [`Message::RequestRecoveryTarget`], once the sender's streams carry all that it stores.
+    RecoveryTarget {
+        request_id: u64,
+        vector: VersionVector,
+    },
+    /// Answers a [`Message::Confirm`] whose batch differs from the one that the sender holds under that
+    /// number. The receiver has reused a sequence number, so its process was rolled back.
+    BatchMismatch { origin: Origin, sequence: u64 },
+    /// From a client: asks which of at most 64 artifacts the hub lacks.
+    FindAbsent {
+        request_id: u64,
+        references: Vec<Reference>,
+    },
+    /// Answers a [`Message::FindAbsent`].
+    Absent {
+        request_id: u64,
+        references: Vec<Reference>,
+    },
 }
 
-/// The introduction of the side that connects.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Hello {
-    /// The repository id of the cluster.
-    pub repository: String,
-    /// A hub's name, or a label that identifies a client in status output.
-    pub name: String,
-    pub lane: Lane,
-    /// A client's token. A hub sends none, and its certificate must name it.
-    pub token: Option<String>,
+impl Message {
+    /// Returns what a node must have announced to be sent this message.
+    pub fn get_required_capabilities(&self) -> Capabilities {
+        match self {
+            Self::Branch(_) | Self::Ordering(_) => Capabilities::BRANCHES,
+            _ => Capabilities::NONE,
+        }
+    }
 }
 
 /// What a node can do at present. The discriminants are part of the wire format.
@@ -138,6 +166,7 @@ pub enum NodeState {
 /// The body of [`Message::Progress`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
+    /// The sender's state.
     pub state: NodeState,
     /// Whether the sending hub gets most of its peers' batches late. A leaf then looks for a better one.
     pub is_lagging: bool,
@@ -150,9 +179,11 @@ pub struct Progress {
 /// The body of [`Message::Synchronize`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PeerState {
+    /// The sender's state.
     pub state: NodeState,
     /// The streams that the sender writes, indexed by lane.
     pub origins: [Origin; 2],
+    /// The batches that are durable on the sender.
     pub durable: VersionVector,
     /// What the receiver has announced as durable in the past. If it holds less now, its disk lost data (I9).
     pub remembered: VersionVector,
@@ -161,12 +192,44 @@ pub struct PeerState {
 /// What must hold on a hub for it to count towards the acknowledgement of a push (I7).
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Condition {
-    /// The batch, as origin and sequence number, that must be durable. It holds the push's new artifacts.
-    pub position: Option<(Origin, u64)>,
+    /// The batch that must be durable. It holds the push's new artifacts.
+    pub batch: Option<BatchIdentity>,
     /// Other artifacts that must be durable: those that the first hub already had.
     pub durable: Vec<Reference>,
     /// Manifests that must be visible.
     pub visible: Vec<Id>,
+}
+
+/// A batch's position and content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BatchIdentity {
+    /// The stream.
+    pub origin: Origin,
+    /// The number in the stream.
+    pub sequence: u64,
+    /// The content.
+    pub hash: BatchHash,
+}
+
+/// A hash of the artifacts of a batch, in order. It does not depend on their encoding, which the
+/// repair of a damaged batch may change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BatchHash(pub [u8; 16]);
+
+impl BatchHash {
+    /// Returns the first 16 bytes of the BLAKE3 hash of the references of `records`.
+    pub fn from_records(records: &[Record]) -> Self {
+        let mut references = Vec::with_capacity(records.len() * size_of::<Reference>());
+        for record in records {
+            weir_format::codec::write_reference(&mut references, record.reference());
+        }
+        Self(
+            *blake3::hash(&references)
+                .as_bytes()
+                .first_chunk()
+                .expect("a hash has 32 bytes"),
+        )
+    }
 }
 
 /// The body of [`Message::Digest`].

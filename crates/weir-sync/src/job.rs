@@ -77,6 +77,12 @@ pub(crate) enum Output {
         request_id: u64,
         result: Result<Listing, StoreError>,
     },
+    /// The hash of an old batch that a peer asks a hub to confirm.
+    BatchHashed {
+        origin: Origin,
+        sequence: u64,
+        result: Result<crate::BatchHash, StoreError>,
+    },
     /// The tokens that are past their quota on a hub.
     QuotasCounted(BTreeSet<String>),
     /// A write in a leaf's outbox was read back.

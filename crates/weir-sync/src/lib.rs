@@ -24,8 +24,8 @@ pub use options::{HubOptions, LeafOptions, Scope, Tuning};
 pub use status::{Counters, FetchAttempts, PeerStatus, SharedState, Status};
 pub use tips::{list_branch_records, read_branch_record};
 pub use weir_protocol::{
-    Access, AdminChange, AdminKey, BranchRule, Condition, DRAINING_GENERATION, Digest, ErrorCode,
-    FRAME_HEADER_BYTES, Hello, HubAddress, Listing, ListingQuery, Membership, Message, NodeState,
-    PROTOCOL_VERSION, PeerState, Progress, REVOKED_GENERATION, SyncError, Token, hash_token,
-    parse_frame_header,
+    Access, AdminChange, AdminKey, BatchHash, BatchIdentity, BranchRule, Capabilities, Condition,
+    Digest, ErrorCode, FRAME_HEADER_BYTES, Hello, HubAddress, Listing, ListingQuery, Membership,
+    Message, NodeState, PROTOCOL_VERSION, PeerState, Progress, Removal, SyncError, Token, Welcome,
+    hash_token, parse_frame_header,
 };

@@ -5,8 +5,9 @@ use weir_format::{
     Batch, Id, Lane, Origin, Reference, VersionVector, encode_records, parse_records,
 };
 use weir_sync::{
-    AdminChange, Condition, Digest, ErrorCode, FRAME_HEADER_BYTES, Hello, HubAddress, Message,
-    NodeState, PeerState, Progress, SyncError, parse_frame_header,
+    AdminChange, BatchHash, BatchIdentity, Capabilities, Condition, Digest, ErrorCode,
+    FRAME_HEADER_BYTES, Hello, HubAddress, Message, NodeState, PeerState, Progress, SyncError,
+    Welcome, parse_frame_header,
 };
 
 use crate::format::create_records;
@@ -45,22 +46,22 @@ pub fn create_message_seeds() -> Vec<Vec<u8>> {
         address: "127.0.0.1:7400".to_owned(),
     };
     let condition = Condition {
-        position: Some((origins[0], 5)),
+        batch: Some(BatchIdentity {
+            origin: origins[0],
+            sequence: 5,
+            hash: BatchHash([9; 16]),
+        }),
         durable: vec![Reference::blob(id)],
         visible: vec![id],
     };
     let messages = [
-        Message::Hello(Hello {
-            repository: "repository".to_owned(),
-            name: name.clone(),
-            lane: Lane::Small,
-            token: Some("token".to_owned()),
-        }),
-        Message::Welcome {
+        Message::Hello(Hello::new("repository", &name, Lane::Small, Some("token"))),
+        Message::Welcome(Welcome {
+            capabilities: Capabilities::SUPPORTED,
             name: name.clone(),
             state: NodeState::Recovering,
             is_lagging: false,
-        },
+        }),
         Message::Progress(Progress {
             durable_changes: vector.clone(),
             ..Progress::default()

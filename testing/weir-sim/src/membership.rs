@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use weir_store::disk::MemoryDisk;
-use weir_sync::{
-    AdminChange, AdminKey, DRAINING_GENERATION, HubAddress, NodeState, REVOKED_GENERATION,
-};
+use weir_sync::{AdminChange, AdminKey, HubAddress, NodeState, Removal};
 
 use crate::node::{Node, NodeIndex, Role};
 use crate::report::CheckResult;
@@ -55,7 +53,7 @@ impl Simulation<'_> {
                 MembershipChange::Remove(node_index),
                 AdminChange::RemoveHub {
                     name,
-                    generation: DRAINING_GENERATION,
+                    removal: Removal::Draining,
                 },
             )
         } else {
@@ -106,7 +104,7 @@ impl Simulation<'_> {
                 self.retire_node(index);
                 self.publish_change(&AdminChange::RemoveHub {
                     name,
-                    generation: REVOKED_GENERATION,
+                    removal: Removal::Revoked,
                 });
                 // An acknowledgement that is on its way to a client may still name this hub.
                 self.nodes[index].repair_time = Some(self.scheduler.now);

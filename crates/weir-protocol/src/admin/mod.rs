@@ -6,22 +6,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use weir_format::Id;
 
-pub use record::{Access, AdminChange, AdminKey, HubAddress, Token, hash_token};
+pub use record::{Access, AdminChange, AdminKey, HubAddress, Removal, Token, hash_token};
 
 use crate::{ErrorCode, SyncError};
-
-/// A removal of this generation ends a hub's membership, but lets it connect to the members to hand over its data.
-pub const DRAINING_GENERATION: u64 = u64::MAX - 1;
-/// A removal of this generation overrides every other change to the name, and so revokes its certificate.
-pub const REVOKED_GENERATION: u64 = u64::MAX;
 
 /// The hubs and tokens of a cluster. It depends on the set of applied changes, never on their order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Membership {
     /// The highest generation of each name, with its address.
     added_hubs: BTreeMap<String, (u64, String)>,
-    /// The highest removed generation of each name.
-    removed_hubs: BTreeMap<String, u64>,
+    /// The greatest removal of each name.
+    removed_hubs: BTreeMap<String, Removal>,
     tokens: BTreeMap<Id, Token>,
     revoked_tokens: BTreeSet<Id>,
 }
@@ -30,15 +25,15 @@ impl Membership {
     /// Starts from the hubs and tokens of a configuration file.
     pub fn new(hubs: &[HubAddress], tokens: &[Token]) -> Self {
         let mut membership = Self::default();
-        hubs.iter().for_each(|hub| {
+        for hub in hubs {
             membership.apply_change(AdminChange::AddHub {
                 hub: hub.clone(),
                 generation: 0,
-            })
-        });
-        tokens
-            .iter()
-            .for_each(|token| membership.apply_change(AdminChange::AddToken(token.clone())));
+            });
+        }
+        for token in tokens {
+            membership.apply_change(AdminChange::AddToken(token.clone()));
+        }
         membership
     }
 
@@ -49,9 +44,9 @@ impl Membership {
                 let entry = self.added_hubs.entry(hub.name).or_default();
                 *entry = (generation, hub.address).max(entry.clone());
             }
-            AdminChange::RemoveHub { name, generation } => {
-                let entry = self.removed_hubs.entry(name).or_default();
-                *entry = generation.max(*entry);
+            AdminChange::RemoveHub { name, removal } => {
+                let entry = self.removed_hubs.entry(name).or_insert(removal);
+                *entry = removal.max(*entry);
             }
             AdminChange::AddToken(token) => {
                 let entry = self
@@ -60,7 +55,9 @@ impl Membership {
                     .or_insert_with(|| token.clone());
                 *entry = token.min(entry.clone());
             }
-            AdminChange::RevokeToken { hash } => drop(self.revoked_tokens.insert(hash)),
+            AdminChange::RevokeToken { hash } => {
+                self.revoked_tokens.insert(hash);
+            }
         }
     }
 
@@ -72,13 +69,12 @@ impl Membership {
                 generation,
             });
         }
-        for (name, generation) in other.removed_hubs.clone() {
-            self.apply_change(AdminChange::RemoveHub { name, generation });
+        for (name, removal) in other.removed_hubs.clone() {
+            self.apply_change(AdminChange::RemoveHub { name, removal });
         }
-        other
-            .tokens
-            .values()
-            .for_each(|token| self.apply_change(AdminChange::AddToken(token.clone())));
+        for token in other.tokens.values() {
+            self.apply_change(AdminChange::AddToken(token.clone()));
+        }
         self.revoked_tokens.extend(&other.revoked_tokens);
     }
 
@@ -87,13 +83,13 @@ impl Membership {
         self.added_hubs.get(name).is_some_and(|(generation, _)| {
             self.removed_hubs
                 .get(name)
-                .is_none_or(|removed_generation| removed_generation < generation)
+                .is_none_or(|&removal| removal < Removal::UpToGeneration(*generation))
         })
     }
 
-    /// Whether `name` has been removed with [`DRAINING_GENERATION`], and has not been revoked.
+    /// Whether `name` has been removed with [`Removal::Draining`], and has not been revoked.
     pub fn is_draining(&self, name: &str) -> bool {
-        self.removed_hubs.get(name) == Some(&DRAINING_GENERATION) && !self.is_member(name)
+        self.removed_hubs.get(name) == Some(&Removal::Draining) && !self.is_member(name)
     }
 
     /// Returns the members and the draining hubs. The address of a draining hub is empty if no configuration has it.
@@ -140,20 +136,16 @@ impl Membership {
             generation: *generation,
         });
         let removed = self.removed_hubs.iter();
-        let removals = removed.map(|(name, &generation)| AdminChange::RemoveHub {
+        let removals = removed.map(|(name, &removal)| AdminChange::RemoveHub {
             name: name.clone(),
-            generation,
+            removal,
         });
         additions.chain(removals).collect()
     }
 
-    /// Returns the highest generation of `name` in any change. Remove the hub with it, and add it with the next.
-    pub fn get_generation(&self, name: &str) -> u64 {
-        let added_generation = self.added_hubs.get(name).map(|(generation, _)| generation);
-        added_generation
-            .max(self.removed_hubs.get(name))
-            .copied()
-            .unwrap_or(0)
+    /// Returns the greatest removal of `name`, if there is one.
+    pub fn get_removal(&self, name: &str) -> Option<Removal> {
+        self.removed_hubs.get(name).copied()
     }
 
     /// Returns every token, each with whether it is revoked.

@@ -13,13 +13,16 @@ const SIGNATURE_BYTES: usize = 64;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Access {
+    /// Queries, fetches and the feed.
     Read,
+    /// Also pushes.
     Write,
 }
 
 /// A member of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct HubAddress {
+    /// The name in the hub's certificate.
     pub name: String,
     /// `HOST:PORT`.
     pub address: String,
@@ -28,9 +31,11 @@ pub struct HubAddress {
 /// A token, without its secret.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Token {
+    /// The name in status output and quotas.
     pub name: String,
     /// The result of [`hash_token`].
     pub hash: Id,
+    /// What the token allows.
     pub access: Access,
     /// When the token stops working, in seconds since the Unix epoch.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -44,22 +49,43 @@ pub fn hash_token(secret: &str) -> Id {
 
 /// One change to the membership or the tokens. The result of a set of changes does not depend on their order.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(
+    missing_docs,
+    reason = "the description of each change covers its fields"
+)]
 pub enum AdminChange {
     /// Adds a hub, or moves it. The highest generation of a name wins; configured hubs have generation 0.
-    AddHub {
-        hub: HubAddress,
-        generation: u64,
-    },
-    /// Removes every generation of `name` up to `generation`.
-    RemoveHub {
-        name: String,
-        generation: u64,
-    },
+    AddHub { hub: HubAddress, generation: u64 },
+    /// Removes a hub. The greatest removal of a name wins.
+    RemoveHub { name: String, removal: Removal },
+    /// Adds a token.
     AddToken(Token),
     /// Revokes the token with `hash` permanently.
-    RevokeToken {
-        hash: Id,
-    },
+    RevokeToken { hash: Id },
+}
+
+/// How far a hub has been removed. Each variant overrides those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Removal {
+    /// The generations up to this one are removed, and a later one makes the name a member again.
+    UpToGeneration(u64),
+    /// The hub is no member, but may connect to the members to hand over its data.
+    Draining,
+    /// The hub's certificate is revoked permanently.
+    Revoked,
+}
+
+impl Removal {
+    /// Records that 0.3.0 signed have tag 1 for every removal, and these two generations for the others.
+    fn from_generation(generation: u64) -> Self {
+        const DRAINING: u64 = u64::MAX - 1;
+        match generation {
+            u64::MAX => Self::Revoked,
+            DRAINING => Self::Draining,
+            _ => Self::UpToGeneration(generation),
+        }
+    }
 }
 
 /// The cluster's Ed25519 signing key.
@@ -116,6 +142,7 @@ impl AdminChange {
         Ok(change)
     }
 
+    /// Appends the change, without a signature.
     pub fn write_to(&self, output: &mut Vec<u8>) {
         match self {
             Self::AddHub { hub, generation } => {
@@ -124,10 +151,16 @@ impl AdminChange {
                 write_bytes(output, hub.address.as_bytes());
                 write_varint(output, *generation);
             }
-            Self::RemoveHub { name, generation } => {
-                output.push(1);
+            Self::RemoveHub { name, removal } => {
+                output.push(match removal {
+                    Removal::UpToGeneration(_) => 1,
+                    Removal::Draining => 5,
+                    Removal::Revoked => 6,
+                });
                 write_bytes(output, name.as_bytes());
-                write_varint(output, *generation);
+                if let Removal::UpToGeneration(generation) = removal {
+                    write_varint(output, *generation);
+                }
             }
             Self::AddToken(token) => {
                 output.push(if token.access == Access::Read { 2 } else { 3 });
@@ -142,6 +175,7 @@ impl AdminChange {
         }
     }
 
+    /// Reads what [`Self::write_to`] wrote.
     pub fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
         let read_name = |reader: &mut Reader<'_>, field| {
             reader.read_text(field, MAX_NAME_BYTES).map(str::to_owned)
@@ -156,7 +190,7 @@ impl AdminChange {
             },
             1 => Self::RemoveHub {
                 name: read_name(reader, "hub name")?,
-                generation: reader.read_varint("generation")?,
+                removal: Removal::from_generation(reader.read_varint("generation")?),
             },
             tag @ (2 | 3) => Self::AddToken(Token {
                 name: read_name(reader, "token name")?,
@@ -170,6 +204,14 @@ impl AdminChange {
             }),
             4 => Self::RevokeToken {
                 hash: reader.read_id("token hash")?,
+            },
+            5 => Self::RemoveHub {
+                name: read_name(reader, "hub name")?,
+                removal: Removal::Draining,
+            },
+            6 => Self::RemoveHub {
+                name: read_name(reader, "hub name")?,
+                removal: Removal::Revoked,
             },
             tag => {
                 return Err(FormatError::malformed(

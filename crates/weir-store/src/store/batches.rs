@@ -72,6 +72,7 @@ impl Store {
             return Ok(Some(Batch {
                 origin,
                 sequence,
+                pushed_by: None,
                 body: body.clone(),
             }));
         }
@@ -97,6 +98,7 @@ impl Store {
         Ok(Some(Batch {
             origin,
             sequence,
+            pushed_by: None,
             body,
         }))
     }

@@ -137,6 +137,7 @@ impl StoreWriter {
             let batch = Batch {
                 origin: Origin::LOCAL,
                 sequence: 0,
+                pushed_by: None,
                 body: encode_records(&local_copies),
             };
             self.stage_batch(batch, local_copies, Vec::new(), arrival.clone());
@@ -145,6 +146,7 @@ impl StoreWriter {
             Batch {
                 origin,
                 sequence,
+                pushed_by: None,
                 body,
             },
             records,
@@ -411,6 +413,7 @@ impl StoreWriter {
             origin,
             sequence,
             body,
+            ..
         } = batch.clone();
         let position = self.stage_entry(
             Entry::Batch {

@@ -25,7 +25,7 @@ impl Quotas {
 }
 
 /// Returns the token's part of a sender's name, which is `TOKEN` or `TOKEN/LABEL`.
-fn get_token_name(sender: &str) -> &str {
+pub(super) fn get_token_name(sender: &str) -> &str {
     sender.split_once('/').map_or(sender, |(token, _)| token)
 }
 
@@ -65,7 +65,7 @@ impl Hub {
                 format!("the hub {:?} is not a member of this cluster", hello.name)
             } else {
                 self.replica
-                    .send_welcome(id, Role::Peer, hello.name.into(), hello.lane);
+                    .send_welcome(id, Role::Peer, hello.name.as_str().into(), &hello);
                 self.attach_peer(id);
                 return Ok(());
             };
@@ -90,7 +90,7 @@ impl Hub {
             id,
             role,
             format!("{}/{}", token.name, hello.name).into(),
-            hello.lane,
+            &hello,
         );
         if hello.lane == Lane::Small && self.is_answering_clients() {
             self.send_hub_changes(id);

@@ -26,12 +26,7 @@ impl Hub {
             .get_mut(name)
             .and_then(|peer| peer.probe.as_mut())
         {
-            probe.vector = Some(
-                vector
-                    .iter()
-                    .filter(|(origin, _)| origin.lane() == Lane::Small)
-                    .collect(),
-            );
+            probe.vector = Some(vector.clone());
         }
     }
 
@@ -64,7 +59,7 @@ impl Hub {
                     start_time: now,
                     vector: None,
                 });
-                self.replica.send(id, &Message::Pull { request_id: 0 });
+                self.replica.send(id, &Message::ProbeLag);
             }
             peer.is_late |= age >= timeout * 2;
             peer_count += 1;

@@ -112,6 +112,11 @@ impl Hub {
                 Event::JobFinished(Output::LostBatchesRead(result)) => {
                     self.finish_lost_batch_recovery_job(result)
                 }
+                Event::JobFinished(Output::BatchHashed {
+                    origin,
+                    sequence,
+                    result,
+                }) => self.finish_batch_hash(origin, sequence, result),
                 Event::JobFinished(Output::QuotasCounted(tokens)) => {
                     self.quotas.finish_count(tokens)
                 }
@@ -140,22 +145,17 @@ impl Hub {
                     self.replica.refuse(id, error);
                 }
             }
-            Message::Welcome { .. } => {
-                if self.replica.accept_welcome(id, Role::Peer) {
+            Message::Welcome(welcome) => {
+                if self.replica.accept_welcome(id, Role::Peer, &welcome) {
                     self.attach_peer(id);
                 }
             }
-            Message::Pull { request_id } if is_peer && request_id != 0 => {
-                self.answer_target_request(id, request_id)
-            }
-            Message::Pull { request_id } => self.send_position(id, request_id),
-            Message::List { request_id, query } => {
+            Message::Pull { request_id } if !is_peer => {
+                let vector = self.replica.storage.staged.clone();
                 self.replica
-                    .connections
-                    .entry(id)
-                    .and_modify(|connection| connection.is_scoped = true);
-                self.handle_listing_query(id, request_id, query);
+                    .send(id, &Message::Position { request_id, vector });
             }
+            Message::List { request_id, query } => self.handle_listing_query(id, request_id, query),
             Message::Branch(_) => {}
             _ if !is_peer => self.replica.refuse_message(id),
             Message::Ordering(_) => {}
@@ -165,11 +165,21 @@ impl Hub {
                 self.replica.mesh.add_origin(id, origin, after)
             }
             Message::UnsubscribeOrigin { origin } => self.replica.mesh.remove_origin(id, origin),
-            Message::Position {
-                request_id: 0,
-                vector,
-            } => self.handle_probe_reply(&name, &vector),
-            Message::Position { request_id, vector } => {
+            Message::ProbeLag => {
+                let staged = self.replica.storage.staged.iter();
+                let vector = staged
+                    .filter(|(origin, _)| origin.lane() == Lane::Small)
+                    .collect();
+                self.replica.send(id, &Message::LagPosition { vector });
+            }
+            Message::LagPosition { vector } => self.handle_probe_reply(&name, &vector),
+            Message::RequestRecoveryTarget { request_id } => {
+                self.answer_target_request(id, request_id)
+            }
+            Message::BatchMismatch { origin, sequence } if self.origins.contains(&origin) => {
+                self.handle_batch_mismatch(&name, origin, sequence)
+            }
+            Message::RecoveryTarget { request_id, vector } => {
                 self.renew_recovery_target(name, request_id, vector)
             }
             Message::Confirm(conditions) => self.handle_confirm(id, conditions),
@@ -178,10 +188,10 @@ impl Hub {
         }
     }
 
-    fn send_position(&mut self, id: ConnectionId, request_id: u64) {
+    fn send_recovery_target(&mut self, id: ConnectionId, request_id: u64) {
         let vector = self.replica.storage.staged.clone();
         self.replica
-            .send(id, &Message::Position { request_id, vector });
+            .send(id, &Message::RecoveryTarget { request_id, vector });
     }
 
     fn handle_request(&mut self, request_id: u64, request: Request) {

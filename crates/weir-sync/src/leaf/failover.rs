@@ -12,13 +12,14 @@ use weir_format::Lane;
 use weir_store::Store;
 
 use super::Leaf;
+use super::metadata::{decode_hub_changes, encode_hub_changes};
 use crate::replica::{Replica, compute_backoff};
 use crate::{
     Action, AdminChange, ConnectionId, Endpoint, ErrorCode, HubAddress, LeafOptions, Membership,
-    Message, NodeState, SyncError, Time,
+    NodeState, SyncError, Time,
 };
 
-/// The note that holds the last [`Message::HubChanges`], as a frame.
+/// The metadata that holds the learned changes to the list of hubs.
 const METADATA_KEY: &str = "hubs";
 /// The most connection attempts in progress at once.
 const MAX_CANDIDATE_COUNT: usize = 6;
@@ -58,8 +59,9 @@ struct Link {
 /// Returns the `configured` hubs with the changes that the leaf of `store` has learned since.
 pub fn load_membership(store: &Store, configured: &[HubAddress]) -> Membership {
     let mut membership = Membership::new(configured, &[]);
-    if let Some(Ok(Message::HubChanges(changes))) =
-        store.get_metadata(METADATA_KEY).map(Message::decode_frame)
+    if let Some(Ok(changes)) = store
+        .get_metadata(METADATA_KEY)
+        .map(|value| decode_hub_changes(&value))
     {
         changes
             .into_iter()
@@ -424,7 +426,7 @@ impl Leaf {
         if self.hubs.membership != previous {
             self.replica.set_metadata(
                 METADATA_KEY,
-                Message::HubChanges(self.hubs.membership.list_hub_changes()).encode(),
+                encode_hub_changes(&self.hubs.membership.list_hub_changes()),
             );
             self.hubs.shuffle_hubs(&mut self.replica);
             self.replica

@@ -3,6 +3,7 @@
 mod branches;
 mod bulk_writes;
 mod failover;
+mod metadata;
 mod outbox;
 mod relay;
 mod scope;
@@ -141,11 +142,9 @@ impl Leaf {
                     self.replica.refuse(id, error);
                 }
             }
-            Message::Welcome {
-                state, is_lagging, ..
-            } => {
-                if self.replica.accept_welcome(id, Role::Upstream) {
-                    self.set_upstream_state(id, state, is_lagging);
+            Message::Welcome(welcome) => {
+                if self.replica.accept_welcome(id, Role::Upstream, &welcome) {
+                    self.set_upstream_state(id, welcome.state, welcome.is_lagging);
                 }
             }
 

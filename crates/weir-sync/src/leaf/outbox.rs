@@ -12,6 +12,7 @@ use weir_store::{StoreError, VerifiedRecords};
 
 use super::Leaf;
 use super::bulk_writes::BulkWrites;
+use super::metadata::AcknowledgedWrites;
 use crate::inbound::check_push_size;
 use crate::job::Output;
 use crate::replica::{Replica, compute_backoff};
@@ -78,19 +79,19 @@ impl Outbox {
         let mut outbox = Self::default();
         let last_sequence = replica.storage.get_last_sequence(Origin::OUTBOX);
         let mut acknowledged_sequence = 0;
-        if let Some(Ok(Message::Acknowledged { request_id, hubs })) = replica
+        if let Some(Ok(AcknowledgedWrites { sequence, hubs })) = replica
             .store
             .get_metadata(METADATA_KEY)
-            .map(Message::decode_frame)
+            .map(|value| AcknowledgedWrites::decode(&value))
         {
             (acknowledged_sequence, outbox.last_hubs) =
-                (request_id.min(last_sequence), hubs.to_vec());
+                (sequence.min(last_sequence), hubs.to_vec());
             // If the log lost writes, their sequence numbers are used again and must not count as acknowledged.
-            if request_id > last_sequence {
+            if sequence > last_sequence {
                 replica.set_metadata(
                     METADATA_KEY,
-                    Message::Acknowledged {
-                        request_id: last_sequence,
+                    AcknowledgedWrites {
+                        sequence: last_sequence,
                         hubs,
                     }
                     .encode(),
@@ -450,7 +451,11 @@ impl Leaf {
             let request_id = last_sequence.min(outbox.get_first_unacknowledged() - 1);
             self.replica.set_metadata(
                 METADATA_KEY,
-                Message::Acknowledged { request_id, hubs }.encode(),
+                AcknowledgedWrites {
+                    sequence: request_id,
+                    hubs,
+                }
+                .encode(),
             );
             self.answer_acknowledgement_waiters();
         }

@@ -138,7 +138,7 @@ impl Leaf {
             token_hash: None,
         };
         self.replica
-            .send_welcome(id, role, hello.name.into(), hello.lane);
+            .send_welcome(id, role, hello.name.as_str().into(), &hello);
         Ok(())
     }
 }

@@ -24,8 +24,8 @@ pub(crate) struct BatchRepair {
     /// Rotates the node that is asked first.
     rotation: usize,
     pub last_replacement_time: Time,
-    /// Whether an empty batch has arrived, which stands for one whose artifacts moved to another stream.
-    pub has_received_empty_batch: bool,
+    /// Whether a [`Message::LostBatch`] has arrived, whose artifacts moved to another stream.
+    pub has_received_lost_batch: bool,
 }
 
 impl Replica {
@@ -47,8 +47,7 @@ impl Replica {
             return;
         }
         let repair = &mut self.batch_repair;
-        // A node of version 0.1.0 closes the connection at each request, so they must become rare.
-        let limit = self.tuning.max_fetch_interval * 30;
+        let limit = self.tuning.max_fetch_interval;
         repair.next_time = self.now
             + compute_backoff(
                 self.tuning.heartbeat_interval * 2,
@@ -153,7 +152,9 @@ impl Replica {
             time_seconds: self.unix_time,
             sender,
         };
+        let hash = crate::BatchHash::from_records(records.records());
         self.write_entry(|writer| writer.replace_batch(origin, sequence, records, arrival))?;
+        self.batch_hashes.insert(origin, sequence, hash);
         let repair = &mut self.batch_repair;
         (repair.next_time, repair.attempt_count) = (self.now + self.tuning.heartbeat_interval, 0);
         repair.last_replacement_time = self.now;

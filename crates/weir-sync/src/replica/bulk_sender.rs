@@ -8,15 +8,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+use weir_format::Lane;
 use weir_format::limits::MAX_SEND_QUEUE_BYTES;
-use weir_format::{Lane, VersionVector};
 
 use super::bulk_rate::{BulkRate, HUB_TARGET_DELAY, LEAF_TARGET_DELAY};
 use super::{Replica, Role};
 use crate::{ConnectionId, ErrorCode, Message, SyncError, Time, Tuning};
 
-/// A probe is a [`Message::Pull`] whose request id is this plus the time of sending in microseconds.
-pub(super) const FIRST_PROBE_ID: u64 = 1 << 62;
 /// A hub probes this many peers and uses the first answer, because only its own link delays them all.
 const PROBED_PEER_COUNT: usize = 3;
 /// A frame is sent in slices of this much time at the current rate, or at four times the minimum if that is higher.
@@ -197,8 +195,8 @@ impl Replica {
         if !self.bulk_sender.probe_connections.is_empty()
             && self.bulk_sender.rate.begin_probe(self.now)
         {
-            let probe = Message::Pull {
-                request_id: FIRST_PROBE_ID + self.now.as_micros() as u64,
+            let probe = Message::Ping {
+                payload: self.now.as_micros() as u64,
             };
             self.bulk_sender
                 .probe_connections
@@ -228,20 +226,9 @@ impl Replica {
         self.wake_at(self.bulk_sender.next_send_time);
     }
 
-    /// Answers a peer's probe, which needs no vector.
-    pub(super) fn answer_probe(&mut self, id: ConnectionId, request_id: u64) {
-        self.send(
-            id,
-            &Message::Position {
-                request_id,
-                vector: VersionVector::default(),
-            },
-        );
-    }
-
-    pub(super) fn finish_probe(&mut self, request_id: u64) {
+    pub(super) fn finish_probe(&mut self, payload: u64) {
         let sender = &mut self.bulk_sender;
-        let probe_time = Duration::from_micros(request_id - FIRST_PROBE_ID);
+        let probe_time = Duration::from_micros(payload);
         if sender
             .rate
             .finish_probe(self.now, probe_time, !sender.has_been_idle)

@@ -10,7 +10,8 @@ use weir_format::{Id, Lane, VersionVector};
 use super::digest::DigestHistory;
 use super::{Event, FetchRequest, Replica};
 use crate::{
-    Access, Action, ConnectionId, Endpoint, ErrorCode, Hello, Message, Progress, SyncError, Time,
+    Access, Action, Capabilities, ConnectionId, Endpoint, ErrorCode, Hello, Message, Progress,
+    SyncError, Time, Welcome,
 };
 
 /// The consumed bytes at which credit is returned. It is below the smallest window that a sender uses.
@@ -48,8 +49,9 @@ pub(crate) struct Connection {
     pub lane: Lane,
     /// Whether the client follows the feed or the timeline, and so needs frequent heartbeats.
     pub is_following: bool,
-    /// Whether the client has asked for a listing, as only a scoped leaf does.
+    /// Whether the other side is a scoped leaf.
     pub is_scoped: bool,
+    pub capabilities: Capabilities,
     pub last_receive_time: Time,
     /// When records last arrived, or received batches were last consumed.
     pub last_data_time: Time,
@@ -78,6 +80,7 @@ impl Connection {
             lane: Lane::Small,
             is_following: false,
             is_scoped: false,
+            capabilities: Capabilities::NONE,
             last_receive_time: now,
             last_data_time: now,
             announced: VersionVector::default(),
@@ -126,10 +129,8 @@ impl Replica {
             return;
         };
         let hello = Hello {
-            repository: self.repository.clone(),
-            name: self.name.to_string(),
-            lane,
-            token,
+            is_scoped: self.is_scoped,
+            ..Hello::new(&self.repository, &self.name, lane, token.as_deref())
         };
         self.send(id, &Message::Hello(hello));
     }
@@ -159,32 +160,52 @@ impl Replica {
     }
 
     /// Completes the handshake of an accepted connection.
-    pub fn send_welcome(&mut self, id: ConnectionId, role: Role, name: Arc<str>, lane: Lane) {
+    pub fn send_welcome(&mut self, id: ConnectionId, role: Role, name: Arc<str>, hello: &Hello) {
         let Some(connection) = self.connections.get_mut(&id) else {
             return;
         };
-        (connection.role, connection.name, connection.lane) = (role, name, lane);
+        connection.role = role;
+        connection.name = name;
+        connection.lane = hello.lane;
+        connection.is_scoped = hello.is_scoped;
+        connection.capabilities = hello.capabilities;
         self.send(
             id,
-            &Message::Welcome {
+            &Message::Welcome(Welcome {
+                capabilities: Capabilities::SUPPORTED,
                 name: self.name.to_string(),
                 state: self.state,
                 is_lagging: self.lag_reports.1,
-            },
+            }),
         );
     }
 
     /// Completes the handshake of a connection that this node made. Returns false if there is none in progress.
-    pub fn accept_welcome(&mut self, id: ConnectionId, role: Role) -> bool {
+    pub fn accept_welcome(&mut self, id: ConnectionId, role: Role, welcome: &Welcome) -> bool {
         match self.connections.get_mut(&id) {
-            Some(connection) if connection.role == Role::Dialing => connection.role = role,
+            Some(connection) if connection.role == Role::Dialing => {
+                connection.role = role;
+                connection.capabilities = welcome.capabilities;
+            }
             _ => self.refuse_message(id),
         }
         self.connections.contains_key(&id)
     }
 
-    /// Sends `message`, unless the connection has been closed.
+    /// Whether the connection is open, and the other side understands `message`.
+    pub fn can_send(&self, id: ConnectionId, message: &Message) -> bool {
+        self.connections.get(&id).is_some_and(|connection| {
+            connection
+                .capabilities
+                .contains(message.get_required_capabilities())
+        })
+    }
+
+    /// Sends `message`, unless the connection has been closed or lacks the capability.
     pub fn send(&mut self, id: ConnectionId, message: &Message) {
+        if !self.can_send(id, message) {
+            return;
+        }
         match message {
             Message::Push { .. } | Message::Artifacts { .. }
                 if self.is_background_connection(id) =>

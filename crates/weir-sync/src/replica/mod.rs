@@ -2,6 +2,7 @@
 //!
 //! A [`Replica`] handles the inputs that it can, and queues the rest as [`Event`]s for the hub or leaf that owns it.
 
+mod batch_hashes;
 mod batch_repair;
 mod bulk_rate;
 mod bulk_sender;
@@ -19,8 +20,8 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use weir_format::{Id, Origin};
-use weir_store::{Published, Store, StoreError, StoreWriter};
+use weir_format::{Batch, Id, Origin};
+use weir_store::{Published, Store, StoreError, StoreWriter, VerifiedRecords};
 
 pub(crate) use self::bulk_sender::BulkSender;
 pub(crate) use self::connection::{Connection, Role};
@@ -81,6 +82,7 @@ pub(crate) struct Replica {
     pub bulk_sender: BulkSender,
     pub missing_artifacts: missing_artifacts::MissingArtifactFetcher,
     pub batch_repair: batch_repair::BatchRepair,
+    pub batch_hashes: batch_hashes::BatchHashes,
     receiver: receiver::Receiver,
     cache: publisher::BatchCache,
     digests: digest::DigestChecker,
@@ -126,6 +128,7 @@ impl Replica {
             bulk_sender: BulkSender::for_hub(now, &tuning),
             missing_artifacts: missing_artifacts::MissingArtifactFetcher::default(),
             batch_repair: batch_repair::BatchRepair::default(),
+            batch_hashes: batch_hashes::BatchHashes::default(),
             receiver: receiver::Receiver::default(),
             cache: publisher::BatchCache::default(),
             digests: digest::DigestChecker::default(),
@@ -200,12 +203,15 @@ impl Replica {
 
     fn handle_content(&mut self, id: ConnectionId, content: Content) {
         let role = &self.connections[&id].role;
-        let is_peer = *role == Role::Peer;
+
         let (is_established, is_client) =
             (role.is_established(), matches!(role, Role::Client { .. }));
         match content {
-            Content::Other(Message::Refused(error)) => self.close(id, error),
-            Content::Other(message @ (Message::Hello(_) | Message::Welcome { .. }))
+            Content::Other(Message::Refused(error)) => {
+                let error = weir_protocol::explain_refusal(&self.connections[&id].name, error);
+                self.close(id, error);
+            }
+            Content::Other(message @ (Message::Hello(_) | Message::Welcome(_)))
                 if !is_established =>
             {
                 self.events.push_back(Event::Message(id, message));
@@ -219,7 +225,10 @@ impl Replica {
                     ),
                 );
             }
-            Content::Batch(..) if is_client => self.refuse_message(id),
+            Content::Batch(..) | Content::Other(Message::LostBatch { .. }) if is_client => {
+                self.refuse_message(id)
+            }
+            Content::Other(message) if !self.can_send(id, &message) => self.refuse_message(id),
             Content::Other(message)
                 if is_client
                     && self.state == NodeState::Recovering
@@ -234,6 +243,14 @@ impl Replica {
                 );
             }
             Content::Batch(batch, records) => self.receive_batch(id, batch, records),
+            Content::Other(Message::LostBatch { origin, sequence }) => {
+                self.batch_repair.has_received_lost_batch = true;
+                self.receive_batch(
+                    id,
+                    Batch::from_records(origin, sequence, &[]),
+                    Some(Ok(VerifiedRecords::default())),
+                );
+            }
             Content::Push(push, prepared) => {
                 self.record_data(id);
                 self.events.push_back(Event::Push(id, push, prepared));
@@ -269,16 +286,8 @@ impl Replica {
                 self.receive_artifacts(id, request_id, searched_count, records);
             }
             Content::Other(Message::FetchBatches(ranges)) => self.serve_batch_fetch(id, ranges),
-            Content::Other(Message::Pull { request_id })
-                if is_peer && request_id >= bulk_sender::FIRST_PROBE_ID =>
-            {
-                self.answer_probe(id, request_id);
-            }
-            Content::Other(Message::Position { request_id, .. })
-                if !is_client && request_id >= bulk_sender::FIRST_PROBE_ID =>
-            {
-                self.finish_probe(request_id);
-            }
+            Content::Other(Message::Ping { payload }) => self.send(id, &Message::Pong { payload }),
+            Content::Other(Message::Pong { payload }) if !is_client => self.finish_probe(payload),
             Content::Other(Message::Digest(digest)) => self.compare_digest(id, digest),
             Content::Other(Message::ListVisible { cursor }) => self.serve_visible_list(id, cursor),
             Content::Other(Message::VisibleList { next_cursor, ids }) => {

@@ -24,6 +24,7 @@ pub(super) struct Receiver {
 struct QueuedBatch {
     connection: ConnectionId,
     sender: Arc<str>,
+    pushed_by: Option<Arc<str>>,
     body: Bytes,
     state: BatchState,
     receive_time: Time,
@@ -70,11 +71,12 @@ impl Replica {
         let Batch {
             origin,
             sequence,
+            pushed_by,
             body,
         } = batch;
         self.record_data(id);
         self.counters.received_batch_count += 1;
-        self.batch_repair.has_received_empty_batch |= body.is_empty();
+
         let is_queued = self
             .receiver
             .queues
@@ -97,6 +99,7 @@ impl Replica {
         let queued = QueuedBatch {
             connection: id,
             sender,
+            pushed_by,
             body,
             state: BatchState::Verifying,
             receive_time: self.now,
@@ -175,7 +178,11 @@ impl Replica {
                     }
                     let (id, sender, byte_count) =
                         (queued.connection, queued.sender.clone(), queued.body.len());
-                    if self.append(origin, records, sender).is_err() {
+                    let pushed_by = queued.pushed_by.clone();
+                    if self
+                        .append_pushed(origin, records, sender, pushed_by)
+                        .is_err()
+                    {
                         return;
                     }
                     self.receiver

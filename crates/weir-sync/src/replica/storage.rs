@@ -13,7 +13,9 @@ use weir_store::{
 
 use super::{Event, Replica};
 use crate::job::Output;
-use crate::{Action, ConnectionId, ErrorCode, Job, NodeState, Response, SyncError, Time};
+use crate::{
+    Action, BatchHash, ConnectionId, ErrorCode, Job, NodeState, Response, SyncError, Time,
+};
 
 pub(crate) struct Storage {
     writer: StoreWriter,
@@ -114,6 +116,12 @@ impl Storage {
         }
     }
 
+    /// Returns the error for a request that a storage fault prevents.
+    pub fn get_fault_error(&self) -> Option<SyncError> {
+        let code = ErrorCode::StorageFailure;
+        Some(SyncError::new(code, self.describe_fault()?))
+    }
+
     pub fn describe_fault(&self) -> Option<String> {
         self.failure.clone().or_else(|| {
             self.disk_full_retry_time
@@ -138,6 +146,21 @@ impl Replica {
         records: VerifiedRecords,
         sender: Arc<str>,
     ) -> Result<u64, SyncError> {
+        self.append_pushed(origin, records, sender, None)
+    }
+
+    /// Like [`Self::append`], for records that the token `pushed_by` pushed.
+    pub fn append_pushed(
+        &mut self,
+        origin: Origin,
+        records: VerifiedRecords,
+        sender: Arc<str>,
+        pushed_by: Option<Arc<str>>,
+    ) -> Result<u64, SyncError> {
+        let hash = self
+            .origins
+            .is_some()
+            .then(|| BatchHash::from_records(records.records()));
         let sequence = if origin == Origin::LOCAL {
             0
         } else {
@@ -156,11 +179,15 @@ impl Replica {
         }
         if origin.is_replicated() {
             self.storage.staged.advance(origin, sequence);
+            if let Some(hash) = hash {
+                self.batch_hashes.insert(origin, sequence, hash);
+            }
             self.offer_batch(
                 position,
                 Batch {
                     origin,
                     sequence,
+                    pushed_by,
                     body,
                 },
             );
@@ -203,10 +230,7 @@ impl Replica {
     }
 
     fn answer_flush_waiters(&mut self) {
-        let fault = self
-            .storage
-            .describe_fault()
-            .map(|reason| SyncError::new(ErrorCode::StorageFailure, reason));
+        let fault = self.storage.get_fault_error();
         while let Some(&(position, request_id)) = self.storage.flush_waiters.front() {
             let result = match &fault {
                 _ if position <= self.storage.durable_position && self.storage.is_gate_idle() => {
@@ -382,13 +406,18 @@ impl Replica {
 
     /// Stops the node if `error` means that the store must be reopened.
     pub fn stop_if_failed(&mut self, error: &StoreError) {
-        if matches!(error, StoreError::Failed { .. }) && self.storage.failure.is_none() {
-            self.storage.failure = Some(error.to_string());
+        if matches!(error, StoreError::Failed { .. }) {
+            self.stop(error.to_string());
+        }
+    }
+
+    /// Ends all writing, and asks the driver to start the node again.
+    pub fn stop(&mut self, reason: String) {
+        if self.storage.failure.is_none() {
+            self.storage.failure = Some(reason.clone());
             self.set_state(self.state);
             self.answer_flush_waiters();
-            self.push_action(Action::Stop {
-                reason: error.to_string(),
-            });
+            self.push_action(Action::Stop { reason });
         }
     }
 }

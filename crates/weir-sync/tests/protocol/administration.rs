@@ -3,8 +3,8 @@
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use weir_sync::{
-    Access, AdminChange, AdminKey, DRAINING_GENERATION, ErrorCode, Input, Membership, Message,
-    NodeState, REVOKED_GENERATION, Token, hash_token,
+    Access, AdminChange, AdminKey, ErrorCode, Input, Membership, Message, NodeState, Removal,
+    Token, hash_token,
 };
 
 use crate::support::*;
@@ -21,14 +21,14 @@ fn make_token(secret: &str, expiry_time: Option<u64>) -> AdminChange {
 fn make_removal(name: &str) -> AdminChange {
     AdminChange::RemoveHub {
         name: name.to_owned(),
-        generation: REVOKED_GENERATION,
+        removal: Removal::Revoked,
     }
 }
 
 fn make_drain(name: &str) -> AdminChange {
     AdminChange::RemoveHub {
         name: name.to_owned(),
-        generation: DRAINING_GENERATION,
+        removal: Removal::Draining,
     }
 }
 

@@ -4,8 +4,9 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use weir_format::{Batch, Id, Lane, Origin, VersionVector, encode_records};
 use weir_sync::{
-    AdminChange, BranchRule, Condition, Digest, ErrorCode, FRAME_HEADER_BYTES, Listing,
-    ListingQuery, Message, NodeState, PeerState, Progress, SyncError, parse_frame_header,
+    AdminChange, BatchHash, BatchIdentity, BranchRule, Capabilities, Condition, Digest, ErrorCode,
+    FRAME_HEADER_BYTES, Hello, Listing, ListingQuery, Message, NodeState, PeerState, Progress,
+    SyncError, Welcome, parse_frame_header,
 };
 
 use crate::support::*;
@@ -18,18 +19,23 @@ fn list_examples() -> Vec<Message> {
         SyncError::new(ErrorCode::QuotaExceeded, "cause"),
     );
     let condition = Condition {
-        position: Some((origin, 3)),
+        batch: Some(BatchIdentity {
+            origin,
+            sequence: 3,
+            hash: BatchHash([9; 16]),
+        }),
         durable: vec![blob.reference()],
         visible: vec![Id([1; 32])],
     };
     let (state, request_id) = (NodeState::Draining, 200);
     vec![
         Message::Hello(make_hello("leaf", Some("secret"))),
-        Message::Welcome {
+        Message::Welcome(Welcome {
+            capabilities: Capabilities::SUPPORTED,
             name: "hub".to_owned(),
             state,
             is_lagging: true,
-        },
+        }),
         Message::Refused(error.clone()),
         Message::Progress(Progress {
             state,
@@ -51,6 +57,7 @@ fn list_examples() -> Vec<Message> {
         Message::Batch(Batch {
             origin,
             sequence: 1,
+            pushed_by: Some("agents".into()),
             body: records.clone(),
         }),
         Message::Push {
@@ -66,7 +73,10 @@ fn list_examples() -> Vec<Message> {
         Message::Confirm(vec![(1, condition), (2, Condition::default())]),
         Message::Confirmed(vec![1, 2]),
         Message::Pull { request_id },
-        Message::Position { request_id, vector },
+        Message::Position {
+            request_id,
+            vector: vector.clone(),
+        },
         Message::Fetch {
             request_id,
             references: vec![blob.reference()],
@@ -112,6 +122,32 @@ fn list_examples() -> Vec<Message> {
             interval_milliseconds: 100,
         },
         Message::FetchBatches(vec![(origin, 3, 7)]),
+        Message::Branch(weir_protocol::BranchMessage::Records(Vec::new())),
+        Message::Ordering(Bytes::from_static(b"opaque")),
+        Message::LostBatch {
+            origin,
+            sequence: 2,
+        },
+        Message::Ping { payload: u64::MAX },
+        Message::Pong { payload: 0 },
+        Message::ProbeLag,
+        Message::LagPosition {
+            vector: vector.clone(),
+        },
+        Message::RequestRecoveryTarget { request_id },
+        Message::RecoveryTarget { request_id, vector },
+        Message::BatchMismatch {
+            origin,
+            sequence: 2,
+        },
+        Message::FindAbsent {
+            request_id,
+            references: vec![blob.reference()],
+        },
+        Message::Absent {
+            request_id,
+            references: Vec::new(),
+        },
     ]
 }
 
@@ -133,9 +169,11 @@ fn every_message_round_trips_under_its_documented_tag() {
 
 #[test]
 fn another_version_and_an_oversized_frame_are_refused_by_name() {
-    let error = Message::decode(&Bytes::from_static(b"\0weir\x02")).unwrap_err();
+    let error = Message::decode(&Bytes::from_static(b"\0weir\x01")).unwrap_err();
     assert!(
-        error.code == ErrorCode::UnsupportedVersion && error.message.contains("version 2"),
+        error.code == ErrorCode::UnsupportedVersion
+            && error.message.contains("version 1")
+            && error.message.contains("install"),
         "{error}"
     );
     assert!(
@@ -169,4 +207,38 @@ fn a_mutated_frame_is_refused_or_decodes_to_a_stable_message() {
             );
         }
     }
+}
+
+#[test]
+fn a_handshake_of_a_later_release_decodes() {
+    let capabilities = Capabilities(u64::MAX);
+    for message in [
+        Message::Hello(Hello {
+            capabilities,
+            ..make_hello("leaf", None)
+        }),
+        Message::Welcome(Welcome {
+            capabilities,
+            ..Welcome::default()
+        }),
+    ] {
+        let body = [&message.encode()[FRAME_HEADER_BYTES..], b"a later field"].concat();
+        assert_eq!(Message::decode(&body.into()), Ok(message));
+    }
+}
+
+#[test]
+fn a_refusal_has_the_bytes_that_protocol_1_reads_and_writes() {
+    let text = "protocol version 2 is not supported: this node speaks 1";
+    let refusal = SyncError::new(ErrorCode::UnsupportedVersion, text);
+    let body = [&[2, 0, text.len() as u8], text.as_bytes()].concat();
+    assert_eq!(
+        Message::Refused(refusal.clone()).encode()[FRAME_HEADER_BYTES..],
+        body
+    );
+    let message = weir_protocol::explain_refusal("hub-a", refusal).message;
+    assert!(
+        message.starts_with("hub-a runs weir 0.3.0") && message.contains("install"),
+        "{message}"
+    );
 }

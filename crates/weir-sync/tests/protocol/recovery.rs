@@ -236,7 +236,11 @@ fn a_stale_peer_that_connects_first_does_not_end_the_recovery_at_once() {
 /// Returns a cluster in which hub-a resumed from a snapshot of its memory and disk, and a manifest that `writer` took
 /// after the snapshot. The snapshot is the hub of a second cluster that ran identically.
 fn resume_memory_snapshot(writer: &str) -> (Cluster, Id) {
-    let [mut cluster, mut snapshot] = [3, 3].map(Cluster::start);
+    resume_hub_of(Cluster::start(3), writer)
+}
+
+fn resume_hub_of(mut snapshot: Cluster, writer: &str) -> (Cluster, Id) {
+    let mut cluster = Cluster::start(3);
     let manifest = make_manifest("main", &[], None, &[]);
     cluster
         .push_to_hub(writer, std::slice::from_ref(&manifest))
@@ -369,4 +373,37 @@ fn reconciliation_restores_from_a_leaf_what_every_hub_lost() {
             .iter()
             .all(|name| !cluster.get_status(name).digest_alarm)
     });
+}
+
+#[test]
+fn a_peer_does_not_confirm_a_reused_sequence_number_that_was_sent_into_a_dead_connection() {
+    let mut snapshot = Cluster::start(3);
+    snapshot.run_for(seconds(0.1));
+    snapshot.partition("hub-a", &["hub-b", "hub-c"]);
+    let request_id = snapshot.network.allocate_number() + 1000;
+    let records = snapshot
+        .get_store("hub-a")
+        .verify_records(&[make_blob(1, 10)])
+        .unwrap();
+    let request = weir_sync::Request::Push {
+        records,
+        require_visible: false,
+        sender: "writer".to_owned(),
+    };
+    snapshot.network.give_input(
+        "hub-a",
+        weir_sync::Input::Request {
+            request_id,
+            request,
+        },
+    );
+    snapshot.run_for(seconds(0.02));
+    assert_eq!(snapshot.get_status("hub-a").counters.sent_batch_count, 2);
+    let (mut cluster, id) = resume_hub_of(snapshot, "hub-a");
+    cluster.run_for(seconds(2.0));
+    let hub = &cluster.network.nodes["hub-a"];
+    assert!(!matches!(hub.replies.get(&request_id), Some(Ok(_))));
+    assert!(hub.machine.is_none(), "the hub must restart");
+    cluster.start_hub("hub-a");
+    cluster.wait_until_visible("hub-a", id);
 }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use weir_format::{Batch, Lane, Origin, VersionVector, encode_records};
 use weir_store::Presence;
-use weir_sync::{ErrorCode, Hello, Message, NodeState, PeerState, Request};
+use weir_sync::{Capabilities, ErrorCode, Hello, Message, NodeState, PeerState, Request, Welcome};
 
 use crate::support::*;
 
@@ -64,11 +64,12 @@ fn a_client_cannot_act_as_a_hub() {
             next_cursor: 0,
             ids: vec![blob.id],
         },
-        Message::Welcome {
+        Message::Welcome(Welcome {
+            capabilities: Capabilities::SUPPORTED,
             name: "hub-b".to_owned(),
             state: NodeState::Serving,
             is_lagging: false,
-        },
+        }),
     ] {
         cluster.connect_client_with("client", "hub-a", make_hello("hub-b", Some(WRITE_TOKEN)));
         cluster.send("client", &message);

@@ -9,7 +9,7 @@ use weir_format::{Lane, Record};
 use weir_http::HubClient;
 use weir_node::provision::ADMIN_TOKEN_NAME;
 use weir_node::{ClientConfig, NodeError, WireClient};
-use weir_sync::{AdminChange, AdminKey, HubAddress, Membership, NodeState, REVOKED_GENERATION};
+use weir_sync::{AdminChange, AdminKey, HubAddress, Membership, NodeState, Removal};
 
 use super::directory::ClusterDirectory;
 use super::process::POLL_INTERVAL;
@@ -55,7 +55,7 @@ impl ClusterView {
             view.states
                 .get(name)
                 .is_none_or(|&state| state == NodeState::Recovering)
-                && view.membership.get_generation(name) != REVOKED_GENERATION
+                && view.membership.get_removal(name) != Some(Removal::Revoked)
         });
         view.absent_names.extend(asked_names);
         match errors.first() {

@@ -10,7 +10,7 @@ use std::time::Instant;
 use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_format::limits::MIN_HUB_COUNT;
 use weir_node::validate_hubs;
-use weir_sync::{AdminChange, DRAINING_GENERATION, HubAddress, NodeState, REVOKED_GENERATION};
+use weir_sync::{AdminChange, HubAddress, NodeState, Removal};
 
 use super::cluster::{CONTINUE_HINT, parse_hub, spawn_stopped_hubs, stop_hubs, wait_until_serving};
 use super::directory::{ClusterDirectory, check_file_name};
@@ -98,19 +98,19 @@ impl Reconfiguration {
             generation: ADDED_GENERATION,
         }));
         // The name is never used again, because the old certificate still has it.
-        let make_removal = |generation| {
+        let make_removal = |removal| {
             self.removed_name
                 .clone()
-                .map(|name| AdminChange::RemoveHub { name, generation })
+                .map(|name| AdminChange::RemoveHub { name, removal })
         };
         let is_live = self
             .removed_name
             .as_ref()
             .is_some_and(|name| view.states.contains_key(name));
         changes.extend(make_removal(if is_live {
-            DRAINING_GENERATION
+            Removal::Draining
         } else {
-            REVOKED_GENERATION
+            Removal::Revoked
         }));
         let members = cluster.list_members(&apply_changes(&view.membership, &changes));
         let removed = self
@@ -154,7 +154,7 @@ impl Reconfiguration {
             publish_changes(
                 cluster,
                 &members,
-                make_removal(REVOKED_GENERATION).as_slice(),
+                make_removal(Removal::Revoked).as_slice(),
                 context,
             )?;
             stop_hubs(cluster, slice::from_ref(hub))?;
@@ -170,7 +170,7 @@ impl Reconfiguration {
     ) -> ApiResult<HubAddress> {
         let name = &hub.name;
         check_file_name(name)?;
-        if view.membership.get_generation(name) >= DRAINING_GENERATION
+        if view.membership.get_removal(name) >= Some(Removal::Draining)
             || self.removed_name.as_ref() == Some(name)
         {
             let message = format!(
@@ -226,7 +226,7 @@ impl Reconfiguration {
             .find(|hub| hub.name == name)
             .cloned();
         let is_draining = view.membership.is_draining(name);
-        if view.membership.get_generation(name) == REVOKED_GENERATION
+        if view.membership.get_removal(name) == Some(Removal::Revoked)
             || (is_draining && view.states.contains_key(name))
         {
             return Ok(hub);

@@ -16,13 +16,7 @@ use crate::support::hubs::{CheckIn, ChildProcess, block_on, push_records};
 use crate::support::{Cluster, CommandExt, TEST_TIMEOUT, build_command};
 
 fn build_hello(config: &ClientConfig) -> Hello {
-    let token = Some(config.token.clone());
-    Hello {
-        repository: config.repository.clone(),
-        name: "test".into(),
-        lane: Lane::Small,
-        token,
-    }
+    Hello::new(&config.repository, "test", Lane::Small, Some(&config.token))
 }
 
 fn build_frame(body: &[u8]) -> Bytes {

@@ -17,27 +17,27 @@ const MAX_CONFIRM_REFERENCE_COUNT: usize = 16_384;
 
 impl Hub {
     pub(super) fn check_condition(&mut self, key: ConditionKey, condition: Condition) {
-        let (replica, expiry_time) = (
-            &self.replica,
-            self.replica.now + self.replica.tuning.connection_timeout,
-        );
-        if self.conditions.check(
-            &replica.store,
-            &replica.storage.durable,
-            key,
-            condition,
-            expiry_time,
-        ) {
+        if self.conditions.check(&mut self.replica, key, condition) {
             self.report_condition(key);
         }
     }
 
     pub(in crate::hub) fn wake_conditions(&mut self, published: &Published) {
-        for key in self.conditions.wake(
-            &self.replica.store,
-            &self.replica.storage.durable,
-            published,
-        ) {
+        for key in self.conditions.wake(&mut self.replica, published) {
+            self.report_condition(key);
+        }
+    }
+
+    pub(in crate::hub) fn finish_batch_hash(
+        &mut self,
+        origin: weir_format::Origin,
+        sequence: u64,
+        result: Result<crate::BatchHash, weir_store::StoreError>,
+    ) {
+        for key in self
+            .conditions
+            .finish_hash(&mut self.replica, origin, sequence, result)
+        {
             self.report_condition(key);
         }
     }
@@ -152,11 +152,13 @@ impl Hub {
                     [lane as usize];
                 let (mut conditions, mut reference_count) = (Vec::new(), 0);
                 for (&number, PendingPush { condition, .. }) in pending.range(*cursor + 1..) {
-                    let has_batch = |(origin, sequence)| {
+                    let has_batch = |crate::BatchIdentity {
+                                         origin, sequence, ..
+                                     }| {
                         self.replica.mesh.has_sent(id, origin, sequence)
                             || peer.durable.get(origin) >= sequence
                     };
-                    if !condition.position.is_none_or(has_batch) {
+                    if !condition.batch.is_none_or(has_batch) {
                         break;
                     }
                     *cursor = number;

@@ -10,6 +10,7 @@ use weir_format::{Kind, Lane};
 use weir_store::{StoreError, VerifiedRecords};
 
 use super::Hub;
+use super::clients::get_token_name;
 use crate::inbound::{PreparedPush, WirePush};
 use crate::job::Output;
 use crate::replica::{FetchPurpose, Role, find_absent_bases, has_base};
@@ -292,6 +293,8 @@ impl Hub {
             (Vec::new(), Vec::new(), 0, 0);
         // A batch has one sender, so a manifest that may stay deferred is not mixed with other senders' pushes.
         let mut sender: Option<Arc<str>> = None;
+        // It also has one token, which its `pushed_by` names.
+        let token: Arc<str> = get_token_name(&self.pushes.queues[lane as usize][0].0.sender).into();
         let batch_bytes = self.replica.tuning.batch_bytes;
         while let Some((admitted, push)) =
             self.pushes.queues[lane as usize].pop_front_if(|(admitted, push)| {
@@ -299,10 +302,11 @@ impl Hub {
                     || (total_bytes + push.new_records.body().len() <= batch_bytes
                         && decoded_bytes + push.new_records.get_decoded_bytes()
                             <= MAX_DECODED_BATCH_BYTES);
-                fits && (push.is_complete
-                    || sender
-                        .as_ref()
-                        .is_none_or(|sender| *sender == admitted.sender))
+                fits && get_token_name(&admitted.sender) == &*token
+                    && (push.is_complete
+                        || sender
+                            .as_ref()
+                            .is_none_or(|sender| *sender == admitted.sender))
             })
         {
             total_bytes += push.new_records.body().len();
@@ -318,14 +322,28 @@ impl Hub {
         let sender = sender.unwrap_or_else(|| pushes[0].0.sender.clone());
         let sequence = match parts.is_empty() {
             true => Ok(0),
-            false => self
-                .replica
-                .append(origin, VerifiedRecords::concatenate(parts), sender),
+            false => self.replica.append_pushed(
+                origin,
+                VerifiedRecords::concatenate(parts),
+                sender,
+                Some(token),
+            ),
         };
         for (admitted, mut condition, has_records) in pushes {
             match &sequence {
                 Ok(sequence) => {
-                    condition.position = has_records.then_some((origin, *sequence));
+                    if has_records {
+                        let hash = self
+                            .replica
+                            .batch_hashes
+                            .get(origin, *sequence)
+                            .expect("the batch was just appended");
+                        condition.batch = Some(crate::BatchIdentity {
+                            origin,
+                            sequence: *sequence,
+                            hash,
+                        });
+                    }
                     self.pushes.last_number += 1;
                     let number = self.pushes.last_number;
                     let push = PendingPush {

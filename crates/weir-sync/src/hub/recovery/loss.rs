@@ -1,6 +1,7 @@
 //! Noticing that a hub has lost data, and keeping that evidence until it has caught up.
 
-use weir_store::{RecoveryReport, StoreError};
+use weir_format::{Origin, VersionVector};
+use weir_store::RecoveryReport;
 
 use super::LostBatchRecoveryStage;
 use super::position::RecordedPosition;
@@ -70,20 +71,40 @@ impl Hub {
                 .get(name)
                 .is_some_and(|earlier| !earlier.includes(&lacking));
         if is_rolled_back {
-            self.record_loss("it was rolled back while it ran");
-            // The next start finds its log behind this position, even if the note of the loss is not durable.
-            let position = RecordedPosition {
-                vector: peer.durable.iter().chain(lacking.iter()).collect(),
-                ..self.get_position()
-            };
-            self.replica
-                .push_action(Action::RecordPosition(position.encode()));
-            let reason = format!(
-                "the hub was rolled back while it ran: {name} knows of batches that it no longer has"
+            self.stop_after_rollback(
+                peer.durable.iter().chain(lacking.iter()).collect(),
+                &format!("{name} knows of batches that it no longer has"),
             );
-            self.replica.stop_if_failed(&StoreError::Failed { reason });
         }
         is_rolled_back
+    }
+
+    /// Restarts the hub, because the peer `name` holds another batch under a number that this process used.
+    pub(in crate::hub) fn handle_batch_mismatch(
+        &mut self,
+        name: &str,
+        origin: Origin,
+        sequence: u64,
+    ) {
+        let mut vector = self.replica.storage.staged.clone();
+        vector.advance(origin, vector.get(origin) + 1);
+        self.stop_after_rollback(
+            vector,
+            &format!("{name} holds another batch {sequence} of origin {origin}"),
+        );
+    }
+
+    /// The next start finds its log behind `vector`, even if the record of the loss is not durable.
+    fn stop_after_rollback(&mut self, vector: VersionVector, evidence: &str) {
+        self.record_loss("it was rolled back while it ran");
+        let position = RecordedPosition {
+            vector,
+            ..self.get_position()
+        };
+        self.replica
+            .push_action(Action::RecordPosition(position.encode()));
+        self.replica
+            .stop(format!("the hub was rolled back while it ran: {evidence}"));
     }
 
     /// Notes in the log that the loss is repaired, and returns whether that is durable. A hub that served before it

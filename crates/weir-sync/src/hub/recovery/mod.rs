@@ -125,14 +125,15 @@ impl Hub {
     fn request_recovery_target(&mut self, name: Arc<str>) {
         let request_id = self.replica.allocate_number();
         if let Some(id) = self.peers[&name].get_connection(&self.replica, Lane::Small) {
-            self.replica.send(id, &Message::Pull { request_id });
+            self.replica
+                .send(id, &Message::RequestRecoveryTarget { request_id });
         }
         self.recovery.renewals.insert(name, request_id);
     }
 
     pub(super) fn answer_target_request(&mut self, id: ConnectionId, request_id: u64) {
         match self.recovery.lost_batch_recovery {
-            LostBatchRecoveryStage::Complete => self.send_position(id, request_id),
+            LostBatchRecoveryStage::Complete => self.send_recovery_target(id, request_id),
             _ => self.recovery.target_requests.push((id, request_id)),
         }
     }
@@ -186,7 +187,7 @@ impl Hub {
             LostBatchRecoveryStage::Running if self.lost_batch_recovery.is_idle() => {
                 self.recovery.lost_batch_recovery = LostBatchRecoveryStage::Complete;
                 for (id, request_id) in std::mem::take(&mut self.recovery.target_requests) {
-                    self.send_position(id, request_id);
+                    self.send_recovery_target(id, request_id);
                 }
             }
             _ => {}
@@ -235,7 +236,7 @@ impl Hub {
     /// Ends the recovery if nothing more is awaited. Returns whether the hub has recovered.
     pub(super) fn finish_recovery(&mut self) -> bool {
         if self.recovery.needs_renewed_targets()
-            && std::mem::take(&mut self.replica.batch_repair.has_received_empty_batch)
+            && std::mem::take(&mut self.replica.batch_repair.has_received_lost_batch)
         {
             // Its artifacts are in a stream of the hub that recovered it, possibly past that hub's target.
             self.peers

@@ -418,10 +418,5 @@ impl Cluster {
 }
 
 pub fn make_hello(name: &str, token: Option<&str>) -> Hello {
-    Hello {
-        repository: REPOSITORY.to_owned(),
-        name: name.to_owned(),
-        lane: Lane::Small,
-        token: token.map(str::to_owned),
-    }
+    Hello::new(REPOSITORY, name, Lane::Small, token)
 }
