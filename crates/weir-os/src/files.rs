@@ -1,9 +1,21 @@
 //! Creates directories and replaces files so that a power loss leaves the old state or the new one.
 
 use std::fs::{self, DirBuilder, File};
-use std::io;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
+
+/// Turns the errors which say that a path names nothing, `ENOENT` and `ENOTDIR`, into `None`.
+/// Unlike [`Path::exists`] and [`Result::ok`], it keeps every other error.
+pub fn allow_absence<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Ok(value) => Ok(Some(value)),
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+            Ok(None)
+        }
+        Err(error) => Err(error),
+    }
+}
 
 /// Makes the creations, renames and removals in the directory `path` durable.
 pub fn sync_directory(path: &Path) -> io::Result<()> {
@@ -13,10 +25,13 @@ pub fn sync_directory(path: &Path) -> io::Result<()> {
 /// Durably creates `path` and its missing ancestors, with `mode` less the umask.
 pub fn create_directory(path: &Path, mode: u32) -> io::Result<()> {
     let path = std::path::absolute(path)?;
-    let missing_count = path
-        .ancestors()
-        .take_while(|ancestor| !ancestor.exists())
-        .count();
+    let mut missing_count = 0;
+    for ancestor in path.ancestors() {
+        if ancestor.try_exists()? {
+            break;
+        }
+        missing_count += 1;
+    }
     DirBuilder::new().recursive(true).mode(mode).create(&path)?;
     path.ancestors()
         .skip(1)

@@ -1,4 +1,7 @@
 //! The uses of threads and files that several weir crates share. It knows nothing about repositories.
 
+#![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
+
 pub mod files;
+pub mod process;
 pub mod threads;

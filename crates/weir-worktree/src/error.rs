@@ -1,7 +1,8 @@
 //! The error of every working tree operation.
 
 use std::io;
-use std::path::PathBuf;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 
 use weir_format::{FormatError, escape_path};
 use weir_history::HistoryError;
@@ -86,8 +87,13 @@ fn list_paths(paths: &[Vec<u8>]) -> String {
 }
 
 /// Names the operation and the path of an I/O error.
-pub(crate) trait IoContext<T> {
+pub(crate) trait IoContext<T>: Sized {
     fn in_operation(self, operation: &'static str, path: &[u8]) -> Result<T>;
+
+    /// As [`Self::in_operation`], for an absolute path.
+    fn at_path(self, operation: &'static str, path: &Path) -> Result<T> {
+        self.in_operation(operation, path.as_os_str().as_bytes())
+    }
 }
 
 impl<T, E: Into<io::Error>> IoContext<T> for Result<T, E> {

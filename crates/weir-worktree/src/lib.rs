@@ -19,12 +19,14 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod caller;
 mod commands;
 mod context;
 mod disk;
 mod error;
 mod flush;
 mod frame;
+mod git;
 mod index;
 mod journal;
 mod maintenance;
@@ -36,6 +38,7 @@ mod tests;
 mod update;
 mod working_tree;
 
+pub use caller::Caller;
 pub use commands::{
     ChangeKind, CheckoutRequest, Commit, CommitRequest, Description, MergeCommit, MergeOutcome,
     MergeRequest, PathChange, Status,

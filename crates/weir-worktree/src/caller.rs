@@ -1,0 +1,108 @@
+//! The attributes of the process for which a command runs, which a daemon does not share.
+
+use std::fs::{self, DirBuilder, Permissions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use weir_os::process::get_umask;
+
+use crate::Result;
+use crate::git::read_global_excludes;
+
+/// The process that asked for a command. A field that is `None` stands for that of the process that runs it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Caller {
+    /// Applies to the files and directories that the command creates.
+    pub umask: Option<u32>,
+    /// The device and inode numbers of the caller's current directory, which stays when it becomes empty.
+    pub current_directory: Option<(u64, u64)>,
+    /// The text of git's global excludes file.
+    pub global_excludes: Option<String>,
+}
+
+impl Caller {
+    /// Describes this process, for a command in the working tree at `tree_root`. It starts no process.
+    pub fn read(tree_root: &Path) -> Result<Self> {
+        Ok(Self {
+            global_excludes: Some(read_global_excludes(tree_root)?),
+            ..Self::read_without_excludes()
+        })
+    }
+
+    /// Describes this process, for a command that lists no untracked files.
+    pub fn read_without_excludes() -> Self {
+        // A process that cannot examine its current directory loses nothing with it.
+        let directory = fs::metadata(".").ok();
+        Self {
+            umask: Some(get_umask()),
+            current_directory: directory.map(|metadata| (metadata.dev(), metadata.ino())),
+            global_excludes: None,
+        }
+    }
+
+    /// Creates `path` and its missing ancestors, with the permissions that the caller would give them.
+    pub fn create_directory(&self, path: &Path) -> io::Result<()> {
+        let umask = Umask::new(self.umask);
+        let create = || DirBuilder::new().mode(umask.apply(0o777)).create(path);
+        let result = match (create(), path.parent()) {
+            (Err(error), Some(parent)) if error.kind() == ErrorKind::NotFound => {
+                self.create_directory(parent).and_then(|()| create())
+            }
+            (result, _) => result,
+        };
+        match result {
+            Ok(()) if umask.needs_chmod() => {
+                let mode = fs::metadata(path)?.mode() | umask.apply(0o777);
+                fs::set_permissions(path, Permissions::from_mode(mode))
+            }
+            Err(error) if error.kind() == ErrorKind::AlreadyExists && path.is_dir() => Ok(()),
+            result => result,
+        }
+    }
+}
+
+/// A caller's umask, if it is not this process's. The kernel applies that one, or a default ACL in its place.
+#[derive(Clone, Copy)]
+pub(crate) struct Umask(Option<u32>);
+
+impl Umask {
+    pub(crate) fn new(caller_umask: Option<u32>) -> Self {
+        Self(caller_umask.filter(|&umask| umask != get_umask()))
+    }
+
+    /// Returns the mode to create a file with, given the one for a umask of 0.
+    pub(crate) fn apply(self, mode: u32) -> u32 {
+        mode & !self.0.unwrap_or(0)
+    }
+
+    /// Whether this process's umask removes permissions that the caller's does not.
+    pub(crate) fn needs_chmod(self) -> bool {
+        self.0.is_some_and(|umask| get_umask() & !umask != 0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn new_directories_follow_a_stricter_and_a_looser_umask() {
+        for (umask, expected_mode) in [(0o077, 0o700), (0, 0o777)] {
+            let root = tempfile::tempdir().unwrap();
+            let caller = Caller {
+                umask: Some(umask),
+                ..Caller::default()
+            };
+            for _ in 0..2 {
+                caller.create_directory(&root.path().join("a/b")).unwrap();
+            }
+            for path in ["a", "a/b"] {
+                let mode = root.path().join(path).metadata().unwrap().mode();
+                assert_eq!(mode & 0o777, expected_mode);
+            }
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! What a working tree reads of git's files: the ignore rules that are in no `.gitignore`.
+
+use std::ffi::OsStr;
+use std::fs::File;
+use std::io::{self, ErrorKind, Read};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use gix_config::Source;
+use gix_config::file::{Metadata, includes, init};
+use gix_config::path::interpolate;
+use weir_format::limits::MAX_IGNORE_FILE_BYTES;
+use weir_format::{FormatError, normalize_encoding};
+use weir_os::files::allow_absence;
+
+use crate::Result;
+use crate::error::IoContext;
+
+/// Returns the text of the file that `core.excludesFile` names for this process in `tree_root`, or of its default.
+pub(crate) fn read_global_excludes(tree_root: &Path) -> Result<String> {
+    let path = match find_configured_excludes_file(tree_root)? {
+        Some(path) => Some(tree_root.join(path)),
+        None => gix_path::env::xdg_config("ignore", &mut gix_path::env::var),
+    };
+    let text = match path {
+        Some(path) => read_optional_file(&path)?.unwrap_or_default(),
+        None => Vec::new(),
+    };
+    Ok(String::from_utf8_lossy(&normalize_encoding(&text)).into_owned())
+}
+
+fn find_configured_excludes_file(tree_root: &Path) -> Result<Option<PathBuf>> {
+    let git_directory = find_common_directory(tree_root)?;
+    let mut files = Vec::new();
+    for source in [Source::System, Source::Git, Source::User, Source::Local] {
+        let path = match source {
+            Source::Local => Some(git_directory.join("config")),
+            _ => source.storage_location(&mut gix_path::env::var),
+        };
+        if let Some(path) = path
+            && open_optional_file(&path)?.is_some()
+        {
+            files.push(Metadata::from(source).at(path));
+        }
+    }
+    let home_directory = gix_path::env::home_dir();
+    let interpolation = interpolate::Context {
+        home_dir: home_directory.as_deref(),
+        ..Default::default()
+    };
+    let conditions = includes::conditional::Context {
+        git_dir: Some(&git_directory),
+        current_dir: Some(tree_root),
+        ..Default::default()
+    };
+    let options = init::Options {
+        includes: includes::Options::follow(interpolation, conditions),
+        lossy: true,
+        ..Default::default()
+    };
+    let find_path = || -> Result<_, String> {
+        let config = gix_config::File::from_paths_metadata(files, options)
+            .map_err(|error| format!("{error:#}"))?;
+        let path = config.and_then(|config| config.path("core.excludesFile"));
+        path.filter(|path| !path.is_empty())
+            .map(|path| path.interpolate(interpolation))
+            .transpose()
+            .map_err(|error| format!("{error:#}"))
+    };
+    find_path()
+        .map_err(io::Error::other)
+        .at_path("read git's core.excludesFile for", tree_root)
+}
+
+/// Returns the git directory of a git working tree at `directory`. It need not exist.
+pub(crate) fn find_git_directory(directory: &Path) -> Result<PathBuf> {
+    let path = directory.join(".git");
+    let text = read_optional_file(&path)?.unwrap_or_default();
+    Ok(match text.strip_prefix(b"gitdir: ") {
+        Some(target) => directory.join(OsStr::from_bytes(target.trim_ascii_end())),
+        None => path,
+    })
+}
+
+/// Returns the directory with `config` and `info`, which the working trees of one git repository share.
+fn find_common_directory(directory: &Path) -> Result<PathBuf> {
+    let git_directory = find_git_directory(directory)?;
+    Ok(
+        match read_optional_file(&git_directory.join("commondir"))? {
+            Some(target) => git_directory.join(OsStr::from_bytes(target.trim_ascii_end())),
+            None => git_directory,
+        },
+    )
+}
+
+/// Returns `None` where git would read nothing either: `path` is absent, forbidden or not a regular file.
+fn open_optional_file(path: &Path) -> Result<Option<File>> {
+    let flags = libc::O_NONBLOCK | libc::O_NOCTTY;
+    let file = match allow_absence(File::options().read(true).custom_flags(flags).open(path)) {
+        Ok(Some(file)) => file,
+        Ok(None) => return Ok(None),
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => return Ok(None),
+        Err(error) => return Err(error).at_path("open", path),
+    };
+    let metadata = file.metadata().at_path("stat", path)?;
+    if !metadata.is_file() {
+        return Ok(None);
+    }
+    FormatError::check_limit("ignore file size", metadata.len(), MAX_IGNORE_FILE_BYTES)?;
+    Ok(Some(file))
+}
+
+fn read_optional_file(path: &Path) -> Result<Option<Vec<u8>>> {
+    let Some(mut file) = open_optional_file(path)? else {
+        return Ok(None);
+    };
+    let mut text = Vec::new();
+    file.read_to_end(&mut text).at_path("read", path)?;
+    Ok(Some(text))
+}
