@@ -8,12 +8,14 @@ use weir_format::codec::{Reader, write_bytes, write_reference, write_varint};
 use weir_format::{FormatError, Id, Reference, VersionVector};
 
 use crate::disk::Disk;
-use crate::log::LogCursor;
+use crate::log::{Extent, LogCursor};
 
 pub(crate) const CHECKPOINT_NAME: &str = "checkpoint";
 pub(crate) const TEMPORARY_CHECKPOINT_NAME: &str = "checkpoint.new";
 /// Change it with the encoding of the index or of this file. An index of another version is rebuilt from the log.
-const PREAMBLE: &[u8] = b"weir index 1\n";
+const PREAMBLE: &[u8] = b"weir index 2\n";
+/// The version of releases up to 0.3.0, which a start upgrades in place.
+const VERSION_1_PREAMBLE: &[u8] = b"weir index 1\n";
 
 /// The small derived state that is not in the index's tables.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,6 +33,8 @@ pub(crate) struct CheckpointState {
     pub scope_record_count: u64,
     pub scrub_pass_count: u64,
     pub scrub_cursor: LogCursor,
+    /// For each segment, the least size of its log file that holds every record in use.
+    pub segment_sizes: BTreeMap<u32, u32>,
 }
 
 /// Sums over the visible set.
@@ -67,11 +71,18 @@ impl Default for CheckpointState {
             scope_record_count: 0,
             scrub_pass_count: 0,
             scrub_cursor: LogCursor::START,
+            segment_sizes: BTreeMap::new(),
         }
     }
 }
 
 impl CheckpointState {
+    /// Records that the log file of a segment must contain `extent`.
+    pub fn require_extent(&mut self, extent: Extent) {
+        let size_bytes = self.segment_sizes.entry(extent.segment).or_default();
+        *size_bytes = extent.get_end().max(*size_bytes);
+    }
+
     fn get_counters(&mut self) -> [&mut u64; 9] {
         [
             &mut self.visible.count,
@@ -99,9 +110,14 @@ impl CheckpointState {
             write_bytes(output, key.as_bytes());
             write_bytes(output, value);
         }
+        write_varint(output, self.segment_sizes.len() as u64);
+        for (&segment, &size_bytes) in &self.segment_sizes {
+            write_varint(output, segment.into());
+            write_varint(output, size_bytes.into());
+        }
     }
 
-    fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
+    fn read_from(reader: &mut Reader<'_>, is_version_1: bool) -> Result<Self, FormatError> {
         let mut checkpoint_state = Self {
             cursor: LogCursor::read_from(reader)?,
             scrub_cursor: LogCursor::read_from(reader)?,
@@ -119,6 +135,13 @@ impl CheckpointState {
                 Bytes::copy_from_slice(reader.read_bytes("note value", usize::MAX)?),
             );
         }
+        if !is_version_1 {
+            for _ in 0..reader.read_count("segment count", usize::MAX)? {
+                let segment = reader.read_varint("segment number")? as u32;
+                let size_bytes = reader.read_varint("segment size")? as u32;
+                checkpoint_state.segment_sizes.insert(segment, size_bytes);
+            }
+        }
         Ok(checkpoint_state)
     }
 }
@@ -131,6 +154,8 @@ pub(crate) struct Checkpoint {
     pub run_numbers: Vec<u64>,
     pub damaged: Vec<Reference>,
     pub gate_snapshot: Vec<u8>,
+    /// Whether it lacks the segment sizes, and its runs have closed heads among the open ones.
+    pub is_version_1: bool,
 }
 
 impl Checkpoint {
@@ -143,7 +168,11 @@ impl Checkpoint {
         if crc32fast::hash(content) != u32::from_le_bytes(*checksum) {
             return None;
         }
-        Self::decode(&mut Reader::new(content.strip_prefix(PREAMBLE)?)).ok()
+        let (preamble, body) = content.split_at_checked(PREAMBLE.len())?;
+        if preamble != PREAMBLE && preamble != VERSION_1_PREAMBLE {
+            return None;
+        }
+        Self::decode(&mut Reader::new(body), preamble == VERSION_1_PREAMBLE).ok()
     }
 
     /// Atomically replaces the file. Everything that it refers to must be synced, but for directory entries.
@@ -172,8 +201,8 @@ impl Checkpoint {
         output
     }
 
-    fn decode(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
-        let checkpoint_state = CheckpointState::read_from(reader)?;
+    fn decode(reader: &mut Reader<'_>, is_version_1: bool) -> Result<Self, FormatError> {
+        let checkpoint_state = CheckpointState::read_from(reader, is_version_1)?;
         let run_count = reader.read_count("run count", usize::MAX)?;
         let run_numbers = (0..run_count)
             .map(|_| reader.read_varint("run number"))
@@ -187,6 +216,7 @@ impl Checkpoint {
             run_numbers,
             damaged,
             gate_snapshot: reader.get_remaining().to_vec(),
+            is_version_1,
         })
     }
 }

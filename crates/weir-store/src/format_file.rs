@@ -7,6 +7,20 @@ use crate::log::Part;
 const PREFIX: &str = "weir-store-format-";
 const VERSION: &str = "1";
 
+/// The file that exists in a directory while a restore fills it. No store opens there until it is removed.
+pub const INCOMPLETE_RESTORE_NAME: &str = "weir-restore-incomplete";
+
+/// Fails if a restore into `disk` was started and has not finished.
+pub fn check_restore_finished(disk: &dyn Disk) -> Result<(), StoreError> {
+    match disk.get_size(INCOMPLETE_RESTORE_NAME) {
+        Ok(_) => Err(StoreError::UnsupportedFormat {
+            reason: "the directory holds part of a backup; run the interrupted `weir backup restore` again".to_owned(),
+        }),
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+        Err(error) => Err(StoreError::from_io("open the store", &error)),
+    }
+}
+
 /// Returns whether `disk` holds a store. A store of another version is an error.
 pub(crate) fn check_format(disk: &dyn Disk) -> Result<bool, StoreError> {
     let names = disk

@@ -24,6 +24,7 @@ pub mod gate;
 mod base_cache;
 mod chain;
 mod checkpoint;
+mod damage_report;
 mod error;
 mod format_file;
 mod index;
@@ -37,6 +38,7 @@ mod verify_log;
 mod writer;
 
 pub use error::StoreError;
+pub use format_file::{INCOMPLETE_RESTORE_NAME, check_restore_finished};
 pub use gate::Arrival;
 pub use log::{FlushJob, FlushResult};
 pub use options::StoreOptions;

@@ -37,7 +37,7 @@ pub(crate) fn decode_numbers<const N: usize>(value: &[u8]) -> [u64; N] {
     })
 }
 
-fn concatenate_key(parts: &[&[u8]]) -> Key {
+pub(crate) fn concatenate_key(parts: &[&[u8]]) -> Key {
     let mut key = Key::new();
     parts.iter().for_each(|part| key.extend_from_slice(part));
     key
@@ -198,8 +198,17 @@ pub(crate) fn decode_manifest_info(key: &[u8], value: &[u8]) -> (ManifestInfo, b
     })
 }
 
-/// Sorts by branch, then by descending time and id. A branch name has no NUL.
+/// Starts the key of a closed head, so that a scan of open heads passes over none. UTF-8 never has this byte.
+pub(crate) const CLOSED_HEAD_PREFIX: &[u8] = &[0xfe];
+
+/// Sorts open heads before closed ones, and each kind by branch, then by descending time and id.
 pub(crate) fn make_head_key(info: &ManifestInfo) -> Key {
+    let prefix = if info.closed { CLOSED_HEAD_PREFIX } else { &[] };
+    concatenate_key(&[prefix, &make_open_head_key(info)])
+}
+
+/// The key that the manifest would have as an open head. A branch name has no NUL.
+pub(crate) fn make_open_head_key(info: &ManifestInfo) -> Key {
     let time = (info.time_microseconds ^ i64::MAX).to_be_bytes();
     concatenate_key(&[
         info.branch.as_bytes(),
@@ -214,6 +223,7 @@ pub(crate) fn encode_head_value(closed: bool) -> Value {
 }
 
 pub(crate) fn decode_head(key: &[u8], value: &[u8]) -> Head {
+    let key = key.strip_prefix(CLOSED_HEAD_PREFIX).unwrap_or(key);
     let (branch, suffix) = key.split_at(key.len() - 41);
     decode(&suffix[1..], |reader| {
         Ok(Head {

@@ -127,4 +127,6 @@ pub struct RecoveryReport {
     /// before them, so peers send them again. Until then this node may show less than it did. It leaves out
     /// those before a [`crate::StoreWriter::mark_loss_resolved`].
     pub lost_entry_count: u64,
+    /// Artifacts whose log file is absent or truncated. They are listed as damaged until they are repaired.
+    pub missing_artifact_count: u64,
 }

@@ -1,16 +1,19 @@
 //! Offline verification. It shares the log's scanner with the store, and neither its index nor its gate.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use foldhash::{HashMap, HashSet};
 use weir_format::{Artifact, Id, Kind, Origin, Reference};
 
 use crate::chain::reconstruct_artifact;
 use crate::checkpoint::VisibleTotals;
+use crate::damage_report::{DamagedFrame, write_report};
 use crate::disk::Disk;
 use crate::format_file::check_format;
 use crate::log::{Entry, Extent, LogCursor, LogScanner, Part, RecordSummary, Segments};
-use crate::{ScopeRecord, StoreError};
+use crate::store::{SETTLED_LOSS_METADATA_KEY, decode_ranges};
+use crate::{LogPosition, ScopeRecord, StoreError};
 
 /// The result of [`verify_log`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -21,6 +24,16 @@ pub struct VerifyReport {
     pub deferred_count: u64,
     /// One sentence for each violation. The store is sound if there is none.
     pub violations: Vec<String>,
+    damaged_frames: Vec<DamagedFrame>,
+}
+
+impl VerifyReport {
+    /// Leaves a file on `disk`, from which the store's node learns of the violations at its next scrub step or start.
+    /// It then repairs them as it does any damage.
+    pub fn request_repair(&self, disk: &dyn Disk) -> Result<(), StoreError> {
+        write_report(disk, &self.damaged_frames)
+            .map_err(|error| StoreError::from_io("write the damage report", &error))
+    }
 }
 
 /// Rehashes every artifact and recomputes the closure from the log alone. It writes nothing, and may run while the
@@ -34,18 +47,34 @@ pub fn verify_log(disk: &dyn Disk) -> Result<VerifyReport, StoreError> {
     let segments = Segments::new(disk);
     let mut verifier = LogVerifier::default();
     let mut scanner = LogScanner::new(&segments, LogCursor::START);
-    while let Some(scanned) = scanner.read_next()? {
+    loop {
+        let expected = scanner.cursor;
+        let scanned = scanner.read_next()?;
+        let start = scanned
+            .as_ref()
+            .map_or(scanner.cursor, |scanned| scanned.frame.header.start);
+        if start.position > expected.position {
+            verifier.gaps.push(expected..start);
+        }
+        let Some(scanned) = scanned else { break };
+        let frame = DamagedFrame {
+            start,
+            log_bytes: scanned.frame.header.get_extent(Part::Log).length,
+        };
         for entry in scanned.frame.parse_entries()? {
             entry
                 .get_records()
                 .iter()
-                .try_for_each(|record| verifier.add_record(&segments, record))?;
+                .try_for_each(|record| verifier.add_record(&segments, record, frame))?;
             match entry {
                 Entry::Batch {
                     origin, sequence, ..
                 } => verifier.add_batch(origin, sequence),
                 Entry::Scope(ScopeRecord::ExemptParent { manifest, parent }) => {
                     verifier.closure.exempt(manifest, parent)
+                }
+                Entry::Metadata { key, value } if key == SETTLED_LOSS_METADATA_KEY => {
+                    verifier.settled_ranges = decode_ranges(&value);
                 }
                 Entry::Scope(_) | Entry::Metadata { .. } => {}
             }
@@ -58,8 +87,11 @@ pub fn verify_log(disk: &dyn Disk) -> Result<VerifyReport, StoreError> {
 struct LogVerifier {
     /// The record that a store uses for each artifact.
     extents: HashMap<Reference, Extent>,
-    /// The artifacts whose record in `extents` failed. A later repair of a base may still make them readable.
-    suspects: BTreeSet<Reference>,
+    /// The artifacts whose record in `extents` failed, with its frame. A later repair of a base may make them readable.
+    suspects: BTreeMap<Reference, DamagedFrame>,
+    /// Where both files have lost frames, and the positions of those that the node has replaced.
+    gaps: Vec<Range<LogCursor>>,
+    settled_ranges: Vec<Range<LogPosition>>,
     /// For each origin, the end of its contiguous prefix and the sequence numbers past a gap.
     streams: BTreeMap<Origin, (u64, BTreeSet<u64>)>,
     closure: Closure,
@@ -70,6 +102,7 @@ impl LogVerifier {
         &mut self,
         segments: &Segments<&dyn Disk>,
         record: &RecordSummary,
+        frame: DamagedFrame,
     ) -> Result<(), StoreError> {
         let reference = record.reference;
         let is_new = !self.extents.contains_key(&reference);
@@ -78,7 +111,7 @@ impl LogVerifier {
             if self.is_readable(segments, reference)? {
                 self.suspects.remove(&reference);
             } else {
-                self.suspects.insert(reference);
+                self.suspects.insert(reference, frame);
             }
         }
         if is_new {
@@ -123,11 +156,32 @@ impl LogVerifier {
 
     fn finish(self, segments: &Segments<&dyn Disk>) -> Result<VerifyReport, StoreError> {
         let mut violations = Vec::new();
-        for &reference in &self.suspects {
+        let mut damaged_frames = Vec::new();
+        for (&reference, &frame) in &self.suspects {
             if !self.is_readable(segments, reference)? {
                 violations.push(format!("the stored copy of {reference} is damaged"));
+                damaged_frames.push(frame);
             }
         }
+        for Range { start, end } in self.gaps {
+            let is_settled = self
+                .settled_ranges
+                .iter()
+                .any(|range| range.start <= start.position && end.position <= range.end);
+            if !is_settled {
+                violations.push(format!(
+                    "log entries {} to {} are lost",
+                    start.position + 1,
+                    end.position
+                ));
+                damaged_frames.push(DamagedFrame {
+                    start,
+                    log_bytes: 0,
+                });
+            }
+        }
+        damaged_frames.sort_by_key(|frame| frame.start.position);
+        damaged_frames.dedup();
         for (origin, (contiguous, later)) in &self.streams {
             if !later.is_empty() {
                 violations.push(format!(
@@ -150,6 +204,7 @@ impl LogVerifier {
                 .filter(|reference| reference.kind == Kind::Manifest)
                 .count() as u64,
             violations,
+            damaged_frames,
         })
     }
 }

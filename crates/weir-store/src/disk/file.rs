@@ -1,10 +1,10 @@
 //! [`Disk`] on the operating system's file system.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File, OpenOptions, Permissions};
 use std::io;
 use std::num::NonZeroU64;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -21,30 +21,102 @@ const EVICTION_ALIGNMENT_BYTES: u64 = 2 << 20;
 /// The kernel truncates one prefetch to the device's readahead, whose default is this.
 const PREFETCH_STEP_BYTES: u64 = 128 << 10;
 
-/// A directory of the operating system.
+/// The permission bits of the group and of other users.
+const SHARED_MODE_BITS: u32 = 0o077;
+
+/// A directory of the operating system, whose files only their owner can read.
 #[derive(Debug)]
 pub struct FileDisk {
     directory: PathBuf,
+    is_writable: bool,
+    /// The user and group of the directory, if this process is root's and the directory is not.
+    foreign_owner: Option<(u32, u32)>,
 }
 
 impl FileDisk {
-    /// Opens `directory`, durably creating it and its ancestors if they do not exist.
+    /// Opens `directory`, durably creating it and its ancestors if they do not exist, and closes it to other users.
     pub fn open(directory: impl AsRef<Path>) -> io::Result<Self> {
-        let directory = std::path::absolute(directory)?;
-        create_directory(&directory, 0o777).map_err(|error| add_path(error, &directory))?;
-        Ok(Self { directory })
+        let mut disk = Self::open_read_only(directory)?;
+        let metadata = create_directory(&disk.directory, 0o700)
+            .and_then(|()| fs::metadata(&disk.directory))
+            .map_err(|error| add_path(error, &disk.directory))?;
+        disk.is_writable = true;
+        if rustix::process::geteuid().is_root() && metadata.uid() != 0 {
+            disk.foreign_owner = Some((metadata.uid(), metadata.gid()));
+        }
+        if metadata.mode() & SHARED_MODE_BITS != 0 {
+            disk.restrict_access(metadata.mode())?;
+        }
+        Ok(disk)
     }
 
-    fn open_file(&self, name: &str, create_new: bool) -> io::Result<Arc<dyn DiskFile>> {
+    /// Opens `directory` for a caller that only reads, so it may be on a read-only file system.
+    pub fn open_read_only(directory: impl AsRef<Path>) -> io::Result<Self> {
+        Ok(Self {
+            directory: std::path::absolute(directory)?,
+            is_writable: false,
+            foreign_owner: None,
+        })
+    }
+
+    /// Creates an empty file, replacing any file called `name`. Root gives it to the owner of the directory, whose
+    /// node could not open it otherwise.
+    pub fn create_file(&self, name: &str) -> io::Result<File> {
+        // Truncating in place would invalidate the memory maps of the replaced file.
+        match self.remove(name) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => {}
+        }
         let path = self.directory.join(name);
-        let result = OpenOptions::new()
-            .read(true)
-            .write(true)
-            .create_new(create_new)
-            .open(&path);
-        Ok(Arc::new(OpenFile(
-            result.map_err(|error| add_path(error, &path))?,
-        )))
+        let file = self
+            .get_open_options()
+            .create_new(true)
+            .mode(0o600)
+            .open(&path)
+            .map_err(|error| add_path(error, &path))?;
+        if let Some((user, group)) = self.foreign_owner {
+            is_permitted(fchown(&file, Some(user), Some(group)))
+                .map_err(|error| add_path(error, &path))?;
+        }
+        Ok(file)
+    }
+
+    fn get_open_options(&self) -> OpenOptions {
+        let mut options = OpenOptions::new();
+        options.read(true).write(self.is_writable);
+        options
+    }
+
+    /// Closes the directory, whose mode is `mode`, to other users. If it is not this user's, as on some container
+    /// volumes, closes each file instead: releases up to 0.3.0 created them readable.
+    fn restrict_access(&self, mode: u32) -> io::Result<()> {
+        let set_mode = |path: &Path, mode| {
+            is_permitted(fs::set_permissions(path, Permissions::from_mode(mode)))
+                .map_err(|error| add_path(error, path))
+        };
+        if !set_mode(&self.directory, mode & !SHARED_MODE_BITS)? {
+            for name in self.list()? {
+                set_mode(&self.directory.join(name), 0o600)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns false if a change of mode or owner was refused: for another user's file, or a user that is not mapped in
+/// this user namespace.
+fn is_permitted(result: io::Result<()>) -> io::Result<bool> {
+    match result {
+        Ok(()) => Ok(true),
+        Err(error)
+            if matches!(
+                Errno::from_io_error(&error),
+                Some(Errno::PERM | Errno::INVAL)
+            ) =>
+        {
+            Ok(false)
+        }
+        Err(error) => Err(error),
     }
 }
 
@@ -54,15 +126,23 @@ fn add_path(error: io::Error, path: &Path) -> io::Error {
 
 impl Disk for FileDisk {
     fn create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        // Truncating in place would invalidate the memory maps of the replaced file.
-        match self.remove(name) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            _ => self.open_file(name, true),
-        }
+        Ok(Arc::new(OpenFile(self.create_file(name)?)))
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        self.open_file(name, false)
+        let path = self.directory.join(name);
+        let file = self
+            .get_open_options()
+            .open(&path)
+            .map_err(|error| add_path(error, &path))?;
+        Ok(Arc::new(OpenFile(file)))
+    }
+
+    fn get_size(&self, name: &str) -> io::Result<u64> {
+        let path = self.directory.join(name);
+        Ok(fs::metadata(&path)
+            .map_err(|error| add_path(error, &path))?
+            .len())
     }
 
     fn list(&self) -> io::Result<Vec<String>> {

@@ -253,6 +253,24 @@ impl MemoryDisk {
         Ok(())
     }
 
+    /// Fails every read of `range` of a file with `EIO`, as bad sectors do.
+    pub fn make_unreadable(&self, name: &str, range: std::ops::Range<usize>) -> io::Result<()> {
+        self.state
+            .lock()
+            .find_file(name)?
+            .lock()
+            .bad_ranges
+            .push(range);
+        Ok(())
+    }
+
+    /// Undoes [`MemoryDisk::make_unreadable`] for every file.
+    pub fn make_readable(&self) {
+        for content in self.state.lock().directory.values() {
+            content.lock().bad_ranges.clear();
+        }
+    }
+
     /// Returns the cached content of a file, bypassing injected faults.
     pub fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
         Ok(self.state.lock().find_file(name)?.lock().cached.clone())

@@ -17,6 +17,8 @@ pub(super) struct Content {
     /// The bytes from the start for which space is allocated, whatever the size, and how many survive a power loss.
     pub reserved_bytes: u64,
     pub durable_reserved_bytes: u64,
+    /// The ranges whose reads fail, until the file is truncated before them.
+    pub bad_ranges: Vec<Range<usize>>,
     /// The ranges of `cached` that were modified since the last sync, in order of modification.
     dirty_ranges: Vec<Range<usize>>,
 }
@@ -30,6 +32,13 @@ impl Content {
     pub fn read(&self, buffer: &mut [u8], offset: usize) -> io::Result<()> {
         let source = self.cached.get(offset..offset.saturating_add(buffer.len()));
         buffer.copy_from_slice(source.ok_or(io::ErrorKind::UnexpectedEof)?);
+        if self
+            .bad_ranges
+            .iter()
+            .any(|range| range.start < offset + buffer.len() && offset < range.end)
+        {
+            return Err(rustix::io::Errno::IO.into());
+        }
         Ok(())
     }
 
@@ -51,6 +60,7 @@ impl Content {
             self.dirty_ranges.push(size_bytes..self.cached.len());
         }
         self.cached.resize(size_bytes, 0);
+        self.bad_ranges.retain(|range| range.start < size_bytes);
     }
 
     /// Writes all dirty ranges to the device.

@@ -29,6 +29,11 @@ pub trait Disk: Debug + Send + Sync {
     /// Opens an existing file for reading and writing, or fails with `NotFound`.
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
 
+    /// Returns the size of an existing file in bytes, or fails with `NotFound`.
+    fn get_size(&self, name: &str) -> io::Result<u64> {
+        self.open(name)?.get_size()
+    }
+
     /// Returns the names of all files, sorted.
     fn list(&self) -> io::Result<Vec<String>>;
 

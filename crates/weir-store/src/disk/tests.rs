@@ -123,3 +123,28 @@ fn only_a_synced_reservation_survives_a_power_loss() {
         ErrorKind::StorageFull
     );
 }
+
+#[test]
+fn an_existing_directory_and_new_files_are_closed_to_other_users() {
+    use std::os::unix::fs::PermissionsExt;
+    let directory = tempfile::tempdir().unwrap();
+    let read_mode = |name| {
+        directory
+            .path()
+            .join(name)
+            .metadata()
+            .unwrap()
+            .permissions()
+            .mode()
+            & 0o777
+    };
+    std::fs::set_permissions(&directory, std::fs::Permissions::from_mode(0o755)).unwrap();
+    FileDisk::open(&directory).unwrap().create("file").unwrap();
+    assert_eq!([".", "file"].map(read_mode), [0o700, 0o600]);
+
+    let file = FileDisk::open_read_only(&directory)
+        .unwrap()
+        .open("file")
+        .unwrap();
+    file.write_all_at(b"content", 0).unwrap_err();
+}

@@ -13,7 +13,7 @@ mod tail;
 
 pub(crate) use self::entry::{BatchSummary, Entry, RecordSummary};
 pub(crate) use self::frame::{Frame, LogCursor, Part};
-pub(crate) use self::scanner::LogScanner;
+pub(crate) use self::scanner::{LogScanner, TailCondition};
 pub(crate) use self::segments::{Segments, is_media_error, sync_summary_file};
 pub use self::tail::{FlushJob, FlushResult};
 pub(crate) use self::tail::{PrewriteJob, Tail};
@@ -24,4 +24,11 @@ pub(crate) struct Extent {
     pub segment: u32,
     pub offset: u32,
     pub length: u32,
+}
+
+impl Extent {
+    /// Returns the offset after the last byte.
+    pub fn get_end(self) -> u32 {
+        self.offset + self.length
+    }
 }

@@ -1,5 +1,6 @@
 //! Reads frames in order, across damage. It writes nothing.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Deref;
@@ -21,6 +22,17 @@ pub(crate) struct ScannedFrame {
     pub log_bytes: Option<Bytes>,
 }
 
+/// What follows the last frame of the log, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum TailCondition {
+    /// Nothing, or zeros.
+    Clean,
+    /// An incomplete write, or a bad page in space that no frame used.
+    Torn,
+    /// A bad page where the next frame would be. It may have been durable, if a power loss dropped its summary.
+    Unreadable,
+}
+
 /// An iterator over the frames after a cursor. It reads the summary of a frame, or else the frame itself.
 pub(crate) struct LogScanner<'a, D> {
     segments: &'a Segments<D>,
@@ -31,6 +43,8 @@ pub(crate) struct LogScanner<'a, D> {
     pub lost_entry_count: u64,
     /// When the scanner has ended: the bytes after the cursor, up to the last one that is not zero.
     pub torn_tail_bytes: u64,
+    /// What the bad pages since the last frame would mean if the log ended here.
+    bad_page_condition: Cell<TailCondition>,
 }
 
 impl<'a, 'b, D: Deref<Target = dyn Disk + 'b>> LogScanner<'a, D> {
@@ -41,6 +55,7 @@ impl<'a, 'b, D: Deref<Target = dyn Disk + 'b>> LogScanner<'a, D> {
             cursor,
             lost_entry_count: 0,
             torn_tail_bytes: 0,
+            bad_page_condition: Cell::new(TailCondition::Clean),
         }
     }
 
@@ -59,6 +74,14 @@ impl<'a, 'b, D: Deref<Target = dyn Disk + 'b>> LogScanner<'a, D> {
             }
             self.lost_entry_count += next_cursor.position - self.cursor.position;
             self.cursor = next_cursor;
+        }
+    }
+
+    /// Describes what follows the cursor, once the scanner has ended.
+    pub fn get_tail_condition(&self) -> TailCondition {
+        match self.bad_page_condition.get() {
+            TailCondition::Clean if self.torn_tail_bytes > 0 => TailCondition::Torn,
+            condition => condition,
         }
     }
 
@@ -89,6 +112,7 @@ impl<'a, 'b, D: Deref<Target = dyn Disk + 'b>> LogScanner<'a, D> {
             return Ok(None);
         };
         self.cursor = scanned.frame.header.get_end();
+        self.bad_page_condition.set(TailCondition::Clean);
         Ok(Some(scanned))
     }
 
@@ -96,7 +120,7 @@ impl<'a, 'b, D: Deref<Target = dyn Disk + 'b>> LogScanner<'a, D> {
         let Some(header) = self.read_header(self.cursor, part)? else {
             return Ok(None);
         };
-        let bytes = self.read_extent(part, header.get_extent(part))?;
+        let bytes = self.read_extent(part, header.get_extent(part), TailCondition::Unreadable)?;
         Ok(bytes
             .filter(|bytes| header.matches(part, bytes))
             .map(|bytes| (header, bytes)))
@@ -111,23 +135,47 @@ impl<'a, 'b, D: Deref<Target = dyn Disk + 'b>> LogScanner<'a, D> {
                 offset,
                 length: HEADER_BYTES as u32,
             },
+            TailCondition::Unreadable,
         )?;
         let header =
             bytes.and_then(|bytes| FrameHeader::parse(&bytes, cursor.segment, part, offset.into()));
         Ok(header.filter(|header| header.start == cursor))
     }
 
-    /// Returns `None` for bytes that do not exist. An I/O error in the log file is passed on: taking it for a torn
-    /// tail could drop a durable frame.
-    fn read_extent(&self, part: Part, extent: Extent) -> io::Result<Option<Bytes>> {
-        match self.segments.read(part, extent) {
-            Ok(bytes) => Ok(Some(bytes)),
+    /// Returns `None` for bytes that do not exist. A bad page of the log file reads as zeros, and means `condition` if no
+    /// frame follows. Any other error in that file is passed on: taking it for a torn tail could drop a durable frame.
+    fn read_extent(
+        &self,
+        part: Part,
+        extent: Extent,
+        condition: TailCondition,
+    ) -> io::Result<Option<Bytes>> {
+        let result = match self.segments.read(part, extent) {
+            Err(error) if part == Part::Log && is_media_error(&error) && !is_absence(&error) => {
+                self.segments.read_around_bad_pages(extent)
+            }
+            result => result.map(|bytes| (bytes, false)),
+        };
+        match result {
+            Ok((bytes, has_bad_page)) => {
+                if has_bad_page {
+                    self.bad_page_condition
+                        .update(|earlier| earlier.max(condition));
+                }
+                Ok(Some(bytes))
+            }
             Err(error)
                 if is_absence(&error) || (part == Part::Summary && is_media_error(&error)) =>
             {
                 Ok(None)
             }
-            Err(error) => Err(error),
+            Err(error) => {
+                let name = part.format_name(extent.segment);
+                Err(io::Error::new(
+                    error.kind(),
+                    format!("{name} at offset {}: {error}", extent.offset),
+                ))
+            }
         }
     }
 
@@ -190,7 +238,7 @@ impl<'a, 'b, D: Deref<Target = dyn Disk + 'b>> LogScanner<'a, D> {
                 offset: offset as u32,
                 length,
             };
-            let Some(block) = self.read_extent(part, extent)? else {
+            let Some(block) = self.read_extent(part, extent, TailCondition::Torn)? else {
                 continue;
             };
             if block.iter().fold(0, |bits, byte| bits | byte) == 0 {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
+use rustix::io::Errno;
 use weir_format::{Record, Reference};
 
 use super::{Extent, Part};
@@ -14,10 +15,19 @@ use crate::disk::{Disk, DiskFile};
 
 /// Far below the usual limit of 1,024 descriptors, which sockets share. A miss costs one `open`.
 const MAX_OPEN_FILE_COUNT: usize = 128;
+/// The unit in which a bad sector makes a file unreadable.
+pub(super) const PAGE_BYTES: u32 = 4096;
+/// How often a page must fail, between reads of another that succeed, to count as bad.
+const BAD_PAGE_ATTEMPT_COUNT: usize = 3;
 
 /// Whether `error` means that the bytes are gone, and not that the process lacks a resource.
 pub(crate) fn is_media_error(error: &io::Error) -> bool {
-    is_absence(error) || error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error())
+    // ext4 and XFS report corrupt metadata as `EUCLEAN`, and a failed checksum as `EBADMSG`.
+    is_absence(error)
+        || matches!(
+            Errno::from_io_error(error),
+            Some(Errno::IO | Errno::UCLEAN | Errno::BADMSG)
+        )
 }
 
 /// Whether `error` means that the file, or that part of it, does not exist.
@@ -142,9 +152,9 @@ impl<'a, D: std::ops::Deref<Target = dyn Disk + 'a>> Segments<D> {
 
     /// Returns the size of a file, or 0 if it does not exist.
     pub fn get_size(&self, segment: u32, part: Part) -> io::Result<u64> {
-        match self.open(segment, part) {
+        match self.disk.get_size(&part.format_name(segment)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
-            result => result?.get_size(),
+            result => result,
         }
     }
 
@@ -153,6 +163,28 @@ impl<'a, D: std::ops::Deref<Target = dyn Disk + 'a>> Segments<D> {
         self.open(extent.segment, part)?
             .read_exact_at(&mut buffer, extent.offset.into())?;
         Ok(buffer.into())
+    }
+
+    /// Reads `extent` of a log file with zeros for its bad pages, and also returns whether it has any. It fails if the
+    /// rest of the file is unreadable too, since that fault may pass.
+    pub(super) fn read_around_bad_pages(&self, extent: Extent) -> io::Result<(Bytes, bool)> {
+        let file = self.open(extent.segment, Part::Log)?;
+        let mut buffer = vec![0; extent.length as usize];
+        let mut has_bad_page = false;
+        let mut offset = extent.offset;
+        while offset < extent.get_end() {
+            let end = (offset + 1)
+                .next_multiple_of(PAGE_BYTES)
+                .min(extent.get_end());
+            let page =
+                &mut buffer[(offset - extent.offset) as usize..(end - extent.offset) as usize];
+            if !read_page(&*file, page, offset)? {
+                page.fill(0);
+                has_bad_page = true;
+            }
+            offset = end;
+        }
+        Ok((buffer.into(), has_bad_page))
     }
 
     /// Reads the unverified record at `extent`.
@@ -185,4 +217,22 @@ impl<'a, D: std::ops::Deref<Target = dyn Disk + 'a>> Segments<D> {
         }
         Ok(())
     }
+}
+
+/// Fills `buffer` from `offset`, within one page. Returns false if that page is bad.
+fn read_page(file: &dyn DiskFile, buffer: &mut [u8], offset: u32) -> io::Result<bool> {
+    for _ in 0..BAD_PAGE_ATTEMPT_COUNT {
+        match file.read_exact_at(buffer, offset.into()) {
+            Ok(()) => return Ok(true),
+            Err(error) if is_absence(&error) || !is_media_error(&error) => return Err(error),
+            Err(_) => {}
+        }
+        let control_offset = if offset < PAGE_BYTES {
+            file.get_size()?.saturating_sub(1)
+        } else {
+            0
+        };
+        file.read_uncached_at(&mut [0], control_offset)?;
+    }
+    Ok(false)
 }

@@ -10,8 +10,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::reservation::SummaryReservation;
-use super::segments::{make_failure, make_write_error, sync_summary_file};
-use super::{Entry, Frame, LogCursor, Part, Segments};
+use super::segments::{PAGE_BYTES, make_failure, make_write_error, sync_summary_file};
+use super::{Entry, Frame, LogCursor, Part, Segments, TailCondition};
 use crate::{StoreError, StoreOptions};
 
 /// The mean frame size above which the transfer, not the journal, dominates a flush.
@@ -46,11 +46,12 @@ pub(crate) struct Tail {
 }
 
 impl Tail {
-    /// Durably removes everything after `cursor` that is not a zero, and continues there.
+    /// Durably removes everything after `cursor` that is not a zero. The log continues there, or in a new segment
+    /// if that file is damaged.
     pub fn open(
         segments: Arc<Segments>,
-        cursor: LogCursor,
-        has_torn_tail: bool,
+        mut cursor: LogCursor,
+        condition: TailCondition,
         options: &StoreOptions,
     ) -> io::Result<Self> {
         let later_segments = segments.list()?.split_off(&(cursor.segment + 1));
@@ -62,12 +63,14 @@ impl Tail {
         }
         let mut is_created = true;
         for part in Part::ALL {
-            let (size, offset) = (
-                segments.get_size(cursor.segment, part)?,
-                cursor.get_offset(part).into(),
-            );
+            let size = segments.get_size(cursor.segment, part)?;
+            let mut offset = u64::from(cursor.get_offset(part));
+            if part == Part::Log && condition == TailCondition::Unreadable {
+                // Truncating within a page reads it.
+                offset = offset.next_multiple_of(PAGE_BYTES.into());
+            }
             is_created &= size > 0;
-            if size > offset && (has_torn_tail || part == Part::Summary) {
+            if size > offset && (condition != TailCondition::Clean || part == Part::Summary) {
                 let file = segments.open(cursor.segment, part)?;
                 file.set_size(offset)?;
                 match part {
@@ -75,6 +78,17 @@ impl Tail {
                     Part::Summary => sync_summary_file(&*file)?,
                 }
             }
+        }
+        let is_truncated =
+            segments.get_size(cursor.segment, Part::Log)? < cursor.get_offset(Part::Log).into();
+        // A write past the end of a truncated file would hide from the next start that it lacks records.
+        if is_truncated || condition == TailCondition::Unreadable {
+            cursor = LogCursor::at_segment_start(cursor.segment + 1, cursor.position);
+            is_created = false;
+        }
+        if condition == TailCondition::Unreadable {
+            // The gap reports a possible loss. It exceeds what the page can hold, should that become readable again.
+            cursor.position += u64::from(PAGE_BYTES);
         }
         let reservation =
             SummaryReservation::new(cursor.segment, cursor.get_offset(Part::Summary), options);
@@ -96,6 +110,11 @@ impl Tail {
                 max_bytes: options.batch_cache_bytes,
             }),
         })
+    }
+
+    /// Returns where the next frame goes.
+    pub fn get_cursor(&self) -> LogCursor {
+        self.cursor
     }
 
     /// Chooses the segment for a frame of about `frame_bytes`.

@@ -137,8 +137,8 @@ impl Store {
             }
             return result;
         }
-        // The second attempt runs under the lock, so that it cannot record damage that a repair has just cleared.
-        let mut damaged = self.shared.damaged.write();
+        // A second attempt rules out a transient error. No lock is held, since a bad sector takes seconds to fail.
+        // If a repair is published meanwhile, the artifact is listed as damaged until the next read or repair.
         let result = self
             .load_record(reference)
             .and_then(|record| self.reconstruct(record));
@@ -146,8 +146,10 @@ impl Store {
             return result;
         };
         // A whole copy of either one makes `reference` readable, and peers may lack the other.
-        damaged.extend([damaged_link, reference]);
-        drop(damaged);
+        self.shared
+            .damaged
+            .write()
+            .extend([damaged_link, reference]);
         match self.find_location(reference)? {
             Some(ArtifactLocation {
                 extent,

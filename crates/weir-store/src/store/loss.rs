@@ -29,6 +29,8 @@ pub(crate) struct Loss {
     pub ranges: Vec<Range<LogPosition>>,
     /// Whether `ranges` has changed since the last note of it.
     pub has_unresolved_range: bool,
+    /// See [`Store::has_missing_data`].
+    pub has_missing_data: bool,
 }
 
 impl Loss {
@@ -56,6 +58,12 @@ pub(crate) fn encode_ranges(ranges: &[Range<LogPosition>]) -> Bytes {
     let positions = ranges.iter().flat_map(|range| [range.start, range.end]);
     positions.for_each(|position| write_varint(&mut output, position));
     output.into()
+}
+
+pub(crate) fn decode_ranges(note: &[u8]) -> Vec<Range<LogPosition>> {
+    let mut reader = Reader::new(note);
+    let mut read_position = || reader.read_varint("log position").ok();
+    std::iter::from_fn(|| Some(read_position()?..read_position()?)).collect()
 }
 
 impl Store {
@@ -216,9 +224,6 @@ impl Store {
     }
 
     fn read_ranges(&self, metadata_key: &str) -> Vec<Range<LogPosition>> {
-        let note = self.get_metadata(metadata_key).unwrap_or_default();
-        let mut reader = Reader::new(&note);
-        let mut read_position = || reader.read_varint("log position").ok();
-        std::iter::from_fn(|| Some(read_position()?..read_position()?)).collect()
+        decode_ranges(&self.get_metadata(metadata_key).unwrap_or_default())
     }
 }

@@ -4,6 +4,7 @@ mod artifacts;
 mod batches;
 mod deferred;
 mod loss;
+mod missing_data;
 mod visible;
 
 use std::collections::BTreeSet;
@@ -20,7 +21,7 @@ use weir_format::{Origin, Record, Reference, VersionVector};
 use self::batches::BatchCache;
 use self::loss::Loss;
 pub(crate) use self::loss::{
-    SETTLED_LOSS_METADATA_KEY, SKIPPED_ENTRIES_METADATA_KEY, encode_ranges,
+    SETTLED_LOSS_METADATA_KEY, SKIPPED_ENTRIES_METADATA_KEY, decode_ranges, encode_ranges,
 };
 use crate::base_cache::BaseCache;
 use crate::checkpoint::{CHECKPOINT_NAME, CheckpointState};
@@ -188,27 +189,38 @@ impl Store {
         limit: usize,
         decode: impl Fn(&[u8], &[u8]) -> Option<T>,
     ) -> Result<Vec<T>, StoreError> {
+        self.scan_ranges(table, [range], limit, decode)
+    }
+
+    /// Concatenates the [`Store::scan_table`] of each of `ranges`, all from one snapshot.
+    pub(crate) fn scan_ranges<T, const N: usize>(
+        &self,
+        table: Table,
+        ranges: [Range<&[u8]>; N],
+        limit: usize,
+        decode: impl Fn(&[u8], &[u8]) -> Option<T>,
+    ) -> Result<Vec<T>, StoreError> {
         let mut items = Vec::new();
         if limit == 0 {
             return Ok(items);
         }
-        let (newest_entries, layers) = {
-            let state = self.shared.state.read();
-            let is_counted = |key: &[u8], value: &[u8]| decode(key, value).is_some();
-            (
-                state
-                    .memtable
-                    .copy_range(table, range.clone(), limit, is_counted),
-                state.layers.clone(),
-            )
-        };
-        let visit = |key: &[u8], value: &[u8]| {
-            items.extend(decode(key, value));
-            items.len() < limit
-        };
-        layers
-            .scan(table, range, &newest_entries, visit)
-            .map_err(|damage| self.discard_index(damage))?;
+        let state = self.shared.state.read();
+        let is_counted = |key: &[u8], value: &[u8]| decode(key, value).is_some();
+        let newest_entries = ranges
+            .clone()
+            .map(|range| state.memtable.copy_range(table, range, limit, is_counted));
+        let layers = state.layers.clone();
+        drop(state);
+        for (range, newest_entries) in ranges.into_iter().zip(newest_entries) {
+            let earlier_count = items.len();
+            let visit = |key: &[u8], value: &[u8]| {
+                items.extend(decode(key, value));
+                items.len() - earlier_count < limit
+            };
+            layers
+                .scan(table, range, &newest_entries, visit)
+                .map_err(|damage| self.discard_index(damage))?;
+        }
         Ok(items)
     }
 

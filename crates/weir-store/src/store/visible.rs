@@ -5,10 +5,10 @@ use std::ops::Range;
 use weir_format::{Id, Kind, Reference};
 
 use super::Store;
-use crate::index::{END_KEY, Key, Table};
+use crate::index::{Key, Table};
 use crate::schema::{
-    decode_head, decode_manifest_info, decode_numbers, make_head_key, make_reference_key,
-    make_timeline_key, parse_reference_key,
+    CLOSED_HEAD_PREFIX, concatenate_key, decode_head, decode_manifest_info, decode_numbers,
+    make_head_key, make_open_head_key, make_reference_key, make_timeline_key, parse_reference_key,
 };
 use crate::{Head, HeadQuery, ManifestInfo, StoreError};
 
@@ -57,31 +57,45 @@ impl Store {
 
     /// Returns up to `limit` heads of one visible set. The list is empty if `query.after` is not visible.
     pub fn list_heads(&self, query: HeadQuery<'_>, limit: usize) -> Result<Vec<Head>, StoreError> {
-        let append_byte = |key: &[u8], byte| key.iter().copied().chain([byte]).collect::<Key>();
         let (mut start, end) = match query.branch {
             Some(branch) => (
-                append_byte(branch.as_bytes(), 0),
-                append_byte(branch.as_bytes(), 1),
+                concatenate_key(&[branch.as_bytes(), &[0]]),
+                concatenate_key(&[branch.as_bytes(), &[1]]),
             ),
-            None => (Key::new(), END_KEY.into()),
+            None => (Key::new(), CLOSED_HEAD_PREFIX.into()),
         };
         if let Some(after) = query.after {
             let Some((info, _)) = self.find_timeline_entry(after)? else {
                 return Ok(Vec::new());
             };
-            start = start.max(append_byte(&make_head_key(&info), 0));
+            start = start.max(concatenate_key(&[&make_open_head_key(&info), &[0]]));
         }
-        self.scan_table(Table::Heads, &start..&end, limit, |key, value| {
-            Some(decode_head(key, value)).filter(|head| !(query.open_only && head.closed))
-        })
+        let decode = |key: &[u8], value: &[u8]| Some(decode_head(key, value));
+        if query.open_only {
+            return self.scan_table(Table::Heads, &start..&end, limit, decode);
+        }
+        let closed_start = concatenate_key(&[CLOSED_HEAD_PREFIX, &start]);
+        let closed_end = concatenate_key(&[CLOSED_HEAD_PREFIX, &end]);
+        let ranges = [&start[..]..&end[..], &closed_start[..]..&closed_end[..]];
+        let mut heads = self.scan_ranges(Table::Heads, ranges, limit, decode)?;
+        heads.sort_by(|left, right| {
+            let newest_first =
+                (right.time_microseconds, right.id).cmp(&(left.time_microseconds, left.id));
+            left.branch.cmp(&right.branch).then(newest_first)
+        });
+        heads.truncate(limit);
+        Ok(heads)
     }
 
-    /// Returns whether the visible manifest `info` is a head.
-    pub fn is_head(&self, info: &ManifestInfo) -> Result<bool, StoreError> {
-        let is_present = self.get_value(Table::Heads, &make_head_key(info), |value| {
+    /// Returns whether a manifest is a head, open or closed.
+    pub fn is_head(&self, id: Id) -> Result<bool, StoreError> {
+        let Some((info, _)) = self.find_timeline_entry(id)? else {
+            return Ok(false);
+        };
+        let is_live = self.get_value(Table::Heads, &make_head_key(&info), |value| {
             !value.is_empty()
         })?;
-        Ok(is_present == Some(true))
+        Ok(is_live == Some(true))
     }
 
     /// Returns up to `limit` visible manifests whose ids start with the hexadecimal digits `prefix`.

@@ -28,6 +28,8 @@ pub(super) struct Maintenance {
     /// The summary bytes before the last checkpoint.
     checkpoint_summary_bytes: u64,
     is_checkpoint_requested: bool,
+    /// The least number of damaged artifacts since the last checkpoint.
+    checkpoint_damage_count: usize,
     /// While a checkpoint runs: the replaced runs that it does not refer to.
     running_checkpoint: Option<Vec<Arc<Run>>>,
     /// The input runs of each running merge.
@@ -48,8 +50,10 @@ pub(super) struct Maintenance {
 impl Maintenance {
     /// Starts from the checkpoint that `store` was loaded from.
     pub fn new(store: &Store) -> Self {
+        let checkpoint_damage_count = store.shared.damaged.read().len();
         let state = store.shared.state.read();
         Self {
+            checkpoint_damage_count,
             next_run_number: state
                 .layers
                 .runs
@@ -191,7 +195,11 @@ impl Maintenance {
     }
 
     fn poll_checkpoint(&mut self, store: &Store) -> Option<Task> {
+        let damage_count = store.shared.damaged.read().len();
+        self.checkpoint_damage_count = self.checkpoint_damage_count.min(damage_count);
         let is_due = self.is_checkpoint_requested
+            // Only a checkpoint tells the next process of damage, and a leaf's process may last for one command.
+            || damage_count > 2 * self.checkpoint_damage_count
             || self.count_due_checkpoints(store) > 0
             || self
                 .replaced_runs
@@ -203,6 +211,7 @@ impl Maintenance {
             return None;
         }
         self.is_checkpoint_requested = false;
+        self.checkpoint_damage_count = damage_count;
         self.running_checkpoint = Some(std::mem::take(&mut self.replaced_runs));
         let gate_snapshot = store.shared.gate.lock().snapshot();
         let damaged = store.list_damaged(None, MAX_CHECKPOINTED_DAMAGE_COUNT);
@@ -222,6 +231,7 @@ impl Maintenance {
                 run_numbers,
                 damaged,
                 gate_snapshot: Vec::new(),
+                is_version_1: false,
             },
             gate_snapshot,
             run_number: self.allocate_run_number(),

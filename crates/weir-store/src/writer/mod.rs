@@ -6,6 +6,7 @@ mod publish;
 mod recovery;
 mod replacement;
 mod scrub;
+mod upgrade;
 mod view;
 mod visibility;
 
@@ -50,6 +51,7 @@ pub struct StoreWriter {
     /// The number of staged entries in the frame that is being flushed, or that must be retried.
     frame_entry_count: usize,
     is_flushing: bool,
+    has_lost_entries: bool,
 }
 
 #[derive(Debug)]
@@ -73,6 +75,11 @@ impl StoreWriter {
     /// The read handle.
     pub fn store(&self) -> &Store {
         &self.store
+    }
+
+    /// Whether [`StoreWriter::open`] reported lost entries.
+    pub fn has_lost_entries(&self) -> bool {
+        self.has_lost_entries
     }
 
     /// Returns the last sequence number of `origin`, staged batches included.

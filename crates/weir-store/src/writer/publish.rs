@@ -67,6 +67,7 @@ pub(super) fn publish_frame(
     let checkpoint_state = &mut store.shared.state.write().checkpoint_state;
     checkpoint_state.streams.merge(&streams);
     checkpoint_state.cursor = frame.header.get_end();
+    checkpoint_state.require_extent(frame.header.get_extent(Part::Log));
     checkpoint_state.log_bytes += u64::from(frame.header.get_extent(Part::Log).length);
     checkpoint_state.summary_bytes += frame.summary.len() as u64;
     Ok(published)

@@ -5,10 +5,12 @@ use std::io;
 use std::sync::Arc;
 
 use super::maintenance::Maintenance;
+use super::scrub::scrub_reported_frames;
+use super::upgrade::upgrade_index;
 use super::{StoreWriter, publish, visibility};
 use crate::checkpoint::{CHECKPOINT_NAME, Checkpoint, TEMPORARY_CHECKPOINT_NAME};
 use crate::disk::{Access, Disk};
-use crate::format_file::{check_format, write_format};
+use crate::format_file::{check_format, check_restore_finished, write_format};
 use crate::gate::Gate;
 use crate::index::{Layers, Run};
 use crate::log::{Frame, LogScanner, Part, Segments, Tail};
@@ -26,6 +28,7 @@ impl StoreWriter {
         disk: Arc<dyn Disk>,
         options: StoreOptions,
     ) -> Result<(Self, RecoveryReport), StoreError> {
+        check_restore_finished(&*disk)?;
         let is_new = !check_format(&*disk)?;
         if is_new {
             write_format(&*disk)?;
@@ -38,11 +41,14 @@ impl StoreWriter {
         let checkpoint_position = checkpoint
             .as_ref()
             .map_or(0, |checkpoint| checkpoint.checkpoint_state.cursor.position);
+        let needs_upgrade = checkpoint
+            .as_ref()
+            .is_some_and(|checkpoint| checkpoint.is_version_1);
         if let Some(store) =
             checkpoint.and_then(|checkpoint| load_checkpoint(&segments, checkpoint, &options))
         {
             remove_unused_files(&store, true).map_err(make_recovery_error)?;
-            match Self::replay_log(store) {
+            match Self::replay_log(store, needs_upgrade) {
                 // The index is damaged.
                 Err(StoreError::Failed { .. }) => {}
                 result => return result,
@@ -50,9 +56,10 @@ impl StoreWriter {
         }
         let store = Store::new(segments, options, State::default(), Gate::new());
         let had_index = remove_unused_files(&store, false).map_err(make_recovery_error)?;
-        let (writer, report) = Self::replay_log(store)?;
+        let (mut writer, report) = Self::replay_log(store, false)?;
         let lost_entry_count =
             report.lost_entry_count + checkpoint_position.saturating_sub(writer.last_position);
+        writer.has_lost_entries = lost_entry_count > 0;
         Ok((
             writer,
             RecoveryReport {
@@ -64,10 +71,14 @@ impl StoreWriter {
         ))
     }
 
-    fn replay_log(store: Store) -> Result<(Self, RecoveryReport), StoreError> {
+    fn replay_log(store: Store, needs_upgrade: bool) -> Result<(Self, RecoveryReport), StoreError> {
         let segments = &store.shared.segments;
         let start = store.shared.state.read().checkpoint_state.cursor;
         let mut maintenance = Maintenance::new(&store);
+        if needs_upgrade {
+            upgrade_index(&store)?;
+            maintenance.request_checkpoint();
+        }
         let mut scanner = LogScanner::new(segments, start);
         promote_all(&store)?;
         let mut position = start.position;
@@ -98,28 +109,28 @@ impl StoreWriter {
                     .or_else(|_| store.check_failure())?;
             }
         }
-        let LogScanner {
-            cursor,
-            lost_entry_count,
-            torn_tail_bytes,
-            ..
-        } = scanner;
+        let replayed_entry_count =
+            scanner.cursor.position - start.position - scanner.lost_entry_count;
+        let torn_tail_bytes = scanner.torn_tail_bytes;
         let tail = Tail::open(
             segments.clone(),
-            cursor,
-            torn_tail_bytes > 0,
+            scanner.cursor,
+            scanner.get_tail_condition(),
             &store.shared.options,
         )
         .map_err(make_recovery_error)?;
+        let cursor = tail.get_cursor();
         join_streams(&store)?;
         let last_sequences = {
             let checkpoint_state = &mut store.shared.state.write().checkpoint_state;
             checkpoint_state.cursor = cursor;
             checkpoint_state.streams.clone()
         };
-        let replayed_entry_count = cursor.position - start.position - lost_entry_count;
         store.record_skipped_entries(position..cursor.position);
         let lost_entry_count = store.load_loss();
+        let missing_artifact_count = store.find_missing_data()?;
+        // The report is a hint, so only a failure of the store prevents the start.
+        scrub_reported_frames(&store).or_else(|_| store.check_failure())?;
         let writer = Self {
             store: store.clone(),
             tail,
@@ -131,6 +142,7 @@ impl StoreWriter {
             notes: store.shared.state.read().checkpoint_state.notes.clone(),
             frame_entry_count: 0,
             is_flushing: false,
+            has_lost_entries: lost_entry_count > 0,
         };
         Ok((
             writer,
@@ -138,6 +150,7 @@ impl StoreWriter {
                 replayed_entry_count,
                 torn_tail_bytes,
                 lost_entry_count,
+                missing_artifact_count,
                 ..Default::default()
             },
         ))

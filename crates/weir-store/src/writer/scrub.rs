@@ -6,6 +6,7 @@ use std::ops::Range;
 use weir_format::Reference;
 
 use super::jobs::sync_summary;
+use crate::damage_report::take_report;
 use crate::index::IndexDamage;
 use crate::log::{Entry, Frame, LogCursor, LogScanner, Part, is_media_error};
 use crate::{Store, StoreError};
@@ -26,15 +27,31 @@ pub(super) fn scrub_step(
     store: &Store,
     position: ScrubPosition,
 ) -> Result<ScrubPosition, StoreError> {
+    scrub_reported_frames(store)?;
     match position {
-        ScrubPosition::Log(cursor) => scrub_log(store, cursor),
+        ScrubPosition::Log(cursor) => {
+            scrub_log(store, cursor, store.shared.options.scrub_step_bytes)
+        }
         ScrubPosition::Index { run_number, offset } => scrub_index(store, run_number, offset),
     }
 }
 
-fn scrub_log(store: &Store, start: LogCursor) -> Result<ScrubPosition, StoreError> {
+/// Checks the frames that a verification has reported, wherever the pass is.
+pub(super) fn scrub_reported_frames(store: &Store) -> Result<(), StoreError> {
+    let frames = take_report(&*store.shared.segments.disk)
+        .map_err(|error| StoreError::from_io("read the damage report", &error))?;
+    for frame in frames {
+        scrub_log(store, frame.start, frame.log_bytes)?;
+    }
+    Ok(())
+}
+
+fn scrub_log(
+    store: &Store,
+    start: LogCursor,
+    step_bytes: u32,
+) -> Result<ScrubPosition, StoreError> {
     let end = store.shared.state.read().checkpoint_state.cursor;
-    let step_bytes = store.shared.options.scrub_step_bytes;
     let mut scanner = LogScanner::new(&store.shared.segments, start);
     let mut checked_bytes = 0;
     let mut evicted_segment = start.segment;

@@ -9,7 +9,7 @@ use crate::support::{
     remove_index, scrub_store, sync_all_files, try_open, zero_file,
 };
 
-fn create_synced_disk(workload: &Workload) -> MemoryDisk {
+pub fn create_synced_disk(workload: &Workload) -> MemoryDisk {
     let disk = MemoryDisk::new(0);
     workload.deliver(&mut open(&disk));
     sync_all_files(&disk);
@@ -17,7 +17,7 @@ fn create_synced_disk(workload: &Workload) -> MemoryDisk {
 }
 
 /// Supplies whole records, as a peer would.
-fn repair_store(workload: &Workload, writer: &mut StoreWriter) {
+pub fn repair_store(workload: &Workload, writer: &mut StoreWriter) {
     let damaged = writer.store().list_damaged(None, usize::MAX);
     let records: Vec<_> = damaged
         .iter()
@@ -151,6 +151,12 @@ fn a_frame_that_both_files_lose_is_reported_and_received_again() {
     );
     assert!(!verify_log(&disk).unwrap().violations.is_empty());
     workload.deliver(&mut writer);
+    assert_eq!(
+        verify_log(&disk).unwrap().violations,
+        ["log entries 1 to 2 are lost"]
+    );
+    writer.mark_loss_resolved().unwrap();
+    writer.flush().unwrap();
     workload.check_store(writer.store(), &disk);
     remove_index(&disk);
     workload.check_store(open(&disk).store(), &disk);

@@ -1,11 +1,14 @@
 //! Tests of the store through its public interface.
 
+mod bad_pages;
 mod crash;
 mod damage;
 mod deltas;
+mod detection;
 mod io_errors;
 mod mapped_runs;
 mod model;
 mod queries;
 mod scope;
 mod support;
+mod upgrade;

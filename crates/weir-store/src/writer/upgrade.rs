@@ -1,0 +1,33 @@
+//! Upgrades an index of version 1 in place. A rebuild would read every summary, and would drop what only the index
+//! still has of frames that were lost in both files.
+
+use crate::index::{END_KEY, Key, Table, Value};
+use crate::schema::{ArtifactLocation, CLOSED_HEAD_PREFIX, concatenate_key, encode_head_value};
+use crate::{Store, StoreError};
+
+/// Moves the closed heads to their own key range, and derives the segment sizes. Call it before the replay. It changes
+/// only memory, so the next checkpoint commits all of it or none.
+pub(super) fn upgrade_index(store: &Store) -> Result<(), StoreError> {
+    let closed_value = encode_head_value(true);
+    let closed_keys = store.scan_table(Table::Heads, &[]..END_KEY, usize::MAX, |key, value| {
+        (value == &closed_value[..]).then(|| Key::from(key))
+    })?;
+    let state = &mut *store.shared.state.write();
+    for key in closed_keys {
+        let new_key = concatenate_key(&[CLOSED_HEAD_PREFIX, &key]);
+        state.memtable.insert(Table::Heads, key, Value::new());
+        state
+            .memtable
+            .insert(Table::Heads, new_key, closed_value.clone());
+    }
+    let require_record = |_: &[u8], value: &[u8]| {
+        state
+            .checkpoint_state
+            .require_extent(ArtifactLocation::decode(value).extent);
+        true
+    };
+    state
+        .layers
+        .scan(Table::Artifacts, &[]..END_KEY, &[], require_record)
+        .map_err(|damage| store.discard_index(damage))
+}
