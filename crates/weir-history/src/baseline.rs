@@ -65,14 +65,22 @@ impl Tree {
         parent_trees: &[Tree],
     ) -> Result<Manifest> {
         header.extensions.remove(SKIP_EXTENSION);
-        let Some((parent, changes)) = self.find_closest_tree(parent_trees) else {
-            return self.build_full_manifest(header);
-        };
-        header.baseline = parent.id();
+        match self.find_closest_tree(parent_trees) {
+            Some((parent, changes)) => parent.build_child_manifest(header, &changes),
+            None => self.build_full_manifest(header),
+        }
+    }
+
+    /// Builds a manifest that has this tree's files with `changes` applied, as a delta on a link of this tree.
+    /// `changes` must list the implicit removals too, as [`Tree::diff`] does.
+    pub fn build_child_manifest(
+        &self,
+        mut header: ManifestHeader,
+        changes: &[Change],
+    ) -> Result<Manifest> {
+        header.baseline = self.id();
         let delta = Manifest::build(&header, changes.iter().map(Change::to_entry))?;
-        let chain = parent
-            .derive_tree(&delta)
-            .expect("the baseline is the parent");
+        let chain = self.derive_tree(&delta).expect("the baseline is this tree");
         let entry_counts: Vec<usize> = chain
             .layers()
             .iter()
@@ -80,7 +88,7 @@ impl Tree {
             .collect();
         match choose_collapse_length(&entry_counts, delta.id().get_prefix()) {
             1 => Ok(delta),
-            length if length == entry_counts.len() => self.build_full_manifest(header),
+            length if length == entry_counts.len() => chain.build_full_manifest(header),
             length => chain.collapse_layers(header, length),
         }
     }

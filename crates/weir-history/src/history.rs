@@ -47,8 +47,13 @@ impl History {
             repository: self.repository.clone(),
             records,
         };
+        self.with_repository(Arc::new(repository))
+    }
+
+    /// Returns a view that shares the cache and reads through `repository`, which must show the same manifests.
+    pub fn with_repository(&self, repository: Arc<dyn Repository>) -> Self {
         Self {
-            repository: Arc::new(repository),
+            repository,
             cache: self.cache.clone(),
         }
     }

@@ -16,6 +16,11 @@ const RIGHT: u8 = 2;
 const STALE: u8 = 4;
 
 impl History {
+    /// Returns those of `heads` that are not ancestors of another, sorted.
+    pub fn find_independent_heads(&self, heads: &[Id]) -> Result<Vec<Id>> {
+        Ancestry::new(self).find_independent_heads(heads)
+    }
+
     /// Returns the common ancestors of `left` and `right` that are not ancestors of another one, sorted.
     pub fn find_merge_bases(&self, left: Id, right: Id) -> Result<Vec<Id>> {
         let mut ancestry = Ancestry::new(self);
