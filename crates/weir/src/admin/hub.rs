@@ -76,10 +76,12 @@ async fn run_until_signal(config: &HubConfig, json: bool) -> ApiResult<()> {
         tokio::time::sleep(STOP_TIMEOUT).await;
         tracing::warn!("exiting before a background job has finished");
     };
-    tokio::select! {
+    let result = tokio::select! {
         result = run_hub(config, weir_http::create_handler(), async { drop(stop_receiver.await) }) => {
             result.map_err(ApiError::from)
         }
         () = stop_on_signal => Ok(()),
-    }
+    };
+    crate::logging::flush_log();
+    result
 }
