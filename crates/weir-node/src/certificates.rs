@@ -5,11 +5,14 @@
 //! clients. Certificates are valid from 1975 to 4096: a wrong clock must not partition the cluster, and
 //! removal from the membership, not expiry, revokes a hub.
 
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose,
 };
-use rustls::pki_types::CertificateDer;
+use rustls::pki_types::{CertificateDer, ServerName};
 use weir_sync::HubAddress;
 
 use crate::config::parse_address;
@@ -49,19 +52,16 @@ pub fn generate_authority(repository: &str) -> Result<CertifiedKey, NodeError> {
 pub fn issue_hub_certificate(
     authority: &CertifiedKey,
     hub: &HubAddress,
+    extra_names: &[String],
 ) -> Result<CertifiedKey, NodeError> {
+    let names = list_certificate_names(hub, extra_names)?;
     let issue = || -> Result<CertifiedKey, rcgen::Error> {
         let issuer = Issuer::from_ca_cert_pem(
             &authority.certificate,
             KeyPair::from_pem(&authority.private_key)?,
         )?;
         let key = KeyPair::generate_for(KEY_ALGORITHM)?;
-        let mut parameters = CertificateParams::new([
-            format_hub_identity(&hub.name),
-            parse_address(&hub.address)
-                .map_or("", |(host, _)| host)
-                .to_owned(),
-        ])?;
+        let mut parameters = CertificateParams::new(names)?;
         parameters.distinguished_name = build_subject(&hub.name);
         parameters.is_ca = IsCa::ExplicitNoCa;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
@@ -82,6 +82,40 @@ pub fn issue_hub_certificate(
             hub.name
         ))
     })
+}
+
+/// Checks that `name` is a DNS name or an IP address that a hub's certificate may have.
+pub fn validate_certificate_name(name: &str) -> Result<(), NodeError> {
+    let is_reserved = name
+        .to_ascii_lowercase()
+        .trim_end_matches('.')
+        .ends_with(HUB_IDENTITY_SUFFIX);
+    if is_reserved || ServerName::try_from(name).is_err() {
+        return Err(NodeError::InvalidArgument(format!(
+            "invalid certificate name {name:?}: expected an IP address, or a DNS name outside {HUB_IDENTITY_SUFFIX}"
+        )));
+    }
+    Ok(())
+}
+
+fn list_certificate_names(
+    hub: &HubAddress,
+    extra_names: &[String],
+) -> Result<Vec<String>, NodeError> {
+    let (host, _) = parse_address(&hub.address)?;
+    let mut hosts = BTreeSet::from([host]);
+    if host.eq_ignore_ascii_case("localhost")
+        || host.parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback())
+    {
+        hosts.extend(["localhost", "127.0.0.1", "::1"]);
+    }
+    for name in extra_names {
+        validate_certificate_name(name)?;
+        hosts.insert(name);
+    }
+    let mut names = vec![format_hub_identity(&hub.name)];
+    names.extend(hosts.into_iter().map(str::to_owned));
+    Ok(names)
 }
 
 /// Returns the DNS name under which the hub `hub_name` proves its identity.

@@ -21,7 +21,7 @@ mod storage;
 pub mod tls;
 mod unix_socket;
 
-pub use certificates::CertifiedKey;
+pub use certificates::{CertifiedKey, validate_certificate_name};
 pub use client::{WireClient, WireReceiver, WireSender};
 pub use config::{
     AdminConfig, ClientConfig, HubConfig, ScopeConfig, keep_known_addresses,

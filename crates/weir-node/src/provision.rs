@@ -56,6 +56,7 @@ pub fn generate_cluster(hubs: Vec<HubAddress>) -> Result<(AdminConfig, ClientCon
     let admin = AdminConfig {
         admin_private_key,
         ca_private_key: authority.private_key,
+        certificate_names: Vec::new(),
         tokens: vec![admin_token, default_token],
         client: ClientConfig {
             token: admin_secret,
@@ -76,7 +77,7 @@ pub fn generate_hub_config(admin: &AdminConfig, name: &str) -> Result<HubConfig,
     let CertifiedKey {
         certificate,
         private_key,
-    } = issue_hub_certificate(&authority, hub)?;
+    } = issue_hub_certificate(&authority, hub, &admin.certificate_names)?;
     Ok(HubConfig {
         name: name.to_owned(),
         repository: client.repository.clone(),
@@ -98,9 +99,9 @@ fn choose_listen_address(address: &str) -> Result<SocketAddr, NodeError> {
     let (host, port) = parse_address(address)?;
     let interface = match host.parse::<IpAddr>() {
         Ok(ip) if ip.is_loopback() => ip,
-        Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        Ok(IpAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
         _ if host.eq_ignore_ascii_case("localhost") => Ipv4Addr::LOCALHOST.into(),
-        _ => Ipv4Addr::UNSPECIFIED.into(),
+        _ => Ipv6Addr::UNSPECIFIED.into(),
     };
     Ok(SocketAddr::new(interface, port))
 }

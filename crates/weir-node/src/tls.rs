@@ -26,6 +26,9 @@ pub const HTTP_PROTOCOL: &[u8] = b"http/1.1";
 /// The kernel ends a connection whose other side has vanished or stopped reading for this long.
 const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// The same for an HTTP client that has stopped reading, such as a download into a pager.
+const PAUSED_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(900);
+
 /// The server's end of a TLS connection.
 pub type ServerStream = tokio_rustls::server::TlsStream<TcpStream>;
 /// The result of [`build_client_config`].
@@ -41,7 +44,7 @@ pub fn build_client_config(
     hub_key: Option<&CertifiedKey>,
 ) -> Result<ClientTlsConfig, NodeError> {
     let builder = ClientConfig::builder_with_provider(build_provider())
-        .with_safe_default_protocol_versions()
+        .with_protocol_versions(&[&rustls::version::TLS13])
         .map_err(describe_tls_error)?
         .with_root_certificates(build_root_store(ca_certificate)?);
     let mut config = match hub_key {
@@ -71,12 +74,16 @@ pub(crate) fn build_server_config(
         .map_err(describe_tls_error)?;
     let (chain, private_key) = parse_certified_key(hub_key)?;
     let mut config = ServerConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()
+        .with_protocol_versions(&[&rustls::version::TLS13])
         .map_err(describe_tls_error)?
         .with_client_cert_verifier(verifier)
         .with_single_cert(chain, private_key)
         .map_err(describe_tls_error)?;
-    config.alpn_protocols = vec![WIRE_PROTOCOL.to_vec(), HTTP_PROTOCOL.to_vec()];
+    config.alpn_protocols = vec![
+        WIRE_PROTOCOL.to_vec(),
+        HTTP_PROTOCOL.to_vec(),
+        b"http/1.0".to_vec(),
+    ];
     config.send_tls13_tickets = 0;
     Ok(Arc::new(config))
 }
@@ -119,6 +126,14 @@ pub(crate) fn prepare_socket(socket: TcpStream) -> io::Result<TcpStream> {
     sockopt::set_tcp_keepintvl(&socket, DEAD_PEER_TIMEOUT / 6)?;
     sockopt::set_tcp_user_timeout(&socket, DEAD_PEER_TIMEOUT.as_millis() as u32)?;
     Ok(socket)
+}
+
+/// Lets an HTTP client pause for longer than a node, which has heartbeats, may.
+pub(crate) fn allow_long_pauses(stream: &ServerStream) -> io::Result<()> {
+    Ok(sockopt::set_tcp_user_timeout(
+        stream.get_ref().0,
+        PAUSED_DOWNLOAD_TIMEOUT.as_millis() as u32,
+    )?)
 }
 
 pub(crate) fn build_root_store(ca_certificate: &str) -> Result<RootCertStore, NodeError> {

@@ -219,6 +219,9 @@ pub struct AdminConfig {
     /// The certificate authority's private key, as PEM text.
     #[serde(deserialize_with = "deserialize_pem")]
     pub ca_private_key: String,
+    /// Further DNS names or IP addresses for every hub's certificate, such as a load balancer's.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub certificate_names: Vec<String>,
     /// The tokens that every hub's configuration starts with.
     pub tokens: Vec<Token>,
     /// How administration commands reach the cluster. Its token is not that of `client.toml`, so that

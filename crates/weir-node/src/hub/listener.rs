@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use rustix::io::Errno;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -20,27 +21,41 @@ use crate::descriptors::{ACCEPT_RETRY_DELAY, get_client_connection_limit, get_ha
 use crate::error::{IoContext, NodeError};
 use crate::metrics::Stage;
 use crate::storage::{RELEASE_POLL_INTERVAL, RELEASE_TIMEOUT};
-use crate::tls::{ServerStream, WIRE_PROTOCOL, prepare_socket};
+use crate::tls::{ServerStream, WIRE_PROTOCOL, allow_long_pauses, prepare_socket};
 
 /// How long a client that is over the limit gets to read the refusal.
 const REFUSAL_TIMEOUT: Duration = Duration::from_millis(500);
 const OVERLOADED_MESSAGE: &str = "the hub is at its limit of client connections";
 
+/// `[::]` means every interface: IPv4 and IPv6, or IPv4 alone on a kernel without IPv6.
+fn bind(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() {
+        TcpSocket::new_v4()?
+    } else {
+        match TcpSocket::new_v6() {
+            Ok(socket) => {
+                rustix::net::sockopt::set_ipv6_v6only(&socket, false)?;
+                socket
+            }
+            Err(error)
+                if address.ip().is_unspecified()
+                    && Errno::from_io_error(&error) == Some(Errno::AFNOSUPPORT) =>
+            {
+                return bind((Ipv4Addr::UNSPECIFIED, address.port()).into());
+            }
+            Err(error) => return Err(error),
+        }
+    };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(MAX_HANDSHAKE_COUNT as u32)
+}
+
 /// Listens on `address`, waiting briefly for a killed predecessor to release it.
 pub(super) async fn bind_listener(address: SocketAddr) -> Result<TcpListener, NodeError> {
-    let bind = || {
-        let socket = if address.is_ipv4() {
-            TcpSocket::new_v4()
-        } else {
-            TcpSocket::new_v6()
-        }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        socket.listen(MAX_HANDSHAKE_COUNT as u32)
-    };
     let deadline = Instant::now() + RELEASE_TIMEOUT;
     loop {
-        match bind() {
+        match bind(address) {
             Err(error) if error.kind() == io::ErrorKind::AddrInUse && Instant::now() < deadline => {
                 tokio::time::sleep(RELEASE_POLL_INTERVAL).await;
             }
@@ -155,7 +170,7 @@ async fn serve_connection(hub: HubHandle, admitted: AdmittedConnection, http_han
     } = admitted;
     if is_wire_protocol(&stream) {
         hub.driver.serve_connection(stream, certified_hub).await;
-    } else {
+    } else if allow_long_pauses(&stream).is_ok() {
         http_handler(hub, stream).await;
     }
 }
@@ -177,4 +192,18 @@ async fn refuse_connection(mut stream: ServerStream) -> io::Result<u64> {
 
 fn is_wire_protocol(stream: &ServerStream) -> bool {
     stream.get_ref().1.alpn_protocol() == Some(WIRE_PROTOCOL)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_unspecified_ipv6_address_accepts_ipv4() {
+        let listener = bind_listener("[::]:0".parse().unwrap()).await.unwrap();
+        let port = listener.local_addr().unwrap().port();
+        TcpStream::connect((Ipv4Addr::LOCALHOST, port))
+            .await
+            .expect("the listener is dual-stack");
+    }
 }

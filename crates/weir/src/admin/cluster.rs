@@ -46,6 +46,9 @@ pub enum ClusterCommand {
         /// A hub, and the address at which clients and other hubs reach it; give at least two
         #[arg(long = "hub", value_name = "NAME=HOST:PORT", required = true, num_args = 1.., value_parser = parse_hub)]
         hubs: Vec<HubAddress>,
+        /// A further DNS name or IP address for every hub's certificate, such as a load balancer's
+        #[arg(long = "certificate-name", value_name = "HOST", value_parser = parse_certificate_name)]
+        certificate_names: Vec<String>,
     },
     /// Add a hub to a running cluster, and write its configuration
     AddHub {
@@ -92,6 +95,11 @@ impl RemovalArguments {
     }
 }
 
+fn parse_certificate_name(text: &str) -> Result<String, weir_node::NodeError> {
+    weir_node::validate_certificate_name(text)?;
+    Ok(text.to_owned())
+}
+
 fn parse_hub_count(text: &str) -> Result<usize, String> {
     let count = text
         .parse()
@@ -136,8 +144,17 @@ pub(super) fn run_cluster_command(command: ClusterCommand, context: &Context) ->
         ClusterCommand::Down(directory) => {
             stop_local_cluster(&directory.resolve(context), context)?
         }
-        ClusterCommand::Init { directory, hubs } => {
-            return run_init(&directory.resolve(context), hubs, context);
+        ClusterCommand::Init {
+            directory,
+            hubs,
+            certificate_names,
+        } => {
+            return run_init(
+                &directory.resolve(context),
+                hubs,
+                certificate_names,
+                context,
+            );
         }
         ClusterCommand::AddHub { hub, directory } => Reconfiguration {
             added: Some(hub),
@@ -150,8 +167,13 @@ pub(super) fn run_cluster_command(command: ClusterCommand, context: &Context) ->
     context.print_result(&status, || status.format_table())
 }
 
-fn run_init(path: &Path, hubs: Vec<HubAddress>, context: &Context) -> ApiResult<()> {
-    let cluster = ClusterDirectory::create(path, hubs, context)?;
+fn run_init(
+    path: &Path,
+    hubs: Vec<HubAddress>,
+    certificate_names: Vec<String>,
+    context: &Context,
+) -> ApiResult<()> {
+    let cluster = ClusterDirectory::create(path, hubs, certificate_names, context)?;
     let describe_hub = |hub: &HubAddress| {
         let config = escape_local_path(&cluster.get_hub_config_path(&hub.name));
         json!({ "name": hub.name, "address": hub.address, "config": config })
@@ -212,7 +234,7 @@ fn open_or_create_cluster(
             name: format!("hub-{number}"),
             address,
         });
-        match ClusterDirectory::create(path, hubs.collect(), context) {
+        match ClusterDirectory::create(path, hubs.collect(), Vec::new(), context) {
             // A concurrent command created it first.
             Err(error)
                 if error.code == ErrorCode::AlreadyExists && ClusterDirectory::exists(path)? => {}

@@ -74,9 +74,15 @@ impl ClusterDirectory {
     }
 
     /// Generates a cluster of `hubs` in `path`. Never overwrites keys: fails with [`ErrorCode::AlreadyExists`].
-    pub fn create(path: &Path, hubs: Vec<HubAddress>, context: &Context) -> ApiResult<Self> {
+    pub fn create(
+        path: &Path,
+        hubs: Vec<HubAddress>,
+        certificate_names: Vec<String>,
+        context: &Context,
+    ) -> ApiResult<Self> {
         hubs.iter().try_for_each(|hub| check_file_name(&hub.name))?;
-        let (admin, client) = generate_cluster(hubs)?;
+        let (mut admin, client) = generate_cluster(hubs)?;
+        admin.certificate_names = certificate_names;
         let lock = lock_directory(path, context.get_timeout())?;
         let cluster = Self {
             path: path.to_owned(),
