@@ -22,6 +22,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses writes until its disk has space."
 
+      - alert: WeirDiskStalled
+        expr: avg_over_time(weir_stalled[2m]) > 0.5
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} waits for over 5 seconds for its fsyncs. Check its disk."
+
       - alert: WeirDamageNotRepaired
         expr: weir_damaged_artifacts > 0
         for: 5m

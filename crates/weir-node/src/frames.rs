@@ -9,6 +9,9 @@ use weir_sync::{FRAME_HEADER_BYTES, SyncError, parse_frame_header};
 /// The size of the buffer between a Unix socket and its reader. TLS has a buffer of its own.
 pub(crate) const READ_BUFFER_BYTES: usize = 32 << 10;
 
+/// A body of up to this size is allocated at once. It covers a bulk batch.
+const FIRST_ALLOCATION_BYTES: usize = 8 << 20;
+
 /// Why no frame could be read.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum FrameError {
@@ -50,11 +53,21 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         Ok(parse_frame_header(self.header, max_body_bytes)?)
     }
 
+    /// Returns how much of the current body has arrived.
+    pub fn count_body_bytes(&self) -> usize {
+        self.body.len()
+    }
+
     /// Reads once, and returns the body if it now has the `body_length` that `read_header` returned.
     pub async fn read_body_part(&mut self, body_length: usize) -> io::Result<Option<Bytes>> {
         let remaining_length = body_length - self.body.len();
         if remaining_length > 0 {
-            self.body.reserve_exact(remaining_length);
+            if self.body.len() == self.body.capacity() {
+                // The buffer grows with the bytes that arrive, so a header alone allocates little.
+                self.body.reserve_exact(
+                    remaining_length.min(self.body.len().max(FIRST_ALLOCATION_BYTES)),
+                );
+            }
             require_data(
                 self.stream
                     .read_buf(&mut (&mut self.body).limit(remaining_length))

@@ -76,7 +76,12 @@ pub(crate) fn get_acknowledgement_bound(index: usize) -> f64 {
 }
 
 /// Returns the metrics of a hub in the OpenMetrics text format.
-pub(crate) fn render_metrics(status: Status, store: &Store, stages: &StageMetrics) -> String {
+pub(crate) fn render_metrics(
+    status: Status,
+    store: &Store,
+    stages: &StageMetrics,
+    is_stalled: bool,
+) -> String {
     let oldest_arrival_time = store
         .list_deferred(0, 1)
         .first()
@@ -88,6 +93,7 @@ pub(crate) fn render_metrics(status: Status, store: &Store, stages: &StageMetric
         oldest_deferred_age_seconds: oldest_arrival_time
             .map_or(0, |time| get_unix_time().saturating_sub(time)),
         stages: stages.clone(),
+        is_stalled,
     }));
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry)
@@ -101,6 +107,7 @@ struct Snapshot {
     store: StoreStatus,
     oldest_deferred_age_seconds: u64,
     stages: StageMetrics,
+    is_stalled: bool,
 }
 
 impl Collector for Snapshot {
@@ -120,7 +127,12 @@ impl Snapshot {
             (
                 "serving",
                 "Whether the hub acknowledges pushes",
-                (status.state == NodeState::Serving).into(),
+                (status.state == NodeState::Serving && !self.is_stalled).into(),
+            ),
+            (
+                "stalled",
+                "Whether an fsync has not returned for 5 seconds",
+                self.is_stalled.into(),
             ),
             (
                 "recovering",
@@ -291,12 +303,12 @@ impl Snapshot {
     fn encode_histograms(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
         let counters = &self.status.counters;
         let counts = &counters.acknowledgement_histogram;
-        // The encoder prints `f64::MAX` as `+Inf`.
+
         let get_bound = |index| {
             if index + 1 < counts.len() {
                 get_acknowledgement_bound(index)
             } else {
-                f64::MAX
+                f64::INFINITY
             }
         };
         let buckets: Vec<_> = counts

@@ -38,6 +38,13 @@ pub async fn get_metrics(State(context): State<Context>) -> HttpResult {
 /// `GET /healthz`: 200 only while the hub acknowledges pushes. It needs no token, so it tells only the state.
 pub async fn get_health(State(context): State<Context>) -> HttpResult {
     let state = context.hub().shared().get_state();
+    if context.hub().check_stall().is_err() {
+        return Err(
+            ApiError::new(ErrorCode::Unavailable, "the hub is waiting for its disk")
+                .with_detail("state", state)
+                .into(),
+        );
+    }
     let code = match state {
         NodeState::Serving => return Ok(create_json_response(&json!({"state": state}))),
         NodeState::Recovering => ErrorCode::Recovering,

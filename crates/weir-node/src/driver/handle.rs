@@ -6,13 +6,15 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, mpsc, oneshot, watch};
-use weir_format::limits::MAX_CLIENT_FRAME_MEMORY_BYTES;
+use tokio::sync::{mpsc, oneshot, watch};
+use weir_format::limits::{MAX_CLIENT_FRAME_MEMORY_BYTES, MAX_FRAME_BYTES};
 use weir_store::Store;
 use weir_sync::{
     ConnectionId, HubAddress, Input, Request, Response, SharedState, Status, SyncError,
 };
 
+use super::frame_memory::FrameMemory;
+use super::stall::StallTimer;
 use super::{Callback, Event, StopReason};
 use crate::error::NodeError;
 use crate::metrics::StageMetrics;
@@ -26,7 +28,9 @@ struct DriverHandleInner {
     shared: SharedState,
     events: mpsc::UnboundedSender<Event>,
     metrics: StageMetrics,
-    client_frame_memory: Arc<Semaphore>,
+    client_frame_memory: FrameMemory,
+    flush_timer: StallTimer,
+    machine_timer: StallTimer,
     /// Numbers requests and inbound connections.
     next_id: AtomicU64,
     visible_count: watch::Sender<u64>,
@@ -46,7 +50,9 @@ impl DriverHandle {
             shared,
             events,
             metrics: StageMetrics::default(),
-            client_frame_memory: Arc::new(Semaphore::new(MAX_CLIENT_FRAME_MEMORY_BYTES)),
+            client_frame_memory: FrameMemory::new(MAX_CLIENT_FRAME_MEMORY_BYTES - MAX_FRAME_BYTES),
+            flush_timer: StallTimer::default(),
+            machine_timer: StallTimer::default(),
             next_id: AtomicU64::new(0),
             stop_reason: watch::Sender::new(None),
             learned_hubs: Mutex::new(None),
@@ -163,8 +169,31 @@ impl DriverHandle {
         ConnectionId::Inbound(self.0.next_id.fetch_add(1, Ordering::Relaxed))
     }
 
-    pub(super) fn client_frame_memory(&self) -> &Arc<Semaphore> {
+    pub(super) fn client_frame_memory(&self) -> &FrameMemory {
         &self.0.client_frame_memory
+    }
+
+    pub(super) fn flush_timer(&self) -> &StallTimer {
+        &self.0.flush_timer
+    }
+
+    pub(super) fn machine_timer(&self) -> &StallTimer {
+        &self.0.machine_timer
+    }
+
+    /// Says which thread is blocked, if one is. It does not wait for the state machine.
+    pub fn describe_stall(&self) -> Option<String> {
+        [
+            (&self.0.flush_timer, "a write to its log"),
+            (&self.0.machine_timer, "a step of its state machine"),
+        ]
+        .into_iter()
+        .find_map(|(timer, step)| {
+            let seconds = timer
+                .get_stall_duration(std::time::Instant::now())?
+                .as_secs();
+            Some(format!("{step} has not finished for {seconds} seconds"))
+        })
     }
 
     pub(super) fn publish_visible_count(&self) {

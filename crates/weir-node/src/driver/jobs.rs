@@ -25,9 +25,11 @@ impl JobRunner {
         std::thread::Builder::new()
             .name("weir-flush".into())
             .spawn(move || {
-                receiver
-                    .iter()
-                    .for_each(|job| run_job(&thread_handle, job, Stage::Flush))
+                for job in receiver {
+                    thread_handle.flush_timer().begin_step(Instant::now());
+                    run_job(&thread_handle, job, Stage::Flush);
+                    thread_handle.flush_timer().end_step();
+                }
             })
             .with_operation(|| "start the flush thread".into())?;
         Ok(Self {

@@ -7,9 +7,11 @@
 
 mod connection;
 mod dialer;
+mod frame_memory;
 mod handle;
 mod jobs;
 mod receive;
+mod stall;
 mod thread;
 
 use std::collections::HashMap;
@@ -186,6 +188,7 @@ impl<M: StateMachine> Driver<M> {
 
     fn run_iteration(&mut self, events: &mut Vec<Event>, actions: &mut Vec<Action>) {
         let iteration_start = Instant::now();
+        self.handle.machine_timer().begin_step(iteration_start);
         let unix_time = get_unix_time();
         if std::mem::replace(&mut self.unix_time, unix_time) != unix_time {
             self.apply_input(Input::WallClock { unix_time });
@@ -207,6 +210,7 @@ impl<M: StateMachine> Driver<M> {
         for reply in self.status_replies.drain(..) {
             reply(self.machine.get_status(self.start_time.elapsed()));
         }
+        self.handle.machine_timer().end_step();
         self.handle
             .metrics()
             .observe(Stage::StateMachine, iteration_start);
@@ -217,9 +221,11 @@ impl<M: StateMachine> Driver<M> {
             Event::Input(input) => {
                 match &input {
                     Input::Disconnected { connection, .. } => {
-                        drop(self.connections.remove(connection))
+                        self.connections.remove(connection);
                     }
-                    Input::CancelRequest { request_id } => drop(self.replies.remove(request_id)),
+                    Input::CancelRequest { request_id } => {
+                        self.replies.remove(request_id);
+                    }
                     Input::JobFinished(_) => self.jobs.count_finished_job(),
                     _ => {}
                 }
@@ -288,7 +294,9 @@ impl<M: StateMachine> Driver<M> {
                         .send_input(Input::Disconnected { connection, reason });
                 }
             }
-            Action::Close { connection } => drop(self.connections.remove(&connection)),
+            Action::Close { connection } => {
+                self.connections.remove(&connection);
+            }
             Action::RunJob(job) => self.jobs.start_job(job),
             Action::Reply { request_id, result } => {
                 if let Some(reply) = self.replies.remove(&request_id) {
@@ -296,8 +304,9 @@ impl<M: StateMachine> Driver<M> {
                 }
             }
             Action::Visible(ids) => {
-                ids.iter()
-                    .for_each(|id| tracing::debug!("manifest {id} is visible"));
+                for id in ids {
+                    tracing::debug!("manifest {id} is visible");
+                }
                 self.handle.publish_visible_count();
             }
             Action::RecordPosition(position) => {

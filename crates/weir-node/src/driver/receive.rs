@@ -14,6 +14,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use weir_format::limits::{MAX_FRAME_BYTES, MAX_HELLO_BYTES};
 use weir_sync::{ConnectionId, Inbound, Input, ParsedFrame};
 
+use super::frame_memory::{FrameReservation, STEP_TIMEOUT};
 use super::{DriverHandle, Event};
 use crate::frames::{FrameError, FrameReader};
 use crate::metrics::Stage;
@@ -38,7 +39,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// The memory of a frame that the state machine has not finished with.
 pub(super) struct ReceivePermit {
     _window: OwnedSemaphorePermit,
-    _client_memory: Option<OwnedSemaphorePermit>,
+    _client_memory: Option<FrameReservation>,
 }
 
 /// Passes the frames of `stream` to the state machine until the stream fails, and returns that error.
@@ -122,12 +123,9 @@ impl<R: AsyncRead + Unpin> Receiver<'_, R> {
     /// Receives one frame and, after a batch of deltas, those that have arrived behind it.
     async fn receive_frames(&mut self, max_body_bytes: usize) -> Result<(), FrameError> {
         let body_length = self.frames.read_header(max_body_bytes).await?;
-        let client_memory = if self.is_client && body_length > MAX_INLINE_FRAME_BYTES {
-            Some(acquire_bytes(self.driver.client_frame_memory(), body_length).await)
-        } else {
-            None
-        };
-        let frame = ParsedFrame::parse(self.read_body(body_length).await?);
+        let is_charged = self.is_client && body_length > MAX_INLINE_FRAME_BYTES;
+        let mut client_memory = is_charged.then(FrameReservation::new);
+        let frame = ParsedFrame::parse(self.read_body(body_length, &mut client_memory).await?);
         let is_grouped = !self.is_client && frame.is_delta_batch();
         let mut group = FrameGroup::default();
         group.add_frame(frame);
@@ -168,7 +166,7 @@ impl<R: AsyncRead + Unpin> Receiver<'_, R> {
     async fn deliver_group(
         &mut self,
         group: FrameGroup,
-        mut client_memory: Option<OwnedSemaphorePermit>,
+        mut client_memory: Option<FrameReservation>,
     ) -> io::Result<()> {
         let start_time = Instant::now();
         let inbounds = self.verify_group(group).await?;
@@ -210,10 +208,44 @@ impl<R: AsyncRead + Unpin> Receiver<'_, R> {
         }
     }
 
-    async fn read_body(&mut self, body_length: usize) -> io::Result<Bytes> {
+    /// Reads once, and charges what has arrived to `reservation`.
+    async fn read_charged_part(
+        &mut self,
+        body_length: usize,
+        reservation: &mut FrameReservation,
+    ) -> io::Result<Option<Bytes>> {
+        let memory = self.driver.client_frame_memory();
+        while !memory.should_evict(reservation) {
+            if let Ok(result) =
+                tokio::time::timeout(STEP_TIMEOUT / 4, self.frames.read_body_part(body_length))
+                    .await
+            {
+                let body = result?;
+                let received_bytes = body
+                    .as_ref()
+                    .map_or(self.frames.count_body_bytes(), Bytes::len);
+                memory.grow(reservation, received_bytes).await;
+                return Ok(body);
+            }
+        }
+        Err(io::Error::new(
+            io::ErrorKind::TimedOut,
+            "the client stalled in a frame whose memory others need",
+        ))
+    }
+
+    async fn read_body(
+        &mut self,
+        body_length: usize,
+        client_memory: &mut Option<FrameReservation>,
+    ) -> io::Result<Bytes> {
         let mut report_time = None;
         loop {
-            if let Some(body) = self.frames.read_body_part(body_length).await? {
+            let body = match client_memory {
+                Some(reservation) => self.read_charged_part(body_length, reservation).await?,
+                None => self.frames.read_body_part(body_length).await?,
+            };
+            if let Some(body) = body {
                 return Ok(body);
             }
             let now = Instant::now();

@@ -12,7 +12,9 @@ use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use weir_format::Id;
 use weir_store::{Store, StoreError, StoreOptions, VerifiedRecords};
-use weir_sync::{Hub, HubOptions, Request, Response, SharedState, Status, Token, Tuning};
+use weir_sync::{
+    ErrorCode, Hub, HubOptions, Request, Response, SharedState, Status, SyncError, Token, Tuning,
+};
 
 pub use recent::RecentPushes;
 
@@ -194,7 +196,22 @@ impl HubHandle {
 
     /// Returns the hub's state, peers and counters.
     pub async fn get_status(&self) -> Result<Status, NodeError> {
-        self.driver.get_status().await
+        let mut status = self.driver.get_status().await?;
+        if let Err(error) = self.check_stall() {
+            status.detail = Some(error.message);
+        }
+        Ok(status)
+    }
+
+    /// Fails while the hub's disk blocks. It then acknowledges nothing, whatever its state is.
+    pub fn check_stall(&self) -> Result<(), SyncError> {
+        match self.driver.describe_stall() {
+            Some(reason) => Err(SyncError::new(
+                ErrorCode::Unavailable,
+                format!("{} is stalled: {reason}; check its disk", self.name),
+            )),
+            None => Ok(()),
+        }
     }
 
     /// Returns the rate and latency of pushes in about the last minute, up to `status`.
@@ -211,6 +228,7 @@ impl HubHandle {
         sender: &str,
         timeout: Duration,
     ) -> Result<Vec<String>, NodeError> {
+        self.check_stall()?;
         let request = Request::Push {
             records,
             require_visible,
@@ -241,6 +259,7 @@ impl HubHandle {
             self.get_status().await?,
             self.store(),
             self.driver.metrics(),
+            self.check_stall().is_err(),
         ))
     }
 

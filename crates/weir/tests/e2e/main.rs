@@ -2,6 +2,7 @@
 
 mod administration;
 mod agent_interface;
+mod alerts;
 mod arguments;
 mod compatibility;
 mod concurrency;
@@ -22,7 +23,9 @@ mod secrets;
 mod shared_leaf;
 mod snapshots;
 mod stale_membership;
+mod stalls;
 mod support;
+mod tls;
 mod usage;
 mod workflow;
 mod working_tree;

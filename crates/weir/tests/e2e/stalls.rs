@@ -1,0 +1,98 @@
+//! A stalled client, log reader or disk delays nobody else, and is not reported as healthy.
+
+use std::io::Write;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use weir_format::limits::MAX_FRAME_BYTES;
+use weir_format::{Kind, Lane, Record};
+use weir_node::WireClient;
+use weir_sync::NodeState;
+
+use crate::support::hubs::{ChildProcess, block_on, generate_bytes, push_records};
+use crate::support::{Cluster, build_command, wait_until};
+use crate::tls::run_curl;
+
+#[test]
+fn clients_that_stall_in_large_frames_delay_no_other_push() {
+    let cluster = Cluster::start(2);
+    let config = cluster.load_client_config();
+    let header = Bytes::from((MAX_FRAME_BYTES as u32).to_le_bytes().to_vec());
+    for sent_bytes in [0, MAX_FRAME_BYTES - 1] {
+        block_on(async {
+            let parts = [header.clone(), vec![0; sent_bytes].into()];
+            let mut stalled_clients = Vec::new();
+            for _ in 0..4 {
+                let (mut client, _) =
+                    WireClient::connect(&config, &config.hubs[0], "stalled", Lane::Bulk)
+                        .await
+                        .unwrap();
+                client.sender.send_frames(&parts).await.unwrap();
+                stalled_clients.push(client);
+            }
+            let blob =
+                Record::from_content(Kind::Blob, generate_bytes(&sent_bytes.to_string(), 200_000))
+                    .unwrap();
+            let start_time = Instant::now();
+            push_records(&config, "hub-1", &[blob], false)
+                .await
+                .unwrap();
+            assert!(start_time.elapsed() < Duration::from_secs(5));
+        });
+    }
+}
+
+#[test]
+fn hubs_whose_log_pipe_is_full_acknowledge_pushes() {
+    let cluster = Cluster::start(2);
+    cluster.stop();
+    let (_reader, mut writer) = std::io::pipe().unwrap();
+    rustix::io::ioctl_fionbio(&writer, true).unwrap();
+    while writer.write(&[0]).is_ok() {}
+    rustix::io::ioctl_fionbio(&writer, false).unwrap();
+    let names = ["hub-1", "hub-2"];
+    let _hubs = names.map(|name| {
+        let mut command = build_command(["hub", "--config"]);
+        command
+            .arg(cluster.get_hub_config(name))
+            .stdout(Stdio::null())
+            .stderr(writer.try_clone().unwrap());
+        ChildProcess(command.spawn().unwrap())
+    });
+    cluster.assert_converged(&names, &[cluster.push_check_in("hub-1", "unlogged")]);
+}
+
+#[test]
+#[ignore = "needs strace and curl"]
+fn external_tools_show_that_a_hub_whose_fsync_blocks_is_unhealthy() {
+    let cluster = Cluster::start(3);
+    let is_healthy = || {
+        run_curl(&cluster, "127.0.0.1", "/healthz", &[])
+            .status
+            .success()
+    };
+    assert!(is_healthy());
+    let pid = std::fs::read_to_string(cluster.get_directory().join("hub-1.pid")).unwrap();
+    let tracer = ChildProcess::spawn(Command::new("strace").args([
+        "-f",
+        "-e",
+        "trace=fdatasync",
+        "-e",
+        "inject=fdatasync:delay_enter=120s",
+        "-p",
+        pid.trim(),
+    ]));
+    let mut push_count = 0;
+    wait_until("hub-1 is unhealthy", || {
+        push_count += 1;
+        cluster.push_check_in("hub-2", &push_count.to_string());
+        !is_healthy()
+    });
+    let metrics = run_curl(&cluster, "127.0.0.1", "/metrics", &[]).stdout;
+    let metrics = String::from_utf8(metrics).unwrap();
+    assert!(metrics.contains("\nweir_stalled 1\n") && metrics.contains("\nweir_serving 0\n"));
+    drop(tracer);
+    wait_until("hub-1 is healthy", is_healthy);
+    cluster.wait_for_state("hub-1", NodeState::Serving);
+}
