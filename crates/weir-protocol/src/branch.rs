@@ -148,6 +148,11 @@ pub enum BranchMessage {
 }
 
 impl BranchRecord {
+    /// Whether the branch is protected.
+    pub fn is_protected(&self) -> bool {
+        self.state != BranchState::Unprotected
+    }
+
     /// Returns the tip, if the branch is protected and has one.
     pub fn get_tip(&self) -> Option<Id> {
         match self.state {

@@ -37,24 +37,45 @@ pub fn find_depth(rules: &[BranchRule], branch: &str) -> Option<u32> {
 }
 
 /// The body of [`crate::Message::List`].
+///
+/// No query lists a landing manifest of a protected branch as a head: it is a tip, which the leaf
+/// learns from a branch record, or it is a proposal that has not committed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ListingQuery {
-    /// The heads of the matching branches, from after the head `after`.
+    /// One page of the open heads of some branches.
     Heads {
+        /// The branches.
         rules: Vec<BranchRule>,
+        /// The `last_id` of the previous page.
         after: Option<Id>,
     },
-    /// The matching manifests that became visible after the hub's ordinal `cursor`. With `should_wait`, the hub
-    /// answers once there is one. A later timeline query replaces one that is waiting.
+    /// The heads that some branches gained and lost. It replaces a timeline query that is waiting.
     Timeline {
+        /// The branches.
         rules: Vec<BranchRule>,
+        /// The hub's ordinal after which to start.
         cursor: u64,
+        /// Whether the hub answers only once a manifest of those branches follows `cursor`.
         should_wait: bool,
+        /// Heads of the leaf, on any branch, to list as retired if they are.
+        unchecked_heads: Vec<Id>,
     },
-    /// The manifests that descend from `id` on its branch, if that matches.
-    Descendants { rules: Vec<BranchRule>, id: Id },
-    /// The `limit` nearest ancestors of `roots`, within the depth of each.
-    Ancestors { roots: Vec<(Id, u32)>, limit: u32 },
+    /// The open heads of one branch or, if it has none, its newest closed head.
+    Branch {
+        /// The name of the branch.
+        branch: String,
+        /// Heads of the leaf to list as retired if they are.
+        unchecked_heads: Vec<Id>,
+    },
+    /// The nearest ancestors of some manifests.
+    Ancestors {
+        /// The manifests, each with the depth within which to search.
+        roots: Vec<(Id, u32)>,
+        /// The most ancestors to list.
+        limit: u32,
+    },
+    /// The merge bases of two manifests. If one of the two is not visible, it is the `last_id`.
+    MergeBases([Id; 2]),
 }
 
 /// The body of [`crate::Message::Listing`].
@@ -62,6 +83,8 @@ pub enum ListingQuery {
 pub struct Listing {
     /// Visible manifests, each with the depth to which to hold it.
     pub entries: Vec<(Id, u32)>,
+    /// Manifests that have a visible child on their branch, and so are not heads.
+    pub retired_heads: Vec<Id>,
     /// For heads and the timeline: the ordinal from which to follow the timeline.
     pub cursor: u64,
     /// The last manifest that the hub examined, if the page ended before the list did.
@@ -80,21 +103,30 @@ impl ListingQuery {
                 rules,
                 cursor,
                 should_wait,
+                unchecked_heads,
             } => {
                 output.push(1);
                 write_rules(output, rules);
                 write_varint(output, *cursor);
                 output.push((*should_wait).into());
+                write_ids(output, unchecked_heads);
             }
-            Self::Descendants { rules, id } => {
+            Self::Branch {
+                branch,
+                unchecked_heads,
+            } => {
                 output.push(2);
-                write_rules(output, rules);
-                output.extend_from_slice(&id.0);
+                write_bytes(output, branch.as_bytes());
+                write_ids(output, unchecked_heads);
             }
             Self::Ancestors { roots, limit } => {
                 output.push(3);
                 write_entries(output, roots);
                 write_varint(output, (*limit).into());
+            }
+            Self::MergeBases(heads) => {
+                output.push(4);
+                output.extend(heads.iter().flat_map(|id| id.0));
             }
         }
     }
@@ -109,15 +141,19 @@ impl ListingQuery {
                 rules: read_rules(reader)?,
                 cursor: reader.read_varint("cursor")?,
                 should_wait: read_flag(reader)?,
+                unchecked_heads: read_ids(reader)?,
             },
-            2 => Self::Descendants {
-                rules: read_rules(reader)?,
-                id: reader.read_id("manifest id")?,
+            2 => Self::Branch {
+                branch: reader
+                    .read_text("branch name", MAX_BRANCH_BYTES)?
+                    .to_owned(),
+                unchecked_heads: read_ids(reader)?,
             },
             3 => Self::Ancestors {
                 roots: read_entries(reader)?,
                 limit: read_u32(reader, "ancestor count")?,
             },
+            4 => Self::MergeBases([reader.read_id("head")?, reader.read_id("head")?]),
             tag => {
                 return Err(FormatError::malformed(
                     "query tag",
@@ -131,6 +167,7 @@ impl ListingQuery {
 impl Listing {
     pub(crate) fn write_to(&self, output: &mut Vec<u8>) {
         write_entries(output, &self.entries);
+        write_ids(output, &self.retired_heads);
         write_varint(output, self.cursor);
         write_optional_id(output, self.last_id);
     }
@@ -138,10 +175,19 @@ impl Listing {
     pub(crate) fn read_from(reader: &mut Reader<'_>) -> ReadResult<Self> {
         Ok(Self {
             entries: read_entries(reader)?,
+            retired_heads: read_ids(reader)?,
             cursor: reader.read_varint("cursor")?,
             last_id: read_optional_id(reader)?,
         })
     }
+}
+
+fn write_ids(output: &mut Vec<u8>, ids: &[Id]) {
+    write_list(output, ids, |output, id| output.extend_from_slice(&id.0));
+}
+
+fn read_ids(reader: &mut Reader<'_>) -> ReadResult<Vec<Id>> {
+    read_list(reader, |reader| reader.read_id("manifest id"))
 }
 
 fn read_u32(reader: &mut Reader<'_>, field: &'static str) -> ReadResult<u32> {

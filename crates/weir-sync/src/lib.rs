@@ -22,7 +22,7 @@ pub use job::{Job, JobOutput};
 pub use leaf::{Leaf, load_membership};
 pub use options::{HubOptions, LeafOptions, Scope, Tuning};
 pub use status::{Counters, FetchAttempts, PeerStatus, SharedState, Status};
-pub use tips::{list_branch_records, read_branch_record};
+pub use tips::{is_landing_head, list_branch_records, read_branch_record};
 pub use weir_protocol::{
     Access, AdminChange, AdminKey, BatchHash, BatchIdentity, BranchRule, Capabilities, Condition,
     Digest, ErrorCode, FRAME_HEADER_BYTES, Hello, HubAddress, Listing, ListingQuery, Membership,

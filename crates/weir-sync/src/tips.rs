@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use weir_format::codec::Reader;
+use weir_format::{Artifact, Id, Reference};
 use weir_protocol::{BranchRecord, TipPosition};
 use weir_store::{LogPosition, Store, StoreError};
 
@@ -32,6 +33,19 @@ pub fn list_branch_records(store: &Store) -> Result<Vec<BranchRecord>, StoreErro
         .iter()
         .map(|value| decode_record(value))
         .collect()
+}
+
+/// Whether the visible manifest `id` is a landing manifest of the current epoch on the protected
+/// `branch`. Such a head is never a fork: it is a tip, or a proposal that has not committed.
+pub fn is_landing_head(store: &Store, id: Id, branch: &str) -> Result<bool, StoreError> {
+    let Some(record) = read_branch_record(store, branch)?.filter(BranchRecord::is_protected) else {
+        return Ok(false);
+    };
+    let reference = Reference::manifest(id);
+    let Some(Artifact::Manifest(manifest)) = store.read_artifact(reference)? else {
+        return Err(StoreError::Damaged(reference));
+    };
+    Ok(manifest.header().is_proposal(record.position.epoch))
 }
 
 fn encode_record(record: &BranchRecord) -> Vec<u8> {
@@ -159,7 +173,6 @@ impl TipTable {
     }
 
     /// Returns the newest known record of each branch where that is not shown yet.
-    #[allow(dead_code, reason = "only scoped leaves fetch tips")]
     pub(crate) fn list_unshown(&self) -> impl Iterator<Item = &BranchRecord> {
         self.changing_branches
             .iter()

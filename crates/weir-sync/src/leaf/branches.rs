@@ -91,6 +91,12 @@ impl BranchClient {
             .insert(request_id, TipWaiter { records, response });
     }
 
+    /// Replies once the leaf shows the newest record of `branch` that it knows of now.
+    pub(super) fn reply_when_newest_shown(&mut self, request_id: u64, branch: &str) {
+        let records = Vec::from_iter(self.tips.get_newest(branch).cloned());
+        self.reply_when_shown(request_id, records, Response::Done);
+    }
+
     /// Returns the records that the hub of `connection` has sent.
     pub(super) fn list_announced(
         &self,
@@ -282,7 +288,11 @@ impl BranchClient {
         for (request_id, mut waiter) in std::mem::take(&mut self.waiters) {
             waiter.records.retain(|record| !self.tips.includes(record));
             let Some(record) = waiter.records.first() else {
-                replica.reply(request_id, Ok(waiter.response));
+                match waiter.response {
+                    // The flush publishes the scope records that restore and retire heads.
+                    Response::Done if replica.is_scoped => replica.request_flush(request_id),
+                    response => replica.reply(request_id, Ok(response)),
+                }
                 continue;
             };
             let is_available = self.list_announced(connection).any(|announced| {

@@ -15,6 +15,7 @@ use weir_format::VersionVector;
 use weir_store::{Store, StoreError, StoreWriter};
 
 pub use self::failover::load_membership;
+use self::scope::{Lookup, ScopeOutput};
 use crate::job::Output;
 use crate::replica::{BulkSender, Event, Replica, Role};
 use crate::{
@@ -101,10 +102,11 @@ impl Leaf {
                     self.handle_relay_closed(id);
                     self.branches.remove_connection(id);
                 }
-                Event::Published(published) => self
-                    .scope
-                    .iter_mut()
-                    .for_each(|scope| scope.handle_published(&self.replica, &published)),
+                Event::Published(published) => {
+                    if let Some(scope) = &mut self.scope {
+                        scope.handle_published(&mut self.replica, &published);
+                    }
+                }
                 Event::Fetched(reply) => {
                     if let Some(scope) = &mut self.scope {
                         scope.handle_fetched(&mut self.replica, reply);
@@ -189,6 +191,9 @@ impl Leaf {
     }
 
     fn handle_request(&mut self, request_id: u64, request: Request) {
+        if let Some(scope) = &mut self.scope {
+            scope.record_request(self.replica.now);
+        }
         match (request, &mut self.scope) {
             (Request::Write { records }, _) => self.write_to_outbox(request_id, records),
             (Request::WaitUntilAcknowledged, _) => self.wait_until_acknowledged(request_id),
@@ -196,7 +201,7 @@ impl Leaf {
                 self.wait_until_manifest_acknowledged(request_id, id)
             }
             (Request::Pull, None) => drop(self.pulls.insert(request_id, Pull::Unsent)),
-            (Request::Pull, Some(scope)) => scope.begin_pull(request_id),
+            (Request::Pull, Some(scope)) => scope.begin_pull(&mut self.replica, request_id),
             (Request::WaitUntilVisible { id }, scope) => {
                 if self.replica.wait_until_visible(request_id, id) {
                     scope.iter_mut().for_each(|scope| scope.fetch_manifest(id));
@@ -209,10 +214,16 @@ impl Leaf {
                 self.replica.request_flush(request_id)
             }
             (Request::Branch(request), _) => self.branches.begin_request(request_id, request),
+            (Request::FetchBranch { branch }, Some(scope))
+                if !scope.follows_tip(self.branches.tips(), &branch) =>
+            {
+                scope.begin_lookup(request_id, Lookup::Branch(branch))
+            }
             (Request::FetchBranch { branch }, _) => {
-                let records = Vec::from_iter(self.branches.tips().get_newest(&branch).cloned());
-                self.branches
-                    .reply_when_shown(request_id, records, Response::Done);
+                self.branches.reply_when_newest_shown(request_id, &branch)
+            }
+            (Request::FindMergeBases { heads }, Some(scope)) => {
+                scope.begin_lookup(request_id, Lookup::MergeBases(heads))
             }
             (Request::Push { .. } | Request::FindMergeBases { .. }, _) => {
                 let error = SyncError::new(
@@ -238,9 +249,10 @@ impl Leaf {
     fn fail_hub_requests(&mut self, error: &SyncError) {
         self.fail_acknowledgement_waiters(0, error);
         self.branches.fail_requests(&mut self.replica, error);
-        self.scope
-            .iter_mut()
-            .for_each(|scope| scope.fail_requests(&mut self.replica, error));
+        if let Some(scope) = &mut self.scope {
+            scope.fail_barriers(&mut self.replica, error);
+            scope.fail_lookups(&mut self.replica, error);
+        }
         for request_id in std::mem::take(&mut self.pulls).into_keys() {
             self.replica.reply(request_id, Err(error.clone()));
         }
@@ -262,7 +274,9 @@ impl Leaf {
                 if replica.storage.durable.includes(vector)
                     && replica.storage.is_fully_promoted() =>
             {
-                replica.reply(request_id, Ok(Response::Done));
+                let records = self.branches.list_announced(hub).cloned().collect();
+                self.branches
+                    .reply_when_shown(request_id, records, Response::Done);
                 false
             }
             _ => true,
@@ -274,7 +288,35 @@ impl Leaf {
         if let Some(connection) = connection {
             self.branches.send_requests(&mut self.replica, connection);
         }
-        self.branches.advance_tips(&mut self.replica);
+        let newly_shown = self.branches.advance_tips(&mut self.replica);
+        if let Some(scope) = &mut self.scope {
+            scope.follow_tips(&mut self.replica, &self.branches, &newly_shown);
+            if connection.is_none() && self.hubs.is_cut_off() {
+                let reason = self.hubs.describe_problem().unwrap_or_default();
+                scope.fail_lookups(
+                    &mut self.replica,
+                    &SyncError::new(ErrorCode::Unavailable, reason),
+                );
+            }
+            for output in scope.advance(&mut self.replica, [connection, self.feed_connections[1]]) {
+                match output {
+                    ScopeOutput::Pulled { request_id } => {
+                        let followed = self
+                            .branches
+                            .list_announced(connection)
+                            .filter(|record| scope.is_followed(&record.branch))
+                            .cloned()
+                            .collect();
+                        self.branches
+                            .reply_when_shown(request_id, followed, Response::Done);
+                    }
+                    ScopeOutput::BranchFetched { request_id, branch } => {
+                        self.branches.reply_when_newest_shown(request_id, &branch)
+                    }
+                }
+            }
+            self.replica.missing_artifacts.is_suspended = scope.is_fetching();
+        }
         self.branches
             .answer_waiters(&mut self.replica, connection, self.hubs.is_cut_off());
     }
@@ -328,6 +370,10 @@ impl Leaf {
             || self.replica.list_awaited_manifests().len() > 0
             || self.replica.feed.has_subscriptions()
             || self.branches.has_requests()
+            || self
+                .scope
+                .as_ref()
+                .is_some_and(scope::ScopedSync::has_requests)
     }
 
     /// Lets the feed hold batches while nothing waits for them. Most leaves are idle most of the time, and their
@@ -396,16 +442,7 @@ impl StateMachine for Leaf {
         self.send_outbox();
         self.advance_pulls();
         self.advance_branches();
-        if let Some(scope) = &mut self.scope {
-            scope.advance(
-                &mut self.replica,
-                [
-                    self.hubs.get_readable_connection(),
-                    self.feed_connections[1],
-                ],
-            );
-            self.replica.missing_artifacts.is_suspended = scope.is_fetching();
-        }
+
         self.replica
             .suspend_digests(self.scope.is_some() || self.outbox.count_unacknowledged() > 0);
         self.replica.begin_output(
@@ -414,7 +451,7 @@ impl StateMachine for Leaf {
                 || self
                     .scope
                     .as_ref()
-                    .is_some_and(scope::ScopedSync::has_barriers),
+                    .is_some_and(scope::ScopedSync::has_requests),
         );
         self.replica.take_actions(actions);
     }

@@ -234,7 +234,7 @@ impl Leaf {
             .inspect_err(|_| outbox.bulk_writes.remove_write(sequence))?;
         outbox.insert(sequence, lane, manifest_ids.last().copied(), body);
         if let Some(scope) = &mut self.scope {
-            scope.record_write(&self.replica, manifest_ids);
+            scope.record_write(manifest_ids);
         }
         Ok(())
     }

@@ -113,6 +113,7 @@ fn list_examples() -> Vec<Message> {
         Message::Listing {
             request_id,
             listing: Listing {
+                retired_heads: vec![Id([5; 32])],
                 entries: vec![(blob.id, u32::MAX)],
                 cursor: 4,
                 last_id: None,
@@ -241,4 +242,36 @@ fn a_refusal_has_the_bytes_that_protocol_1_reads_and_writes() {
         message.starts_with("hub-a runs weir 0.3.0") && message.contains("install"),
         "{message}"
     );
+}
+
+#[test]
+fn every_listing_query_round_trips() {
+    let ids = [Id([1; 32]), Id([2; 32])];
+    let queries = [
+        ListingQuery::Timeline {
+            rules: Vec::new(),
+            cursor: 9,
+            should_wait: true,
+            unchecked_heads: ids.to_vec(),
+        },
+        ListingQuery::Branch {
+            branch: "task".to_owned(),
+            unchecked_heads: ids.to_vec(),
+        },
+        ListingQuery::Ancestors {
+            roots: vec![(ids[0], 3)],
+            limit: 7,
+        },
+        ListingQuery::MergeBases(ids),
+    ];
+    for query in queries {
+        let message = Message::List {
+            request_id: 1,
+            query,
+        };
+        assert_eq!(
+            Message::decode(&message.encode().slice(FRAME_HEADER_BYTES..)),
+            Ok(message)
+        );
+    }
 }

@@ -104,7 +104,7 @@ fn depth_1_holds_the_head_and_its_baselines_and_follows_its_branch() {
 }
 
 #[test]
-fn a_leaf_that_was_offline_connects_its_old_head_to_the_new_one() {
+fn a_leaf_that_was_offline_jumps_to_the_new_head_and_retires_the_old_one() {
     let mut cluster = Cluster::start(3);
     let scope = make_scope(&[], Some(1), &[]);
     let old = push_line(&mut cluster, "main", None, None, 5);
@@ -115,7 +115,7 @@ fn a_leaf_that_was_offline_connects_its_old_head_to_the_new_one() {
     start_scoped_leaf(&mut cluster, &scope);
     pull(&mut cluster);
     assert_eq!(list_heads(&cluster, "scoped", "main"), [new[699]]);
-    assert_eq!(list_visible(&cluster).len(), 701);
+    assert_eq!(list_visible(&cluster), BTreeSet::from([old[4], new[699]]));
 }
 
 #[test]

@@ -6,8 +6,9 @@
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
 use weir_format::{Artifact, Id, Kind, Lane, Manifest, Reference};
-use weir_store::{HeadQuery, ScopeRecord, Store};
+use weir_store::ScopeRecord;
 
+use super::heads::is_local_head;
 use crate::replica::{FetchPurpose, FetchReply, Replica, compute_backoff};
 use crate::{BranchRule, ConnectionId, Listing, ListingQuery, Message, Time};
 
@@ -79,22 +80,7 @@ pub(super) struct Closure {
     ancestor_limit: u32,
 }
 
-/// Whether the visible manifest `id` is a head on this node.
-pub(super) fn is_local_head(store: &Store, id: Id) -> bool {
-    let Ok(Some(info)) = store.get_manifest_info(id) else {
-        return false;
-    };
-    let heads = store.list_heads(
-        HeadQuery {
-            branch: Some(&info.branch),
-            ..HeadQuery::default()
-        },
-        usize::MAX,
-    );
-    heads.is_ok_and(|heads| heads.iter().any(|head| head.id == id))
-}
-
-fn write_record(replica: &mut Replica, record: ScopeRecord) -> bool {
+pub(super) fn write_record(replica: &mut Replica, record: ScopeRecord) -> bool {
     replica
         .write_entry(|writer| writer.append_scope_record(record))
         .is_ok()
@@ -140,17 +126,14 @@ impl Closure {
         self.incomplete.keys().copied()
     }
 
-    /// Drops the unexamined heads of an earlier listing, which may be stale, and returns every manifest that may
-    /// still become visible.
-    pub fn remove_queued_heads(&mut self) -> impl Iterator<Item = Id> + '_ {
+    /// Drops the unexamined heads of an earlier listing, which may be stale.
+    pub fn remove_queued_heads(&mut self) {
         self.queue.extend(
             self.unreadable
                 .drain(..)
                 .map(|(_, id, target)| (id, target)),
         );
         self.queue.retain(|(_, target)| !target.is_head);
-        self.list_incomplete()
-            .chain(self.queue.iter().map(|&(id, _)| id))
     }
 
     pub fn list_required(&self) -> impl Iterator<Item = Id> + '_ {
@@ -168,6 +151,10 @@ impl Closure {
             || !self.unreadable.is_empty()
             || self.requested_manifest_count > 0
             || self.ancestor_request_id.is_some()
+    }
+
+    pub fn has_unexamined_targets(&self) -> bool {
+        !self.queue.is_empty()
     }
 
     pub fn is_fetching(&self) -> bool {
@@ -270,7 +257,7 @@ impl Closure {
                 return self.request(Lane::Small, reference);
             }
         }
-        if target.is_head && (info.is_none() || !is_local_head(&replica.store, id)) {
+        if target.is_head && (info.is_none() || !is_local_head(replica, id)) {
             write_record(replica, ScopeRecord::RestoreHead(id));
         }
         let parents = match info {
@@ -447,7 +434,7 @@ impl Closure {
         // A child ends its parent's time as a head, so it must take over even if the hub has newer ones.
         let succeeds_head = |&parent: &Id| {
             matches!(replica.store.get_manifest_info(parent), Ok(Some(info)) if info.branch == header.branch)
-                && is_local_head(&replica.store, parent)
+                && is_local_head(replica, parent)
         };
         let is_head = target.is_head || header.parents.iter().any(succeeds_head);
         let mut records = vec![if is_head {

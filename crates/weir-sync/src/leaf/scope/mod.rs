@@ -1,53 +1,85 @@
 //! Scoped leaves, which hold some branches or some history and sync by manifest closure instead of by vector.
 //!
-//! At each hub the leaf lists the heads of its branches, connects its own older heads to them, and then follows the
-//! hub's timeline. [`closure`] fetches what those manifests reference, up to the horizon.
+//! A leaf shows its branches' tips and open heads. At each hub it lists the heads, and then follows
+//! their changes in the hub's timeline. [`closure`] fetches what they reference, up to the horizon.
 
 mod closure;
+mod heads;
+mod lookups;
+mod pace;
 mod rules;
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use weir_format::Id;
-use weir_protocol::find_depth;
-use weir_store::{HeadQuery, Published, StoreError};
+use weir_protocol::{BranchRecord, TipPosition, find_depth};
+use weir_store::{Published, StoreError};
 
 use self::closure::{Closure, Target};
+use self::heads::HeadTracker;
+pub(super) use self::lookups::Lookup;
+use self::lookups::Lookups;
+use self::pace::Pace;
 use self::rules::Rules;
+use super::branches::BranchClient;
 use crate::replica::{FetchReply, Replica};
-use crate::{ConnectionId, ErrorCode, Listing, ListingQuery, Message, Scope, SyncError};
+use crate::tips::TipTable;
+use crate::{
+    ConnectionId, ErrorCode, Listing, ListingQuery, Message, Scope, SyncError, Time,
+    list_branch_records,
+};
+
+/// How many of the leaf's own latest commits each pull checks for retirement. The timeline does not
+/// report on those outside the scope, such as landed tasks. A change of hub checks all heads.
+const RECENT_COMMIT_COUNT: usize = 64;
 
 pub(super) struct ScopedSync {
     rules: Rules,
     closure: Closure,
+    heads: HeadTracker,
+    lookups: Lookups,
+    pace: Pace,
     stage: Stage,
-    /// The request id of the query that the stage is waiting for, and whether the hub may hold it back.
-    query: Option<(u64, bool)>,
+    query: Option<PendingQuery>,
     /// The hub's ordinal up to which its manifests are accounted for.
     cursor: u64,
-    /// Heads of this leaf that may have children on the hub.
-    stale_heads: Vec<Id>,
-    /// Manifests that were still incomplete when the heads were listed, and may turn out to be stale heads.
-    late_ids: BTreeSet<Id>,
-    /// This leaf's own commits that are not visible yet. One may reach the hub and get children there first.
-    written_ids: BTreeSet<Id>,
+    recent_commits: VecDeque<Id>,
+    /// The tips that are being fetched.
+    requested_tips: BTreeSet<Id>,
+    /// The position of the newest record of any followed branch.
+    newest_tip_position: TipPosition,
     /// Pulls and widenings.
     barriers: BTreeMap<u64, Barrier>,
 }
 
+/// A request that has what it needs from the hub's heads, and may still wait for tips.
+pub(super) enum ScopeOutput {
+    Pulled { request_id: u64 },
+    BranchFetched { request_id: u64, branch: String },
+}
+
+#[derive(Clone, Copy)]
 enum Stage {
-    /// Listing the hub's heads. `seen` holds those of the earlier pages.
-    Heads {
-        after: Option<Id>,
-        seen: HashSet<Id>,
-    },
-    /// Asking for the descendants of the stale heads.
-    Descendants,
-    Timeline,
+    /// The hub or the scope has changed.
+    Restarting,
+    /// Listing the hub's heads.
+    Heads { after: Option<Id> },
+    /// Following the hub's timeline.
+    Timeline { has_reached_end: bool },
+}
+
+/// The query for which the stage is waiting.
+#[derive(Clone, Copy)]
+struct PendingQuery {
+    id: u64,
+    /// Whether no request was waiting for it.
+    is_background: bool,
+    /// Whether the hub may hold the answer back.
+    may_wait: bool,
 }
 
 /// How far a request has come that waits until the leaf holds all that its scope has on the hub.
-#[derive(PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 enum Barrier {
     Unsent,
     /// Waiting for the end of the hub's timeline.
@@ -60,7 +92,7 @@ enum Barrier {
 
 impl ScopedSync {
     /// Returns `None` if the leaf is a full replica.
-    pub fn load(
+    pub(super) fn load(
         replica: &mut Replica,
         configured: Option<Scope>,
     ) -> Result<Option<Self>, StoreError> {
@@ -68,63 +100,79 @@ impl ScopedSync {
             return Ok(None);
         };
         replica.is_scoped = true;
-        let mut scope = Self {
+        Ok(Some(Self {
             rules,
             closure: Closure::load(replica),
-            stage: Stage::Timeline,
+            heads: HeadTracker::default(),
+            lookups: Lookups::default(),
+            pace: Pace::new(replica.now),
+            stage: Stage::Restarting,
             query: None,
             cursor: 0,
-            stale_heads: Vec::new(),
-            late_ids: BTreeSet::new(),
-            written_ids: BTreeSet::new(),
+            recent_commits: VecDeque::new(),
+            requested_tips: BTreeSet::new(),
+            newest_tip_position: TipPosition::default(),
             barriers: BTreeMap::new(),
-        };
-        scope.restart();
-        Ok(Some(scope))
+        }))
     }
 
-    pub fn summarize(&self) -> Scope {
+    pub(super) fn summarize(&self) -> Scope {
         self.rules.summarize()
     }
 
-    /// Whether the leaf follows `branch`.
-    pub fn is_followed(&self, branch: &str) -> bool {
+    /// Whether `branch` is in the scope.
+    pub(super) fn is_followed(&self, branch: &str) -> bool {
         find_depth(&self.rules.list_branch_rules(), branch).is_some()
     }
 
-    /// Whether a request is waiting for the leaf's next flush.
-    pub fn has_barriers(&self) -> bool {
-        !self.barriers.is_empty()
+    /// Whether `branch` is in the scope and has a tip, so that its name needs no question to a hub.
+    pub(super) fn follows_tip(&self, tips: &TipTable, branch: &str) -> bool {
+        self.is_followed(branch)
+            && tips
+                .get_newest(branch)
+                .and_then(BranchRecord::get_tip)
+                .is_some()
     }
 
-    pub fn is_fetching(&self) -> bool {
+    /// Whether a request is waiting for the hub, or for the leaf's next flush.
+    pub(super) fn has_requests(&self) -> bool {
+        !self.barriers.is_empty() || !self.lookups.is_empty()
+    }
+
+    pub(super) fn is_fetching(&self) -> bool {
         self.closure.is_fetching()
     }
 
     /// Returns the number of artifacts that are known to be needed and have not arrived.
-    pub fn count_backlog(&self) -> usize {
+    pub(super) fn count_backlog(&self) -> usize {
         self.closure.count_requested()
     }
 
     /// Starts again at a new hub.
-    pub fn reset_hub(&mut self) {
+    pub(super) fn reset_hub(&mut self) {
         self.closure.requeue_requests();
         self.restart();
     }
 
     fn restart(&mut self) {
-        (self.stage, self.query) = (
-            Stage::Heads {
-                after: None,
-                seen: HashSet::new(),
-            },
-            None,
-        );
-        self.late_ids = self.closure.remove_queued_heads().collect();
-        self.barriers
-            .values_mut()
-            .for_each(|barrier| *barrier = Barrier::Unsent);
+        self.stage = Stage::Restarting;
+        self.query = None;
+        self.closure.remove_queued_heads();
+        self.lookups.restart();
+        for barrier in self.barriers.values_mut() {
+            *barrier = Barrier::Unsent;
+        }
+    }
+
+    fn begin_listing(&mut self, replica: &Replica) -> Result<(), StoreError> {
+        self.heads.restart(&replica.store)?;
         self.add_revisions();
+        // A widening may need more history behind a tip that is already shown.
+        for record in list_branch_records(&replica.store)? {
+            self.add_tip_target(&record);
+        }
+        self.stage = Stage::Heads { after: None };
+        Ok(())
     }
 
     fn add_revisions(&mut self) {
@@ -140,15 +188,42 @@ impl ScopedSync {
         }
     }
 
-    pub fn begin_pull(&mut self, request_id: u64) {
-        self.barriers.insert(request_id, Barrier::Unsent);
-        self.add_revisions();
+    fn add_tip_target(&mut self, record: &BranchRecord) {
+        if let Some(id) = record.get_tip() {
+            let depth = find_depth(&self.rules.list_branch_rules(), &record.branch)
+                .unwrap_or_else(|| self.rules.get_first_depth());
+            self.closure.add_target(
+                id,
+                Target {
+                    depth,
+                    is_head: false,
+                    is_required: true,
+                },
+            );
+        }
     }
 
-    pub fn widen(&mut self, replica: &mut Replica, request_id: u64, scope: Scope) {
+    /// Records that the leaf is in use.
+    pub(super) fn record_request(&mut self, now: Time) {
+        self.pace.record_request(now);
+    }
+
+    pub(super) fn begin_pull(&mut self, replica: &mut Replica, request_id: u64) {
+        self.barriers.insert(request_id, Barrier::Unsent);
+        self.add_revisions();
+        for &id in &self.recent_commits {
+            self.heads.handle_visible(replica, id);
+        }
+    }
+
+    pub(super) fn begin_lookup(&mut self, request_id: u64, lookup: Lookup) {
+        self.lookups.begin(request_id, lookup);
+    }
+
+    pub(super) fn widen(&mut self, replica: &mut Replica, request_id: u64, scope: Scope) {
         let previous_rules = self.rules.list_branch_rules();
         match self.rules.add(replica, scope) {
-            Ok(()) => self.begin_pull(request_id),
+            Ok(()) => self.begin_pull(replica, request_id),
             Err(error) => replica.reply(request_id, Err(error)),
         }
         if self.rules.list_branch_rules() != previous_rules {
@@ -157,7 +232,7 @@ impl ScopedSync {
     }
 
     /// Fetches the manifest `id` whether or not it is in the scope, as soon as the hub has it.
-    pub fn fetch_manifest(&mut self, id: Id) {
+    pub(super) fn fetch_manifest(&mut self, id: Id) {
         self.closure.add_target(
             id,
             Target {
@@ -168,54 +243,72 @@ impl ScopedSync {
         );
     }
 
-    /// Notes the manifests that were just appended to the outbox.
-    pub fn record_write(&mut self, replica: &Replica, manifest_ids: Vec<Id>) {
-        self.written_ids.extend(
-            manifest_ids
-                .into_iter()
-                .filter(|&id| replica.store.is_visible(id) != Ok(true)),
-        );
+    /// Records the manifests that were just appended to the outbox.
+    pub(super) fn record_write(&mut self, manifest_ids: Vec<Id>) {
+        for id in manifest_ids {
+            self.recent_commits.push_front(id);
+            self.recent_commits.truncate(RECENT_COMMIT_COUNT);
+        }
     }
 
-    pub fn cancel_request(&mut self, request_id: u64) {
+    pub(super) fn cancel_request(&mut self, request_id: u64) {
         self.barriers.remove(&request_id);
+        self.lookups.cancel(request_id);
     }
 
-    pub fn fail_requests(&mut self, replica: &mut Replica, error: &SyncError) {
-        std::mem::take(&mut self.barriers)
-            .into_keys()
-            .for_each(|request_id| replica.reply(request_id, Err(error.clone())));
+    pub(super) fn fail_barriers(&mut self, replica: &mut Replica, error: &SyncError) {
+        for request_id in std::mem::take(&mut self.barriers).into_keys() {
+            replica.reply(request_id, Err(error.clone()));
+        }
     }
 
-    pub fn handle_fetched(&mut self, replica: &mut Replica, reply: FetchReply) {
+    pub(super) fn fail_lookups(&mut self, replica: &mut Replica, error: &SyncError) {
+        self.lookups.fail_all(replica, error);
+    }
+
+    pub(super) fn handle_fetched(&mut self, replica: &mut Replica, reply: FetchReply) {
         for id in self.closure.handle_fetched(replica, reply) {
             if self.rules.remove_absent_revision(replica, id) {
                 self.closure.abandon_target(id);
                 let error =
                     SyncError::new(ErrorCode::NotFound, format!("the hub has no manifest {id}"));
-                self.fail_requests(replica, &error);
+                self.fail_barriers(replica, &error);
+            }
+            // A tip that this hub lacks must not block pulls. It is requested again while it is the newest.
+            if self.requested_tips.remove(&id) {
+                self.closure.abandon_target(id);
+                self.pace.record_tip_fetch(replica.now, &mut replica.random);
             }
         }
     }
 
-    pub fn handle_published(&mut self, replica: &Replica, published: &Published) {
+    pub(super) fn handle_published(&mut self, replica: &mut Replica, published: &Published) {
         for &id in &published.visible {
             self.closure.handle_visible(id);
-            self.written_ids.remove(&id);
-            if self.late_ids.remove(&id) && closure::is_local_head(&replica.store, id) {
-                self.stale_heads.push(id);
-            }
+            self.requested_tips.remove(&id);
+            self.heads.handle_visible(replica, id);
         }
     }
 
-    pub fn handle_listing(&mut self, replica: &mut Replica, request_id: u64, listing: Listing) {
-        if self
-            .query
-            .take_if(|(pending_id, _)| *pending_id == request_id)
-            .is_none()
-        {
-            return self.closure.handle_ancestors(replica, request_id, listing);
+    pub(super) fn handle_listing(
+        &mut self,
+        replica: &mut Replica,
+        query_id: u64,
+        listing: Listing,
+    ) {
+        if let Some(request_id) = self.lookups.find_request_id(query_id) {
+            let depth = self.rules.get_first_depth();
+            return self.lookups.handle_listing(
+                replica,
+                &mut self.closure,
+                request_id,
+                listing,
+                depth,
+            );
         }
+        let Some(query) = self.query.take_if(|query| query.id == query_id) else {
+            return self.closure.handle_ancestors(replica, query_id, listing);
+        };
         for &(id, depth) in &listing.entries {
             self.closure.add_target(
                 id,
@@ -226,121 +319,183 @@ impl ScopedSync {
                 },
             );
         }
-        match &mut self.stage {
-            Stage::Heads { after, seen } => {
-                if after.is_none() {
-                    self.cursor = listing.cursor;
-                }
-                seen.extend(listing.entries.iter().map(|&(id, _)| id));
-                *after = listing.last_id;
-                if after.is_none() {
-                    self.late_ids.extend(&self.written_ids);
-                    let rules = self.rules.list_branch_rules();
-                    let heads = replica
-                        .store
-                        .list_heads(HeadQuery::default(), usize::MAX)
-                        .unwrap_or_default();
-                    let stale = heads.iter().filter(|head| {
-                        !seen.contains(&head.id) && find_depth(&rules, &head.branch).is_some()
-                    });
-                    (self.stale_heads, self.stage) =
-                        (stale.map(|head| head.id).collect(), Stage::Descendants);
-                }
-            }
-            // The newest manifests of a partial list may have descendants of their own.
-            Stage::Descendants if listing.last_id.is_some() => self
-                .late_ids
-                .extend(listing.entries.iter().map(|&(id, _)| id)),
-            Stage::Descendants => {}
-            Stage::Timeline => {
+        self.heads.add_listing(&listing);
+        let is_last_page = listing.last_id.is_none();
+        if let Stage::Heads { after } = self.stage {
+            if after.is_none() {
                 self.cursor = listing.cursor;
-                if listing.last_id.is_none() {
-                    self.advance_barriers(&Barrier::Sent, || Barrier::Listed);
+            }
+            self.stage = if is_last_page {
+                Stage::Timeline {
+                    has_reached_end: false,
                 }
+            } else {
+                Stage::Heads {
+                    after: listing.last_id,
+                }
+            };
+            return;
+        }
+        self.cursor = listing.cursor;
+        self.stage = Stage::Timeline {
+            has_reached_end: is_last_page,
+        };
+        if is_last_page {
+            self.heads.finish_listing();
+            if query.is_background {
+                self.pace.record_listing(replica.now, &mut replica.random);
+            }
+            self.advance_barriers(&Barrier::Sent, &Barrier::Listed);
+        }
+    }
+
+    fn has_barrier(&self, state: &Barrier) -> bool {
+        self.barriers.values().any(|barrier| barrier == state)
+    }
+
+    fn advance_barriers(&mut self, from: &Barrier, to: &Barrier) {
+        for barrier in self.barriers.values_mut() {
+            if barrier == from {
+                *barrier = to.clone();
             }
         }
     }
 
-    fn advance_barriers(&mut self, from: &Barrier, make_next: impl Fn() -> Barrier) {
-        self.barriers
-            .values_mut()
-            .filter(|barrier| *barrier == from)
-            .for_each(|barrier| *barrier = make_next());
+    /// Fetches the tips that requests wait for and, when the pace allows, the newest ones of the scope.
+    /// The tips between those and the ones that the leaf shows are skipped.
+    pub(super) fn follow_tips(
+        &mut self,
+        replica: &mut Replica,
+        branches: &BranchClient,
+        newly_shown: &[BranchRecord],
+    ) {
+        // The last landing manifest of an unprotected branch is an ordinary head.
+        if newly_shown
+            .iter()
+            .any(|record| !record.is_protected() && self.is_followed(&record.branch))
+        {
+            self.restart();
+        }
+        let mut due: Vec<&BranchRecord> = branches.list_awaited().collect();
+        let unshown: Vec<&BranchRecord> = branches
+            .tips()
+            .list_unshown()
+            .filter(|record| self.is_followed(&record.branch))
+            .collect();
+        if let Some(position) = unshown.iter().map(|record| record.position).max() {
+            if position > self.newest_tip_position {
+                self.newest_tip_position = position;
+                self.pace.record_new_tip(replica.now, &mut replica.random);
+            }
+            let fetch_time = self.pace.get_tip_fetch_time(replica.now);
+            if fetch_time > replica.now {
+                replica.wake_at(fetch_time);
+            } else if self.requested_tips.is_empty() {
+                self.pace.record_tip_fetch(replica.now, &mut replica.random);
+                due.extend(unshown);
+            }
+        }
+        for record in due {
+            if let Some(id) = record.get_tip()
+                && !self.requested_tips.contains(&id)
+                && replica.store.is_visible(id) == Ok(false)
+            {
+                self.requested_tips.insert(id);
+                self.add_tip_target(record);
+            }
+        }
     }
 
-    /// Sends the requests that are due on `connections`, and answers the barriers that are complete.
-    pub fn advance(&mut self, replica: &mut Replica, connections: [Option<ConnectionId>; 2]) {
-        let Some(id) = connections[0] else { return };
-        if self.query.is_none()
-            && matches!(self.stage, Stage::Descendants)
-            && self.stale_heads.is_empty()
+    /// Sends the requests that are due on `connections`, and returns the local requests that are complete.
+    pub(super) fn advance(
+        &mut self,
+        replica: &mut Replica,
+        connections: [Option<ConnectionId>; 2],
+    ) -> Vec<ScopeOutput> {
+        let mut outputs = Vec::new();
+        let Some(connection) = connections[0] else {
+            return outputs;
+        };
+        if matches!(self.stage, Stage::Restarting)
+            && let Err(error) = self.begin_listing(replica)
         {
-            self.stage = Stage::Timeline;
+            replica.stop_if_failed(&error);
+            self.fail_barriers(replica, &error.into());
+            return outputs;
         }
         // Fetching waits for the listing, so that no parent is exempted which the listing is about to name.
-        if matches!(self.stage, Stage::Timeline) {
+        if matches!(self.stage, Stage::Timeline { .. }) {
             self.closure.advance(replica, connections);
-            if !self.closure.is_planning() {
-                if !self.stale_heads.is_empty() {
-                    (self.stage, self.query) = (Stage::Descendants, None);
-                    self.advance_barriers(&Barrier::Sent, || Barrier::Unsent);
-                } else if self
-                    .barriers
-                    .values()
-                    .any(|barrier| *barrier == Barrier::Listed)
-                {
-                    let required: Vec<Id> = self.closure.list_required().collect();
-                    self.advance_barriers(&Barrier::Listed, || Barrier::Fetching(required.clone()));
-                }
+            if !self.closure.is_planning() && self.has_barrier(&Barrier::Listed) {
+                let required = self.closure.list_required().collect();
+                self.advance_barriers(&Barrier::Listed, &Barrier::Fetching(required));
             }
         }
-        self.send_query(replica, id);
+        if !self.closure.has_unexamined_targets() {
+            self.heads.retire_heads(replica);
+        }
+        self.send_query(replica, connection);
+        self.lookups
+            .advance(replica, connection, &self.closure, &mut outputs);
         self.barriers.retain(|&request_id, barrier| {
             let Barrier::Fetching(ids) = barrier else {
                 return true;
             };
             while ids.pop_if(|id| !self.closure.is_required(*id)).is_some() {}
-            // The flush publishes the records that restore heads.
-            ids.is_empty()
-                .then(|| replica.request_flush(request_id))
-                .is_none()
+            if ids.is_empty() {
+                outputs.push(ScopeOutput::Pulled { request_id });
+            }
+            !ids.is_empty()
         });
+        outputs
     }
 
-    fn send_query(&mut self, replica: &mut Replica, id: ConnectionId) {
-        let has_barrier = |state: Barrier| self.barriers.values().any(|barrier| *barrier == state);
-        let should_wait = !has_barrier(Barrier::Unsent) && !has_barrier(Barrier::Sent);
-        if self
-            .query
-            .is_some_and(|(_, is_waiting)| !is_waiting || should_wait)
-        {
+    fn send_query(&mut self, replica: &mut Replica, connection: ConnectionId) {
+        let is_awaited = self.has_barrier(&Barrier::Unsent) || self.has_barrier(&Barrier::Sent);
+        let is_background = !is_awaited
+            && matches!(
+                self.stage,
+                Stage::Timeline {
+                    has_reached_end: true
+                }
+            );
+        let may_wait = is_background && !self.heads.has_unchecked();
+        // Only a query that the hub may hold back is replaced, and only by one that it may not.
+        if self.query.is_some_and(|query| !query.may_wait || may_wait) {
             return;
         }
+        if is_background && replica.now < self.pace.get_listing_time() {
+            return replica.wake_at(self.pace.get_listing_time());
+        }
         let rules = self.rules.list_branch_rules();
-        let query = match &self.stage {
-            Stage::Heads { after, .. } => ListingQuery::Heads {
-                rules,
-                after: *after,
-            },
-            Stage::Descendants => match self.stale_heads.pop() {
-                Some(id) => ListingQuery::Descendants { rules, id },
-                None => return,
-            },
-            Stage::Timeline if self.closure.is_planning() => return,
-            Stage::Timeline => {
-                self.advance_barriers(&Barrier::Unsent, || Barrier::Sent);
+        let query = match self.stage {
+            Stage::Heads { after } => ListingQuery::Heads { rules, after },
+            Stage::Timeline { .. } if !self.closure.is_planning() => {
+                let unchecked_heads = self.heads.take_unchecked();
+                if !self.heads.has_unchecked() {
+                    self.advance_barriers(&Barrier::Unsent, &Barrier::Sent);
+                }
                 ListingQuery::Timeline {
                     rules,
                     cursor: self.cursor,
-                    should_wait,
+                    should_wait: may_wait,
+                    unchecked_heads,
                 }
             }
+            Stage::Restarting | Stage::Timeline { .. } => return,
         };
-        let request_id = replica.allocate_number();
-        self.query = Some((
-            request_id,
-            should_wait && matches!(self.stage, Stage::Timeline),
-        ));
-        replica.send(id, &Message::List { request_id, query });
+        let id = replica.allocate_number();
+        self.query = Some(PendingQuery {
+            id,
+            is_background,
+            may_wait,
+        });
+        replica.send(
+            connection,
+            &Message::List {
+                request_id: id,
+                query,
+            },
+        );
     }
 }

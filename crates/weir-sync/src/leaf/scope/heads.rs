@@ -1,0 +1,122 @@
+//! Keeps a scoped leaf's open heads equal to its hub's, although it skips the manifests between them.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use weir_format::Id;
+use weir_store::{HeadQuery, ScopeRecord, Store, StoreError};
+
+use super::closure::write_record;
+use crate::Listing;
+use crate::replica::Replica;
+
+/// The most heads that one query asks about.
+const MAX_QUERY_HEAD_COUNT: usize = 4096;
+
+/// Tracks which of the leaf's heads the hub has confirmed, and retires those that it has retired.
+#[derive(Default)]
+pub(super) struct HeadTracker {
+    /// The open heads that the current hub has listed. Its timeline reports when they are retired.
+    listed: BTreeSet<Id>,
+    /// Heads that the hub may have retired before the leaf's timeline cursor.
+    unchecked: BTreeSet<Id>,
+    /// The pages of a list that has not ended.
+    partial: Retirement,
+    complete: VecDeque<Retirement>,
+}
+
+/// Heads that are retired once their successors are visible, so that no branch is ever without a head.
+#[derive(Default)]
+struct Retirement {
+    retired_heads: Vec<Id>,
+    successors: Vec<Id>,
+}
+
+/// Whether `id` is a head on this node. A manifest that cannot be read counts as one, so that a hub is asked about it.
+pub(super) fn is_local_head(replica: &mut Replica, id: Id) -> bool {
+    read_head_state(&replica.store, id).unwrap_or_else(|error| {
+        replica.stop_if_failed(&error);
+        true
+    })
+}
+
+fn read_head_state(store: &Store, id: Id) -> Result<bool, StoreError> {
+    match store.get_manifest_info(id)? {
+        Some(info) => store.is_head(&info),
+        None => Ok(false),
+    }
+}
+
+/// Removes visible manifests from the end of `ids`, and returns whether none remains.
+pub(super) fn are_all_visible(store: &Store, ids: &mut Vec<Id>) -> bool {
+    while ids.pop_if(|id| store.is_visible(*id) == Ok(true)).is_some() {}
+    ids.is_empty()
+}
+
+impl HeadTracker {
+    /// Forgets what the previous hub confirmed.
+    pub(super) fn restart(&mut self, store: &Store) -> Result<(), StoreError> {
+        self.unchecked.append(&mut self.listed);
+        self.partial = Retirement::default();
+        self.complete.clear();
+        let query = HeadQuery {
+            open_only: true,
+            ..HeadQuery::default()
+        };
+        self.unchecked.extend(
+            store
+                .list_heads(query, usize::MAX)?
+                .iter()
+                .map(|head| head.id),
+        );
+        Ok(())
+    }
+
+    /// Records a page of the scope's heads or of its timeline.
+    pub(super) fn add_listing(&mut self, listing: &Listing) {
+        for &(id, _) in &listing.entries {
+            self.unchecked.remove(&id);
+            self.listed.insert(id);
+            self.partial.successors.push(id);
+        }
+        self.partial.retired_heads.extend(&listing.retired_heads);
+    }
+
+    /// Records that the pages so far reach the end of the hub's timeline.
+    pub(super) fn finish_listing(&mut self) {
+        self.complete.push_back(std::mem::take(&mut self.partial));
+    }
+
+    pub(super) fn handle_visible(&mut self, replica: &mut Replica, id: Id) {
+        if !self.listed.contains(&id) && is_local_head(replica, id) {
+            self.unchecked.insert(id);
+        }
+    }
+
+    pub(super) fn has_unchecked(&self) -> bool {
+        !self.unchecked.is_empty()
+    }
+
+    /// Returns the heads for the next query to ask about.
+    pub(super) fn take_unchecked(&mut self) -> Vec<Id> {
+        std::iter::from_fn(|| self.unchecked.pop_first())
+            .take(MAX_QUERY_HEAD_COUNT)
+            .collect()
+    }
+
+    /// Writes the retirements that are due, in the order of their listings.
+    pub(super) fn retire_heads(&mut self, replica: &mut Replica) {
+        while let Some(retirement) = self.complete.front_mut()
+            && are_all_visible(&replica.store, &mut retirement.successors)
+        {
+            while let Some(&id) = retirement.retired_heads.last() {
+                let is_head = self.listed.contains(&id) || is_local_head(replica, id);
+                if is_head && !write_record(replica, ScopeRecord::RetireHead(id)) {
+                    return;
+                }
+                self.listed.remove(&id);
+                retirement.retired_heads.pop();
+            }
+            self.complete.pop_front();
+        }
+    }
+}
