@@ -92,13 +92,18 @@ impl Leaf {
         while let Some(event) = self.replica.events.pop_front() {
             match event {
                 Event::Connected(id) => {
-                    let token = (!self.relay.has_connection(id)).then(|| self.token.clone());
-                    self.replica.send_hello(id, token);
+                    let token = if self.relay.has_connection(id) {
+                        relay::derive_relay_key(&self.token)
+                    } else {
+                        self.token.clone()
+                    };
+                    self.replica.send_hello(id, Some(token));
                 }
                 Event::Message(id, message) => self.handle_message(id, message),
                 Event::Push(id, ..) => self.replica.refuse_message(id),
                 Event::Closed(id, reason) => {
                     self.handle_hub_closed(id, &reason);
+                    self.relay.record_refusal(id, &reason);
                     self.handle_relay_closed(id);
                     self.branches.remove_connection(id);
                 }
@@ -481,7 +486,8 @@ impl StateMachine for Leaf {
                 .detail
                 .clone()
                 .or_else(|| self.hubs.describe_problem())
-                .or_else(|| self.outbox.describe_problem()),
+                .or_else(|| self.outbox.describe_problem())
+                .or_else(|| self.relay.describe_problem()),
             hub: self.hubs.get_current_name().map(str::to_owned),
             uses_relay: self.feed_connections[0].is_some_and(|id| self.relay.has_connection(id)),
             unacknowledged_count: self.outbox.count_unacknowledged() as u64,

@@ -7,6 +7,12 @@ use super::Leaf;
 use crate::replica::Role;
 use crate::{Access, ConnectionId, Endpoint, ErrorCode, Hello, NodeState, SyncError, Time};
 
+/// Returns what a leaf sends to its relay in place of `token`. It proves that both have the same token,
+/// and no hub accepts it.
+pub(super) fn derive_relay_key(token: &str) -> String {
+    blake3::Hash::from(blake3::derive_key("weir relay key", token.as_bytes())).to_string()
+}
+
 /// A leaf's connections to its relay.
 pub(super) struct RelayLink {
     is_enabled: bool,
@@ -18,6 +24,8 @@ pub(super) struct RelayLink {
     next_dial_time: Time,
     /// Until the first attempt ends, the leaf does not take the feed from its hub.
     has_failed: bool,
+    /// Why the relay permanently refused the last connection.
+    refusal: Option<String>,
 }
 
 impl RelayLink {
@@ -29,12 +37,28 @@ impl RelayLink {
             outage_time: None,
             next_dial_time: Time::ZERO,
             has_failed: false,
+            refusal: None,
         }
     }
 
     pub fn has_connection(&self, id: ConnectionId) -> bool {
         self.connections
             .is_some_and(|connections| connections.contains(&id))
+    }
+
+    pub fn record_refusal(&mut self, id: ConnectionId, reason: &SyncError) {
+        if self.has_connection(id) && !reason.code.is_retryable() {
+            self.refusal = Some(reason.to_string());
+        }
+    }
+
+    pub fn describe_problem(&self) -> Option<String> {
+        if self.is_ready {
+            return None;
+        }
+        self.refusal
+            .as_ref()
+            .map(|reason| format!("the feed comes from a hub, because {reason}"))
     }
 
     /// Returns the connections on which to take the feed, or `None` if it should come from the hub.
@@ -119,7 +143,8 @@ impl Leaf {
         (self.relay.has_failed, self.relay.next_dial_time) = (true, self.replica.now + delay);
     }
 
-    /// Admits a leaf on this machine. The permissions of the socket authenticate it.
+    /// Admits a leaf on this machine. It must have this leaf's token, so that revoking its
+    /// token also ends this leaf's feed.
     pub(super) fn accept_relay_client(
         &mut self,
         id: ConnectionId,
@@ -131,6 +156,14 @@ impl Leaf {
             return Err(SyncError::new(
                 ErrorCode::Unavailable,
                 "a leaf that is scoped or uses a relay cannot be one",
+            ));
+        }
+        // Hashes compare in constant time.
+        let expected_hash = blake3::hash(derive_relay_key(&self.token).as_bytes());
+        if hello.token.as_ref().map(|key| blake3::hash(key.as_bytes())) != Some(expected_hash) {
+            return Err(SyncError::new(
+                ErrorCode::Unauthenticated,
+                "a relay serves only leaves that have its own token",
             ));
         }
         let role = Role::Client {
