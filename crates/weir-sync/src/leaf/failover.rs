@@ -11,8 +11,8 @@ use rand::seq::SliceRandom;
 use weir_format::Lane;
 use weir_store::Store;
 
-use super::Leaf;
 use super::metadata::{decode_hub_changes, encode_hub_changes};
+use super::outbox::Outbox;
 use crate::replica::{Replica, compute_backoff};
 use crate::{
     Action, AdminChange, ConnectionId, Endpoint, ErrorCode, HubAddress, LeafOptions, Membership,
@@ -23,7 +23,28 @@ use crate::{
 const METADATA_KEY: &str = "hubs";
 /// The most connection attempts in progress at once.
 const MAX_CANDIDATE_COUNT: usize = 6;
+/// The first and the greatest delay between attempts, once every hub has been tried.
+const MIN_DIAL_DELAY: Duration = Duration::from_millis(25);
+const MAX_DIAL_DELAY: Duration = Duration::from_millis(700);
+/// The first and the greatest interval between attempts to return to the first hub.
+const MIN_RETURN_INTERVAL: Duration = Duration::from_millis(2500);
+const MAX_RETURN_INTERVAL: Duration = Duration::from_secs(30);
+/// The greatest time that an answer may take, however often the leaf has moved.
+const MAX_ANSWER_TIMEOUT: Duration = Duration::from_secs(120);
+/// How many heartbeats a hub may miss while something is waiting for it.
+const MAX_MISSED_HEARTBEAT_COUNT: u32 = 2;
 
+/// What the rest of the leaf is waiting for at the current hub.
+pub(super) struct HubUsage<'a> {
+    pub outbox: &'a Outbox,
+    pub feed_connection: Option<ConnectionId>,
+    pub is_feed_awaited: bool,
+    pub oldest_pull_time: Option<Time>,
+    /// Whether the hub seems to reach no majority of the voters.
+    pub lacks_majority: bool,
+}
+
+/// The leaf's connections to hubs.
 pub(super) struct HubLinks {
     membership: Membership,
     is_offline: bool,
@@ -56,6 +77,22 @@ struct Link {
     start_time: Time,
 }
 
+impl Link {
+    fn get_small_connection(&self) -> Option<ConnectionId> {
+        let [small, _] = self.connections;
+        small
+    }
+
+    fn close(&self, replica: &mut Replica) {
+        for id in self.connections.into_iter().flatten() {
+            replica.close(
+                id,
+                SyncError::new(ErrorCode::Unavailable, "the leaf chose another hub"),
+            );
+        }
+    }
+}
+
 /// Returns the `configured` hubs with the changes that the leaf of `store` has learned since.
 pub fn load_membership(store: &Store, configured: &[HubAddress]) -> Membership {
     let mut membership = Membership::new(configured, &[]);
@@ -63,9 +100,9 @@ pub fn load_membership(store: &Store, configured: &[HubAddress]) -> Membership {
         .get_metadata(METADATA_KEY)
         .map(|value| decode_hub_changes(&value))
     {
-        changes
-            .into_iter()
-            .for_each(|change| membership.apply_change(change));
+        for change in changes {
+            membership.apply_change(change);
+        }
     }
     membership
 }
@@ -123,8 +160,10 @@ impl HubLinks {
     /// Returns the connection on which to ask what the hub has. A hub that has lost its peers may be stale, so it
     /// is asked only after every other has been tried.
     pub fn get_readable_connection(&self) -> Option<ConnectionId> {
-        self.get_connections()[0]
-            .filter(|_| self.is_serving() || self.failure_count + 1 >= self.order.len())
+        if !self.is_serving() && self.failure_count + 1 < self.order.len() {
+            return None;
+        }
+        self.current.as_ref()?.get_small_connection()
     }
 
     /// Whether the leaf has tried every hub, and has found none that is serving.
@@ -134,7 +173,7 @@ impl HubLinks {
 
     pub fn set_state(&mut self, id: ConnectionId, state: NodeState, is_lagging: bool) {
         let mut links = self.current.iter_mut().chain(&mut self.candidates);
-        if let Some(link) = links.find(|link| link.connections[0] == Some(id)) {
+        if let Some(link) = links.find(|link| link.get_small_connection() == Some(id)) {
             (link.state, link.is_lagging) = (Some(state), is_lagging);
         }
     }
@@ -180,257 +219,232 @@ impl HubLinks {
         self.next_index = index + 1;
         Some(self.order[index].clone())
     }
-}
 
-impl Leaf {
-    pub(super) fn update_hub_links(&mut self) {
-        let is_slow = self.is_hub_slow();
+    /// Looks for another hub while the current one is suspect. Returns whether the leaf has moved.
+    pub(super) fn update(&mut self, replica: &mut Replica, usage: &HubUsage<'_>) -> bool {
+        let is_slow = self.is_hub_slow(replica, usage);
         let is_suspect = is_slow
-            || !self.is_hub_healthy()
-            || self.is_awaited_hub_silent()
-            || self.branches.is_hub_suspect(self.replica.now);
+            || !self.is_hub_healthy(replica, usage)
+            || self.is_awaited_hub_silent(replica, usage)
+            || usage.lacks_majority;
         for candidate in self
-            .hubs
             .candidates
             .extract_if(.., |link| link.state.is_some())
             .collect::<Vec<_>>()
         {
             let is_serving = candidate.state == Some(NodeState::Serving) && !candidate.is_lagging;
             // Moving sends the unacknowledged writes again, so a return waits until there are none.
-            let is_return = self.hubs.order.first() == Some(&candidate.hub)
-                && self.outbox.count_unacknowledged() == 0;
-            let is_reachable =
-                self.hubs.get_connections()[0].is_some_and(|id| !self.is_feed_silent(id));
+            let is_return = self.order.first() == Some(&candidate.hub)
+                && usage.outbox.count_unacknowledged() == 0;
+            let is_reachable = self.get_connections()[0]
+                .is_some_and(|id| !self.is_feed_silent(replica, usage, id));
             if (is_serving && (is_suspect || is_return))
                 || (!is_reachable && candidate.state != Some(NodeState::Recovering))
             {
-                self.hubs.timeout_backoff_exponent += u32::from(is_slow);
-                self.switch_to_hub(candidate);
-                return self.replica.wake_at(self.replica.now);
+                self.timeout_backoff_exponent += u32::from(is_slow);
+                self.switch_to_hub(replica, candidate);
+                replica.wake_at(replica.now);
+                return true;
             }
-            if self.hubs.current.is_none() {
-                self.hubs.last_error = Some(format!(
+            if self.current.is_none() {
+                self.last_error = Some(format!(
                     "no hub is available; {} is recovering",
                     candidate.hub.name
                 ));
             }
-            self.close_link(&candidate);
-            self.record_failure();
+            candidate.close(replica);
+            self.record_failure(replica);
         }
-        let (now, tuning) = (self.replica.now, &self.replica.tuning);
+        let now = replica.now;
         if !is_suspect {
-            (self.hubs.failure_count, self.hubs.next_dial_time) = (0, now);
-            if now >= self.hubs.next_return_time {
-                let interval = compute_backoff(
-                    tuning.connection_timeout / 2,
-                    self.hubs.return_count,
-                    tuning.client_timeout,
-                );
-                self.hubs.next_return_time =
-                    now + interval.mul_f64(self.replica.random.random_range(0.5..1.5));
-                self.hubs.return_count = self.hubs.return_count.saturating_add(1);
+            self.failure_count = 0;
+            self.next_dial_time = now;
+            if now >= self.next_return_time {
+                let interval =
+                    compute_backoff(MIN_RETURN_INTERVAL, self.return_count, MAX_RETURN_INTERVAL);
+                self.next_return_time =
+                    now + interval.mul_f64(replica.random.random_range(0.5..1.5));
+                self.return_count = self.return_count.saturating_add(1);
                 let first = self
-                    .hubs
                     .order
                     .first()
-                    .filter(|hub| Some(hub.name.as_str()) != self.hubs.get_current_name());
-                if let Some(hub) = first.cloned().filter(|_| self.hubs.candidates.is_empty()) {
-                    self.dial_hub(hub);
+                    .filter(|hub| Some(hub.name.as_str()) != self.get_current_name());
+                if let Some(hub) = first.cloned()
+                    && self.candidates.is_empty()
+                {
+                    self.dial_hub(replica, hub);
                 }
             }
-        } else if now >= self.hubs.next_dial_time
-            && self.hubs.candidates.len() < MAX_CANDIDATE_COUNT
-        {
+        } else if now >= self.next_dial_time && self.candidates.len() < MAX_CANDIDATE_COUNT {
             // A paused hub accepts the connection and never answers, so the next attempt does not wait for this one.
-            self.hubs.next_dial_time = now + tuning.failover_timeout;
-            self.hubs
-                .choose_hub()
-                .into_iter()
-                .for_each(|hub| self.dial_hub(hub));
+            self.next_dial_time = now + replica.tuning.failover_timeout;
+            if let Some(hub) = self.choose_hub() {
+                self.dial_hub(replica, hub);
+            }
         }
+        false
     }
 
-    fn is_feed_silent(&self, id: ConnectionId) -> bool {
-        self.feed_connections[0] == Some(id) && !self.replica.is_responsive(id)
+    fn is_feed_silent(&self, replica: &Replica, usage: &HubUsage<'_>, id: ConnectionId) -> bool {
+        usage.feed_connection == Some(id) && !replica.is_responsive(id)
     }
 
-    fn is_hub_healthy(&self) -> bool {
-        self.hubs.current.as_ref().is_some_and(|link| {
+    fn is_hub_healthy(&self, replica: &Replica, usage: &HubUsage<'_>) -> bool {
+        self.current.as_ref().is_some_and(|link| {
             link.state == Some(NodeState::Serving)
                 && !link.is_lagging
-                && self.hubs.order.contains(&link.hub)
-                && link.connections[0].is_some_and(|id| !self.is_feed_silent(id))
+                && self.order.contains(&link.hub)
+                && link
+                    .get_small_connection()
+                    .is_some_and(|id| !self.is_feed_silent(replica, usage, id))
         })
     }
 
     /// Whether the hub has missed two heartbeats while a push or a request is waiting for it. Idle leaves wait for
     /// the failover timeout, so a short stall of a hub moves only the few that gain from it.
-    fn is_awaited_hub_silent(&self) -> bool {
-        let (replica, id) = (&self.replica, self.hubs.get_connections()[0]);
+    fn is_awaited_hub_silent(&self, replica: &Replica, usage: &HubUsage<'_>) -> bool {
+        let [id, _] = self.get_connections();
         let Some(connection) = id.and_then(|id| replica.connections.get(&id)) else {
             return false;
         };
         let timeout = compute_backoff(
-            replica.tuning.heartbeat_interval * 2,
-            self.hubs.timeout_backoff_exponent,
+            replica.tuning.heartbeat_interval * MAX_MISSED_HEARTBEAT_COUNT,
+            self.timeout_backoff_exponent,
             Duration::MAX,
         );
         replica.get_age(connection.last_receive_time) >= timeout
-            && (self.outbox.is_overdue(replica.now, timeout)
-                || (self.feed_connections[0] == id && self.is_feed_awaited()))
+            && (usage.outbox.is_overdue(replica.now, timeout)
+                || (usage.feed_connection == id && usage.is_feed_awaited))
     }
 
     /// Whether the current hub has left a push or a pull unanswered for too long.
-    fn is_hub_slow(&self) -> bool {
-        let tuning = &self.replica.tuning;
+    fn is_hub_slow(&self, replica: &Replica, usage: &HubUsage<'_>) -> bool {
+        let tuning = &replica.tuning;
         let timeout = compute_backoff(
             tuning.failover_timeout,
-            self.hubs.timeout_backoff_exponent,
-            tuning.client_timeout * 4,
+            self.timeout_backoff_exponent,
+            MAX_ANSWER_TIMEOUT,
         );
-        self.outbox.is_overdue(self.replica.now, timeout)
-            || self
-                .get_oldest_pull_time()
-                .is_some_and(|time| self.replica.get_age(time) >= timeout)
+        usage.outbox.is_overdue(replica.now, timeout)
+            || usage
+                .oldest_pull_time
+                .is_some_and(|time| replica.get_age(time) >= timeout)
     }
 
     /// Shortens the time that an answer may take again, after one that took only `latency`.
-    pub(super) fn record_answer_latency(&mut self, latency: Duration) {
+    pub(super) fn record_answer_latency(&mut self, replica: &Replica, latency: Duration) {
         let timeout = compute_backoff(
-            self.replica.tuning.failover_timeout,
-            self.hubs.timeout_backoff_exponent,
+            replica.tuning.failover_timeout,
+            self.timeout_backoff_exponent,
             Duration::MAX,
         );
         if latency < timeout / 4 {
-            self.hubs.timeout_backoff_exponent =
-                self.hubs.timeout_backoff_exponent.saturating_sub(1);
+            self.timeout_backoff_exponent = self.timeout_backoff_exponent.saturating_sub(1);
         }
     }
 
-    fn dial_hub(&mut self, hub: HubAddress) {
-        let id = self
-            .replica
-            .connect(Endpoint::Hub(hub.clone()), Lane::Small);
+    fn dial_hub(&mut self, replica: &mut Replica, hub: HubAddress) {
+        let id = replica.connect(Endpoint::Hub(hub.clone()), Lane::Small);
         let link = Link {
             hub,
             connections: [Some(id), None],
             state: None,
             is_lagging: false,
-            start_time: self.replica.now,
+            start_time: replica.now,
         };
-        self.hubs.candidates.push(link);
+        self.candidates.push(link);
     }
 
-    fn switch_to_hub(&mut self, mut link: Link) {
-        if let Some(previous) = self.hubs.current.take() {
-            self.replica.log_info(format!(
+    fn switch_to_hub(&mut self, replica: &mut Replica, mut link: Link) {
+        if let Some(previous) = self.current.take() {
+            replica.log_info(format!(
                 "moving from {} to {}",
                 previous.hub.name, link.hub.name
             ));
-            self.replica.counters.failover_count += 1;
-            self.close_link(&previous);
+            replica.counters.failover_count += 1;
+            previous.close(replica);
         }
         if link.state == Some(NodeState::Serving) {
-            std::mem::take(&mut self.hubs.candidates)
-                .iter()
-                .for_each(|candidate| self.close_link(candidate));
+            for candidate in self.candidates.drain(..) {
+                candidate.close(replica);
+            }
         } else {
-            self.record_failure();
+            self.record_failure(replica);
         }
-        link.connections[Lane::Bulk as usize] = Some(
-            self.replica
-                .connect(Endpoint::Hub(link.hub.clone()), Lane::Bulk),
-        );
-        link.connections[0]
-            .into_iter()
-            .for_each(|id| self.replica.restart_missing_fetches(id));
+        link.connections[Lane::Bulk as usize] =
+            Some(replica.connect(Endpoint::Hub(link.hub.clone()), Lane::Bulk));
+        if let Some(id) = link.get_small_connection() {
+            replica.restart_missing_fetches(id);
+        }
         // A hub that took long to connect to is far away, and its answers will take long too.
-        let handshake_ratio = self
-            .replica
+        let handshake_ratio = replica
             .get_age(link.start_time)
-            .div_duration_f64(self.replica.tuning.failover_timeout);
-        self.hubs.timeout_backoff_exponent = self
-            .hubs
+            .div_duration_f64(replica.tuning.failover_timeout);
+        self.timeout_backoff_exponent = self
             .timeout_backoff_exponent
             .max((1.0 + handshake_ratio).log2() as u32);
-        self.hubs.next_return_time = self
-            .hubs
-            .next_return_time
-            .max(self.replica.now + self.replica.tuning.connection_timeout / 2);
-        self.hubs.refusing_hubs.clear();
-        (self.hubs.current, self.hubs.last_error) = (Some(link), None);
-        self.reset_hub_requests();
-    }
-
-    fn close_link(&mut self, link: &Link) {
-        for id in link.connections.into_iter().flatten() {
-            self.replica.close(
-                id,
-                SyncError::new(ErrorCode::Unavailable, "the leaf chose another hub"),
-            );
-        }
+        self.next_return_time = self.next_return_time.max(replica.now + MIN_RETURN_INTERVAL);
+        self.refusing_hubs.clear();
+        self.current = Some(link);
+        self.last_error = None;
     }
 
     /// Schedules the next attempt: at once while untried hubs remain, and with backoff and jitter after that.
-    fn record_failure(&mut self) {
-        self.hubs.failure_count += 1;
-        let tuning = &self.replica.tuning;
-        let delay = match self.hubs.failure_count / self.hubs.order.len().max(1) {
+    fn record_failure(&mut self, replica: &mut Replica) {
+        self.failure_count += 1;
+        let delay = match self.failure_count / self.order.len().max(1) {
             0 => Duration::ZERO,
-            round_count => compute_backoff(
-                tuning.heartbeat_interval / 4,
-                round_count as u32,
-                tuning.failover_timeout * 2,
-            ),
+            round_count => compute_backoff(MIN_DIAL_DELAY, round_count as u32, MAX_DIAL_DELAY),
         };
-        self.hubs.next_dial_time =
-            self.replica.now + delay.mul_f64(self.replica.random.random_range(0.5..1.5));
-        self.replica.wake_at(self.hubs.next_dial_time);
+        self.next_dial_time = replica.now + delay.mul_f64(replica.random.random_range(0.5..1.5));
+        replica.wake_at(self.next_dial_time);
     }
 
-    pub(super) fn handle_hub_closed(&mut self, id: ConnectionId, reason: &SyncError) {
+    /// Returns whether `reason` is final: several hubs have refused the leaf, and it has no other.
+    pub(super) fn handle_closed(
+        &mut self,
+        replica: &mut Replica,
+        id: ConnectionId,
+        reason: &SyncError,
+    ) -> bool {
         let has_connection = |link: &mut Link| link.connections.contains(&Some(id));
-        let link = if let Some(link) = self.hubs.current.take_if(has_connection) {
-            self.replica.log_info(format!(
+        let link = if let Some(link) = self.current.take_if(has_connection) {
+            replica.log_info(format!(
                 "lost the connection to {}: {reason}",
                 link.hub.name
             ));
-            self.replica.counters.failover_count += 1;
-            self.reset_hub_requests();
+            replica.counters.failover_count += 1;
+
             link
         } else {
-            let Some(link) = self.hubs.candidates.extract_if(.., has_connection).next() else {
-                return;
+            let Some(link) = self.candidates.extract_if(.., has_connection).next() else {
+                return false;
             };
             link
         };
-        self.close_link(&link);
-        self.record_failure();
-        self.hubs.last_error = Some(format!("no hub is available; {}: {reason}", link.hub.name));
+        link.close(replica);
+        self.record_failure(replica);
+        self.last_error = Some(format!("no hub is available; {}: {reason}", link.hub.name));
         // One refusal proves little: a new token may not have reached that hub yet.
-        if !reason.code.is_retryable() {
-            self.hubs.refusing_hubs.insert(link.hub.name);
-            if self.hubs.current.is_none()
-                && self.hubs.refusing_hubs.len() >= self.hubs.order.len().min(2)
-            {
-                self.fail_hub_requests(reason);
-            }
+        if reason.code.is_retryable() {
+            return false;
         }
+        self.refusing_hubs.insert(link.hub.name);
+        self.current.is_none() && self.refusing_hubs.len() >= self.order.len().min(2)
     }
 
-    pub(super) fn apply_hub_changes(&mut self, changes: Vec<AdminChange>) {
-        let previous = self.hubs.membership.clone();
-        changes
-            .into_iter()
-            .for_each(|change| self.hubs.membership.apply_change(change));
-        if self.hubs.membership != previous {
-            self.replica.set_metadata(
+    pub(super) fn apply_hub_changes(&mut self, replica: &mut Replica, changes: Vec<AdminChange>) {
+        let previous = self.membership.clone();
+        for change in changes {
+            self.membership.apply_change(change);
+        }
+        if self.membership != previous {
+            replica.set_metadata(
                 METADATA_KEY,
-                encode_hub_changes(&self.hubs.membership.list_hub_changes()),
+                encode_hub_changes(&self.membership.list_hub_changes()),
             );
-            self.hubs.shuffle_hubs(&mut self.replica);
-            self.replica
-                .push_action(Action::HubsChanged(self.hubs.membership.list_hubs()));
+            self.shuffle_hubs(replica);
+            replica.push_action(Action::HubsChanged(self.membership.list_hubs()));
         }
     }
 }

@@ -3,15 +3,15 @@
 mod branches;
 mod bulk_writes;
 mod failover;
+mod feed;
 mod metadata;
 mod outbox;
+mod pulls;
 mod relay;
 mod scope;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_format::VersionVector;
 use weir_store::{Store, StoreError, StoreWriter};
 
 pub use self::failover::load_membership;
@@ -33,21 +33,8 @@ pub struct Leaf {
     branches: branches::BranchClient,
     /// `None` for a full replica.
     scope: Option<scope::ScopedSync>,
-    pulls: BTreeMap<u64, Pull>,
-    /// The connection of each lane on which the leaf is subscribed to the feed.
-    feed_connections: [Option<ConnectionId>; 2],
-    /// The connection on which the leaf lets the feed hold batches, and for how many milliseconds.
-    pace: Option<(ConnectionId, u8)>,
-    /// When the leaf last had a push in flight, or something that waited for the feed.
-    last_active_time: Option<Time>,
-}
-
-/// How far a [`Request::Pull`] has come.
-enum Pull {
-    Unsent,
-    Sent(Time),
-    /// The hub's vector, which the leaf's must come to include.
-    Waiting(VersionVector),
+    pulls: pulls::Pulls,
+    feed: feed::FeedSubscription,
 }
 
 impl Leaf {
@@ -65,11 +52,9 @@ impl Leaf {
         replica.bulk_sender = BulkSender::for_leaf(now, &options.tuning);
         replica.set_state(NodeState::Isolated);
         // As a relay, the leaf also serves what its earlier processes received.
-        replica
-            .storage
-            .staged
-            .iter()
-            .for_each(|(origin, sequence)| replica.feed.raise_limit(origin, sequence));
+        for (origin, sequence) in replica.storage.staged.iter() {
+            replica.feed.raise_limit(origin, sequence);
+        }
         let scope = scope::ScopedSync::load(&mut replica, options.scope.clone())?;
         Ok(Self {
             hubs: failover::HubLinks::new(&mut replica, &options),
@@ -81,10 +66,8 @@ impl Leaf {
             replica,
             scope,
             token: options.token,
-            pulls: BTreeMap::new(),
-            feed_connections: [None; 2],
-            pace: None,
-            last_active_time: None,
+            pulls: pulls::Pulls::default(),
+            feed: feed::FeedSubscription::default(),
         })
     }
 
@@ -101,12 +84,7 @@ impl Leaf {
                 }
                 Event::Message(id, message) => self.handle_message(id, message),
                 Event::Push(id, ..) => self.replica.refuse_message(id),
-                Event::Closed(id, reason) => {
-                    self.handle_hub_closed(id, &reason);
-                    self.relay.record_refusal(id, &reason);
-                    self.handle_relay_closed(id);
-                    self.branches.remove_connection(id);
-                }
+                Event::Closed(id, reason) => self.handle_closed(id, &reason),
                 Event::Published(published) => {
                     if let Some(scope) = &mut self.scope {
                         scope.handle_published(&mut self.replica, &published);
@@ -127,15 +105,26 @@ impl Leaf {
                 }
                 Event::Request(request_id, request) => self.handle_request(request_id, request),
                 Event::RequestCancelled(request_id) => {
-                    self.pulls.remove(&request_id);
-                    self.scope
-                        .iter_mut()
-                        .for_each(|scope| scope.cancel_request(request_id));
+                    self.pulls.cancel(request_id);
+                    if let Some(scope) = &mut self.scope {
+                        scope.cancel_request(request_id);
+                    }
                     self.outbox.cancel_wait(request_id);
                     self.branches.cancel_request(request_id);
                 }
             }
         }
+    }
+
+    fn handle_closed(&mut self, id: ConnectionId, reason: &SyncError) {
+        if self.hubs.get_connections().contains(&Some(id)) {
+            self.reset_hub_requests();
+        }
+        if self.hubs.handle_closed(&mut self.replica, id, reason) {
+            self.fail_hub_requests(reason);
+        }
+        self.relay.handle_closed(&mut self.replica, id, reason);
+        self.branches.remove_connection(id);
     }
 
     fn handle_message(&mut self, id: ConnectionId, message: Message) {
@@ -145,7 +134,10 @@ impl Leaf {
         let is_upstream = connection.role == Role::Upstream;
         match message {
             Message::Hello(hello) => {
-                if let Err(error) = self.accept_relay_client(id, hello) {
+                if let Err(error) =
+                    self.relay
+                        .accept_client(&mut self.replica, id, hello, &self.token)
+                {
                     self.replica.refuse(id, error);
                 }
             }
@@ -165,9 +157,7 @@ impl Leaf {
             }
             Message::Rejected { request_id, error } => self.handle_rejected(request_id, error),
             Message::Position { request_id, vector } => {
-                if let Some(pull @ Pull::Sent(_)) = self.pulls.get_mut(&request_id) {
-                    *pull = Pull::Waiting(vector);
-                }
+                self.pulls.handle_position(request_id, vector)
             }
             Message::Listing {
                 request_id,
@@ -185,7 +175,7 @@ impl Leaf {
                 self.branches
                     .handle_message(&mut self.replica, id, message, is_followed);
             }
-            Message::HubChanges(changes) => self.apply_hub_changes(changes),
+            Message::HubChanges(changes) => self.hubs.apply_hub_changes(&mut self.replica, changes),
             _ => self.replica.refuse_message(id),
         }
     }
@@ -205,11 +195,13 @@ impl Leaf {
             (Request::WaitUntilManifestAcknowledged { id }, _) => {
                 self.wait_until_manifest_acknowledged(request_id, id)
             }
-            (Request::Pull, None) => drop(self.pulls.insert(request_id, Pull::Unsent)),
+            (Request::Pull, None) => self.pulls.begin(request_id),
             (Request::Pull, Some(scope)) => scope.begin_pull(&mut self.replica, request_id),
             (Request::WaitUntilVisible { id }, scope) => {
-                if self.replica.wait_until_visible(request_id, id) {
-                    scope.iter_mut().for_each(|scope| scope.fetch_manifest(id));
+                if self.replica.wait_until_visible(request_id, id)
+                    && let Some(scope) = scope
+                {
+                    scope.fetch_manifest(id);
                 }
             }
             (Request::WidenScope { scope: addition }, Some(scope)) => {
@@ -244,10 +236,10 @@ impl Leaf {
     fn reset_hub_requests(&mut self) {
         self.outbox.requeue_sent();
         self.branches.reset_hub();
-        self.scope.iter_mut().for_each(scope::ScopedSync::reset_hub);
-        self.pulls
-            .values_mut()
-            .for_each(|pull| *pull = Pull::Unsent);
+        if let Some(scope) = &mut self.scope {
+            scope.reset_hub();
+        }
+        self.pulls.reset_hub();
     }
 
     /// Fails every request that needs a hub.
@@ -258,7 +250,7 @@ impl Leaf {
             scope.fail_barriers(&mut self.replica, error);
             scope.fail_lookups(&mut self.replica, error);
         }
-        for request_id in std::mem::take(&mut self.pulls).into_keys() {
+        for request_id in self.pulls.take_all() {
             self.replica.reply(request_id, Err(error.clone()));
         }
         for id in self.replica.list_awaited_manifests().collect::<Vec<_>>() {
@@ -268,24 +260,19 @@ impl Leaf {
     }
 
     fn advance_pulls(&mut self) {
-        let (replica, hub) = (&mut self.replica, self.hubs.get_readable_connection());
-        self.pulls.retain(|&request_id, pull| match (&pull, hub) {
-            (Pull::Unsent, Some(id)) => {
-                replica.send(id, &Message::Pull { request_id });
-                *pull = Pull::Sent(replica.now);
-                true
+        let connection = self.hubs.get_readable_connection();
+        if let Some(id) = connection {
+            for request_id in self.pulls.take_unsent(self.replica.now) {
+                self.replica.send(id, &Message::Pull { request_id });
             }
-            (Pull::Waiting(vector), _)
-                if replica.storage.durable.includes(vector)
-                    && replica.storage.is_fully_promoted() =>
-            {
-                let records = self.branches.list_announced(hub).cloned().collect();
+        }
+        if self.replica.storage.is_fully_promoted() {
+            for request_id in self.pulls.take_complete(&self.replica.storage.durable) {
+                let records = self.branches.list_announced(connection).cloned().collect();
                 self.branches
                     .reply_when_shown(request_id, records, Response::Done);
-                false
             }
-            _ => true,
-        });
+        }
     }
 
     fn advance_branches(&mut self) {
@@ -303,7 +290,8 @@ impl Leaf {
                     &SyncError::new(ErrorCode::Unavailable, reason),
                 );
             }
-            for output in scope.advance(&mut self.replica, [connection, self.feed_connections[1]]) {
+            let [_, bulk_connection] = self.feed.get_connections();
+            for output in scope.advance(&mut self.replica, [connection, bulk_connection]) {
                 match output {
                     ScopeOutput::Pulled { request_id } => {
                         let followed = self
@@ -326,47 +314,30 @@ impl Leaf {
             .answer_waiters(&mut self.replica, connection, self.hubs.is_cut_off());
     }
 
-    /// Returns when the oldest unanswered pull was sent.
-    fn get_oldest_pull_time(&self) -> Option<Time> {
-        self.pulls
-            .values()
-            .filter_map(|pull| {
-                if let Pull::Sent(time) = pull {
-                    Some(*time)
-                } else {
-                    None
-                }
-            })
-            .min()
-    }
-
-    /// Subscribes to the feed at the relay if it is usable, and otherwise at the hub.
-    fn update_feed(&mut self) {
+    /// Chooses the hub, and takes the feed from the relay if that is usable, or else from the hub.
+    fn update_connections(&mut self) {
+        let usage = failover::HubUsage {
+            outbox: &self.outbox,
+            feed_connection: self.feed.get_small_connection(),
+            is_feed_awaited: self.is_feed_awaited(),
+            oldest_pull_time: self.pulls.get_oldest_send_time(),
+            lacks_majority: self.branches.is_hub_suspect(self.replica.now),
+        };
+        if self.hubs.update(&mut self.replica, &usage) {
+            self.reset_hub_requests();
+        }
+        self.relay
+            .update(&mut self.replica, self.feed.get_small_connection());
         let connections = self
             .relay
             .get_feed_connections()
             .unwrap_or_else(|| self.hubs.get_connections());
-        for (current, next) in self.feed_connections.iter_mut().zip(connections) {
-            let next = next.filter(|&id| self.replica.is_established(id));
-            if *current != next {
-                current
-                    .iter()
-                    .for_each(|&id| self.replica.send(id, &Message::Unsubscribe));
-                if let Some(id) = next {
-                    if self.scope.is_none() {
-                        self.replica.send(
-                            id,
-                            &Message::Subscribe {
-                                vector: self.replica.storage.staged.clone(),
-                            },
-                        );
-                    }
-                    // The heartbeats that show a live feed start only now.
-                    self.replica.record_activity(id);
-                }
-                *current = next;
-            }
+        self.feed.set_connections(&mut self.replica, connections);
+        let is_feed_awaited = self.is_feed_awaited();
+        if is_feed_awaited || self.outbox.count_unacknowledged() > 0 {
+            self.feed.record_activity(self.replica.now);
         }
+        self.feed.update_pace(&mut self.replica, is_feed_awaited);
     }
 
     /// Whether a request or a relayed leaf may be waiting for the feed.
@@ -381,41 +352,8 @@ impl Leaf {
                 .is_some_and(scope::ScopedSync::has_requests)
     }
 
-    /// Lets the feed hold batches while nothing waits for them. Most leaves are idle most of the time, and their
-    /// wake-ups and fsyncs would otherwise take the processor and the disk from those that are not.
-    fn update_pace(&mut self) {
-        /// How long after a push or a wait the leaf's agent is expected to read it again.
-        const ACTIVE_DURATION: Duration = Duration::from_secs(60);
-        if self.is_feed_awaited() || self.outbox.count_unacknowledged() > 0 {
-            self.last_active_time = Some(self.replica.now);
-        }
-        let interval = match self.last_active_time {
-            Some(time) if self.replica.get_age(time) < ACTIVE_DURATION => {
-                self.replica.tuning.active_feed_interval
-            }
-            _ => self.replica.tuning.idle_feed_interval,
-        };
-        let connection =
-            self.feed_connections[0].filter(|_| !self.is_feed_awaited() && self.scope.is_none());
-        let pace = connection.map(|id| (id, interval.as_millis().try_into().unwrap_or(u8::MAX)));
-        let previous = std::mem::replace(&mut self.pace, pace);
-        if previous != pace {
-            let released = previous
-                .filter(|&(id, _)| Some(id) != connection)
-                .map(|(id, _)| (id, 0));
-            for (id, interval_milliseconds) in released.into_iter().chain(pace) {
-                self.replica.send(
-                    id,
-                    &Message::Pace {
-                        interval_milliseconds,
-                    },
-                );
-            }
-        }
-    }
-
     fn has_live_feed(&self) -> bool {
-        self.feed_connections[0].is_some_and(|id| {
+        self.feed.get_small_connection().is_some_and(|id| {
             self.replica.is_responsive(id)
                 && (self.relay.has_connection(id) || self.hubs.is_serving())
         })
@@ -431,10 +369,7 @@ impl StateMachine for Leaf {
     fn poll_actions(&mut self, now: Time, actions: &mut Vec<Action>) {
         self.replica.begin_poll(now);
         self.handle_events();
-        self.update_hub_links();
-        self.update_relay_link();
-        self.update_feed();
-        self.update_pace();
+        self.update_connections();
         self.replica.set_state(if self.has_live_feed() {
             NodeState::Serving
         } else {
@@ -475,12 +410,7 @@ impl StateMachine for Leaf {
 
     fn get_status(&self, now: Time) -> Status {
         let status = self.replica.get_status(now);
-        let awaited = self.pulls.values().filter_map(|pull| match pull {
-            Pull::Waiting(vector) => {
-                Some(vector.count_batches_ahead_of(&self.replica.storage.durable))
-            }
-            _ => None,
-        });
+        let pull_backlog_count = self.pulls.count_backlog(&self.replica.storage.durable);
         Status {
             detail: status
                 .detail
@@ -489,9 +419,12 @@ impl StateMachine for Leaf {
                 .or_else(|| self.outbox.describe_problem())
                 .or_else(|| self.relay.describe_problem()),
             hub: self.hubs.get_current_name().map(str::to_owned),
-            uses_relay: self.feed_connections[0].is_some_and(|id| self.relay.has_connection(id)),
+            uses_relay: self
+                .feed
+                .get_small_connection()
+                .is_some_and(|id| self.relay.has_connection(id)),
             unacknowledged_count: self.outbox.count_unacknowledged() as u64,
-            backlog_batch_count: awaited.fold(self.replica.count_queued_batches() as u64, u64::max)
+            backlog_batch_count: pull_backlog_count.max(self.replica.count_queued_batches() as u64)
                 + self
                     .scope
                     .as_ref()

@@ -419,7 +419,7 @@ impl Leaf {
         };
         let latency = self.replica.get_age(send_time);
         self.replica.counters.record_acknowledgement(latency);
-        self.record_answer_latency(latency);
+        self.hubs.record_answer_latency(&self.replica, latency);
         let outbox = &mut self.outbox;
         let is_first = outbox.get_first_unacknowledged() == sequence;
         if let Some(id) = outbox

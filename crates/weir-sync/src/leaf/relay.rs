@@ -1,11 +1,16 @@
 //! Relays: taking the feed from another leaf on this machine, and serving it to others.
 
+use std::ops::Range;
+use std::time::Duration;
+
 use rand::Rng;
 use weir_format::Lane;
 
-use super::Leaf;
-use crate::replica::Role;
+use crate::replica::{Replica, Role};
 use crate::{Access, ConnectionId, Endpoint, ErrorCode, Hello, NodeState, SyncError, Time};
+
+/// The delay between two attempts to connect to the relay.
+const RECONNECT_DELAY: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(2);
 
 /// Returns what a leaf sends to its relay in place of `token`. It proves that both have the same token,
 /// and no hub accepts it.
@@ -15,151 +20,167 @@ pub(super) fn derive_relay_key(token: &str) -> String {
 
 /// A leaf's connections to its relay.
 pub(super) struct RelayLink {
-    is_enabled: bool,
-    connections: Option<[ConnectionId; 2]>,
-    /// Whether the relay has reported a live feed on these connections.
-    is_ready: bool,
-    /// Since when the relay has had no live feed.
-    outage_time: Option<Time>,
-    next_dial_time: Time,
-    /// Until the first attempt ends, the leaf does not take the feed from its hub.
-    has_failed: bool,
-    /// Why the relay permanently refused the last connection.
-    refusal: Option<String>,
+    state: RelayState,
+    /// Why the last connections closed. Until the first attempt ends, the leaf does not take the feed from its hub.
+    last_error: Option<SyncError>,
+}
+
+#[derive(Clone, Copy)]
+enum RelayState {
+    Disabled,
+    Disconnected {
+        next_dial_time: Time,
+    },
+    /// The relay has not reported a live feed on these connections.
+    Connecting {
+        connections: [ConnectionId; 2],
+        start_time: Time,
+    },
+    /// The leaf takes the feed from the relay, which has had none since `outage_time`.
+    Ready {
+        connections: [ConnectionId; 2],
+        outage_time: Option<Time>,
+    },
 }
 
 impl RelayLink {
-    pub fn new(is_enabled: bool) -> Self {
+    pub(super) fn new(is_enabled: bool) -> Self {
+        let state = if is_enabled {
+            RelayState::Disconnected {
+                next_dial_time: Time::ZERO,
+            }
+        } else {
+            RelayState::Disabled
+        };
         Self {
-            is_enabled,
-            connections: None,
-            is_ready: false,
-            outage_time: None,
-            next_dial_time: Time::ZERO,
-            has_failed: false,
-            refusal: None,
+            state,
+            last_error: None,
         }
     }
 
-    pub fn has_connection(&self, id: ConnectionId) -> bool {
-        self.connections
+    fn get_connections(&self) -> Option<[ConnectionId; 2]> {
+        match self.state {
+            RelayState::Connecting { connections, .. } | RelayState::Ready { connections, .. } => {
+                Some(connections)
+            }
+            RelayState::Disabled | RelayState::Disconnected { .. } => None,
+        }
+    }
+
+    pub(super) fn has_connection(&self, id: ConnectionId) -> bool {
+        self.get_connections()
             .is_some_and(|connections| connections.contains(&id))
     }
 
-    pub fn record_refusal(&mut self, id: ConnectionId, reason: &SyncError) {
-        if self.has_connection(id) && !reason.code.is_retryable() {
-            self.refusal = Some(reason.to_string());
-        }
-    }
-
-    pub fn describe_problem(&self) -> Option<String> {
-        if self.is_ready {
+    pub(super) fn describe_problem(&self) -> Option<String> {
+        let error = self.last_error.as_ref()?;
+        if error.code.is_retryable() || matches!(self.state, RelayState::Ready { .. }) {
             return None;
         }
-        self.refusal
-            .as_ref()
-            .map(|reason| format!("the feed comes from a hub, because {reason}"))
+        Some(format!("the feed comes from a hub, because {error}"))
     }
 
     /// Returns the connections on which to take the feed, or `None` if it should come from the hub.
-    pub fn get_feed_connections(&self) -> Option<[Option<ConnectionId>; 2]> {
-        match self.connections {
-            Some(connections) if self.is_ready => Some(connections.map(Some)),
-            _ => (self.is_enabled && !self.has_failed).then_some([None; 2]),
-        }
-    }
-
-    pub fn set_state(&mut self, id: ConnectionId, state: NodeState, now: Time) {
-        if self
-            .connections
-            .is_some_and(|connections| connections[0] == id)
-        {
-            self.is_ready |= state == NodeState::Serving;
-            self.outage_time =
-                (state != NodeState::Serving).then(|| self.outage_time.unwrap_or(now));
-        }
-    }
-}
-
-impl Leaf {
-    pub(super) fn update_relay_link(&mut self) {
-        let now = self.replica.now;
-        match self.relay.connections {
-            None if self.relay.is_enabled && now >= self.relay.next_dial_time => {
-                self.relay.connections = Some(
-                    [Lane::Small, Lane::Bulk]
-                        .map(|lane| self.replica.connect(Endpoint::Relay, lane)),
-                );
-                self.relay.outage_time = Some(now);
+    pub(super) fn get_feed_connections(&self) -> Option<[Option<ConnectionId>; 2]> {
+        match self.state {
+            RelayState::Ready { connections, .. } => Some(connections.map(Some)),
+            RelayState::Disconnected { .. } | RelayState::Connecting { .. }
+                if self.last_error.is_none() =>
+            {
+                Some([None; 2])
             }
-            None => {}
-            Some([id, _]) => {
-                // A relay that has lost its hub normally finds another within the failover timeout.
-                let timeout = self.replica.tuning.failover_timeout;
-                let has_outage = self
-                    .relay
-                    .outage_time
-                    .is_some_and(|time| now - time >= timeout);
-                if has_outage
-                    || (self.feed_connections[0] == Some(id) && !self.replica.is_responsive(id))
-                {
-                    self.replica.close(
-                        id,
-                        SyncError::new(ErrorCode::Unavailable, "the relay has no live feed"),
-                    );
-                    self.handle_relay_closed(id);
-                }
-            }
+            _ => None,
         }
     }
 
-    pub(super) fn handle_relay_closed(&mut self, id: ConnectionId) {
-        let Some(connections) = self
-            .relay
-            .connections
-            .take_if(|connections| connections.contains(&id))
-        else {
+    pub(super) fn set_state(&mut self, id: ConnectionId, state: NodeState, now: Time) {
+        let Some(connections @ [small, _]) = self.get_connections() else {
             return;
         };
-        for id in connections {
-            self.replica.close(
-                id,
-                SyncError::new(
-                    ErrorCode::Unavailable,
-                    "the relay's other connection closed",
-                ),
-            );
+        if id != small {
+            return;
         }
-        if std::mem::take(&mut self.relay.is_ready) {
-            self.replica
-                .log_info("lost the relay: taking the feed from the hub".to_owned());
-            self.replica.counters.failover_count += 1;
+        if state == NodeState::Serving {
+            self.state = RelayState::Ready {
+                connections,
+                outage_time: None,
+            };
+        } else if let RelayState::Ready { outage_time, .. } = &mut self.state {
+            outage_time.get_or_insert(now);
         }
-        let delay = self
-            .replica
-            .tuning
-            .connection_timeout
-            .mul_f64(self.replica.random.random_range(0.2..0.4));
-        (self.relay.has_failed, self.relay.next_dial_time) = (true, self.replica.now + delay);
     }
 
-    /// Admits a leaf on this machine. It must have this leaf's token, so that revoking its
-    /// token also ends this leaf's feed.
-    pub(super) fn accept_relay_client(
+    /// Connects to the relay, or leaves one that has no live feed.
+    pub(super) fn update(&mut self, replica: &mut Replica, feed_connection: Option<ConnectionId>) {
+        let (id, outage_time) = match self.state {
+            RelayState::Disconnected { next_dial_time } if replica.now >= next_dial_time => {
+                let connections =
+                    [Lane::Small, Lane::Bulk].map(|lane| replica.connect(Endpoint::Relay, lane));
+                self.state = RelayState::Connecting {
+                    connections,
+                    start_time: replica.now,
+                };
+                return;
+            }
+            RelayState::Disabled | RelayState::Disconnected { .. } => return,
+            RelayState::Connecting {
+                connections: [small, _],
+                start_time,
+            } => (small, Some(start_time)),
+            RelayState::Ready {
+                connections: [small, _],
+                outage_time,
+            } => (small, outage_time),
+        };
+        // A relay that has lost its hub normally finds another within the failover timeout.
+        let has_outage = outage_time
+            .is_some_and(|time| replica.get_age(time) >= replica.tuning.failover_timeout);
+        if has_outage || (feed_connection == Some(id) && !replica.is_responsive(id)) {
+            let reason = SyncError::new(ErrorCode::Unavailable, "the relay has no live feed");
+            self.handle_closed(replica, id, &reason);
+        }
+    }
+
+    pub(super) fn handle_closed(
         &mut self,
+        replica: &mut Replica,
+        id: ConnectionId,
+        reason: &SyncError,
+    ) {
+        if !self.has_connection(id) {
+            return;
+        }
+        for id in self.get_connections().into_iter().flatten() {
+            replica.close(id, reason.clone());
+        }
+        if matches!(self.state, RelayState::Ready { .. }) {
+            replica.log_info("lost the relay: taking the feed from the hub".to_owned());
+            replica.counters.failover_count += 1;
+        }
+        let next_dial_time = replica.now + replica.random.random_range(RECONNECT_DELAY);
+        self.state = RelayState::Disconnected { next_dial_time };
+        self.last_error = Some(reason.clone());
+    }
+
+    /// Admits a leaf on this machine. It must have this leaf's `token`, so that revoking its token
+    /// also ends this leaf's feed.
+    pub(super) fn accept_client(
+        &self,
+        replica: &mut Replica,
         id: ConnectionId,
         hello: Hello,
+        token: &str,
     ) -> Result<(), SyncError> {
-        self.replica.check_hello(id, &hello)?;
+        replica.check_hello(id, &hello)?;
         // Without this rule, relays could feed each other in a cycle that never reaches a hub.
-        if self.relay.is_enabled || self.scope.is_some() {
+        if !matches!(self.state, RelayState::Disabled) || replica.is_scoped {
             return Err(SyncError::new(
                 ErrorCode::Unavailable,
                 "a leaf that is scoped or uses a relay cannot be one",
             ));
         }
         // Hashes compare in constant time.
-        let expected_hash = blake3::hash(derive_relay_key(&self.token).as_bytes());
+        let expected_hash = blake3::hash(derive_relay_key(token).as_bytes());
         if hello.token.as_ref().map(|key| blake3::hash(key.as_bytes())) != Some(expected_hash) {
             return Err(SyncError::new(
                 ErrorCode::Unauthenticated,
@@ -170,8 +191,7 @@ impl Leaf {
             access: Access::Read,
             token_hash: None,
         };
-        self.replica
-            .send_welcome(id, role, hello.name.as_str().into(), &hello);
+        replica.send_welcome(id, role, hello.name.as_str().into(), &hello);
         Ok(())
     }
 }

@@ -27,9 +27,7 @@ pub(super) fn run_query(store: &Store, query: ListingQuery) -> Result<Listing, S
     } = &query
     {
         for &id in unchecked_heads {
-            if let Some(info) = store.get_manifest_info(id)?
-                && !store.is_head(&info)?
-            {
+            if store.is_visible(id)? && !store.is_head(id)? {
                 retired_heads.push(id);
             }
         }

@@ -33,17 +33,10 @@ struct Retirement {
 
 /// Whether `id` is a head on this node. A manifest that cannot be read counts as one, so that a hub is asked about it.
 pub(super) fn is_local_head(replica: &mut Replica, id: Id) -> bool {
-    read_head_state(&replica.store, id).unwrap_or_else(|error| {
+    replica.store.is_head(id).unwrap_or_else(|error| {
         replica.stop_if_failed(&error);
         true
     })
-}
-
-fn read_head_state(store: &Store, id: Id) -> Result<bool, StoreError> {
-    match store.get_manifest_info(id)? {
-        Some(info) => store.is_head(&info),
-        None => Ok(false),
-    }
 }
 
 /// Removes visible manifests from the end of `ids`, and returns whether none remains.
