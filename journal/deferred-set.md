@@ -9,7 +9,7 @@ in 256 MB. The second half is 60 million missing references, so even four bytes 
 
 ## Options
 
-All four are in `testing/weir-bench/src/bin/deferred-designs/`, behind one trait.
+All four are in `testing/weir-bench/src/deferred_designs/`, behind one trait.
 
 - **Rescan.** We gave it every advantage: references stay in memory, a closed one is never checked twice, and only a
   blob starts a pass.

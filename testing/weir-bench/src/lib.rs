@@ -1,8 +1,18 @@
-//! What weir's benchmarks share: seeded workloads, percentiles, and drivers for the `weir` binary.
+//! weir's benchmarks, and what they share: seeded workloads, percentiles, and drivers for the `weir` binary.
 
+pub mod catch_up;
+pub mod command_line;
+pub mod deferred_designs;
+pub mod deferred_hub;
+pub mod feed_replay;
 pub mod handoff;
+pub mod history;
+pub mod http;
 pub mod process;
 pub mod small_push;
 pub mod statistics;
+pub mod store_scale;
 pub mod usage;
+pub mod wire_bytes;
+pub mod working_loop;
 pub mod workload;

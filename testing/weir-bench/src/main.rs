@@ -1,4 +1,4 @@
-//! The load generator. docs/performance.md has the commands behind each figure.
+//! The command line of the benchmarks. docs/performance.md has the commands behind each figure.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -11,9 +11,13 @@ use weir_bench::handoff::report::{MachineRecord, build_report};
 use weir_bench::handoff::run::{LoadOptions, run_load};
 use weir_bench::process::{LocalCluster, Weir, confine_to_cores};
 use weir_bench::small_push::{SmallPushOptions, run_small_pushes};
+use weir_bench::{
+    catch_up, command_line, deferred_designs, deferred_hub, feed_replay, history, http,
+    store_scale, wire_bytes, working_loop,
+};
 use weir_node::ClientConfig;
 
-/// An open-loop load generator for weir. It checks every answer and prints percentiles as JSON.
+/// The benchmarks of weir. Each checks its answers, and prints its results as JSON.
 #[derive(Parser)]
 struct Arguments {
     /// The weir binary [default: the one beside this program]
@@ -52,6 +56,26 @@ enum Command {
         #[command(flatten)]
         load: SmallPushOptions,
     },
+    /// Time the catch-up of a hub with an empty disk
+    CatchUp(catch_up::Arguments),
+    /// Time whole weir processes, and measure an idle leaf
+    CommandLine(command_line::Arguments),
+    /// Compare designs for the deferred set, in memory
+    DeferredDesigns(deferred_designs::Arguments),
+    /// Measure the deferred set on real hubs
+    DeferredHub(deferred_hub::Arguments),
+    /// Measure a leaf's CPU time for its feed
+    FeedReplay(feed_replay::Arguments),
+    /// Measure baselines, blob deltas, merges and history queries
+    History(history::Arguments),
+    /// Time the HTTP API
+    Http(http::Arguments),
+    /// Build and measure one large store
+    StoreScale(store_scale::Arguments),
+    /// Count the bytes that a commit sends
+    WireBytes(wire_bytes::Arguments),
+    /// Time one agent's commands
+    WorkingLoop(working_loop::Arguments),
     /// Write the agent workload's initial tree into a directory
     WriteTree {
         directory: PathBuf,
@@ -92,19 +116,16 @@ enum Command {
 
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    let find_weir = || {
-        arguments
-            .weir
-            .as_ref()
-            .map_or_else(Weir::find_sibling, |path| Ok(Weir(path.canonicalize()?)))
-    };
+    if let Some(path) = &arguments.weir {
+        Weir::select(path)?;
+    }
     match arguments.command {
         Command::Handoff {
             directory,
             fleet,
             load,
         } => {
-            let weir = find_weir()?;
+            let weir = Weir::find()?;
             let directory = tempfile::Builder::new()
                 .prefix("weir-bench-")
                 .tempdir_in(directory)?;
@@ -142,12 +163,22 @@ fn main() -> Result<()> {
             hub_cores
                 .map(|count| confine_to_cores(0..count))
                 .transpose()?;
-            let cluster = LocalCluster::start(&find_weir()?, directory.path(), hubs)?;
+            let cluster = LocalCluster::start(&Weir::find()?, directory.path(), hubs)?;
             hub_cores
                 .map(|count| confine_to_cores(count..CpuSet::MAX_CPU))
                 .transpose()?;
             print_small_pushes(&cluster.get_client_config(), &load)
         }
+        Command::CatchUp(arguments) => catch_up::run(arguments),
+        Command::CommandLine(arguments) => command_line::run(arguments),
+        Command::DeferredDesigns(arguments) => deferred_designs::run(arguments),
+        Command::DeferredHub(arguments) => deferred_hub::run(arguments),
+        Command::FeedReplay(arguments) => feed_replay::run(arguments),
+        Command::History(arguments) => history::run(arguments),
+        Command::Http(arguments) => http::run(arguments),
+        Command::StoreScale(arguments) => store_scale::run(arguments),
+        Command::WireBytes(arguments) => wire_bytes::run(arguments),
+        Command::WorkingLoop(arguments) => working_loop::run(arguments),
         Command::WriteTree { directory, tree } => {
             println!(
                 "{}",
@@ -159,18 +190,18 @@ fn main() -> Result<()> {
             client_config,
             directory,
             tree,
-        } => push_initial_tree(&find_weir()?, &client_config, &directory, &tree),
+        } => push_initial_tree(&Weir::find()?, &client_config, &directory, &tree),
         Command::CreateLeaves {
             client_config,
             directory,
             fleet,
-        } => Fleet::create(&find_weir()?, &client_config, &directory, fleet).map(drop),
+        } => Fleet::create(&Weir::find()?, &client_config, &directory, fleet).map(drop),
         Command::RunAgents {
             directory,
             machines,
             load,
         } => {
-            let (weir, fleet) = (find_weir()?, Fleet::open(&directory)?);
+            let (weir, fleet) = (Weir::find()?, Fleet::open(&directory)?);
             fleet.control_daemons(&weir, "start")?;
             println!(
                 "{}",
@@ -188,9 +219,9 @@ fn main() -> Result<()> {
                 .map(read_record)
                 .collect::<Result<_>>()?;
             if let Some(start) = window_start {
-                records
-                    .iter_mut()
-                    .for_each(|record| record.retain_window(start));
+                for record in &mut records {
+                    record.retain_window(start);
+                }
             }
             print_report(&records)
         }

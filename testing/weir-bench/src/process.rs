@@ -3,18 +3,33 @@
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::OnceLock;
 
 use anyhow::{Context, Result, ensure};
 use rustix::thread::{CpuSet, sched_setaffinity};
 use serde_json::Value;
+
+static SELECTED_PATH: OnceLock<PathBuf> = OnceLock::new();
 
 /// The path of a `weir` binary.
 #[derive(Clone, Debug)]
 pub struct Weir(pub PathBuf);
 
 impl Weir {
-    /// Returns the `weir` binary in the directory of the running benchmark.
-    pub fn find_sibling() -> Result<Self> {
+    /// Makes [`Weir::find`] return `path`. Only the first call has an effect.
+    pub fn select(path: &Path) -> Result<()> {
+        let path = path
+            .canonicalize()
+            .with_context(|| format!("cannot find {}", path.display()))?;
+        SELECTED_PATH.get_or_init(|| path);
+        Ok(())
+    }
+
+    /// Returns the selected `weir` binary, or the one in the directory of the running benchmark.
+    pub fn find() -> Result<Self> {
+        if let Some(path) = SELECTED_PATH.get() {
+            return Ok(Self(path.clone()));
+        }
         let path = std::env::current_exe()?.with_file_name("weir");
         ensure!(
             path.exists(),
@@ -76,7 +91,9 @@ pub fn get_text<'a>(document: &'a Value, key: &str) -> Result<&'a str> {
 /// Confines the calling thread, and the threads and processes that it starts from now on.
 pub fn confine_to_cores(cores: std::ops::Range<usize>) -> Result<()> {
     let mut set = CpuSet::new();
-    cores.for_each(|core| set.set(core));
+    for core in cores {
+        set.set(core);
+    }
     Ok(sched_setaffinity(None, &set)?)
 }
 
