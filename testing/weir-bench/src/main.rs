@@ -231,6 +231,7 @@ fn main() -> Result<()> {
 fn print_report(records: &[MachineRecord]) -> Result<()> {
     let report = build_report(records);
     println!("{}", serde_json::to_string(&report)?);
+    ensure!(report.handoff_ms.count > 0, "the run has no handoff");
     ensure!(
         report.violation_count == 0,
         "the run had {} violations",
@@ -244,4 +245,9 @@ fn print_small_pushes(client_config: &Path, load: &SmallPushOptions) -> Result<(
         println!("{}", serde_json::to_string(&report)?);
     }
     Ok(())
+}
+
+#[test]
+fn subcommands_have_consistent_options() {
+    <Arguments as clap::CommandFactory>::command().debug_assert();
 }

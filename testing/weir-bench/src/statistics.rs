@@ -3,7 +3,8 @@
 use serde::Serialize;
 
 /// The distribution of a set of samples. A failed operation is an infinite sample, which JSON shows as `null`.
-#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+/// Without a sample, each figure is NaN, which JSON also shows as `null`.
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Summary {
     pub count: usize,
     pub mean: f64,
@@ -18,11 +19,12 @@ pub fn summarize_samples(samples: impl IntoIterator<Item = f64>) -> Summary {
     let mut samples: Vec<f64> = samples.into_iter().collect();
     samples.sort_by(f64::total_cmp);
     let count = samples.len();
-    if count == 0 {
-        return Summary::default();
-    }
+
     let round_value = |value: f64| (value * 1000.0).round() / 1000.0;
-    let get_percentile = |percent: usize| round_value(samples[(count * percent).div_ceil(100) - 1]);
+    let get_percentile = |percent: usize| match (count * percent).div_ceil(100) {
+        0 => f64::NAN,
+        rank => round_value(samples[rank - 1]),
+    };
     Summary {
         count,
         mean: round_value(samples.iter().sum::<f64>() / count as f64),
@@ -41,6 +43,13 @@ pub fn to_milliseconds(duration: std::time::Duration) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn empty_sample_has_no_percentile() {
+        let summary = serde_json::to_value(summarize_samples([])).unwrap();
+        assert_eq!(summary["count"], 0);
+        assert!(summary["p99"].is_null() && summary["max"].is_null());
+    }
 
     #[test]
     fn failures_in_over_one_percent_of_samples_make_p99_infinite() {

@@ -33,6 +33,8 @@ pub struct Push {
     pub id: String,
     /// The files that may differ from the agent's previous head.
     pub changed_keys: BTreeSet<FileKey>,
+    /// For a merge, the other side.
+    pub merged_head: Option<Head>,
     pub measurements: Measurements,
 }
 
@@ -81,6 +83,7 @@ impl Agent<'_> {
             output = self.run_command(&["commit", "--push", "-m", "Resolve conflicts"])?;
         }
         let mut push = read_push(&output, "merge", changed_keys)?;
+        push.merged_head = Some(theirs.clone());
         push.measurements
             .insert("merge_conflict_count".into(), conflicts.len() as f64);
         let is_new = push.id != ours.id && push.id != theirs.id;
@@ -112,6 +115,10 @@ impl Agent<'_> {
         let mut overlay = Overlay::clone(&previous.overlay);
         for &key in &push.changed_keys {
             overlay.set_file(key, self.expectation.read_file(&self.root, key)?.as_deref());
+        }
+        if let Some(theirs) = &push.merged_head {
+            self.expectation
+                .check_merge(&previous.overlay, &theirs.overlay, &overlay)?;
         }
         Ok(Head {
             id: push.id.clone(),
@@ -172,12 +179,13 @@ fn read_push(output: &Value, command: &str, changed_keys: BTreeSet<FileKey>) -> 
         .filter_map(Value::as_str)
         .collect();
     ensure!(
-        hubs.len() >= 2 || command == "merge",
+        hubs.len() >= 2,
         "the push names fewer than two hubs: {output}"
     );
     Ok(Push {
         id: get_text(output, "id")?.to_owned(),
         changed_keys,
+        merged_head: None,
         measurements: read_timings(output, command),
     })
 }

@@ -69,6 +69,23 @@ impl Expectation {
         }
     }
 
+    /// Fails unless `merged` has each initial file that only one side has ever changed as that side has it.
+    /// Other files depend on renames or on a line merge, which the landing loop checks.
+    pub fn check_merge(&self, ours: &Overlay, theirs: &Overlay, merged: &Overlay) -> Result<()> {
+        let initial_keys = ..self.initial_fingerprints.len() as FileKey;
+        for (side, other_side) in [(ours, theirs), (theirs, ours)] {
+            for (key, expected) in side.0.range(initial_keys) {
+                let actual = merged.0.get(key);
+                ensure!(
+                    other_side.0.contains_key(key) || actual == Some(expected),
+                    "a merge gave {} the fingerprint {actual:?}, expected {expected:?}",
+                    self.tree.get_path(*key)
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// Fails unless `key` is in the working tree at `root` as `overlay` says.
     pub fn check_file(&self, root: &Path, overlay: &Overlay, key: FileKey) -> Result<()> {
         let initial = self.initial_fingerprints.get(key as usize).copied();
@@ -116,6 +133,19 @@ impl Expectation {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn merge_that_drops_either_side_fails_the_check() {
+        let expectation = Expectation::new(SourceTree::new(1, 30));
+        let (mut ours, mut theirs) = (Overlay::default(), Overlay::default());
+        ours.set_file(3, Some(b"ours"));
+        theirs.set_file(4, None);
+        let mut merged = ours.clone();
+        merged.set_file(4, None);
+        expectation.check_merge(&ours, &theirs, &merged).unwrap();
+        assert!(expectation.check_merge(&ours, &theirs, &ours).is_err());
+        assert!(expectation.check_merge(&ours, &theirs, &theirs).is_err());
+    }
 
     #[test]
     fn a_changed_missing_or_extra_file_fails_the_check() {

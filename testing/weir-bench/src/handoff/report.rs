@@ -149,6 +149,7 @@ fn find_worst_window(samples: &[&Sample]) -> Summary {
     };
     let windows = (0..=(last - first - WINDOW_SECONDS).ceil() as u32).map(summarize_window);
     windows
+        .filter(|window| window.count > 0)
         .max_by(|left, right| left.p99.total_cmp(&right.p99))
-        .unwrap_or_default()
+        .unwrap_or_else(|| summarize_samples([]))
 }

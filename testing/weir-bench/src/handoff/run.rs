@@ -345,7 +345,9 @@ impl Machine<'_> {
             send_message(stream, &Request::Handoff(notice))?;
             thread::scope(|scope| {
                 let expectation_sender = scope.spawn(move || {
-                    let head = agent.read_head(&ours, &push)?;
+                    let head = agent.read_head(&ours, &push).inspect_err(|error| {
+                        self.violations.lock().push(format!("{error:#}"));
+                    })?;
                     self.advance_agent(&lease, head.clone());
                     drop(lease);
                     send_message(stream, &*head.overlay)
