@@ -4,12 +4,12 @@
 //! A run is a function of its [`Scenario`] alone: one thread, virtual time, one seeded generator.
 
 mod checkers;
-mod driver;
+mod cluster;
 mod faults;
-mod membership;
 mod model;
 mod network;
 mod node;
+mod operator;
 mod report;
 mod scenario;
 mod scheduler;

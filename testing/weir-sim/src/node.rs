@@ -1,19 +1,19 @@
-//! One simulated machine: its disk, its process, and what the checkers remember about it.
+//! One simulated machine: its disk, its process, and the faults that affect them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_format::{Id, Reference, VersionVector};
+use weir_format::{Reference, VersionVector};
 use weir_store::disk::{Disk, MemoryDisk};
 use weir_store::{LogPosition, Presence, RecoveryReport, Store, StoreOptions, StoreWriter};
-use weir_sync::{HubAddress, Input, NodeState, Scope, StateMachine, Time};
+use weir_sync::{HubAddress, Input, NodeState, StateMachine, Time};
 
 use crate::report::CheckResult;
 use crate::scenario::LeafKind;
 use crate::scheduler::ProcessEvent;
-use crate::workload::{PendingRequest, Push};
+
 use crate::{Check, Violation};
 
 /// Hubs come first, then leaves, then hubs that were added later.
@@ -33,11 +33,6 @@ pub struct Process {
     /// The events that came due while the process was paused, if it is.
     pub paused_events: Option<Vec<ProcessEvent>>,
     pub last_unix_time: u64,
-    pub requests: BTreeMap<u64, PendingRequest>,
-    /// The last timeline ordinal that the checkers have seen in this process.
-    pub checked_ordinal: u64,
-    /// Whether the process has left the recovering state.
-    pub has_answered: bool,
 }
 
 /// For each file name and offset, the index of the frame there and the byte before its first flip.
@@ -82,22 +77,13 @@ impl DurablePosition {
     }
 }
 
-/// A copy of a node's disk from an earlier time.
-pub struct OldDisk {
-    pub disk: MemoryDisk,
-    pub position: DurablePosition,
-    pub has_lost_frame: bool,
-    pub frame_flips: FrameFlips,
-    pub recorded_position: Option<(Bytes, DurablePosition)>,
-}
-
 pub struct Node {
+    pub index: NodeIndex,
     pub name: String,
     pub role: Role,
     pub configured_hubs: Vec<HubAddress>,
     pub disk: MemoryDisk,
     pub disk_faults: DiskFaults,
-    pub old_disk: Option<OldDisk>,
     /// The file outside the data directory (I9), with the position at which it was written.
     pub recorded_position: Option<(Bytes, DurablePosition)>,
     pub process: Option<Process>,
@@ -106,14 +92,8 @@ pub struct Node {
     /// Whether the machine is permanently lost.
     pub is_retired: bool,
     pub clock_offset: Duration,
-    /// Every manifest that has been visible here and must stay so (P3).
-    pub visible_ids: BTreeSet<Id>,
     /// Whether any process on this disk has left the recovering state.
     pub has_ever_answered: bool,
-    /// The scopes that a leaf has confirmed it added to its first.
-    pub widenings: Vec<Scope>,
-    /// A leaf's durable writes that no acknowledgement has covered yet.
-    pub unacknowledged: Vec<Push>,
     /// Whether the node lost data to a fault and may not have fetched it again.
     pub is_degraded: bool,
     /// The last time at which it stopped being degraded.
@@ -121,24 +101,27 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn new(name: String, role: Role, configured_hubs: Vec<HubAddress>, disk_seed: u64) -> Self {
+    pub fn new(
+        index: NodeIndex,
+        name: String,
+        role: Role,
+        configured_hubs: Vec<HubAddress>,
+        disk_seed: u64,
+    ) -> Self {
         Self {
+            index,
             name,
             role,
             configured_hubs,
             disk: MemoryDisk::new(disk_seed),
             disk_faults: DiskFaults::default(),
-            old_disk: None,
             recorded_position: None,
             process: None,
             process_number: 0,
             has_power: true,
             is_retired: false,
             clock_offset: Duration::ZERO,
-            visible_ids: BTreeSet::new(),
             has_ever_answered: false,
-            widenings: Vec::new(),
-            unacknowledged: Vec::new(),
             is_degraded: false,
             repair_time: None,
         }

@@ -25,6 +25,8 @@ pub enum Event {
     Start(NodeIndex),
     Workload(WorkloadEvent),
     Fault(FaultEvent),
+    /// The operator adds or removes a hub.
+    ChangeMembership,
     /// Time for a check of a random node's deferred set.
     Audit,
 }

@@ -1,48 +1,45 @@
-//! The state of a run and its phases: load with faults, healing, and convergence.
+//! The event loop that connects the components of a run, and its phases: load with faults, then convergence.
 
-use std::fmt;
-use std::hash::{DefaultHasher, Hasher};
+use std::hash::Hasher;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use rand::Rng;
 use weir_sync::Time;
 
-use crate::checkers::Acknowledged;
-use crate::membership::{MembershipChange, make_hub_address};
-use crate::model::Model;
-use crate::network::Network;
-use crate::node::{Node, NodeIndex, Role};
+use crate::checkers::{Checkers, check_convergence, check_final_state, check_missing_reports};
+use crate::cluster::{Cluster, Observation};
+use crate::faults::{FaultInjector, end_faults};
+use crate::operator::Operator;
 use crate::report::{CheckResult, require};
-use crate::scheduler::{Event, Scheduler};
+use crate::scheduler::Event;
 use crate::workload::Workload;
-use crate::{Check, Report, Scenario, Statistics, Violation};
+use crate::{Check, Report, Scenario, Violation};
 
 /// The time that P5 allows.
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Far more events than any run needs. Past it, some nodes are in a loop.
 const MAX_EVENT_COUNT: u64 = 20_000_000;
 
-pub struct Simulation<'a> {
-    pub scenario: &'a Scenario,
-    pub scheduler: Scheduler,
-    pub network: Network,
-    pub nodes: Vec<Node>,
-    pub model: Model,
+pub struct Simulation {
+    pub cluster: Cluster,
+    pub checkers: Checkers,
     pub workload: Workload,
-    pub acknowledged: Acknowledged,
-    pub membership_change: Option<MembershipChange>,
-    /// Whether the faults and the load have ended.
-    pub are_faults_ended: bool,
-    pub statistics: Statistics,
-    pub trace_hasher: DefaultHasher,
-    pub is_tracing: bool,
+    pub faults: FaultInjector,
+    pub operator: Operator,
     event_count: u64,
 }
 
 /// Runs `scenario` to its end or its first violation. With `is_tracing`, prints every event.
 pub fn run_scenario(scenario: &Scenario, is_tracing: bool) -> Report {
-    let mut simulation = Simulation::new(scenario, is_tracing);
+    let mut simulation = Simulation {
+        cluster: Cluster::new(scenario.clone(), is_tracing),
+        checkers: Checkers::default(),
+        workload: Workload::default(),
+        faults: FaultInjector::default(),
+        operator: Operator::default(),
+        event_count: 0,
+    };
     let result = catch_unwind(AssertUnwindSafe(|| simulation.run())).unwrap_or_else(|payload| {
         let text = payload
             .downcast_ref::<String>()
@@ -53,124 +50,162 @@ pub fn run_scenario(scenario: &Scenario, is_tracing: bool) -> Report {
             message: format!("panic: {}", text.unwrap_or("no message")),
         })
     });
-    simulation
+    let mut cluster = simulation.cluster;
+    let manifest_count = cluster.model.list_manifests().count() as u64;
+    cluster
         .statistics
         .0
         .insert("events", simulation.event_count);
-    simulation.statistics.0.insert(
-        "manifests",
-        simulation.model.list_manifests().count() as u64,
-    );
+    cluster.statistics.0.insert("manifests", manifest_count);
     Report {
         violation: result.err(),
-        trace_hash: simulation.trace_hasher.finish(),
-        end_time: simulation.scheduler.now,
-        convergence_time: simulation.scheduler.now.saturating_sub(scenario.duration),
-        mutation_counts: simulation
+        trace_hash: cluster.trace_hasher.finish(),
+        end_time: cluster.scheduler.now,
+        convergence_time: cluster
+            .scheduler
+            .now
+            .saturating_sub(cluster.scenario.duration),
+        mutation_counts: cluster
             .nodes
             .iter()
             .map(|node| node.disk.get_mutation_count())
             .collect(),
-        statistics: simulation.statistics,
+        statistics: cluster.statistics,
     }
 }
 
-impl<'a> Simulation<'a> {
-    fn new(scenario: &'a Scenario, is_tracing: bool) -> Self {
-        let mut scheduler = Scheduler::new(scenario.seed);
-        let hubs: Vec<_> = (0..scenario.hub_count).map(make_hub_address).collect();
-        let hub_roles = hubs.iter().map(|hub| (hub.name.clone(), Role::Hub));
-        let leaves = scenario.leaves.iter().zip(hubs.len()..);
-        let leaf_roles =
-            leaves.map(|(kind, index)| (format!("leaf-{index}"), Role::Leaf(kind.clone())));
-        let make_node =
-            |(name, role)| Node::new(name, role, hubs.clone(), scheduler.random.random());
-        Self {
-            scenario,
-            nodes: hub_roles.chain(leaf_roles).map(make_node).collect(),
-            scheduler,
-            network: Network::new(scenario.max_network_latency),
-            model: Model::default(),
-            workload: Workload::default(),
-            acknowledged: Acknowledged::default(),
-            membership_change: None,
-            are_faults_ended: false,
-            statistics: Statistics::default(),
-            trace_hasher: DefaultHasher::new(),
-            is_tracing,
-            event_count: 0,
-        }
-    }
-
+impl Simulation {
     fn run(&mut self) -> CheckResult {
-        for node_index in 0..self.nodes.len() {
-            self.scheduler
+        let cluster = &mut self.cluster;
+        let duration = cluster.scenario.duration;
+        for node_index in 0..cluster.nodes.len() {
+            cluster
+                .scheduler
                 .schedule_within(Duration::from_millis(5), Event::Start(node_index));
         }
-        self.schedule_workload();
-        self.schedule_faults();
+        self.workload.schedule_workload(cluster);
+        self.faults.schedule_faults(cluster);
         for _ in 0..8 {
-            self.scheduler
-                .schedule_within(self.scenario.duration, Event::Audit);
+            cluster.scheduler.schedule_within(duration, Event::Audit);
         }
-        self.run_until(self.scenario.duration)?;
+        self.run_until(duration)?;
+        end_faults(&mut self.cluster);
+        self.run_until_converged()?;
+        check_final_state(&mut self.cluster, &self.checkers.visibility)
+    }
 
-        self.end_faults()?;
-        let deadline = self.scheduler.now + CONVERGENCE_TIMEOUT;
+    fn run_until_converged(&mut self) -> CheckResult {
+        let start_time = self.cluster.scheduler.now;
+        let deadline = start_time + CONVERGENCE_TIMEOUT;
         loop {
-            let interval =
-                (self.scheduler.now - self.scenario.duration) / 4 + Duration::from_millis(50);
-            self.run_until(deadline.min(self.scheduler.now + interval))?;
+            let now = self.cluster.scheduler.now;
+            let interval = (now - start_time) / 4 + Duration::from_millis(50);
+            self.run_until(deadline.min(now + interval))?;
             self.advance_membership_change()?;
             match self.check_convergence() {
-                Ok(()) => return self.check_final_state(),
-                Err(violation) if self.scheduler.now >= deadline => return Err(violation),
-                Err(violation) => self.trace(format_args!("not converged: {}", violation.message)),
+                Err(violation) if self.cluster.scheduler.now < deadline => {
+                    self.cluster
+                        .trace(format_args!("not converged: {}", violation.message));
+                }
+                result => return result,
             }
         }
     }
 
-    fn run_until(&mut self, deadline: Time) -> CheckResult {
-        while let Some(event) = self.scheduler.pop_until(deadline) {
+    fn check_convergence(&mut self) -> CheckResult {
+        let Workload { agents, clients } = &self.workload;
+        require!(
+            self.operator.is_idle(),
+            P5,
+            "a membership change does not finish"
+        );
+        require!(
+            clients.is_idle(),
+            P5,
+            "a client's push is never acknowledged"
+        );
+        require!(agents.is_idle(), P5, "a leaf's write is never acknowledged");
+        check_convergence(&self.cluster, &self.checkers.durability, agents)
+    }
+
+    pub fn run_until(&mut self, deadline: Time) -> CheckResult {
+        self.dispatch_observations()?;
+        while let Some(event) = self.cluster.scheduler.pop_until(deadline) {
             self.event_count += 1;
             require!(
                 self.event_count < MAX_EVENT_COUNT,
                 Fault,
                 "the nodes are in a loop, now at {event:?}"
             );
-            match event {
-                Event::Process {
-                    node_index,
-                    process_number,
-                    event,
-                } => {
-                    if self.nodes[node_index].process_number == process_number {
-                        self.handle_process_event(node_index, event)?;
-                    }
+            self.handle_event(event)?;
+            self.dispatch_observations()?;
+        }
+        Ok(())
+    }
+
+    fn handle_event(&mut self, event: Event) -> CheckResult {
+        if matches!(event, Event::Fault(_) | Event::ChangeMembership) {
+            self.advance_membership_change()?;
+        }
+        let cluster = &mut self.cluster;
+        match event {
+            Event::Process {
+                node_index,
+                process_number,
+                event,
+            } => {
+                if cluster.nodes[node_index].process_number == process_number {
+                    cluster.handle_process_event(node_index, event);
                 }
-                Event::Packet(direction) => self.deliver_packet(direction)?,
-                Event::Start(node_index) => self.start_node(node_index)?,
-                Event::Workload(event) => self.handle_workload_event(event)?,
-                Event::Fault(event) => self.handle_fault_event(event)?,
-                Event::Audit => {
-                    let node_index = self.scheduler.random.random_range(0..self.nodes.len());
-                    self.check_missing_reports(node_index)?;
-                }
+            }
+            Event::Packet(direction) => cluster.deliver_packet(direction),
+            Event::Start(node_index) => cluster.start_node(node_index)?,
+            Event::Workload(event) => self.workload.handle_event(cluster, &self.checkers, event)?,
+            Event::Fault(event) => {
+                self.faults
+                    .handle_fault_event(cluster, &self.operator, event)?
+            }
+            Event::ChangeMembership if cluster.are_faults_ended => {}
+            Event::ChangeMembership => self
+                .operator
+                .begin_membership_change(cluster, &mut self.workload.clients),
+            Event::Audit => {
+                let node_index = cluster
+                    .scheduler
+                    .random
+                    .random_range(0..cluster.nodes.len());
+                check_missing_reports(cluster, node_index)?;
             }
         }
         Ok(())
     }
 
-    /// Returns the nodes that have not been retired and satisfy `predicate`.
-    pub fn select_nodes(&self, predicate: impl Fn(&Node) -> bool) -> Vec<NodeIndex> {
-        (0..self.nodes.len())
-            .filter(|&index| !self.nodes[index].is_retired && predicate(&self.nodes[index]))
-            .collect()
+    fn dispatch_observations(&mut self) -> CheckResult {
+        let Self {
+            cluster,
+            checkers,
+            workload,
+            ..
+        } = self;
+        while let Some((node_index, observation)) = cluster.pop_observation() {
+            checkers.handle_observation(cluster, node_index, &observation)?;
+            workload.handle_observation(cluster, checkers, node_index, &observation)?;
+            if let Observation::Failed { reason } = observation {
+                cluster.handle_store_failure(node_index, &reason)?;
+            }
+        }
+        Ok(())
     }
 
-    pub fn trace(&self, line: fmt::Arguments<'_>) {
-        if self.is_tracing {
-            println!("{:10.6} {line}", self.scheduler.now.as_secs_f64());
+    fn advance_membership_change(&mut self) -> CheckResult {
+        let has_removed_hub = self
+            .operator
+            .advance_membership_change(&mut self.cluster, &mut self.workload.clients);
+        if has_removed_hub {
+            self.checkers
+                .durability
+                .check_copies_after_removal(&self.cluster)?;
         }
+        self.dispatch_observations()
     }
 }

@@ -6,10 +6,14 @@ use weir_format::Id;
 use weir_store::{HeadQuery, Presence, Store, StoreError, verify_log};
 use weir_sync::{NodeState, Scope};
 
-use crate::node::{Node, Role};
+use super::closure::check_visible_references;
+use super::missing::check_missing_reports;
+use super::{DurabilityChecker, VisibilityChecker};
+use crate::node::Node;
 use crate::report::{CheckResult, require};
-use crate::scenario::LeafKind;
-use crate::simulation::Simulation;
+use crate::workload::Agents;
+
+use crate::cluster::Cluster;
 use crate::{Check, Violation};
 
 fn require_read<T>(node: &Node, result: Result<T, StoreError>) -> CheckResult<T> {
@@ -53,187 +57,179 @@ fn require_equal(
     Ok(())
 }
 
-impl Simulation<'_> {
-    /// Checks that no work is pending, and that every node shows the closure of all that the hubs
-    /// hold together. The caller repeats it until it passes or the time is up.
-    pub fn check_convergence(&mut self) -> CheckResult {
-        let mut stores = Vec::new();
-        for node in self
-            .select_nodes(|_| true)
-            .into_iter()
-            .map(|index| &self.nodes[index])
-        {
-            require!(node.process.is_some(), P5, "{} does not start", node.name);
-            let process = node.process.as_ref().expect("it was just checked");
-            let status = process
-                .machine
-                .get_status(self.scheduler.now - process.start_time);
-            let is_idle = status.unacknowledged_count == 0 && node.unacknowledged.is_empty();
-            require!(
-                status.state == NodeState::Serving && is_idle,
-                P5,
-                "{} is not idle: {status:?}",
-                node.name
-            );
-            stores.push((node, process.machine.store()));
-        }
+/// Checks that no work is pending, and that every node shows the closure of all that the hubs
+/// hold together. The caller repeats it until it passes or the time is up.
+pub fn check_convergence(
+    cluster: &Cluster,
+    durability: &DurabilityChecker,
+    agents: &Agents,
+) -> CheckResult {
+    let mut stores = Vec::new();
+    for node in cluster
+        .select_nodes(|_| true)
+        .into_iter()
+        .map(|index| &cluster.nodes[index])
+    {
+        require!(node.process.is_some(), P5, "{} does not start", node.name);
+        let process = node.process.as_ref().expect("it was just checked");
+        let status = process
+            .machine
+            .get_status(cluster.scheduler.now - process.start_time);
+        let is_idle = status.unacknowledged_count == 0;
         require!(
-            self.membership_change.is_none(),
+            status.state == NodeState::Serving && is_idle,
             P5,
-            "{:?} does not finish",
-            self.membership_change
+            "{} is not idle: {status:?}",
+            node.name
         );
-        require!(
-            self.workload.pending_push_count == 0,
-            P5,
-            "a client's push is never acknowledged"
-        );
-
-        let is_on_any_hub = |reference| {
-            stores.iter().any(|(node, store)| {
-                node.is_hub() && store.get_presence(reference) != Ok(Presence::Absent)
-            })
-        };
-        let visible = self.model.compute_visible(is_on_any_hub);
-        let heads = self.model.compute_heads(&visible);
-        let lost: Vec<_> = self.acknowledged.visible.difference(&visible).collect();
-        require!(
-            lost.is_empty(),
-            P1,
-            "the acknowledged manifests {lost:?} are closed on no hub"
-        );
-        for &(node, store) in &stores {
-            if let Role::Leaf(LeafKind::Scoped(scope)) = &node.role {
-                for scope in node.widenings.iter().chain([scope]) {
-                    self.check_scoped_convergence(node, store, scope, &heads)?;
-                }
-            } else {
-                require_equal(node, "manifests", &list_visible(node, store)?, &visible)?;
-                require_equal(node, "heads", &list_heads(node, store)?, &heads)?;
-                let (vector, expected) = (store.get_vector(), stores[0].1.get_vector());
-                let is_equal = vector == expected || self.scenario.may_lose_data;
-                require!(
-                    is_equal,
-                    P5,
-                    "{} has the vector {vector:?}, not {expected:?}",
-                    node.name
-                );
-            }
-        }
-        for &(node, store) in &stores {
-            if node.disk_faults.is_unreliable {
-                // A read is what reports damage, so all are made before the first error is returned.
-                let results: Vec<_> = self
-                    .model
-                    .list_artifacts()
-                    .iter()
-                    .map(|&part| store.read_artifact(part))
-                    .collect();
-                results
-                    .into_iter()
-                    .try_for_each(|result| require_read(node, result).map(drop))?;
-                let damaged = store.list_damaged(None, 10);
-                require!(
-                    damaged.is_empty(),
-                    P5,
-                    "{} does not repair {damaged:?}",
-                    node.name
-                );
-                let vector = store.get_vector();
-                let batches = vector
-                    .iter()
-                    .flat_map(|(origin, last)| (1..=last).map(move |sequence| (origin, sequence)));
-                let results: Vec<_> = batches
-                    .map(|(origin, sequence)| store.read_batch(origin, sequence))
-                    .collect();
-                results
-                    .into_iter()
-                    .try_for_each(|result| require_read(node, result).map(drop))?;
-            }
-            if node.is_hub() {
-                self.check_acknowledged_survival(node, store)?;
-            }
-        }
-        Ok(())
+        stores.push((node, process.machine.store()));
     }
 
-    /// Checks that a scoped leaf has the heads of its branches, with their history to its depth.
-    fn check_scoped_convergence(
-        &self,
-        node: &Node,
-        store: &Store,
-        scope: &Scope,
-        heads: &BTreeSet<Id>,
-    ) -> CheckResult {
-        let is_in_scope = |id: &Id| {
-            let branch = &self.model.get_manifest(*id).header().branch;
-            scope.branches.is_empty()
-                || scope
-                    .branches
-                    .iter()
-                    .any(|glob| branch.starts_with(glob.trim_end_matches('*')))
-        };
-        let mut generation: BTreeSet<Id> = heads.iter().copied().filter(is_in_scope).collect();
-        require_equal(
-            node,
-            "heads",
-            &list_heads(node, store)?
-                .into_iter()
-                .filter(is_in_scope)
-                .collect(),
-            &generation,
-        )?;
-        let (visible, mut depth) = (list_visible(node, store)?, 0);
-        while !generation.is_empty() && scope.depth != Some(depth) {
-            let lacking = &generation - &visible;
+    let is_on_any_hub = |reference| {
+        stores.iter().any(|(node, store)| {
+            node.is_hub() && store.get_presence(reference) != Ok(Presence::Absent)
+        })
+    };
+    let visible = cluster.model.compute_visible(is_on_any_hub);
+    let heads = cluster.model.compute_heads(&visible);
+    let lost: Vec<_> = durability.visible.difference(&visible).collect();
+    require!(
+        lost.is_empty(),
+        P1,
+        "the acknowledged manifests {lost:?} are closed on no hub"
+    );
+    for &(node, store) in &stores {
+        if node.is_scoped() {
+            for scope in &agents.list_scopes(node) {
+                check_scoped_convergence(cluster, node, store, scope, &heads)?;
+            }
+        } else {
+            require_equal(node, "manifests", &list_visible(node, store)?, &visible)?;
+            require_equal(node, "heads", &list_heads(node, store)?, &heads)?;
+            let (vector, expected) = (store.get_vector(), stores[0].1.get_vector());
+            let is_equal = vector == expected || cluster.scenario.may_lose_data;
             require!(
-                lacking.is_empty(),
+                is_equal,
                 P5,
-                "{} lacks {lacking:?} at depth {depth} of {scope:?}",
+                "{} has the vector {vector:?}, not {expected:?}",
                 node.name
             );
-            generation = generation
+        }
+    }
+    for &(node, store) in &stores {
+        if node.disk_faults.is_unreliable {
+            // A read is what reports damage, so all are made before the first error is returned.
+            let results: Vec<_> = cluster
+                .model
+                .list_artifacts()
                 .iter()
-                .flat_map(|&id| self.model.get_manifest(id).header().parents.clone())
+                .map(|&part| store.read_artifact(part))
                 .collect();
-            depth += 1;
-        }
-        Ok(())
-    }
-
-    /// Checks P2 to P4 in full on every node, and each sound log against its indexes.
-    pub fn check_final_state(&mut self) -> CheckResult {
-        for node_index in self.select_nodes(|_| true) {
-            self.check_missing_reports(node_index)?;
-            let node = &self.nodes[node_index];
-            let store = node.get_store().expect("every node has converged");
-            let visible = list_visible(node, &store)?;
+            results
+                .into_iter()
+                .try_for_each(|result| require_read(node, result).map(drop))?;
+            let damaged = store.list_damaged(None, 10);
             require!(
-                node.visible_ids.is_subset(&visible),
-                P3,
-                "{} hides {:?}",
-                node.name,
-                &node.visible_ids - &visible
+                damaged.is_empty(),
+                P5,
+                "{} does not repair {damaged:?}",
+                node.name
             );
-            // Verifying every log of every run would double the cost of a seed.
-            if node_index as u64 == self.scenario.seed % self.nodes.len() as u64 {
-                self.check_visible_references(
-                    node_index,
-                    &store,
-                    &Vec::from_iter(visible.iter().copied()),
-                )?;
-                let report = require_read(node, verify_log(&node.disk))?;
-                let is_sound = node.disk_faults.has_lost_frame
-                    || report.violations.is_empty() && report.visible_count >= visible.len() as u64;
-                require!(
-                    is_sound,
-                    P2,
-                    "{} shows {} manifests, and verify says {report:?}",
-                    node.name,
-                    visible.len()
-                );
-            }
+            let vector = store.get_vector();
+            let batches = vector
+                .iter()
+                .flat_map(|(origin, last)| (1..=last).map(move |sequence| (origin, sequence)));
+            let results: Vec<_> = batches
+                .map(|(origin, sequence)| store.read_batch(origin, sequence))
+                .collect();
+            results
+                .into_iter()
+                .try_for_each(|result| require_read(node, result).map(drop))?;
         }
-        Ok(())
+        if node.is_hub() {
+            durability.check_acknowledged_survival(cluster, node, store)?;
+        }
     }
+    Ok(())
+}
+
+/// Checks that a scoped leaf has the heads of its branches, with their history to its depth.
+fn check_scoped_convergence(
+    cluster: &Cluster,
+    node: &Node,
+    store: &Store,
+    scope: &Scope,
+    heads: &BTreeSet<Id>,
+) -> CheckResult {
+    let is_in_scope = |id: &Id| {
+        let branch = &cluster.model.get_manifest(*id).header().branch;
+        scope.branches.is_empty()
+            || scope
+                .branches
+                .iter()
+                .any(|glob| branch.starts_with(glob.trim_end_matches('*')))
+    };
+    let mut generation: BTreeSet<Id> = heads.iter().copied().filter(is_in_scope).collect();
+    require_equal(
+        node,
+        "heads",
+        &list_heads(node, store)?
+            .into_iter()
+            .filter(is_in_scope)
+            .collect(),
+        &generation,
+    )?;
+    let (visible, mut depth) = (list_visible(node, store)?, 0);
+    while !generation.is_empty() && scope.depth != Some(depth) {
+        let lacking = &generation - &visible;
+        require!(
+            lacking.is_empty(),
+            P5,
+            "{} lacks {lacking:?} at depth {depth} of {scope:?}",
+            node.name
+        );
+        generation = generation
+            .iter()
+            .flat_map(|&id| cluster.model.get_manifest(id).header().parents.clone())
+            .collect();
+        depth += 1;
+    }
+    Ok(())
+}
+
+/// Checks P2 to P4 in full on every node, and each sound log against its indexes.
+pub fn check_final_state(cluster: &mut Cluster, visibility: &VisibilityChecker) -> CheckResult {
+    for node_index in cluster.select_nodes(|_| true) {
+        check_missing_reports(cluster, node_index)?;
+        let node = &cluster.nodes[node_index];
+        let store = node.get_store().expect("every node has converged");
+        let visible = list_visible(node, &store)?;
+        require!(
+            visibility.get_visible_ids(node_index).is_subset(&visible),
+            P3,
+            "{} hides {:?}",
+            node.name,
+            visibility.get_visible_ids(node_index) - &visible
+        );
+        // Verifying every log of every run would double the cost of a seed.
+        if node_index as u64 == cluster.scenario.seed % cluster.nodes.len() as u64 {
+            check_visible_references(
+                cluster,
+                node_index,
+                &store,
+                &Vec::from_iter(visible.iter().copied()),
+            )?;
+            let report = require_read(node, verify_log(&node.disk))?;
+            let is_sound = node.disk_faults.has_lost_frame
+                || report.violations.is_empty() && report.visible_count >= visible.len() as u64;
+            require!(
+                is_sound,
+                P2,
+                "{} shows {} manifests, and verify says {report:?}",
+                node.name,
+                visible.len()
+            );
+        }
+    }
+    Ok(())
 }

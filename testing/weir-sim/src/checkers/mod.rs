@@ -6,13 +6,40 @@ mod durability;
 mod missing;
 mod monotonicity;
 
-use weir_format::Id;
 use weir_store::StoreError;
 
-pub use self::durability::Acknowledged;
+pub use self::closure::check_announced;
+pub use self::convergence::{check_convergence, check_final_state};
+pub use self::durability::{DurabilityChecker, check_local_write};
+pub use self::missing::check_missing_reports;
+pub use self::monotonicity::VisibilityChecker;
+use crate::cluster::{Cluster, Observation};
 use crate::node::{Node, NodeIndex};
 use crate::report::{CheckResult, require};
-use crate::simulation::Simulation;
+
+/// The checkers that remember what nodes have shown and told their clients.
+#[derive(Default)]
+pub struct Checkers {
+    pub durability: DurabilityChecker,
+    pub visibility: VisibilityChecker,
+}
+
+impl Checkers {
+    pub fn handle_observation(
+        &mut self,
+        cluster: &mut Cluster,
+        node_index: NodeIndex,
+        observation: &Observation,
+    ) -> CheckResult {
+        self.visibility
+            .handle_observation(cluster, &self.durability, node_index, observation)?;
+        match observation {
+            Observation::Announced(ids) => check_announced(cluster, node_index, ids),
+            Observation::FeedBatch(batch) => durability::check_feed_batch(cluster, batch),
+            _ => Ok(()),
+        }
+    }
+}
 
 /// Returns the value of a read, or `None` if it failed on a disk that was made unreliable. A node
 /// may refuse to answer from such a disk, but it may never answer wrongly.
@@ -26,34 +53,4 @@ fn accept_read<T>(node: &Node, result: Result<T, StoreError>) -> CheckResult<Opt
         );
     }
     Ok(result.ok())
-}
-
-impl Simulation<'_> {
-    /// Checks P2 and P3 for whatever has changed on a node. It runs after each of the node's steps.
-    pub fn check_visible_set(&mut self, node_index: NodeIndex) -> CheckResult {
-        let Some(store) = self.nodes[node_index].get_answering_store() else {
-            return Ok(());
-        };
-        let process = self.get_process(node_index);
-        let (checked_ordinal, is_first_answer) = (process.checked_ordinal, !process.has_answered);
-        if is_first_answer || store.get_visible_count() != checked_ordinal {
-            let timeline = store.list_timeline_after(checked_ordinal, usize::MAX);
-            let Some(timeline) = accept_read(&self.nodes[node_index], timeline)? else {
-                return Ok(());
-            };
-            let ids: Vec<Id> = timeline.iter().map(|info| info.id).collect();
-            self.check_monotonic_visibility(node_index, &store, &ids)?;
-            self.check_visible_references(node_index, &store, &ids)?;
-            self.check_synced_visibility(node_index, &ids)?;
-            let process = self.get_process(node_index);
-            (process.checked_ordinal, process.has_answered) =
-                (checked_ordinal + ids.len() as u64, true);
-            self.nodes[node_index].has_ever_answered = true;
-            self.nodes[node_index].visible_ids.extend(ids);
-        }
-        if is_first_answer {
-            self.check_missing_reports(node_index)?;
-        }
-        Ok(())
-    }
 }

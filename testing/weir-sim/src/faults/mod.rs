@@ -2,6 +2,7 @@
 
 mod data_loss;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
@@ -9,11 +10,14 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use weir_store::disk::{Disk, MemoryDisk};
 use weir_sync::{Input, NodeState};
 
-use crate::node::{DurablePosition, Node, NodeIndex, OldDisk};
+pub use self::data_loss::detect_repairs;
+use self::data_loss::{OldDisk, destroy_frame, flip_bit, replace_disk};
+use crate::cluster::Cluster;
+use crate::node::{DurablePosition, Node, NodeIndex};
+use crate::operator::Operator;
 use crate::report::CheckResult;
 use crate::scenario::choose;
 use crate::scheduler::Event;
-use crate::simulation::Simulation;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FaultKind {
@@ -66,6 +70,14 @@ impl FaultKind {
         Self::ClockJump,
     ];
 
+    /// Whether the fault destroys stored data.
+    fn is_destructive(self) -> bool {
+        matches!(
+            self,
+            Self::BitFlip | Self::LostFrame | Self::OldDisk | Self::OldMachine | Self::EmptyDisk
+        )
+    }
+
     fn get_name(self) -> &'static str {
         match self {
             Self::Crash => "faults: crashes",
@@ -98,7 +110,6 @@ pub enum FaultEvent {
         kind: FaultKind,
         attempt_count: u32,
     },
-    ChangeMembership,
     SaveOldDisk(NodeIndex),
     /// The second half of [`FaultKind::PairLoss`].
     LoseDiskOfPair([NodeIndex; 2]),
@@ -107,64 +118,83 @@ pub enum FaultEvent {
     Retransmit,
 }
 
-impl Simulation<'_> {
-    pub fn schedule_faults(&mut self) {
-        let scenario = self.scenario;
+#[derive(Default)]
+pub struct FaultInjector {
+    /// For each node, the copy of its disk that a later fault may restore.
+    old_disks: BTreeMap<NodeIndex, Option<OldDisk>>,
+}
+
+impl FaultInjector {
+    pub fn schedule_faults(&mut self, cluster: &mut Cluster) {
+        let scenario = &cluster.scenario;
         let mut events = Vec::new();
         for _ in 0..scenario.fault_count {
-            let kind = scenario.fault_kinds.choose(&mut self.scheduler.random);
-            events.extend(kind.map(|&kind| FaultEvent::Inject {
-                kind,
-                attempt_count: 8,
+            let kind = scenario.fault_kinds.choose(&mut cluster.scheduler.random);
+            events.extend(kind.map(|&kind| {
+                Event::Fault(FaultEvent::Inject {
+                    kind,
+                    attempt_count: 8,
+                })
             }));
         }
-        events.extend((0..scenario.membership_change_count).map(|_| FaultEvent::ChangeMembership));
+        events.extend((0..scenario.membership_change_count).map(|_| Event::ChangeMembership));
         for event in events {
             // Most storms start early, so half of the faults do too.
-            let duration = scenario.duration / choose(&mut self.scheduler.random, &[1, 3]);
-            self.scheduler
-                .schedule_within(duration, Event::Fault(event));
+            let duration = scenario.duration / choose(&mut cluster.scheduler.random, &[1, 3]);
+            cluster.scheduler.schedule_within(duration, event);
         }
         if scenario.fault_kinds.contains(&FaultKind::OldDisk) {
-            for node_index in 0..self.nodes.len() {
-                self.scheduler.schedule_within(
+            for node_index in 0..cluster.nodes.len() {
+                cluster.scheduler.schedule_within(
                     scenario.duration / 3,
                     Event::Fault(FaultEvent::SaveOldDisk(node_index)),
                 );
             }
         }
         if let Some(point) = scenario.crash_point {
-            let node = &mut self.nodes[point.node_index];
+            let node = &mut cluster.nodes[point.node_index];
             node.disk.crash_after(point.mutation_count);
             node.disk_faults.is_crash_power_loss = point.is_power_loss;
         }
     }
 
-    pub fn handle_fault_event(&mut self, event: FaultEvent) -> CheckResult {
-        self.advance_membership_change()?;
+    pub fn handle_fault_event(
+        &mut self,
+        cluster: &mut Cluster,
+        operator: &Operator,
+        event: FaultEvent,
+    ) -> CheckResult {
         match event {
-            FaultEvent::Resume(node_index) => self.resume_node(node_index),
-            FaultEvent::FreeSpace(node_index) => self.free_space(node_index),
-            FaultEvent::Retransmit => self.network.retry_stalled(&mut self.scheduler),
-            _ if self.are_faults_ended => {}
-            FaultEvent::ChangeMembership => self.begin_membership_change(),
+            FaultEvent::Resume(node_index) => resume_node(cluster, node_index),
+            FaultEvent::FreeSpace(node_index) => free_space(cluster, node_index),
+            FaultEvent::Retransmit => cluster.network.retry_stalled(&mut cluster.scheduler),
+            _ if cluster.are_faults_ended => {}
+
             FaultEvent::LoseDiskOfPair([node_index, partner_index]) => {
-                self.detect_repairs();
-                let is_present = !self.nodes[node_index].is_retired;
-                if is_present && self.replace_disk(FaultKind::EmptyDisk, node_index, Duration::ZERO)
+                detect_repairs(cluster);
+                let is_present = !cluster.nodes[node_index].is_retired;
+                if is_present
+                    && operator.is_idle()
+                    && self.inject_fault(cluster, FaultKind::EmptyDisk, node_index, Duration::ZERO)
                 {
-                    self.statistics
+                    cluster
+                        .statistics
                         .count("faults: empty disks whose only other copy is isolated");
-                    self.inject_fault(FaultKind::Isolation, partner_index, Duration::from_secs(4));
+                    self.inject_fault(
+                        cluster,
+                        FaultKind::Isolation,
+                        partner_index,
+                        Duration::from_secs(4),
+                    );
                 }
-                self.network.retry_stalled(&mut self.scheduler);
+                cluster.network.retry_stalled(&mut cluster.scheduler);
             }
             FaultEvent::SaveOldDisk(node_index) => {
-                let node = &mut self.nodes[node_index];
+                let node = &mut cluster.nodes[node_index];
                 if node.get_store().is_some() && !node.is_degraded {
-                    node.old_disk = Some(OldDisk {
+                    *self.old_disks.entry(node_index).or_default() = Some(OldDisk {
                         position: DurablePosition::of_store(&node.recover_synced_store()?),
-                        disk: node.disk.snapshot(self.scheduler.random.random()),
+                        disk: node.disk.snapshot(cluster.scheduler.random.random()),
                         has_lost_frame: node.disk_faults.has_lost_frame,
                         frame_flips: node.disk_faults.frame_flips.clone(),
                         recorded_position: node.recorded_position.clone(),
@@ -175,23 +205,28 @@ impl Simulation<'_> {
                 kind,
                 attempt_count,
             } => {
-                self.detect_repairs();
-                let candidates = self.select_nodes(|_| true);
-                let node_index = choose(&mut self.scheduler.random, &candidates);
-                let duration = self.scheduler.draw_delay(self.scenario.duration * 2);
-                if self.inject_fault(kind, node_index, duration) {
-                    self.trace(format_args!(
+                detect_repairs(cluster);
+                let candidates = cluster.select_nodes(|_| true);
+                let node_index = choose(&mut cluster.scheduler.random, &candidates);
+                let duration = cluster.scheduler.draw_delay(cluster.scenario.duration * 2);
+                // A membership change counts on every hub's copy.
+                let is_allowed = operator.is_idle()
+                    || !kind.is_destructive()
+                    || !cluster.nodes[node_index].is_hub() && kind != FaultKind::BitFlip;
+                if is_allowed && self.inject_fault(cluster, kind, node_index, duration) {
+                    cluster.trace(format_args!(
                         "fault {kind:?} on {} for {duration:?}",
-                        self.nodes[node_index].name
+                        cluster.nodes[node_index].name
                     ));
-                    self.statistics.count(kind.get_name());
+                    cluster.statistics.count(kind.get_name());
                 } else if attempt_count > 1 {
                     let event = FaultEvent::Inject {
                         kind,
                         attempt_count: attempt_count - 1,
                     };
-                    self.scheduler
-                        .schedule_within(self.scenario.duration / 8, Event::Fault(event));
+                    cluster
+                        .scheduler
+                        .schedule_within(cluster.scenario.duration / 8, Event::Fault(event));
                 }
             }
         }
@@ -199,22 +234,31 @@ impl Simulation<'_> {
     }
 
     /// Returns whether the fault was possible and allowed.
-    fn inject_fault(&mut self, kind: FaultKind, node_index: NodeIndex, duration: Duration) -> bool {
-        let (end_time, node_count) = (self.scheduler.now + duration, self.nodes.len());
-        let (node, random) = (&mut self.nodes[node_index], &mut self.scheduler.random);
+    fn inject_fault(
+        &mut self,
+        cluster: &mut Cluster,
+        kind: FaultKind,
+        node_index: NodeIndex,
+        duration: Duration,
+    ) -> bool {
+        let (end_time, node_count) = (cluster.scheduler.now + duration, cluster.nodes.len());
+        let (node, random) = (
+            &mut cluster.nodes[node_index],
+            &mut cluster.scheduler.random,
+        );
         let mut end_event = None;
         match kind {
             FaultKind::Crash | FaultKind::PowerLoss => {
-                self.stop_node(node_index, kind == FaultKind::PowerLoss, duration / 2);
+                cluster.stop_node(node_index, kind == FaultKind::PowerLoss, duration / 2);
             }
             FaultKind::CrashInOperation => {
                 node.disk.crash_after(random.random_range(0..12));
                 node.disk_faults.is_crash_power_loss = random.random();
             }
             FaultKind::ClusterPowerLoss => {
-                for node_index in self.select_nodes(|_| true) {
-                    let downtime = self.scheduler.draw_delay(duration);
-                    self.stop_node(node_index, true, downtime);
+                for node_index in cluster.select_nodes(|_| true) {
+                    let downtime = cluster.scheduler.draw_delay(duration);
+                    cluster.stop_node(node_index, true, downtime);
                 }
             }
             FaultKind::Pause => {
@@ -237,23 +281,24 @@ impl Simulation<'_> {
                         random.random_bool(cut_fraction)
                     };
                     if is_cut {
-                        self.network.block_link(sender, receiver, end_time);
+                        cluster.network.block_link(sender, receiver, end_time);
                         if is_isolation || !is_one_way {
-                            self.network.block_link(receiver, sender, end_time);
+                            cluster.network.block_link(receiver, sender, end_time);
                         }
                     }
                 }
                 end_event = Some(FaultEvent::Retransmit);
             }
             FaultKind::ConnectionReset => {
-                let Some(&connection) = self.network.list_connections(node_index).choose(random)
+                let Some(&connection) = cluster.network.list_connections(node_index).choose(random)
                 else {
                     return false;
                 };
                 let is_silent = random.random();
-                self.network
-                    .abort(&mut self.scheduler, node_index, connection, is_silent);
-                self.queue_input(
+                cluster
+                    .network
+                    .abort(&mut cluster.scheduler, node_index, connection, is_silent);
+                cluster.queue_input(
                     node_index,
                     Input::Disconnected {
                         connection,
@@ -262,7 +307,7 @@ impl Simulation<'_> {
                 );
             }
             FaultKind::SlowLink => {
-                self.network.slow_down(
+                cluster.network.slow_down(
                     node_index,
                     Duration::from_millis(random.random_range(20..600)),
                     end_time,
@@ -280,14 +325,15 @@ impl Simulation<'_> {
                 node.disk_faults.is_full = true;
                 end_event = Some(FaultEvent::FreeSpace(node_index));
             }
-            FaultKind::BitFlip => return self.flip_bit(node_index, duration),
-            FaultKind::LostFrame => return self.destroy_frame(node_index, duration / 4),
+            FaultKind::BitFlip => return flip_bit(cluster, node_index, duration),
+            FaultKind::LostFrame => return destroy_frame(cluster, node_index, duration / 4),
             FaultKind::OldDisk | FaultKind::OldMachine | FaultKind::EmptyDisk => {
-                return self.replace_disk(kind, node_index, duration / 2);
+                let old_disk = self.old_disks.entry(node_index).or_default();
+                return replace_disk(cluster, kind, node_index, old_disk, duration / 2);
             }
             FaultKind::PairLoss => {
-                let mut hubs = self.select_nodes(Node::is_hub);
-                let (pair, others) = hubs.partial_shuffle(&mut self.scheduler.random, 2);
+                let mut hubs = cluster.select_nodes(Node::is_hub);
+                let (pair, others) = hubs.partial_shuffle(&mut cluster.scheduler.random, 2);
                 let &mut [first, second] = pair else {
                     return false;
                 };
@@ -295,8 +341,8 @@ impl Simulation<'_> {
                     .iter()
                     .flat_map(|other| [(first, other), (second, other)])
                 {
-                    self.network.block_link(inside, outside, end_time);
-                    self.network.block_link(outside, inside, end_time);
+                    cluster.network.block_link(inside, outside, end_time);
+                    cluster.network.block_link(outside, inside, end_time);
                 }
                 end_event = Some(FaultEvent::LoseDiskOfPair([first, second]));
             }
@@ -305,57 +351,58 @@ impl Simulation<'_> {
             }
         }
         if let Some(event) = end_event {
-            self.scheduler.schedule(duration, Event::Fault(event));
+            cluster.scheduler.schedule(duration, Event::Fault(event));
         }
         true
     }
+}
 
-    fn resume_node(&mut self, node_index: NodeIndex) {
-        let events = self.nodes[node_index]
-            .process
-            .as_mut()
-            .and_then(|process| process.paused_events.take());
-        for event in events.into_iter().flatten() {
-            self.schedule_process_event(node_index, Duration::ZERO, event);
-        }
-        self.network.retry_stalled(&mut self.scheduler);
+fn resume_node(cluster: &mut Cluster, node_index: NodeIndex) {
+    let events = cluster.nodes[node_index]
+        .process
+        .as_mut()
+        .and_then(|process| process.paused_events.take());
+    for event in events.into_iter().flatten() {
+        cluster.schedule_process_event(node_index, Duration::ZERO, event);
     }
+    cluster.network.retry_stalled(&mut cluster.scheduler);
+}
 
-    fn free_space(&mut self, node_index: NodeIndex) {
-        self.nodes[node_index].disk.set_capacity(None);
-        self.nodes[node_index].disk_faults.is_full = false;
+fn free_space(cluster: &mut Cluster, node_index: NodeIndex) {
+    cluster.nodes[node_index].disk.set_capacity(None);
+    cluster.nodes[node_index].disk_faults.is_full = false;
+}
+
+/// Ends every fault and starts every node, except a hub that the scenario leaves dead.
+pub fn end_faults(cluster: &mut Cluster) {
+    cluster.trace(format_args!("the faults and the load end"));
+    cluster.are_faults_ended = true;
+    cluster.network.end_faults(&mut cluster.scheduler);
+    detect_repairs(cluster);
+    for node_index in cluster.select_nodes(|_| true) {
+        let faults = &mut cluster.nodes[node_index].disk_faults;
+        faults.error_end_time = Duration::ZERO;
+        faults.slow_end_time = Duration::ZERO;
+        free_space(cluster, node_index);
+        resume_node(cluster, node_index);
+        cluster
+            .scheduler
+            .schedule_within(Duration::from_millis(100), Event::Start(node_index));
     }
-
-    /// Ends every fault and starts every node, except a hub that the scenario leaves dead.
-    pub fn end_faults(&mut self) -> CheckResult {
-        self.trace(format_args!("the faults and the load end"));
-        self.are_faults_ended = true;
-        self.network.end_faults(&mut self.scheduler);
-        self.detect_repairs();
-        for node_index in self.select_nodes(|_| true) {
-            let faults = &mut self.nodes[node_index].disk_faults;
-            (faults.error_end_time, faults.slow_end_time) = Default::default();
-            self.free_space(node_index);
-            self.resume_node(node_index);
-            self.scheduler
-                .schedule_within(Duration::from_millis(100), Event::Start(node_index));
-        }
-        // A hub that has lost data, or has never synchronized, rightly waits for a dead one.
-        let hubs = self.select_nodes(Node::is_hub);
-        let is_sound = |&index: &NodeIndex| {
-            let node = &self.nodes[index];
-            let has_replaced_frames =
-                node.get_state() == Some(NodeState::Serving) && !node.has_unreplaced_frame();
-            node.has_ever_answered
-                && !node.is_degraded
-                && (!node.disk_faults.has_lost_frame || has_replaced_frames)
-        };
-        if self.scenario.has_dead_hub && hubs.iter().all(is_sound) {
-            self.statistics.count("faults: hubs permanently dead");
-            let node_index = choose(&mut self.scheduler.random, &hubs);
-            self.retire_node(node_index);
-        }
-        Ok(())
+    // A hub that has lost data, or has never synchronized, rightly waits for a dead one.
+    let hubs = cluster.select_nodes(Node::is_hub);
+    let is_sound = |&index: &NodeIndex| {
+        let node = &cluster.nodes[index];
+        let has_replaced_frames =
+            node.get_state() == Some(NodeState::Serving) && !node.has_unreplaced_frame();
+        node.has_ever_answered
+            && !node.is_degraded
+            && (!node.disk_faults.has_lost_frame || has_replaced_frames)
+    };
+    if cluster.scenario.has_dead_hub && hubs.iter().all(is_sound) {
+        cluster.statistics.count("faults: hubs permanently dead");
+        let node_index = choose(&mut cluster.scheduler.random, &hubs);
+        cluster.retire_node(node_index);
     }
 }
 

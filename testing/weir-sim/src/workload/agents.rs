@@ -1,5 +1,7 @@
 //! Agents: they work on what their leaf shows, and write to its outbox.
 
+use std::collections::BTreeMap;
+
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use weir_format::{Id, ManifestHeader};
@@ -7,10 +9,12 @@ use weir_store::{HeadQuery, Presence, Store};
 use weir_sync::{Request, Scope};
 
 use super::commit::{Commit, encode_record, make_commit, make_merge};
-use super::{PendingRequest, Push};
-use crate::node::NodeIndex;
-use crate::scenario::choose;
-use crate::simulation::Simulation;
+use super::{Push, require_retryable};
+use crate::checkers::{Checkers, VisibilityChecker, check_announced, check_local_write};
+use crate::cluster::{Cluster, Observation};
+use crate::node::{Node, NodeIndex, Role};
+use crate::report::CheckResult;
+use crate::scenario::{LeafKind, choose};
 
 pub(super) const BRANCHES: [&str; 4] = ["main", "main", "topic-a", "topic-b"];
 
@@ -29,36 +33,183 @@ fn list_head_ids(store: &Store, branch: Option<&str>) -> Vec<Id> {
         .collect()
 }
 
-impl Simulation<'_> {
-    fn choose_leaf(&mut self) -> Option<(NodeIndex, Store)> {
-        let leaves = self
-            .select_nodes(|node| !node.is_hub() && node.process.is_some() && node.is_responsive());
-        let &node_index = leaves.choose(&mut self.scheduler.random)?;
-        Some((node_index, self.nodes[node_index].get_store()?))
+fn choose_leaf(cluster: &mut Cluster) -> Option<(NodeIndex, Store)> {
+    let leaves = cluster
+        .select_nodes(|node| !node.is_hub() && node.process.is_some() && node.is_responsive());
+    let &node_index = leaves.choose(&mut cluster.scheduler.random)?;
+    Some((node_index, cluster.nodes[node_index].get_store()?))
+}
+
+/// Returns the parent of `head` if it is a visible single parent, so that forks become siblings.
+fn find_fork_point(cluster: &Cluster, store: &Store, head: Id) -> Id {
+    match cluster.model.get_manifest(head).header().parents[..] {
+        [parent] if store.is_visible(parent) == Ok(true) => parent,
+        _ => head,
+    }
+}
+
+/// Returns what a pull must bring from any hub, provided that none can lose it or join meanwhile.
+fn list_visible_on_every_hub(cluster: &Cluster, visibility: &VisibilityChecker) -> Vec<Id> {
+    let is_shown = |id: &Id| {
+        cluster
+            .nodes
+            .iter()
+            .all(|node| !node.is_hub() || visibility.get_visible_ids(node.index).contains(id))
+    };
+    cluster
+        .model
+        .list_manifests()
+        .filter(|id| !cluster.scenario.may_lose_data && is_shown(id))
+        .collect()
+}
+
+#[derive(Debug)]
+enum PendingRequest {
+    Write(Push),
+    /// Covers this many of the leaf's unacknowledged writes.
+    Acknowledgement {
+        write_count: usize,
+    },
+    /// A pull or a wait, after which these manifests must be visible.
+    Query(Vec<Id>),
+    Widening(Scope),
+}
+
+/// What the agents of one leaf remember.
+#[derive(Default)]
+struct LeafState {
+    requests: BTreeMap<u64, PendingRequest>,
+    /// The durable writes that no acknowledgement has covered yet.
+    unacknowledged: Vec<Push>,
+    /// The scopes that the leaf has confirmed it added to its first.
+    widenings: Vec<Scope>,
+}
+
+#[derive(Default)]
+pub struct Agents {
+    leaves: BTreeMap<NodeIndex, LeafState>,
+}
+
+impl Agents {
+    /// Whether every write has been acknowledged.
+    pub fn is_idle(&self) -> bool {
+        self.leaves
+            .values()
+            .all(|leaf| leaf.unacknowledged.is_empty())
+    }
+
+    /// Returns the first scope of `node` and each confirmed widening. A full replica has none.
+    pub fn list_scopes(&self, node: &Node) -> Vec<Scope> {
+        let Role::Leaf(LeafKind::Scoped(scope)) = &node.role else {
+            return Vec::new();
+        };
+        let mut scopes = vec![scope.clone()];
+        if let Some(leaf) = self.leaves.get(&node.index) {
+            scopes.extend_from_slice(&leaf.widenings);
+        }
+        scopes
+    }
+
+    pub(super) fn handle_observation(
+        &mut self,
+        cluster: &mut Cluster,
+        checkers: &mut Checkers,
+        node_index: NodeIndex,
+        observation: &Observation,
+    ) -> CheckResult {
+        let Some(leaf) = self.leaves.get_mut(&node_index) else {
+            return Ok(());
+        };
+        match observation {
+            Observation::Started => self.request_acknowledgement(cluster, node_index),
+            Observation::Stopped => leaf.requests.clear(),
+            Observation::DiskReplaced { .. } => *leaf = LeafState::default(),
+            Observation::Reply { request_id, result } => {
+                let Some(request) = leaf.requests.remove(request_id) else {
+                    return Ok(());
+                };
+                match (request, result) {
+                    (PendingRequest::Write(push), Ok(_)) => {
+                        check_local_write(cluster, node_index, &push)?;
+                        leaf.unacknowledged.push(push);
+                    }
+                    (PendingRequest::Acknowledgement { write_count }, Ok(_)) => {
+                        for push in leaf.unacknowledged.drain(..write_count) {
+                            checkers
+                                .durability
+                                .check_acknowledged_durability(cluster, &push, None)?;
+                        }
+                    }
+                    (PendingRequest::Widening(scope), Ok(_)) => leaf.widenings.push(scope),
+                    (PendingRequest::Query(ids), Ok(_)) => {
+                        check_announced(cluster, node_index, &ids)?
+                    }
+                    (request, Err(_)) => {
+                        require_retryable(&cluster.nodes[node_index], &request, result)?
+                    }
+                }
+                self.request_acknowledgement(cluster, node_index);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn send_request(
+        &mut self,
+        cluster: &mut Cluster,
+        node_index: NodeIndex,
+        request: Request,
+        pending: PendingRequest,
+    ) {
+        let request_id = cluster.send_request(node_index, request, &pending);
+        self.leaves
+            .entry(node_index)
+            .or_default()
+            .requests
+            .insert(request_id, pending);
+    }
+
+    /// Waits for the acknowledgement of a leaf's durable writes, unless a wait is in progress.
+    fn request_acknowledgement(&mut self, cluster: &mut Cluster, node_index: NodeIndex) {
+        let leaf = &self.leaves[&node_index];
+        let write_count = leaf.unacknowledged.len();
+        let is_waiting = leaf
+            .requests
+            .values()
+            .any(|request| matches!(request, PendingRequest::Acknowledgement { .. }));
+        if write_count > 0 && !is_waiting {
+            let pending = PendingRequest::Acknowledgement { write_count };
+            self.send_request(cluster, node_index, Request::WaitUntilAcknowledged, pending);
+        }
     }
 
     /// In a storm, every agent of a leaf forks the same head of `main`.
-    pub(super) fn run_agent_commit(&mut self, is_storm: bool) {
-        let Some((node_index, store)) = self.choose_leaf() else {
+    pub(super) fn run_commit(
+        &mut self,
+        cluster: &mut Cluster,
+        visibility: &VisibilityChecker,
+        is_storm: bool,
+    ) {
+        let Some((node_index, store)) = choose_leaf(cluster) else {
             return;
         };
-        let random = &mut self.scheduler.random;
+        let random = &mut cluster.scheduler.random;
         let heads = list_head_ids(&store, None);
-        let (branch, parent) = match is_storm {
-            true => (
+        let (branch, parent) = if is_storm {
+            let head = heads.iter().min();
+            (
                 "main",
-                heads
-                    .iter()
-                    .min()
-                    .map(|&head| self.find_fork_point(&store, head)),
-            ),
-            false => (choose(random, &BRANCHES), heads.choose(random).copied()),
+                head.map(|&head| find_fork_point(cluster, &store, head)),
+            )
+        } else {
+            (choose(random, &BRANCHES), heads.choose(random).copied())
         };
-        let random = &mut self.scheduler.random;
+        let random = &mut cluster.scheduler.random;
         let baseline = match random.random_range(0..8) {
             0 => None,
-            1 => self.nodes[node_index]
-                .visible_ids
+            1 => visibility
+                .get_visible_ids(node_index)
                 .iter()
                 .copied()
                 .choose(random),
@@ -66,7 +217,7 @@ impl Simulation<'_> {
         };
         let (parents, author) = (
             parent.into_iter().collect(),
-            self.nodes[node_index].name.clone(),
+            cluster.nodes[node_index].name.clone(),
         );
         let header = ManifestHeader {
             parents,
@@ -75,44 +226,37 @@ impl Simulation<'_> {
             author,
             ..Default::default()
         };
-        let commit = make_commit(&mut self.model, random, header);
-        self.write_commit(node_index, &store, commit);
+        let commit = make_commit(&mut cluster.model, random, header);
+        self.write_commit(cluster, node_index, &store, commit);
     }
 
-    /// Returns the parent of `head` if it is a visible single parent, so that forks become siblings.
-    fn find_fork_point(&self, store: &Store, head: Id) -> Id {
-        match self.model.get_manifest(head).header().parents[..] {
-            [parent] if store.is_visible(parent) == Ok(true) => parent,
-            _ => head,
-        }
-    }
-
-    pub(super) fn run_agent_merge(&mut self) {
-        let Some((node_index, store)) = self.choose_leaf() else {
+    pub(super) fn run_merge(&mut self, cluster: &mut Cluster) {
+        let Some((node_index, store)) = choose_leaf(cluster) else {
             return;
         };
         let heads = list_head_ids(&store, Some("main"));
         if heads.len() > 1 {
-            self.statistics.count("merges");
-            let commit = make_merge(&mut self.model, "main", heads);
-            self.write_commit(node_index, &store, commit);
+            cluster.statistics.count("merges");
+            let commit = make_merge(&mut cluster.model, "main", heads);
+            self.write_commit(cluster, node_index, &store, commit);
         }
     }
 
-    pub(super) fn run_agent_query(&mut self) {
-        let Some((node_index, _)) = self.choose_leaf() else {
+    pub(super) fn run_query(&mut self, cluster: &mut Cluster, visibility: &VisibilityChecker) {
+        let Some((node_index, _)) = choose_leaf(cluster) else {
             return;
         };
-        let random = &mut self.scheduler.random;
-        let (request, ids) = match self.model.list_manifests().choose(random) {
-            _ if self.nodes[node_index].is_scoped() && random.random_bool(0.3) => {
-                self.statistics.count("scope widenings");
+        let random = &mut cluster.scheduler.random;
+        let (request, ids) = match cluster.model.list_manifests().choose(random) {
+            _ if cluster.nodes[node_index].is_scoped() && random.random_bool(0.3) => {
+                cluster.statistics.count("scope widenings");
                 let depth = choose(random, &[Some(2), Some(5), None]);
                 let scope = Scope {
                     depth,
                     ..Scope::default()
                 };
                 self.send_request(
+                    cluster,
                     node_index,
                     Request::WidenScope {
                         scope: scope.clone(),
@@ -122,43 +266,39 @@ impl Simulation<'_> {
                 return;
             }
             Some(id) if random.random_bool(0.7) => (Request::WaitUntilVisible { id }, vec![id]),
-            _ if self.nodes[node_index].is_scoped() => (Request::Pull, Vec::new()),
-            _ => (Request::Pull, self.list_visible_on_every_hub()),
+            _ if cluster.nodes[node_index].is_scoped() => (Request::Pull, Vec::new()),
+            _ => (
+                Request::Pull,
+                list_visible_on_every_hub(cluster, visibility),
+            ),
         };
-        self.send_request(node_index, request, PendingRequest::Query(ids));
-    }
-
-    /// Returns what a pull must bring from any hub, provided that none can lose it or join meanwhile.
-    fn list_visible_on_every_hub(&self) -> Vec<Id> {
-        let is_shown = |id: &Id| {
-            self.nodes
-                .iter()
-                .all(|node| !node.is_hub() || node.visible_ids.contains(id))
-        };
-        self.model
-            .list_manifests()
-            .filter(|id| !self.scenario.may_lose_data && is_shown(id))
-            .collect()
+        self.send_request(cluster, node_index, request, PendingRequest::Query(ids));
     }
 
     /// Writes the manifest and the content that the leaf lacks. An agent whose leaf cannot read a
     /// delta base gives up the commit.
-    fn write_commit(&mut self, node_index: NodeIndex, store: &Store, commit: Commit) {
+    fn write_commit(
+        &mut self,
+        cluster: &mut Cluster,
+        node_index: NodeIndex,
+        store: &Store,
+        commit: Commit,
+    ) {
         let is_absent = |reference| store.get_presence(reference) == Ok(Presence::Absent);
         let mut records = Vec::new();
         for &(content, base) in &commit.contents {
-            if is_absent(content) || self.scheduler.random.random_bool(0.3) {
-                records.push(encode_record(&self.model, content, base));
+            if is_absent(content) || cluster.scheduler.random.random_bool(0.3) {
+                records.push(encode_record(&cluster.model, content, base));
             }
         }
-        records.push(encode_record(&self.model, commit.manifest, None));
+        records.push(encode_record(&cluster.model, commit.manifest, None));
         let Ok(verified) = store.verify_records(&records) else {
             return;
         };
         records
             .iter()
             .filter(|record| record.base().is_some())
-            .for_each(|_| self.statistics.count("blob deltas"));
+            .for_each(|_| cluster.statistics.count("blob deltas"));
         let references = commit
             .contents
             .iter()
@@ -168,24 +308,13 @@ impl Simulation<'_> {
         let push = Push {
             references,
             require_visible: true,
-            start_time: self.scheduler.now,
+            start_time: cluster.scheduler.now,
         };
         self.send_request(
+            cluster,
             node_index,
             Request::Write { records: verified },
             PendingRequest::Write(push),
         );
-    }
-
-    /// Waits for the acknowledgement of a leaf's durable writes, unless a wait is in progress.
-    pub fn request_acknowledgement(&mut self, node_index: NodeIndex) {
-        let write_count = self.nodes[node_index].unacknowledged.len();
-        let mut requests = self.get_process(node_index).requests.values();
-        if write_count > 0
-            && !requests.any(|request| matches!(request, PendingRequest::Acknowledgement { .. }))
-        {
-            let pending = PendingRequest::Acknowledgement { write_count };
-            self.send_request(node_index, Request::WaitUntilAcknowledged, pending);
-        }
     }
 }

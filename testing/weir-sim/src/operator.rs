@@ -8,16 +8,18 @@ use weir_store::disk::MemoryDisk;
 use weir_sync::{AdminChange, AdminKey, HubAddress, NodeState, Removal};
 
 use crate::node::{Node, NodeIndex, Role};
-use crate::report::CheckResult;
+
+use crate::cluster::{Cluster, Observation};
+use crate::faults::detect_repairs;
 use crate::scenario::choose;
 use crate::scheduler::Event;
-use crate::simulation::Simulation;
+use crate::workload::Clients;
 
 pub static ADMIN_KEY: LazyLock<AdminKey> = LazyLock::new(|| AdminKey::from_seed(&[7; 32]));
 
 /// A change that has been requested and has not finished.
 #[derive(Clone, Copy, Debug)]
-pub enum MembershipChange {
+enum MembershipChange {
     /// Finishes when the new hub serves.
     Add(NodeIndex),
     /// Finishes when the hub reports that it is safe to shut down. Its disk is then destroyed.
@@ -31,24 +33,34 @@ pub fn make_hub_address(node_index: NodeIndex) -> HubAddress {
     }
 }
 
-impl Simulation<'_> {
+#[derive(Default)]
+pub struct Operator {
+    membership_change: Option<MembershipChange>,
+}
+
+impl Operator {
+    /// Whether no change is in progress.
+    pub fn is_idle(&self) -> bool {
+        self.membership_change.is_none()
+    }
+
     /// Requests a change, unless one is in progress. At least one of the first hubs stays, because
     /// a leaf that has never connected knows no other.
-    pub fn begin_membership_change(&mut self) {
+    pub fn begin_membership_change(&mut self, cluster: &mut Cluster, clients: &mut Clients) {
         // Removing a hub while another lacks data would give up a second copy.
-        self.detect_repairs();
+        detect_repairs(cluster);
         if self.membership_change.is_some()
-            || !self
+            || !cluster
                 .select_nodes(|node| node.is_hub() && node.is_degraded)
                 .is_empty()
         {
             return;
         }
-        let mut hubs = self.select_nodes(Node::is_hub);
-        let (change, record) = if hubs.len() > 2 && self.scheduler.random.random_bool(0.6) {
-            self.statistics.count("hub removals");
-            let node_index = choose(&mut self.scheduler.random, &hubs[1..]);
-            let name = self.nodes[node_index].name.clone();
+        let mut hubs = cluster.select_nodes(Node::is_hub);
+        let (change, record) = if hubs.len() > 2 && cluster.scheduler.random.random_bool(0.6) {
+            cluster.statistics.count("hub removals");
+            let node_index = choose(&mut cluster.scheduler.random, &hubs[1..]);
+            let name = cluster.nodes[node_index].name.clone();
             (
                 MembershipChange::Remove(node_index),
                 AdminChange::RemoveHub {
@@ -57,98 +69,112 @@ impl Simulation<'_> {
                 },
             )
         } else {
-            self.statistics.count("hub additions");
-            let node_index = self.nodes.len();
+            cluster.statistics.count("hub additions");
+            let node_index = cluster.nodes.len();
             hubs.push(node_index);
-            let (hub, disk_seed) = (make_hub_address(node_index), self.scheduler.random.random());
+            let (hub, disk_seed) = (
+                make_hub_address(node_index),
+                cluster.scheduler.random.random(),
+            );
             let configured_hubs = hubs.into_iter().map(make_hub_address).collect();
-            self.nodes.push(Node::new(
+            cluster.nodes.push(Node::new(
+                node_index,
                 hub.name.clone(),
                 Role::Hub,
                 configured_hubs,
                 disk_seed,
             ));
-            self.scheduler
+            cluster.push_observation(node_index, Observation::Added);
+            cluster
+                .scheduler
                 .schedule_within(Duration::from_millis(300), Event::Start(node_index));
             (
                 MembershipChange::Add(node_index),
                 AdminChange::AddHub { hub, generation: 1 },
             )
         };
-        self.trace(format_args!("membership change {change:?}"));
+        cluster.trace(format_args!("membership change {change:?}"));
         self.membership_change = Some(change);
-        self.publish_change(&record);
+        self.publish_change(cluster, clients, &record);
     }
 
-    fn publish_change(&mut self, change: &AdminChange) {
+    fn publish_change(
+        &mut self,
+        cluster: &mut Cluster,
+        clients: &mut Clients,
+        change: &AdminChange,
+    ) {
         let artifact = ADMIN_KEY
             .sign_change(change)
             .and_then(|record| record.decode(&[]));
-        let reference = self
+        let reference = cluster
             .model
             .add_artifact(artifact.expect("the admin record is valid"));
-        self.schedule_client_push(vec![reference], Duration::ZERO);
+        clients.schedule_push(cluster, vec![reference], Duration::ZERO);
     }
 
-    /// Finishes the change in progress if it is complete.
-    pub fn advance_membership_change(&mut self) -> CheckResult {
+    /// Finishes the change in progress if it is complete, and returns whether that removed a hub.
+    pub fn advance_membership_change(
+        &mut self,
+        cluster: &mut Cluster,
+        clients: &mut Clients,
+    ) -> bool {
+        let is_removal = matches!(self.membership_change, Some(MembershipChange::Remove(_)));
         match self.membership_change {
             Some(MembershipChange::Add(index))
-                if self.nodes[index].get_state() == Some(NodeState::Serving) =>
+                if cluster.nodes[index].get_state() == Some(NodeState::Serving) =>
             {
                 self.membership_change = None;
             }
-            Some(MembershipChange::Remove(index)) if self.is_removal_complete(index) => {
+            Some(MembershipChange::Remove(index)) if self.is_removal_complete(cluster, index) => {
                 self.membership_change = None;
-                let name = self.nodes[index].name.clone();
-                self.retire_node(index);
-                self.publish_change(&AdminChange::RemoveHub {
-                    name,
-                    removal: Removal::Revoked,
-                });
+                let name = cluster.nodes[index].name.clone();
+                cluster.retire_node(index);
+                self.publish_change(
+                    cluster,
+                    clients,
+                    &AdminChange::RemoveHub {
+                        name,
+                        removal: Removal::Revoked,
+                    },
+                );
                 // An acknowledgement that is on its way to a client may still name this hub.
-                self.nodes[index].repair_time = Some(self.scheduler.now);
-                self.nodes[index].disk = MemoryDisk::new(0);
-                self.check_copies_after_removal()?;
+                cluster.nodes[index].repair_time = Some(cluster.scheduler.now);
+                cluster.nodes[index].disk = MemoryDisk::new(0);
             }
-            _ => return Ok(()),
+            _ => return false,
         }
         // The operator's last step updates the configuration files, which a node with an empty disk relies on.
-        let hubs: Vec<_> = self
+        let hubs: Vec<_> = cluster
             .select_nodes(Node::is_hub)
             .into_iter()
             .map(make_hub_address)
             .collect();
-        self.nodes
-            .iter_mut()
-            .for_each(|node| node.configured_hubs.clone_from(&hubs));
-        Ok(())
+        for node in &mut cluster.nodes {
+            node.configured_hubs.clone_from(&hubs);
+        }
+        is_removal
     }
 
     /// The operator waits for the removed hub's report. It also accepts that the other hubs agree, as for a dead hub,
     /// in half of the runs.
-    fn is_removal_complete(&self, node_index: NodeIndex) -> bool {
-        let removed = &self.nodes[node_index];
+    fn is_removal_complete(&self, cluster: &Cluster, node_index: NodeIndex) -> bool {
+        let removed = &cluster.nodes[node_index];
         let get_vector = |index: NodeIndex| {
-            let machine = &self.nodes[index].process.as_ref()?.machine;
+            let machine = &cluster.nodes[index].process.as_ref()?.machine;
             let is_ready = machine.shared().get_state() == NodeState::Serving
                 && !machine.shared().get_membership().is_member(&removed.name);
             is_ready.then(|| machine.store().get_vector())
         };
-        let others = self
+        let others = cluster
             .select_nodes(Node::is_hub)
             .into_iter()
             .filter(|&index| index != node_index);
         let vectors: Vec<_> = others.map(get_vector).collect();
         removed.get_state() == Some(NodeState::Removed)
-            || self.scenario.seed.is_multiple_of(2)
+            || cluster.scenario.seed.is_multiple_of(2)
                 && vectors
                     .iter()
                     .all(|vector| vector.is_some() && *vector == vectors[0])
-    }
-
-    pub fn retire_node(&mut self, node_index: NodeIndex) {
-        self.nodes[node_index].is_retired = true;
-        self.stop_node(node_index, true, Duration::ZERO);
     }
 }

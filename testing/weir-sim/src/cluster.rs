@@ -1,26 +1,29 @@
 //! Drives the production state machines: the simulated counterpart of weir-node's runtime.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::hash::Hash;
+use std::collections::VecDeque;
+use std::fmt;
+use std::hash::{DefaultHasher, Hash};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rand::Rng;
+use weir_format::{Batch, Id};
 use weir_store::disk::DiskOperation;
 use weir_store::{StoreError, StoreWriter};
 use weir_sync::{
     Access, Action, Endpoint, Hub, HubOptions, Inbound, Input, Leaf, LeafOptions, Message,
-    ParsedFrame, StateMachine, Time, Token, hash_token,
+    NodeState, ParsedFrame, Request, Response, StateMachine, SyncError, Time, Token, hash_token,
 };
 
-use crate::membership::ADMIN_KEY;
-use crate::network::{Delivery, Direction, Packet};
-use crate::node::{DurablePosition, NodeIndex, Process, Role};
+use crate::model::Model;
+use crate::network::{Delivery, Direction, Network, Packet};
+use crate::node::{DurablePosition, Node, NodeIndex, Process, Role};
+use crate::operator::{ADMIN_KEY, make_hub_address};
 use crate::report::{CheckResult, require};
 use crate::scenario::{LeafKind, choose};
-use crate::scheduler::{Event, ProcessEvent};
-use crate::simulation::Simulation;
+use crate::scheduler::{Event, ProcessEvent, Scheduler};
+use crate::{Scenario, Statistics};
 
 const REPOSITORY: &str = "simulation";
 const TOKEN: &str = "secret";
@@ -30,7 +33,130 @@ const MAX_POLL_DELAY: Duration = Duration::from_micros(500);
 /// The time after which a supervisor restarts a process that stopped by itself.
 const RESTART_DELAY: Duration = Duration::from_millis(200);
 
-impl Simulation<'_> {
+/// Something that happened to a node, which the checkers and the workload must learn of.
+#[derive(Debug)]
+pub enum Observation {
+    Started,
+    /// The process handled its inputs and timers.
+    Stepped,
+    /// The process announced that these manifests are visible.
+    Announced(Vec<Id>),
+    Reply {
+        request_id: u64,
+        result: Result<Response, SyncError>,
+    },
+    /// A leaf received this batch.
+    FeedBatch(Batch),
+    /// The process asked to be restarted. It runs until its earlier outputs have been checked.
+    Failed {
+        reason: String,
+    },
+    Stopped,
+    /// The disk was replaced by an old or empty one. `is_evident` says whether a start can tell.
+    DiskReplaced {
+        is_evident: bool,
+    },
+    /// The last frame of the log was destroyed, and nothing tells that from a torn write.
+    LastFrameLost,
+    /// The node is a new hub.
+    Added,
+}
+
+/// The machines, the network between them, and virtual time. It knows no checker and no workload:
+/// they learn of its events through [`Cluster::pop_observation`].
+pub struct Cluster {
+    pub scenario: Scenario,
+    pub scheduler: Scheduler,
+    pub network: Network,
+    pub nodes: Vec<Node>,
+    pub model: Model,
+    /// Whether the faults and the load have ended.
+    pub are_faults_ended: bool,
+    pub statistics: Statistics,
+    pub trace_hasher: DefaultHasher,
+    is_tracing: bool,
+    observations: VecDeque<(NodeIndex, Observation)>,
+    last_request_id: u64,
+}
+
+impl Cluster {
+    pub fn new(scenario: Scenario, is_tracing: bool) -> Self {
+        let mut scheduler = Scheduler::new(scenario.seed);
+        let hubs: Vec<_> = (0..scenario.hub_count).map(make_hub_address).collect();
+        let hub_roles = hubs.iter().map(|hub| (hub.name.clone(), Role::Hub));
+        let leaves = scenario.leaves.iter().zip(hubs.len()..);
+        let leaf_roles =
+            leaves.map(|(kind, index)| (format!("leaf-{index}"), Role::Leaf(kind.clone())));
+        let make_node = |(index, (name, role))| {
+            Node::new(index, name, role, hubs.clone(), scheduler.random.random())
+        };
+        Self {
+            nodes: hub_roles
+                .chain(leaf_roles)
+                .enumerate()
+                .map(make_node)
+                .collect(),
+            scheduler,
+            network: Network::new(scenario.max_network_latency),
+            scenario,
+            model: Model::default(),
+            are_faults_ended: false,
+            statistics: Statistics::default(),
+            trace_hasher: DefaultHasher::new(),
+            is_tracing,
+            observations: VecDeque::new(),
+            last_request_id: 0,
+        }
+    }
+
+    /// Returns the nodes that have not been retired and satisfy `predicate`.
+    pub fn select_nodes(&self, predicate: impl Fn(&Node) -> bool) -> Vec<NodeIndex> {
+        (0..self.nodes.len())
+            .filter(|&index| !self.nodes[index].is_retired && predicate(&self.nodes[index]))
+            .collect()
+    }
+
+    pub fn trace(&self, line: fmt::Arguments<'_>) {
+        if self.is_tracing {
+            println!("{:10.6} {line}", self.scheduler.now.as_secs_f64());
+        }
+    }
+
+    pub fn push_observation(&mut self, node_index: NodeIndex, observation: Observation) {
+        self.observations.push_back((node_index, observation));
+    }
+
+    pub fn pop_observation(&mut self) -> Option<(NodeIndex, Observation)> {
+        self.observations.pop_front()
+    }
+
+    /// Passes `request` to a running process, and returns its id. `label` describes it in a trace.
+    pub fn send_request(
+        &mut self,
+        node_index: NodeIndex,
+        request: Request,
+        label: &dyn fmt::Debug,
+    ) -> u64 {
+        self.last_request_id += 1;
+        let request_id = self.last_request_id;
+        let name = &self.nodes[node_index].name;
+        self.trace(format_args!("{name} request {request_id}: {label:?}"));
+        self.queue_input(
+            node_index,
+            Input::Request {
+                request_id,
+                request,
+            },
+        );
+        request_id
+    }
+
+    /// Stops a machine permanently.
+    pub fn retire_node(&mut self, node_index: NodeIndex) {
+        self.nodes[node_index].is_retired = true;
+        self.stop_node(node_index, true, Duration::ZERO);
+    }
+
     pub fn start_node(&mut self, node_index: NodeIndex) -> CheckResult {
         if self.nodes[node_index].process.is_some() || self.nodes[node_index].is_retired {
             return Ok(());
@@ -38,7 +164,7 @@ impl Simulation<'_> {
         self.nodes[node_index].has_power = true;
         self.network.retry_stalled(&mut self.scheduler);
         let result =
-            self.run_with_disk_errors(node_index, |simulation| simulation.open_machine(node_index));
+            self.run_with_disk_errors(node_index, |cluster| cluster.open_machine(node_index));
         if self.stop_if_crashed(node_index) {
             return Ok(());
         }
@@ -55,13 +181,10 @@ impl Simulation<'_> {
             poll_time: None,
             paused_events: None,
             last_unix_time: 0,
-            requests: BTreeMap::new(),
-            checked_ordinal: 0,
-            has_answered: false,
         });
         self.schedule_poll(node_index, Duration::ZERO);
-        self.request_acknowledgement(node_index);
-        self.check_visible_set(node_index)
+        self.push_observation(node_index, Observation::Started);
+        Ok(())
     }
 
     fn open_machine(&mut self, node_index: NodeIndex) -> Result<Box<dyn StateMachine>, StoreError> {
@@ -142,11 +265,8 @@ impl Simulation<'_> {
             node.disk.crash();
         }
         node.process_number += 1;
-        let requests = node.process.take().map(|process| process.requests);
-        requests
-            .into_iter()
-            .flatten()
-            .for_each(|(_, request)| self.abandon_request(request));
+        node.process = None;
+        self.push_observation(node_index, Observation::Stopped);
         for id in self.network.list_connections(node_index) {
             self.network
                 .abort(&mut self.scheduler, node_index, id, is_power_loss);
@@ -170,7 +290,8 @@ impl Simulation<'_> {
         has_crashed
     }
 
-    fn handle_store_failure(&mut self, node_index: NodeIndex, reason: &str) -> CheckResult {
+    /// Restarts a process that failed, which needs an injected cause.
+    pub fn handle_store_failure(&mut self, node_index: NodeIndex, reason: &str) -> CheckResult {
         let node = &self.nodes[node_index];
         self.trace(format_args!("{} fails: {reason}", node.name));
         let has_cause = node.disk_faults.is_unreliable || node.disk_faults.is_full;
@@ -253,17 +374,13 @@ impl Simulation<'_> {
         self.schedule_poll(node_index, delay);
     }
 
-    pub fn handle_process_event(
-        &mut self,
-        node_index: NodeIndex,
-        event: ProcessEvent,
-    ) -> CheckResult {
+    pub fn handle_process_event(&mut self, node_index: NodeIndex, event: ProcessEvent) {
         if let Some(paused_events) = &mut self.get_process(node_index).paused_events {
             paused_events.push(event);
-            return Ok(());
+            return;
         }
         match event {
-            ProcessEvent::Poll => return self.poll_node(node_index),
+            ProcessEvent::Poll => self.poll_node(node_index),
             ProcessEvent::Input(input) => self.queue_input(node_index, *input),
             ProcessEvent::RunJob(job) => {
                 self.trace(format_args!(
@@ -281,10 +398,9 @@ impl Simulation<'_> {
                 }
             }
         }
-        Ok(())
     }
 
-    fn poll_node(&mut self, node_index: NodeIndex) -> CheckResult {
+    fn poll_node(&mut self, node_index: NodeIndex) {
         let (now, unix_time) = (self.scheduler.now, self.get_unix_time(node_index));
         if self
             .get_process(node_index)
@@ -292,10 +408,10 @@ impl Simulation<'_> {
             .take_if(|time| *time <= now)
             .is_none()
         {
-            return Ok(());
+            return;
         }
-        let (actions, timeout) = self.run_with_disk_errors(node_index, |simulation| {
-            let process = simulation.get_process(node_index);
+        let (actions, timeout) = self.run_with_disk_errors(node_index, |cluster| {
+            let process = cluster.get_process(node_index);
             let now = now - process.start_time;
             if std::mem::replace(&mut process.last_unix_time, unix_time) != unix_time {
                 process
@@ -314,23 +430,26 @@ impl Simulation<'_> {
             )
         });
         if self.stop_if_crashed(node_index) {
-            return Ok(());
+            return;
         }
         // A real timer fires late, which also lets virtual time pass in a busy loop.
         self.schedule_poll(
             node_index,
             timeout.min(Duration::from_secs(1)) + Duration::from_micros(100),
         );
-        self.check_visible_set(node_index)?;
+        let node = &mut self.nodes[node_index];
+        node.has_ever_answered |= node.get_state() != Some(NodeState::Recovering);
+        self.push_observation(node_index, Observation::Stepped);
         for action in actions {
-            if self.nodes[node_index].process.is_some() {
-                self.perform_action(node_index, action)?;
+            let is_last = matches!(action, Action::Stop { .. });
+            self.perform_action(node_index, action);
+            if is_last {
+                break;
             }
         }
-        Ok(())
     }
 
-    fn perform_action(&mut self, node_index: NodeIndex, action: Action) -> CheckResult {
+    fn perform_action(&mut self, node_index: NodeIndex, action: Action) {
         if !matches!(action, Action::Send { .. } | Action::RunJob(_)) {
             self.trace(format_args!("{} {action:?}", self.nodes[node_index].name));
         }
@@ -367,21 +486,22 @@ impl Simulation<'_> {
                 self.schedule_process_event(node_index, delay, ProcessEvent::RunJob(Box::new(job)));
             }
             Action::Reply { request_id, result } => {
-                self.handle_reply(node_index, request_id, result)?
+                self.push_observation(node_index, Observation::Reply { request_id, result });
             }
-            Action::Visible(ids) => self.check_announced(node_index, &ids)?,
+            Action::Visible(ids) => self.push_observation(node_index, Observation::Announced(ids)),
             Action::RecordPosition(bytes) => {
                 let position =
                     DurablePosition::of_store(self.get_process(node_index).machine.store());
                 self.nodes[node_index].recorded_position = Some((bytes, position));
             }
             Action::HubsChanged(_) | Action::Log { .. } => {}
-            Action::Stop { reason } => self.handle_store_failure(node_index, &reason)?,
+            Action::Stop { reason, .. } => {
+                self.push_observation(node_index, Observation::Failed { reason })
+            }
         }
-        Ok(())
     }
 
-    pub fn deliver_packet(&mut self, direction: Direction) -> CheckResult {
+    pub fn deliver_packet(&mut self, direction: Direction) {
         let delivery = self
             .network
             .receive(&mut self.scheduler, direction, |index| {
@@ -395,7 +515,7 @@ impl Simulation<'_> {
             later_frames,
         }) = delivery
         else {
-            return Ok(());
+            return;
         };
         let input = match (packet, id) {
             (Packet::Connect, _) if self.nodes[receiver].process.is_some() => {
@@ -406,11 +526,11 @@ impl Simulation<'_> {
                     certified_hub: client.is_hub().then(|| client.name.clone()),
                 }
             }
-            (Packet::Close, None) => return Ok(()),
+            (Packet::Close, None) => return,
             (Packet::Connect, _) | (_, None) => {
                 self.network
                     .send_packet(&mut self.scheduler, direction.reverse(), Packet::Close);
-                return Ok(());
+                return;
             }
             (Packet::Accept, Some(connection)) => Input::Connected { connection },
             (Packet::Close, Some(connection)) => {
@@ -427,23 +547,23 @@ impl Simulation<'_> {
                     if !self.nodes[receiver].is_hub()
                         && let Ok(Message::Batch(batch)) = Message::decode(&body)
                     {
-                        self.check_feed_batch(&batch)?;
+                        self.push_observation(receiver, Observation::FeedBatch(batch));
                     }
                     frames.push(ParsedFrame::parse(body));
                 }
-                let inbounds = self.run_with_disk_errors(receiver, |simulation| {
-                    Inbound::verify_frames(simulation.get_process(receiver).machine.store(), frames)
+                let inbounds = self.run_with_disk_errors(receiver, |cluster| {
+                    Inbound::verify_frames(cluster.get_process(receiver).machine.store(), frames)
                 });
-                inbounds.into_iter().for_each(|inbound| {
+                for inbound in inbounds {
                     self.queue_input(
                         receiver,
                         Input::Received {
                             connection,
                             inbound,
                         },
-                    )
-                });
-                return Ok(());
+                    );
+                }
+                return;
             }
         };
         let (sender_name, receiver_name) = (&self.nodes[sender].name, &self.nodes[receiver].name);
@@ -452,7 +572,6 @@ impl Simulation<'_> {
             direction.connection_number
         ));
         self.queue_input(receiver, input);
-        Ok(())
     }
 
     fn trace_frame(
