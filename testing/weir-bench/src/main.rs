@@ -24,11 +24,11 @@ struct Arguments {
     #[arg(long, global = true)]
     weir: Option<PathBuf>,
     #[command(subcommand)]
-    command: Command,
+    command: Benchmark,
 }
 
 #[derive(Subcommand)]
-enum Command {
+enum Benchmark {
     /// Measure the handoff on this machine alone, with a temporary cluster and leaves
     Handoff {
         /// Where to put the temporary directory; it must be on a real disk
@@ -120,7 +120,7 @@ fn main() -> Result<()> {
         Weir::select(path)?;
     }
     match arguments.command {
-        Command::Handoff {
+        Benchmark::Handoff {
             directory,
             fleet,
             load,
@@ -145,12 +145,12 @@ fn main() -> Result<()> {
             fleet.control_daemons(&weir, "stop")?;
             print_report(&[record?])
         }
-        Command::SmallPush {
+        Benchmark::SmallPush {
             client_config: Some(path),
             load,
             ..
         } => print_small_pushes(&path, &load),
-        Command::SmallPush {
+        Benchmark::SmallPush {
             client_config: None,
             directory,
             hubs,
@@ -169,34 +169,34 @@ fn main() -> Result<()> {
                 .transpose()?;
             print_small_pushes(&cluster.get_client_config(), &load)
         }
-        Command::CatchUp(arguments) => catch_up::run(arguments),
-        Command::CommandLine(arguments) => command_line::run(arguments),
-        Command::DeferredDesigns(arguments) => deferred_designs::run(arguments),
-        Command::DeferredHub(arguments) => deferred_hub::run(arguments),
-        Command::FeedReplay(arguments) => feed_replay::run(arguments),
-        Command::History(arguments) => history::run(arguments),
-        Command::Http(arguments) => http::run(arguments),
-        Command::StoreScale(arguments) => store_scale::run(arguments),
-        Command::WireBytes(arguments) => wire_bytes::run(arguments),
-        Command::WorkingLoop(arguments) => working_loop::run(arguments),
-        Command::WriteTree { directory, tree } => {
+        Benchmark::CatchUp(arguments) => catch_up::run(arguments),
+        Benchmark::CommandLine(arguments) => command_line::run(arguments),
+        Benchmark::DeferredDesigns(arguments) => deferred_designs::run(arguments),
+        Benchmark::DeferredHub(arguments) => deferred_hub::run(arguments),
+        Benchmark::FeedReplay(arguments) => feed_replay::run(arguments),
+        Benchmark::History(arguments) => history::run(arguments),
+        Benchmark::Http(arguments) => http::run(arguments),
+        Benchmark::StoreScale(arguments) => store_scale::run(arguments),
+        Benchmark::WireBytes(arguments) => wire_bytes::run(arguments),
+        Benchmark::WorkingLoop(arguments) => working_loop::run(arguments),
+        Benchmark::WriteTree { directory, tree } => {
             println!(
                 "{}",
                 serde_json::json!({ "byte_count": tree.build_tree().write_files(&directory)? })
             );
             Ok(())
         }
-        Command::PushTree {
+        Benchmark::PushTree {
             client_config,
             directory,
             tree,
         } => push_initial_tree(&Weir::find()?, &client_config, &directory, &tree),
-        Command::CreateLeaves {
+        Benchmark::CreateLeaves {
             client_config,
             directory,
             fleet,
         } => Fleet::create(&Weir::find()?, &client_config, &directory, fleet).map(drop),
-        Command::RunAgents {
+        Benchmark::RunAgents {
             directory,
             machines,
             load,
@@ -209,7 +209,7 @@ fn main() -> Result<()> {
             );
             Ok(())
         }
-        Command::Report {
+        Benchmark::Report {
             sample_files,
             window_start,
         } => {
