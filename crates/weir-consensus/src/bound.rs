@@ -1,0 +1,108 @@
+//! The lower bound that a restarted hub derives from reports (I12).
+
+use std::collections::BTreeSet;
+
+use crate::Membership;
+use crate::message::Report;
+use crate::reports::Reports;
+use crate::state::LogPosition;
+
+/// What a hub may have voted for or acknowledged before it started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct LowerBound {
+    pub(crate) term: u64,
+    pub(crate) position: LogPosition,
+}
+
+/// Why a hub can neither obtain its bound from reports nor form a group.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Blocker {
+    /// These hubs must report, finish their recovery under I9, or supply the entries up to the bound.
+    AwaitedHubs(BTreeSet<String>),
+    /// Committed entries may be lost, so an operator must rebuild the group.
+    LostEntries,
+}
+
+/// Returns the highest term and last entry of the hub `name`, whose state is `own_report`, and of every other voter.
+///
+/// A voter that was revoked or has lost its log can never report. It may have been the only link from an old
+/// configuration to the current one, so all members must report in its place. `is_serving` says that the hub has
+/// caught up under I9, and so knows the current members.
+pub(crate) fn compute_bound(
+    name: &str,
+    own_report: &Report,
+    reports: &Reports,
+    membership: &Membership,
+    is_serving: bool,
+) -> Result<LowerBound, Blocker> {
+    let own_log = own_report
+        .log
+        .as_ref()
+        .expect("only a hub with a log needs a bound");
+    let mut newest_log = own_log;
+    for log in reports.list_logs().filter(|log| log.epoch == own_log.epoch) {
+        if log.last_position > newest_log.last_position {
+            newest_log = log;
+        }
+    }
+    let get_report = |hub: &str| {
+        if hub == name {
+            Some(own_report)
+        } else {
+            reports.get(hub)
+        }
+    };
+
+    // The logs of learners do not count: if one alone held the last entry, no voter could ever reach the bound.
+    let mut bound = LowerBound {
+        term: own_log.term,
+        position: own_log.last_position,
+    };
+    let mut awaited_hubs = BTreeSet::new();
+    let mut intact_count = 0;
+    let mut lost_count = 0;
+    let mut needs_all_members = newest_log.required_reporters.is_empty();
+    for (&id, voter) in &newest_log.required_reporters {
+        match get_report(voter) {
+            _ if membership.revoked.contains(voter) => needs_all_members = true,
+            Some(report) if report.raft_id == id => {
+                intact_count += 1;
+                if let Some(log) = &report.log {
+                    bound.term = bound.term.max(log.term);
+                    bound.position = bound.position.max(log.last_position);
+                }
+            }
+            Some(_) => {
+                lost_count += 1;
+                needs_all_members = true;
+            }
+            None => {
+                awaited_hubs.insert(voter.clone());
+            }
+        }
+    }
+    if needs_all_members {
+        let peers = membership.list_peers();
+        awaited_hubs.extend(peers.filter(|peer| get_report(peer).is_none()).cloned());
+        if !is_serving {
+            awaited_hubs.insert(name.to_owned());
+        }
+    }
+    if !awaited_hubs.is_empty() {
+        return Err(Blocker::AwaitedHubs(awaited_hubs));
+    }
+
+    let position = bound.position;
+    let has_later_commit = |report: &Report| {
+        report.stored_position.epoch == own_log.epoch
+            && report.stored_position.index > position.index
+    };
+    if position.index == 0
+        || (lost_count > 0 && lost_count >= intact_count)
+        || has_later_commit(own_report)
+        || reports.iter().any(|(_, report)| has_later_commit(report))
+    {
+        return Err(Blocker::LostEntries);
+    }
+    Ok(bound)
+}

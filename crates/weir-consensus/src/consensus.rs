@@ -1,0 +1,532 @@
+//! The state machine that a hub hosts: it joins, forms and abandons groups, and exchanges probes and reports.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use weir_format::FormatError;
+use weir_protocol::{BranchRecord, TipPosition};
+use weir_store::StoreError;
+use weir_store::disk::Disk;
+
+use crate::bound::{Blocker, LowerBound, compute_bound};
+use crate::formation::{find_abandonment_reason, find_blocker, plan_group};
+use crate::log::{LOG_FILE_NAME, LoadedLog, Log, LogWriter, load_log};
+use crate::message::{Consent, Message, Probe, ProbePurpose, RaftEnvelope, Report};
+use crate::replica::{BoundState, Environment, Replica, replace_other_voter};
+use crate::reports::Reports;
+use crate::state::{RaftId, ReplicatedState, list_names};
+use crate::{
+    BranchChange, ConsensusStatus, FlushResult, Host, Leadership, Membership, NotLeader, Options,
+    Output, Time,
+};
+
+const PROBE_TICK_COUNT: u32 = 4;
+/// A report describes its sender for this long. For a lower bound it stays valid.
+const REPORT_LIFETIME_TICK_COUNT: u32 = 160;
+
+/// A hub's copy of the tip log, and its part in Raft. It does no I/O after [`Consensus::open`], and reads no clock.
+///
+/// Call [`Consensus::poll`] after each group of other calls, and at [`Consensus::get_next_timeout`].
+pub struct Consensus {
+    environment: Environment,
+    random: ChaCha8Rng,
+    writer: LogWriter,
+    /// `None` while the hub is joining.
+    replica: Option<Replica>,
+    raft_id: RaftId,
+    /// What the hub keeps of the last group that it abandoned.
+    abandoned: Consent,
+    /// The nonce of the coordinator to which the hub last consented.
+    coordinator_nonce: Option<u64>,
+    reports: Reports,
+    has_new_reports: bool,
+    unanswered_probes: Vec<(String, Probe)>,
+    blocker: Option<Blocker>,
+    tick_time: Time,
+    probe_time: Time,
+    /// Whether a proposal or read waits for the next poll.
+    needs_poll: bool,
+    outputs: Vec<Output>,
+}
+
+impl Consensus {
+    /// Reads the log file on `disk`. A hub whose log is absent or damaged joins under a new Raft id.
+    pub fn open(now: Time, options: Options, disk: Arc<dyn Disk>) -> io::Result<Self> {
+        let loaded_log = load_log(&*disk, &options.name)?;
+        let mut random = ChaCha8Rng::seed_from_u64(options.seed);
+        let mut consensus = Self {
+            environment: Environment {
+                options,
+                membership: Membership::default(),
+                now,
+                unix_time: 0,
+                is_serving: false,
+                can_flush: true,
+            },
+            writer: LogWriter::new(disk),
+            replica: None,
+            raft_id: random.random_range(1..=RaftId::MAX),
+            abandoned: Consent::default(),
+            coordinator_nonce: None,
+            reports: Reports::new(random.random()),
+            random,
+            has_new_reports: false,
+            unanswered_probes: Vec::new(),
+            blocker: None,
+            tick_time: now,
+            probe_time: now,
+            needs_poll: true,
+            outputs: Vec::new(),
+        };
+        match loaded_log {
+            LoadedLog::Absent => {}
+            LoadedLog::Invalid(error) => consensus.outputs.push(Output::make_warning(format!(
+                "{LOG_FILE_NAME} is unusable, so this hub joins under a new Raft id: {error}"
+            ))),
+            LoadedLog::Valid(log) => consensus.start_follower(*log, BoundState::Unknown),
+        }
+        Ok(consensus)
+    }
+
+    /// Sets the hubs of the cluster. Call it before the first poll, and at each change.
+    pub fn set_membership(&mut self, membership: Membership) {
+        let epoch = self
+            .replica
+            .as_ref()
+            .map(|replica| replica.node.get_epoch());
+        if epoch.is_some_and(|epoch| epoch < membership.min_epoch) {
+            self.abandon_group("an operator has requested a rebuild");
+        }
+        self.environment.membership = membership;
+    }
+
+    /// Says whether the hub has caught up under I9 and can write. A leader that cannot transfers its leadership.
+    pub fn set_serving(&mut self, is_serving: bool) {
+        self.environment.is_serving = is_serving;
+    }
+
+    /// Sets the wall clock, in seconds since the Unix epoch. It only decides the epoch of a new group.
+    pub fn set_unix_time(&mut self, unix_time: u64) {
+        self.environment.unix_time = unix_time;
+    }
+
+    /// Applies the `payload` of an [`Output::Send`] of the hub `from`. Call it in every state of the hub.
+    pub fn handle_message(
+        &mut self,
+        now: Time,
+        from: &str,
+        payload: &[u8],
+    ) -> Result<(), FormatError> {
+        self.environment.now = now;
+        match Message::decode(payload)? {
+            Message::Probe(probe) => self.unanswered_probes.push((from.to_owned(), probe)),
+            Message::Report(report) => {
+                self.reports.insert(from, report);
+                self.has_new_reports = true;
+            }
+            Message::Barrier { nonce, position } => {
+                if let Some(replica) = &mut self.replica
+                    && nonce == self.reports.get_nonce()
+                {
+                    let term = position.term;
+                    replica.node.adopt_bound(LowerBound { term, position });
+                }
+            }
+            Message::Raft(envelope) => self.handle_envelope(from, *envelope),
+        }
+        Ok(())
+    }
+
+    /// Says that the last connection to `peer` has closed. If that is the leader, an election starts sooner.
+    pub fn handle_disconnect(&mut self, now: Time, peer: &str) {
+        self.environment.now = now;
+        if let Some(replica) = &mut self.replica {
+            replica.handle_disconnect(peer);
+        }
+    }
+
+    /// Applies the result of the job in the last [`Output::Flush`]. A failed flush is retried.
+    pub fn finish_flush(&mut self, now: Time, result: FlushResult) {
+        self.environment.now = now;
+        let is_durable = self.writer.finish_flush(now, result, &mut self.outputs);
+        if let Some(replica) = &mut self.replica {
+            replica.finish_flush(&self.environment, is_durable, &mut self.outputs);
+        }
+    }
+
+    /// Runs the timers that are due, and appends what the host must do to `outputs`, even if `host` returns an error.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        host: &dyn Host,
+        outputs: &mut Vec<Output>,
+    ) -> Result<(), StoreError> {
+        let tuning = &self.environment.options.tuning;
+        // Missed ticks are skipped, so a hub that was paused reads its messages before it suspects the leader.
+        let is_tick = now >= self.tick_time;
+        if is_tick {
+            self.tick_time = now + tuning.tick_interval;
+        }
+        self.environment.can_flush = self.writer.is_healthy(now, tuning.flush_timeout);
+        self.environment.now = now;
+        self.needs_poll = false;
+
+        let mut result = Ok(());
+        self.answer_probes(host);
+        if std::mem::take(&mut self.has_new_reports) || is_tick {
+            result = self.evaluate_reports(host);
+        }
+        if let Some(replica) = &mut self.replica {
+            if is_tick {
+                replica.advance_timers(&self.environment, &self.reports, &mut self.outputs);
+            }
+            result = result.and(replica.deliver_delayed(now, host, &mut self.outputs));
+            replica.process_changes(&self.environment, &mut self.outputs);
+            replica.start_flush(&self.environment, &mut self.writer, &mut self.outputs);
+        }
+        if now >= self.probe_time {
+            self.send_probes();
+        }
+        outputs.append(&mut self.outputs);
+        result
+    }
+
+    /// Returns when to call [`Consensus::poll`] if nothing else happens. It may be in the past.
+    pub fn get_next_timeout(&self) -> Time {
+        if self.needs_poll {
+            self.environment.now
+        } else {
+            self.tick_time
+        }
+    }
+
+    /// Returns the name of the leader, which may be this hub, if the hub is in contact with one.
+    pub fn get_leader(&self) -> Option<&str> {
+        self.replica.as_ref()?.get_leader(&self.environment)
+    }
+
+    /// Returns the term in which this hub leads and accepts proposals.
+    ///
+    /// At the moment when this becomes `Some`, every change in the hub's log is committed and has been output.
+    pub fn get_leadership(&self) -> Option<Leadership> {
+        self.replica.as_ref()?.get_leadership()
+    }
+
+    /// Appends one entry with `changes`, whose tips must be visible on this hub (I10).
+    ///
+    /// It has committed once an [`Output::Committed`] has the term of `leadership` and the returned position. It
+    /// never fails while [`Consensus::get_leadership`] returns `leadership`.
+    pub fn propose(
+        &mut self,
+        leadership: Leadership,
+        changes: Vec<BranchChange>,
+    ) -> Result<TipPosition, NotLeader> {
+        let replica = self.replica.as_mut().ok_or(NotLeader)?;
+        let position = replica.propose_changes(leadership, changes)?;
+        self.needs_poll = true;
+        Ok(position)
+    }
+
+    /// Starts to confirm with a majority that this hub leads. One [`Output::ReadFinished`] follows.
+    pub fn start_read(&mut self, read_id: u64) -> Result<(), NotLeader> {
+        self.replica
+            .as_mut()
+            .ok_or(NotLeader)?
+            .start_read(read_id)?;
+        self.needs_poll = true;
+        Ok(())
+    }
+
+    /// Returns the committed record of `branch`, as far as this hub has applied the log.
+    pub fn get_record(&self, branch: &str) -> Option<&BranchRecord> {
+        self.get_state()?.records.get(branch)
+    }
+
+    /// Returns the committed record of every branch, sorted by name.
+    pub fn list_records(&self) -> Vec<BranchRecord> {
+        self.get_state()
+            .map(ReplicatedState::list_records)
+            .unwrap_or_default()
+    }
+
+    /// Returns the protected branches for which no committed change has had `ends_adoption` since their protection.
+    /// The leader has yet to land the heads that they had then.
+    pub fn list_adopting_branches(&self) -> Vec<String> {
+        let branches = self.get_state().map(|state| &state.adopting_branches);
+        branches.into_iter().flatten().cloned().collect()
+    }
+
+    /// Returns the names of the voters, sorted.
+    pub fn list_voters(&self) -> Vec<String> {
+        self.get_state()
+            .map(|state| list_names(&state.configuration.voters))
+            .unwrap_or_default()
+    }
+
+    /// Describes the group and this hub's part in it.
+    pub fn get_status(&self) -> ConsensusStatus {
+        let mut status = match &self.replica {
+            Some(replica) => replica.get_status(&self.environment, &self.reports),
+            None => ConsensusStatus::default(),
+        };
+        status.flush_error = self.writer.get_error().map(str::to_owned);
+        if !status.has_reached_bound && status.leader.is_none() {
+            match &self.blocker {
+                Some(Blocker::AwaitedHubs(names)) => {
+                    status.awaited_hubs = names.iter().cloned().collect()
+                }
+                Some(Blocker::LostEntries) => status.needs_rebuild = true,
+                None => {}
+            }
+        }
+        status
+    }
+
+    fn get_state(&self) -> Option<&ReplicatedState> {
+        Some(self.replica.as_ref()?.node.get_state())
+    }
+
+    fn start_follower(&mut self, log: Log, bound: BoundState) {
+        self.raft_id = log.raft_id;
+        self.replica = Some(Replica::new(
+            &self.environment,
+            log,
+            bound,
+            self.reports.get_nonce(),
+        ));
+    }
+
+    fn start_leader(&mut self, epoch: u64, state: ReplicatedState) {
+        let voters = list_names(&state.configuration.voters).join(", ");
+        let log = Log::new(epoch, self.raft_id, state);
+        let replica = Replica::new_leader(&self.environment, log, self.reports.get_nonce());
+        if let Some(previous) = self.replica.replace(replica) {
+            previous.abandon_group(&mut self.outputs);
+        }
+        self.outputs.push(Output::make_info(format!(
+            "the voters of epoch {epoch} are now {voters}"
+        )));
+    }
+
+    fn handle_envelope(&mut self, sender: &str, envelope: RaftEnvelope) {
+        if self.replica.is_none()
+            && envelope.message.to == self.raft_id
+            && envelope.epoch >= self.environment.membership.min_epoch
+        {
+            // This start made the id, so it has lost no vote or entry, and needs no bound.
+            let log = Log::new(envelope.epoch, self.raft_id, ReplicatedState::default());
+            self.start_follower(log, BoundState::Reached);
+        }
+        if let Some(replica) = &mut self.replica {
+            replica.handle_envelope(self.environment.now, sender, envelope);
+        }
+    }
+
+    /// The log file stays until the next group's log replaces it.
+    fn abandon_group(&mut self, reason: &str) {
+        let replica = self
+            .replica
+            .take()
+            .expect("only a hub with a log abandons it");
+        let epoch = replica.node.get_epoch();
+        self.abandoned = Consent {
+            abandoned_epoch: epoch,
+            records: replica.node.get_state().list_records(),
+        };
+        replica.abandon_group(&mut self.outputs);
+        self.outputs.push(Output::make_warning(format!(
+            "discarding the tip log of epoch {epoch}: {reason}"
+        )));
+        self.renew_identity();
+    }
+
+    fn renew_identity(&mut self) {
+        self.raft_id = self.random.random_range(1..=RaftId::MAX);
+        self.reports = Reports::new(self.random.random());
+        self.blocker = None;
+    }
+
+    fn get_coordinator(&self) -> Option<&String> {
+        self.environment.membership.members.first()
+    }
+
+    fn can_consent(&self, coordinator: &String) -> bool {
+        let min_epoch = self.environment.membership.min_epoch;
+        self.replica.is_none()
+            && self.environment.is_serving
+            && self.get_coordinator() == Some(coordinator)
+            && self.reports.list_logs().all(|log| log.epoch < min_epoch)
+    }
+
+    fn make_report(&self, host: &dyn Host, has_consent: bool) -> Report {
+        let records = host.list_stored_records();
+        let mut report = Report {
+            raft_id: self.raft_id,
+            stored_position: records
+                .iter()
+                .map(|record| record.position)
+                .max()
+                .unwrap_or_default(),
+            log: self
+                .replica
+                .as_ref()
+                .map(|replica| replica.node.summarize_log()),
+            ..Report::default()
+        };
+        if has_consent {
+            let mut consent = self.abandoned.clone();
+            consent.records.extend(records);
+            report.consent = Some(consent);
+        }
+        report
+    }
+
+    fn answer_probes(&mut self, host: &dyn Host) {
+        for (sender, probe) in std::mem::take(&mut self.unanswered_probes) {
+            let has_consent = probe.purpose == ProbePurpose::FormGroup && self.can_consent(&sender);
+            if has_consent && self.coordinator_nonce.replace(probe.nonce) != Some(probe.nonce) {
+                self.renew_identity();
+            }
+            let report = Report {
+                probe_nonce: probe.nonce,
+                probe_time: probe.time,
+                ..self.make_report(host, has_consent)
+            };
+            self.outputs
+                .push(Message::Report(report).into_output(&sender));
+            if let (Some(replica), ProbePurpose::ObtainBound { epoch }) =
+                (&mut self.replica, probe.purpose)
+                && epoch == replica.node.get_epoch()
+            {
+                replica.request_barrier(&sender, probe.nonce);
+            }
+        }
+    }
+
+    fn send_probes(&mut self) {
+        let environment = &self.environment;
+        let name = &environment.options.name;
+        self.probe_time =
+            environment.now + environment.options.tuning.tick_interval * PROBE_TICK_COUNT;
+        let mut targets: BTreeSet<String> = environment.membership.list_peers().cloned().collect();
+        let purpose = match &self.replica {
+            Some(replica) if replica.node.get_bound() != BoundState::Reached => {
+                let own_log = replica.node.summarize_log();
+                for log in self.reports.list_logs().chain([&own_log]) {
+                    targets.extend(log.required_reporters.values().cloned());
+                }
+                ProbePurpose::ObtainBound {
+                    epoch: own_log.epoch,
+                }
+            }
+            None if self.can_consent(name) => ProbePurpose::FormGroup,
+            _ => ProbePurpose::Discover,
+        };
+        if let Some(replica) = &self.replica {
+            targets.retain(|target| replica.needs_report(environment, target));
+        }
+        targets.remove(name);
+        let probe = Probe {
+            nonce: self.reports.get_nonce(),
+            time: environment.now,
+            purpose,
+        };
+        for target in targets.difference(&environment.membership.revoked) {
+            self.outputs.push(Message::Probe(probe).into_output(target));
+        }
+    }
+
+    fn evaluate_reports(&mut self, host: &dyn Host) -> Result<(), StoreError> {
+        let lifetime = self.environment.options.tuning.tick_interval * REPORT_LIFETIME_TICK_COUNT;
+        let expiry_time = self.environment.now.saturating_sub(lifetime);
+        let Some(replica) = &self.replica else {
+            self.reports.remove_older(expiry_time);
+            return self.form_group(host);
+        };
+        if replica.node.get_bound() == BoundState::Reached {
+            self.reports
+                .remove_older(expiry_time.max(replica.configuration_time));
+            if self.environment.is_member()
+                && let Some(state) =
+                    replace_other_voter(&replica.node, &self.reports, &self.environment.membership)
+            {
+                self.start_leader(replica.node.get_epoch(), state);
+            }
+        } else {
+            self.obtain_bound(host);
+        }
+        if let Some(replica) = &self.replica
+            && replica.get_leader(&self.environment).is_none()
+            && let Some(reason) = find_abandonment_reason(
+                &self.environment.options.name,
+                self.raft_id,
+                &replica.node.summarize_log(),
+                &self.reports,
+                &self.environment.membership,
+            )
+        {
+            self.abandon_group(&reason);
+        }
+        Ok(())
+    }
+
+    fn obtain_bound(&mut self, host: &dyn Host) {
+        let result = compute_bound(
+            &self.environment.options.name,
+            &self.make_report(host, false),
+            &self.reports,
+            &self.environment.membership,
+            self.environment.is_serving,
+        );
+        self.blocker = Some(match result {
+            Ok(bound) => {
+                let replica = self
+                    .replica
+                    .as_mut()
+                    .expect("only a hub with a log needs a bound");
+                replica.node.adopt_bound(bound);
+                Blocker::AwaitedHubs(self.reports.list_holders(bound.position))
+            }
+            Err(blocker) => blocker,
+        });
+    }
+
+    fn form_group(&mut self, host: &dyn Host) -> Result<(), StoreError> {
+        let Environment {
+            options,
+            membership,
+            now,
+            unix_time,
+            ..
+        } = &self.environment;
+        let own_report = self.make_report(host, self.can_consent(&options.name));
+        self.blocker = find_blocker(&options.name, &own_report, &self.reports, membership);
+        let Some(plan) = plan_group(&options.name, &own_report, &self.reports, membership) else {
+            return Ok(());
+        };
+        let mut missing_tips = BTreeSet::new();
+        for (tip, holder) in plan.list_tips() {
+            if !host.is_visible(tip)? {
+                missing_tips.insert((tip, holder.clone()));
+            }
+        }
+        if missing_tips.is_empty() {
+            // The random milliseconds separate two rebuilds from one backup within a second.
+            let min_epoch = (unix_time * 1000)
+                .max(plan.known_epoch + 1)
+                .max(membership.min_epoch);
+            let epoch = min_epoch + self.random.random_range(0..1000);
+            self.start_leader(epoch, plan.into_state(epoch));
+        } else if *now >= self.probe_time {
+            for (tip, from) in missing_tips {
+                let manifests = vec![tip];
+                self.outputs
+                    .push(Output::ManifestsMissing { from, manifests });
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,172 @@
+//! Forming the first group or a rebuilt one, and abandoning a group.
+//!
+//! The member with the lowest name is the coordinator. It forms a group once every member has consented, which a hub
+//! does only while it has no log. A hub takes a new Raft id whenever it consents to another coordinator or to another
+//! start of one, so it can be a founding voter only of the last group to which it consented.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use weir_format::Id;
+use weir_protocol::{BranchRecord, BranchState, TipPosition};
+
+use crate::bound::Blocker;
+use crate::message::{LogSummary, Report};
+use crate::reports::Reports;
+use crate::state::{Configuration, LogPosition, RaftId, ReplicatedState};
+use crate::{MAX_VOTER_COUNT, MIN_VOTER_COUNT, Membership};
+
+/// The index of the snapshot with which a group starts. A group is established once a later entry has committed.
+pub(crate) const FOUNDING_INDEX: u64 = 1;
+const DEFAULT_PROTECTED_BRANCH: &str = "main";
+
+/// A group to which every member has consented.
+#[derive(Debug, Default)]
+pub(crate) struct GroupPlan {
+    configuration: Configuration,
+    /// The newest record of each branch, with the hub that holds it.
+    records: BTreeMap<String, (BranchRecord, String)>,
+    /// The highest epoch that any member knows.
+    pub(crate) known_epoch: u64,
+}
+
+/// Returns the group that the coordinator `name`, whose state is `own_report`, may form.
+pub(crate) fn plan_group(
+    name: &str,
+    own_report: &Report,
+    reports: &Reports,
+    membership: &Membership,
+) -> Option<GroupPlan> {
+    if own_report.consent.is_none()
+        || membership.members.len() < MIN_VOTER_COUNT
+        || find_blocker(name, own_report, reports, membership).is_some()
+    {
+        return None;
+    }
+    let mut plan = GroupPlan::default();
+    for member in &membership.members {
+        let report = if member == name {
+            own_report
+        } else {
+            reports.get(member)?
+        };
+        let consent = report.consent.as_ref()?;
+        if plan.configuration.voters.len() < MAX_VOTER_COUNT {
+            plan.configuration
+                .voters
+                .insert(report.raft_id, member.clone());
+        } else {
+            plan.configuration
+                .learners
+                .insert(report.raft_id, member.clone());
+        }
+        plan.known_epoch = plan.known_epoch.max(consent.abandoned_epoch);
+        for record in &consent.records {
+            plan.known_epoch = plan.known_epoch.max(record.position.epoch);
+            let newest = plan.records.get(&record.branch);
+            if newest.is_none_or(|(newest, _)| newest.position < record.position) {
+                plan.records
+                    .insert(record.branch.clone(), (record.clone(), member.clone()));
+            }
+        }
+    }
+    Some(plan)
+}
+
+/// Returns why no group forms, as the joining hub `name` sees it. Returns `None` if some hub has a group to join.
+pub(crate) fn find_blocker(
+    name: &str,
+    own_report: &Report,
+    reports: &Reports,
+    membership: &Membership,
+) -> Option<Blocker> {
+    if reports
+        .list_logs()
+        .any(|log| log.epoch >= membership.min_epoch)
+    {
+        return None;
+    }
+    let awaited_hubs: BTreeSet<String> = membership
+        .list_peers()
+        .filter(|&peer| peer != name && reports.get(peer).is_none())
+        .cloned()
+        .collect();
+    if !awaited_hubs.is_empty() {
+        return Some(Blocker::AwaitedHubs(awaited_hubs));
+    }
+    let knows_epoch = |report: &Report| {
+        let position = report.stored_position;
+        position.epoch >= membership.min_epoch && position.index > FOUNDING_INDEX
+    };
+    let is_lost = knows_epoch(own_report) || reports.iter().any(|(_, report)| knows_epoch(report));
+    is_lost.then_some(Blocker::LostEntries)
+}
+
+impl GroupPlan {
+    /// Returns each tip, with a hub on which it is visible.
+    pub(crate) fn list_tips(&self) -> impl Iterator<Item = (Id, &String)> {
+        let records = self.records.values();
+        records.filter_map(|(record, holder)| Some((record.get_tip()?, holder)))
+    }
+
+    /// Returns the founding snapshot. Every record gets a position in `epoch`, so that it supersedes any lost tip.
+    pub(crate) fn into_state(self, epoch: u64) -> ReplicatedState {
+        let index = FOUNDING_INDEX;
+        let position = TipPosition { epoch, index };
+        let mut state = ReplicatedState {
+            position: LogPosition { term: 1, index },
+            configuration: self.configuration,
+            ..ReplicatedState::default()
+        };
+        state.set_record(BranchRecord {
+            branch: DEFAULT_PROTECTED_BRANCH.to_owned(),
+            position,
+            state: BranchState::AwaitingFirstTip,
+        });
+        for (branch, (record, _)) in self.records {
+            let has_tip = record.get_tip().is_some();
+            state.set_record(BranchRecord { position, ..record });
+            // Lost tips and earlier forks stay forks.
+            if has_tip {
+                state.adopting_branches.remove(&branch);
+            }
+        }
+        state
+    }
+}
+
+/// Returns why the hub `name` must discard `own_log` and join under a new id. It must know no leader.
+pub(crate) fn find_abandonment_reason(
+    name: &str,
+    raft_id: RaftId,
+    own_log: &LogSummary,
+    reports: &Reports,
+    membership: &Membership,
+) -> Option<String> {
+    for log in reports.list_logs() {
+        if log.epoch == own_log.epoch {
+            let is_listed = log.required_reporters.contains_key(&raft_id)
+                || log.learners.contains_key(&raft_id);
+            if !is_listed
+                && log.last_position > own_log.last_position
+                && membership.members.contains(name)
+            {
+                return Some("the group has removed this log's Raft id".to_owned());
+            }
+        } else if log.is_established
+            && log.epoch >= membership.min_epoch
+            && (log.epoch > own_log.epoch || !own_log.is_established)
+        {
+            return Some(format!("the group of epoch {} has replaced it", log.epoch));
+        }
+    }
+    let is_established =
+        own_log.is_established || reports.list_logs().any(|log| log.is_established);
+    let mut peers = membership.list_peers();
+    let has_all_reports = peers.all(|peer| peer == name || reports.get(peer).is_some());
+    let mut voters = own_log.required_reporters.iter();
+    let is_incomplete = own_log.last_position.index == 0
+        || voters
+            .any(|(&id, voter)| reports.is_lost(id, voter) || membership.revoked.contains(voter));
+    (!is_established && has_all_reports && is_incomplete)
+        .then(|| "a founding voter stopped before the group committed an entry".to_owned())
+}

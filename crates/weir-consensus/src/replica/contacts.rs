@@ -1,0 +1,60 @@
+//! When each node last sent a Raft message.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::Time;
+use crate::state::RaftId;
+
+struct Contact {
+    name: String,
+    time: Time,
+    /// The time of the last message which said that the node can lead.
+    healthy_time: Option<Time>,
+    can_lead: bool,
+}
+
+pub(super) struct Contacts {
+    timeout: Duration,
+    by_id: BTreeMap<RaftId, Contact>,
+}
+
+impl Contacts {
+    pub(super) fn new(timeout: Duration) -> Self {
+        Self {
+            timeout,
+            by_id: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn record_message(&mut self, now: Time, id: RaftId, name: &str, can_lead: bool) {
+        let contact = self.by_id.entry(id).or_insert_with(|| Contact {
+            name: name.to_owned(),
+            time: now,
+            healthy_time: None,
+            can_lead,
+        });
+        contact.time = now;
+        contact.can_lead = can_lead;
+        if can_lead {
+            contact.healthy_time = Some(now);
+        }
+    }
+
+    pub(super) fn get_name(&self, id: RaftId) -> Option<&str> {
+        Some(&self.by_id.get(&id)?.name)
+    }
+
+    pub(super) fn get_healthy_time(&self, id: RaftId) -> Option<Time> {
+        self.by_id.get(&id)?.healthy_time
+    }
+
+    pub(super) fn is_reachable(&self, now: Time, id: RaftId) -> bool {
+        let contact = self.by_id.get(&id);
+        contact.is_some_and(|contact| now < contact.time + self.timeout)
+    }
+
+    pub(super) fn can_lead(&self, now: Time, id: RaftId) -> bool {
+        self.is_reachable(now, id) && self.by_id[&id].can_lead
+    }
+}

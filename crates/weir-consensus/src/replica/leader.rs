@@ -1,0 +1,227 @@
+//! What only a leader does: proposals, reads, barriers, changes of configuration and transfers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use weir_protocol::{BranchRecord, TipPosition};
+
+use super::Environment;
+use super::contacts::Contacts;
+use super::node::Node;
+use super::reads::Reads;
+use super::reconfiguration::{Observations, plan_configuration};
+use crate::message::Message;
+use crate::state::{Command, LogPosition, Nodes, has_name};
+use crate::{BranchChange, Leadership, Output, Time};
+
+/// A node that lacks at most this many committed entries has caught up.
+const MAX_LAG_ENTRY_COUNT: u64 = 256;
+
+struct Barrier {
+    nonce: u64,
+    index: u64,
+    /// Whether a probe has arrived since the last answer.
+    is_requested: bool,
+}
+
+/// The state of one term's leader.
+pub(super) struct Leader {
+    pub(super) leadership: Leadership,
+    start_time: Time,
+    /// Whether the host was last told that it may propose.
+    pub(super) is_accepting: bool,
+    /// Proposals are accepted, at first and after a pause, only once this entry is applied.
+    last_proposal_index: u64,
+    /// The last entry that followers were offered.
+    broadcast_index: u64,
+    pub(super) reads: Reads,
+    /// The newest barrier for each hub.
+    barriers: BTreeMap<String, Barrier>,
+    next_transfer_time: Time,
+}
+
+impl Leader {
+    pub(super) fn new(now: Time, leadership: Leadership, node: &Node) -> Self {
+        let last_index = node.get_last_position().index;
+        Self {
+            leadership,
+            start_time: now,
+            is_accepting: false,
+            last_proposal_index: last_index,
+            broadcast_index: 0,
+            reads: Reads::default(),
+            barriers: BTreeMap::new(),
+            next_transfer_time: now,
+        }
+    }
+
+    pub(super) fn propose_changes(
+        &mut self,
+        node: &mut Node,
+        changes: Vec<BranchChange>,
+    ) -> TipPosition {
+        let position = TipPosition {
+            epoch: self.leadership.epoch,
+            index: node.get_last_position().index + 1,
+        };
+        let mut records = Vec::new();
+        let mut adopted_branches = BTreeSet::new();
+        for change in changes {
+            if change.ends_adoption {
+                adopted_branches.insert(change.branch.clone());
+            }
+            records.push(BranchRecord {
+                branch: change.branch,
+                position,
+                state: change.state,
+            });
+        }
+        self.last_proposal_index = node.append_command(&Command::SetBranches {
+            records,
+            adopted_branches,
+        });
+        position
+    }
+
+    /// Appends a barrier for the start of the hub `name` that has `nonce`, unless this term has one.
+    pub(super) fn request_barrier(&mut self, node: &mut Node, name: &str, nonce: u64) {
+        let index = match self.barriers.get(name) {
+            Some(barrier) if barrier.nonce == nonce => barrier.index,
+            _ if node.is_transferring() => return,
+            _ => node.append_command(&Command::Barrier { nonce }),
+        };
+        let barrier = Barrier {
+            nonce,
+            index,
+            is_requested: true,
+        };
+        self.barriers.insert(name.to_owned(), barrier);
+    }
+
+    /// Sends the entries and starts the reads that have accumulated since the last call.
+    pub(super) fn broadcast_requests(&mut self, node: &mut Node) {
+        let last_index = node.get_last_position().index;
+        if last_index > self.broadcast_index {
+            self.broadcast_index = last_index;
+            node.raw.raft.bcast_append();
+        }
+        if let Some(context) = self.reads.start_round() {
+            node.raw.read_index(context);
+        }
+    }
+
+    /// Answers the reads and barriers whose entries are applied.
+    pub(super) fn answer_requests(&mut self, node: &Node, outputs: &mut Vec<Output>) {
+        let applied_index = node.get_state().position.index;
+        self.reads.finish_applied(applied_index, outputs);
+        for (name, barrier) in &mut self.barriers {
+            if barrier.is_requested && barrier.index <= applied_index {
+                barrier.is_requested = false;
+                let position = LogPosition {
+                    term: self.leadership.term,
+                    index: barrier.index,
+                };
+                let nonce = barrier.nonce;
+                outputs.push(Message::Barrier { nonce, position }.into_output(name));
+            }
+        }
+    }
+
+    pub(super) fn update_acceptance(
+        &mut self,
+        node: &Node,
+        is_serving: bool,
+        outputs: &mut Vec<Output>,
+    ) {
+        if !is_serving || node.is_transferring() {
+            self.stop_accepting(outputs);
+        } else if !self.is_accepting && node.get_state().position.index >= self.last_proposal_index
+        {
+            self.is_accepting = true;
+            outputs.push(Output::LeadershipChanged(Some(self.leadership)));
+        }
+    }
+
+    pub(super) fn stop_accepting(&mut self, outputs: &mut Vec<Output>) {
+        if self.is_accepting {
+            self.is_accepting = false;
+            outputs.push(Output::LeadershipChanged(None));
+            self.reads.fail_all(outputs);
+        }
+    }
+
+    /// Transfers the leadership to the voter that can lead and has the longest log, if there is one.
+    pub(super) fn transfer_leadership(
+        &mut self,
+        environment: &Environment,
+        node: &mut Node,
+        contacts: &Contacts,
+        outputs: &mut Vec<Output>,
+    ) {
+        let now = environment.now;
+        if now < self.next_transfer_time {
+            return;
+        }
+        let voters = node.get_state().configuration.voters.iter();
+        let target = voters
+            .filter(|&(&id, _)| contacts.can_lead(now, id))
+            .max_by_key(|&(&id, _)| (node.get_matched_index(id), contacts.get_healthy_time(id)));
+        if let Some((&id, name)) = target {
+            outputs.push(Output::make_info(format!(
+                "transferring the leadership to {name}"
+            )));
+            self.next_transfer_time = now + environment.options.tuning.get_contact_timeout();
+            node.raw.transfer_leader(id);
+        }
+    }
+
+    /// Proposes the next step towards a configuration that has the current members, with `joining` among them.
+    pub(super) fn reconfigure_group(
+        &self,
+        environment: &Environment,
+        node: &mut Node,
+        contacts: &Contacts,
+        joining: Nodes,
+    ) {
+        // A change is safe only after the leader has committed an entry of its own term, and the previous change.
+        let state = node.get_state();
+        if state.position.term != self.leadership.term
+            || node.is_transferring()
+            || !node.list_pending_configurations().is_empty()
+        {
+            return;
+        }
+        let now = environment.now;
+        let mut observations = Observations::default();
+        observations.reachable.insert(node.get_id());
+        let nodes = state
+            .configuration
+            .voters
+            .iter()
+            .chain(&state.configuration.learners);
+        for (&id, name) in nodes.filter(|&(&id, _)| id != node.get_id()) {
+            if has_name(&joining, name) {
+                observations.obsolete.insert(id);
+                continue;
+            }
+            // A hub that is recovering under I9 may not know all members yet.
+            if environment.is_serving && !environment.membership.members.contains(name) {
+                observations.obsolete.insert(id);
+            }
+            if contacts.is_reachable(now, id) {
+                observations.reachable.insert(id);
+            }
+            let min_index = state.position.index.saturating_sub(MAX_LAG_ENTRY_COUNT);
+            if contacts.can_lead(now, id) && node.get_matched_index(id) > min_index {
+                observations.caught_up.insert(id);
+            }
+            let healthy_time = contacts.get_healthy_time(id).unwrap_or_default();
+            if now >= healthy_time.max(self.start_time) + environment.options.tuning.voter_timeout {
+                observations.timed_out.insert(id);
+            }
+        }
+        observations.joining = joining;
+        if let Some(configuration) = plan_configuration(state, &observations) {
+            node.append_command(&Command::Configure(configuration));
+        }
+    }
+}

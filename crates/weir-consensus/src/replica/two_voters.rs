@@ -1,0 +1,65 @@
+//! Replacing one of two voters without a majority.
+//!
+//! Of two voters, each holds every committed entry, and neither can commit or be elected without the other. So if one
+//! can never return, the other may commit its whole log with a new configuration, alone.
+
+use super::node::{BoundState, Node};
+use crate::Membership;
+use crate::formation::FOUNDING_INDEX;
+use crate::reports::Reports;
+use crate::state::{LogPosition, ReplicatedState};
+
+/// Whether the node is one of two voters, and certain that no other configuration can have committed an entry.
+pub(super) fn can_replace_alone(node: &Node) -> bool {
+    let state = node.get_state();
+    let voters = &state.configuration.voters;
+    node.get_bound() == BoundState::Reached
+        && state.position.index > FOUNDING_INDEX
+        && voters.len() == 2
+        && voters.contains_key(&node.get_id())
+        && (node.list_pending_configurations().iter()).all(|pending| pending.voters == *voters)
+}
+
+/// Returns a snapshot of the node's whole log, in which another id replaces a voter that is lost or revoked.
+pub(crate) fn replace_other_voter(
+    node: &Node,
+    reports: &Reports,
+    membership: &Membership,
+) -> Option<ReplicatedState> {
+    if !can_replace_alone(node) {
+        return None;
+    }
+    let configuration = &node.get_state().configuration;
+    let (&old_id, old_name) = configuration
+        .voters
+        .iter()
+        .find(|&(&id, _)| id != node.get_id())?;
+    let is_revoked = membership.revoked.contains(old_name);
+    let (new_name, report) = reports.iter().find(|&(name, report)| {
+        let is_joining = report.log.is_none() && report.raft_id != old_id;
+        let is_learner = configuration.learners.contains_key(&report.raft_id);
+        membership.members.contains(name)
+            && (is_revoked || name == old_name)
+            && (is_joining || is_learner)
+    })?;
+
+    let mut state = node.get_state().clone();
+    for entry in node.raw.store().list_entries_after(state.position.index) {
+        state.apply_entry(entry);
+    }
+    state.position = LogPosition {
+        term: node.raw.raft.term + 1,
+        index: state.position.index + 1,
+    };
+    state
+        .configuration
+        .learners
+        .retain(|_, name| name != new_name);
+    state.configuration.voters.remove(&old_id);
+    state
+        .configuration
+        .voters
+        .insert(report.raft_id, new_name.clone());
+    state.previous_voters.clear();
+    Some(state)
+}

@@ -1,0 +1,73 @@
+//! The newest report from each hub.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::Time;
+use crate::message::{LogSummary, Report};
+use crate::state::{LogPosition, RaftId};
+
+/// The answers to the probes with one nonce.
+#[derive(Debug)]
+pub(crate) struct Reports {
+    nonce: u64,
+    by_name: BTreeMap<String, Report>,
+}
+
+impl Reports {
+    pub(crate) fn new(nonce: u64) -> Self {
+        Self {
+            nonce,
+            by_name: BTreeMap::new(),
+        }
+    }
+
+    pub(crate) fn get_nonce(&self) -> u64 {
+        self.nonce
+    }
+
+    /// Keeps `report` unless it answers another nonce, or an earlier probe than the last report from `name` did.
+    pub(crate) fn insert(&mut self, name: &str, report: Report) {
+        let previous = self.by_name.get(name);
+        if report.probe_nonce == self.nonce
+            && previous.is_none_or(|previous| previous.probe_time < report.probe_time)
+        {
+            self.by_name.insert(name.to_owned(), report);
+        }
+    }
+
+    /// Discards the answers to probes that were sent before `time`.
+    pub(crate) fn remove_older(&mut self, time: Time) {
+        self.by_name.retain(|_, report| report.probe_time >= time);
+    }
+
+    pub(crate) fn get(&self, name: &str) -> Option<&Report> {
+        self.by_name.get(name)
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (&String, &Report)> {
+        self.by_name.iter()
+    }
+
+    pub(crate) fn list_logs(&self) -> impl Iterator<Item = &LogSummary> {
+        self.by_name
+            .values()
+            .filter_map(|report| report.log.as_ref())
+    }
+
+    /// Returns the hubs whose logs reach `position`.
+    pub(crate) fn list_holders(&self, position: LogPosition) -> BTreeSet<String> {
+        let is_holder = |report: &Report| {
+            report
+                .log
+                .as_ref()
+                .is_some_and(|log| log.last_position >= position)
+        };
+        let holders = self.iter().filter(|(_, report)| is_holder(report));
+        holders.map(|(name, _)| name.clone()).collect()
+    }
+
+    /// Whether the hub `name` has reported under another id than `id`, whose log it therefore no longer has.
+    pub(crate) fn is_lost(&self, id: RaftId, name: &str) -> bool {
+        self.get(name).is_some_and(|report| report.raft_id != id)
+    }
+}

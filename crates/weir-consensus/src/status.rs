@@ -1,0 +1,66 @@
+//! A hub's part in the consensus group, for operators.
+
+use serde::{Deserialize, Serialize};
+
+/// What a hub does in the consensus group.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// It has no log. It waits for a leader to add it, or for a group to form.
+    #[default]
+    Joining,
+    /// It has restarted, and takes no part until it has a lower bound (I12).
+    Waiting,
+    /// It stores the log without voting.
+    Learner,
+    /// It is a voter, and not the leader.
+    Follower,
+    /// It orders the landings.
+    Leader,
+}
+
+impl Role {
+    /// Returns the name that JSON uses.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Joining => "joining",
+            Self::Waiting => "waiting",
+            Self::Learner => "learner",
+            Self::Follower => "follower",
+            Self::Leader => "leader",
+        }
+    }
+}
+
+/// The consensus group as one hub sees it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConsensusStatus {
+    /// The group's epoch, or 0 while the hub is joining.
+    pub epoch: u64,
+    /// The Raft term.
+    pub term: u64,
+    /// This hub's role.
+    pub role: Role,
+    /// The leader, if this hub is in contact with one.
+    pub leader: Option<String>,
+    /// The voters of the applied configuration, sorted.
+    pub voters: Vec<String>,
+    /// The learners of the applied configuration, sorted.
+    pub learners: Vec<String>,
+    /// The hubs whose reports a restarted hub needs: the voters, and any that a recent change added or removed.
+    pub required_reporters: Vec<String>,
+    /// Whether the voters are changing: an entry that changes them is unapplied, or the last one removed or replaced one.
+    pub is_reconfiguring: bool,
+    /// The hubs that this one waits for, to obtain its lower bound or to form a group.
+    pub awaited_hubs: Vec<String>,
+    /// The last entry that this hub knows to be committed.
+    pub commit_index: u64,
+    /// The last entry of this hub's log.
+    pub last_index: u64,
+    /// Whether the log has reached the lower bound of this start, so that another hub may be restarted (I12).
+    pub has_reached_bound: bool,
+    /// Whether too many voters have lost their logs or were revoked for a leader ever to be elected.
+    pub needs_rebuild: bool,
+    /// Why the last flush of the log failed, until one succeeds.
+    pub flush_error: Option<String>,
+}

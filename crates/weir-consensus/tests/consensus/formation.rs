@@ -1,0 +1,139 @@
+//! The first group, and rebuilt ones.
+
+use weir_consensus::{BranchChange, MessageKind, Role};
+use weir_protocol::BranchState;
+
+use crate::cluster::{Cluster, Packet, TICK};
+
+#[test]
+fn test_first_group_forms_only_once_every_member_has_reported() {
+    let mut cluster = Cluster::start_hubs("abcdefg", 0);
+    cluster.assert_no_leader("abcdef");
+    assert_eq!(cluster.get_status('c').awaited_hubs, ["g"]);
+    cluster.wait_for_leader("abcdefg");
+    let record = cluster.get_hub('g').store.record.clone().unwrap();
+    assert_eq!(record.state, BranchState::AwaitingFirstTip);
+    assert_eq!(cluster.get_status('g').voters.concat(), "abcde");
+}
+
+#[test]
+fn test_group_forms_whichever_hubs_restart_before_its_first_commit() {
+    for (names, restarted) in [
+        ("ab", "a"),
+        ("ab", "b"),
+        ("abc", "a"),
+        ("abc", "bc"),
+        ("abc", "abc"),
+    ] {
+        for undelivered_kind in [MessageKind::Append, MessageKind::Snapshot] {
+            let mut cluster = Cluster::start_hubs(names, 0);
+            cluster.deliver_matching(Packet::is_about_bounds);
+            cluster.advance_clock('a', TICK);
+            cluster.deliver_matching(|packet| packet.kind != undelivered_kind);
+            assert_eq!(cluster.get_status('a').role, Role::Leader);
+            cluster.network.clear();
+            for name in restarted.chars() {
+                cluster.restart_hub(name);
+            }
+            cluster.assert_progress(names);
+        }
+    }
+}
+
+#[test]
+fn test_hubs_with_empty_disks_form_no_second_group() {
+    let mut cluster = Cluster::form_group("abcde", 0);
+    let epoch = cluster.get_status('a').epoch;
+    cluster.wipe_hub('a');
+    cluster.wipe_hub('b');
+    cluster.assert_no_leader("ab");
+    cluster.assert_progress("abcde");
+    assert_eq!(cluster.get_status('a').epoch, epoch);
+}
+
+#[test]
+fn test_rebuild_after_a_lost_majority_keeps_the_newest_surviving_tip() {
+    let mut cluster = Cluster::form_group("abc", 0);
+    let tip = cluster.get_tip('c').unwrap();
+    let old_epoch = cluster.get_status('c').epoch;
+    let image = cluster.copy_disk('b');
+    cluster.wipe_hub('a');
+    cluster.wipe_hub('b');
+    cluster.assert_no_leader("abc");
+    assert!(cluster.get_status('c').needs_rebuild);
+
+    cluster.get_hub('a').store.missing_manifests.insert(tip);
+    cluster.rebuild_group();
+    cluster.assert_no_leader("abc");
+    assert!(cluster.get_hub('a').requested_manifests.contains(&tip));
+    cluster.get_hub('a').store.missing_manifests.clear();
+    cluster.wait_for_leader("abc");
+    let record = cluster.get_hub('b').store.record.clone().unwrap();
+    assert_eq!(record.get_tip(), Some(tip));
+    assert!(record.position.epoch > old_epoch);
+    assert!(
+        cluster
+            .get_hub('a')
+            .consensus
+            .list_adopting_branches()
+            .is_empty()
+    );
+
+    cluster.restore_hub('b', &image);
+    cluster.assert_progress("abc");
+    assert_eq!(cluster.get_status('b').epoch, record.position.epoch);
+}
+
+#[test]
+fn test_stored_tips_without_any_log_need_a_rebuild() {
+    let backup = Cluster::form_group("ab", 0).get_hub('a').store.clone();
+    let mut epochs = Vec::new();
+    for seed in [1, 2] {
+        let mut cluster = Cluster::start_hubs("ab", seed);
+        cluster.get_hub('b').store = backup.clone();
+        cluster.assert_no_leader("ab");
+        assert!(cluster.get_status('a').needs_rebuild);
+        let record = backup.record.as_ref().unwrap();
+        cluster.update_membership(|membership| membership.min_epoch = record.position.epoch + 1);
+        cluster.wait_for_leader("ab");
+        assert_eq!(cluster.get_tip('a'), record.get_tip());
+        epochs.push(cluster.get_status('a').epoch);
+    }
+    assert_ne!(epochs[0], epochs[1]);
+}
+
+#[test]
+fn test_branch_adopts_its_heads_once_for_each_protection() {
+    let mut cluster = Cluster::form_group("ab", 0);
+    let tip = BranchState::Tip(cluster.get_tip('a').unwrap());
+    for (branch, state, ends_adoption, expected) in [
+        ("release", tip, false, "main release"),
+        ("main", tip, true, "release"),
+        ("main", tip, false, "release"),
+        ("release", BranchState::Unprotected, false, ""),
+        ("release", BranchState::AwaitingFirstTip, false, "release"),
+        ("stable", tip, true, "release"),
+    ] {
+        let leader = cluster.wait_for_leader("ab");
+        let consensus = &mut cluster.get_hub(leader).consensus;
+        let change = BranchChange {
+            branch: branch.to_owned(),
+            state,
+            ends_adoption,
+        };
+        consensus
+            .propose(consensus.get_leadership().unwrap(), vec![change])
+            .unwrap();
+        cluster.run_ticks("ab", 1);
+        cluster.wipe_hub('b');
+        cluster.wait_for_voters("ab", "ab");
+        assert_eq!(
+            cluster
+                .get_hub('b')
+                .consensus
+                .list_adopting_branches()
+                .join(" "),
+            expected
+        );
+    }
+}

@@ -1,0 +1,149 @@
+//! Adding, removing and replacing voters.
+
+use weir_consensus::{MessageKind, Role};
+
+use crate::cluster::{Cluster, TICK};
+
+#[test]
+fn test_added_hubs_are_promoted_until_there_are_five_voters() {
+    let mut cluster = Cluster::form_group("ab", 0);
+    for name in "cdefg".chars() {
+        cluster.add_hub(name);
+    }
+    cluster.wait_for_voters("abcdefg", "abcde");
+    cluster.assert_progress("abcdefg");
+    assert_eq!(cluster.get_status('a').learners, ["f", "g"]);
+    assert_eq!(cluster.get_status('g').role, Role::Learner);
+    assert_eq!(cluster.get_status('g').leader.as_deref(), Some("a"));
+}
+
+#[test]
+fn test_learners_replace_voters_that_stay_unreachable() {
+    let mut cluster = Cluster::form_group("abcdefg", 0);
+    cluster.run_ticks("cdefg", 100);
+    assert_eq!(cluster.get_status('c').voters.concat(), "abcde");
+    cluster.wait_for_voters("cdefg", "cdefg");
+    cluster.assert_progress("efg");
+    cluster.assert_progress("abcdefg");
+    assert_eq!(cluster.get_status('a').role, Role::Learner);
+}
+
+#[test]
+fn test_unreachable_voter_stays_if_no_learner_can_replace_it() {
+    let mut cluster = Cluster::form_group("abc", 0);
+    cluster.run_ticks("ab", 400);
+    assert_eq!(cluster.get_status('a').voters.concat(), "abc");
+}
+
+#[test]
+fn test_no_restart_waits_for_a_removed_voter() {
+    for (removed, running, remaining) in [('a', "abc", "bc"), ('c', "abc", "ab"), ('c', "ab", "ab")]
+    {
+        let mut cluster = Cluster::form_group("abc", 0);
+        cluster.remove_hub(removed);
+        cluster.wait_for_voters(running, remaining);
+        for name in remaining.chars() {
+            cluster.restart_hub(name);
+        }
+        cluster.assert_progress(remaining);
+    }
+}
+
+#[test]
+fn test_removal_that_would_leave_no_reachable_majority_waits() {
+    let mut cluster = Cluster::form_group("abc", 0);
+    cluster.run_ticks("ab", 60);
+    cluster.remove_hub('b');
+    cluster.assert_progress("ab");
+    assert_eq!(cluster.get_status('a').voters.concat(), "abc");
+    cluster.wait_for_voters("abc", "ac");
+}
+
+#[test]
+fn test_hub_with_an_empty_disk_votes_again_under_a_new_id() {
+    for (wiped, survivors) in [('a', "ab"), ('c', "bc")] {
+        let mut cluster = Cluster::form_group("abc", 0);
+        cluster.wipe_hub(wiped);
+        cluster.wait_for_voters("abc", "abc");
+        cluster.run_ticks("abc", 10);
+        cluster.assert_progress(survivors);
+    }
+}
+
+#[test]
+fn test_hub_with_an_empty_disk_elects_no_voter_that_lacks_a_commit() {
+    let mut cluster = Cluster::form_group("abc", 0);
+    cluster.assert_progress("ac");
+    cluster.network.clear();
+    cluster.wipe_hub('c');
+    cluster.assert_no_leader("bc");
+    assert!(!cluster.get_status('b').needs_rebuild);
+    cluster.assert_progress("abc");
+}
+
+#[test]
+fn test_three_voters_restart_although_one_has_lost_its_disk() {
+    let mut cluster = Cluster::form_group("abc", 0);
+    cluster.restart_hub('a');
+    cluster.wipe_hub('b');
+    cluster.restart_hub('c');
+    cluster.assert_progress("abc");
+}
+
+#[test]
+fn test_intact_one_of_two_voters_replaces_the_lost_id_of_the_other() {
+    let mut cluster = Cluster::form_group("ab", 0);
+    let epoch = cluster.get_status('a').epoch;
+    for wiped in "baab".chars() {
+        cluster.wipe_hub(wiped);
+        cluster.assert_progress("ab");
+        assert_eq!(cluster.get_status(wiped).role, Role::Follower);
+        assert_eq!(cluster.get_status(wiped).epoch, epoch);
+    }
+}
+
+#[test]
+fn test_new_hub_replaces_a_revoked_one_of_two_voters() {
+    for is_restarted in [false, true] {
+        let mut cluster = Cluster::form_group("ab", 0);
+        if is_restarted {
+            cluster.restart_hub('a');
+        }
+        cluster.add_hub('c');
+        cluster.assert_no_leader("ac");
+        cluster.revoke_hub('b');
+        cluster.assert_progress("ac");
+        cluster.wait_for_voters("ac", "ac");
+    }
+}
+
+#[test]
+fn test_one_of_two_voters_that_has_no_bound_does_not_continue_alone() {
+    let mut cluster = Cluster::form_group("ab", 0);
+    let image = cluster.copy_disk('a');
+    cluster.assert_progress("ab");
+    cluster.restore_hub('a', &image);
+    cluster.wipe_hub('b');
+    cluster.assert_no_leader("ab");
+    assert!(cluster.get_status('a').needs_rebuild);
+}
+
+#[test]
+fn test_one_of_two_voters_with_an_unapplied_promotion_does_not_continue_alone() {
+    let mut cluster = Cluster::form_group("ab", 0);
+    cluster.add_hub('c');
+    cluster.run_until("abc", |cluster| cluster.get_status('c').learners == ["c"]);
+    cluster.advance_clock('a', TICK);
+    cluster.deliver_matching(|packet| packet.kind == MessageKind::Append);
+    cluster.deliver_matching(|packet| packet.to != 'b');
+    let status = cluster.get_status('b');
+    assert_eq!(
+        (status.voters.concat(), status.required_reporters.concat()),
+        ("ab".into(), "abc".into())
+    );
+    cluster.assert_progress("ac");
+    cluster.network.clear();
+    cluster.wipe_hub('a');
+    cluster.assert_no_leader("ab");
+    cluster.assert_progress("abc");
+}
