@@ -38,8 +38,12 @@ pub use error::{HistoryError, Result};
 pub use graph::Log;
 pub use history::History;
 pub use memory::MemoryRepository;
-pub use merge::{Conflict, ConflictKind, Merge, MergeRequest, TreeMerge};
+pub use merge::{
+    Conflict, ConflictKind, Merge, MergeCache, MergeRequest, PathMerge, PathMergeRequest, Rename,
+    TreeMerge,
+};
 pub use patch::{get_git_mode, quote_path, write_patch};
 pub use repository::{GraphNode, RecordSink, Repository};
 pub use store::StoreSink;
+pub use text::is_conflict_marker;
 pub use tree::{Change, Layer, Tree};

@@ -2,8 +2,14 @@
 
 use std::ops::Range;
 
-use imara_diff::{Algorithm, Diff, Interner, NoSliderHeuristic, Token};
+use gix_imara_diff::{Algorithm, Diff, Interner, NoSliderHeuristic, Token};
 use weir_format::delta::count_common_prefix;
+
+/// The histogram diff can scan the whole text once for each matching run. Past this many scanned lines, about 50 ms,
+/// Myers' diff is used. The limit is a count because a time would make merges nondeterministic (journal/line-diff.md).
+const MAX_HISTOGRAM_SCAN_COUNT: usize = 1 << 23;
+/// With at most this many runs, the histogram diff is used for a text of any length.
+const MAX_LINEAR_RUN_COUNT: usize = 32;
 
 /// The lines `old` of one text are replaced by the lines `new` of another.
 pub(crate) struct Hunk {
@@ -17,6 +23,8 @@ pub(crate) struct Lines<'a> {
     /// The start of each line, and the end of the last.
     offsets: Vec<usize>,
     tokens: Vec<Token>,
+    /// How often the text resumes at a line of the base, after a change.
+    run_count: usize,
 }
 
 impl<'a> Lines<'a> {
@@ -50,27 +58,35 @@ impl<'a> LineComparer<'a> {
             .map(|line| interner.intern(&text[line[0]..line[1]]))
             .collect();
         let mut line_indexes = vec![0; interner.num_tokens() as usize];
-        tokens
-            .iter()
-            .enumerate()
-            .for_each(|(index, token)| line_indexes[token.0 as usize] = index);
+        for (index, token) in tokens.iter().enumerate() {
+            line_indexes[token.0 as usize] = index;
+        }
         Self {
             base: Lines {
                 text,
                 offsets,
                 tokens,
+                run_count: 0,
             },
             interner,
             line_indexes,
         }
     }
 
-    /// Returns the lines of `text`, and its diff from the base by the histogram algorithm, which `git merge` also uses.
+    /// Returns the lines of `text`, and its diff from the base. That is the histogram diff, which `git merge` also
+    /// uses, unless it would take quadratic time.
     pub fn compare_text(&mut self, text: &'a [u8]) -> (Lines<'a>, Vec<Hunk>) {
         let lines = self.split_text(text);
+        let scan_count = lines.run_count * lines.count_lines().max(self.base.count_lines());
+        let algorithm =
+            if lines.run_count <= MAX_LINEAR_RUN_COUNT || scan_count <= MAX_HISTOGRAM_SCAN_COUNT {
+                Algorithm::Histogram
+            } else {
+                Algorithm::Myers
+            };
         let mut diff = Diff::default();
         diff.compute_with(
-            Algorithm::Histogram,
+            algorithm,
             &self.base.tokens,
             &lines.tokens,
             self.interner.num_tokens(),
@@ -96,6 +112,7 @@ impl<'a> LineComparer<'a> {
             text,
             offsets: Vec::with_capacity(capacity),
             tokens: Vec::with_capacity(capacity),
+            run_count: 0,
         };
         lines.offsets.push(0);
         // The line of the base that probably comes next.
@@ -127,10 +144,10 @@ impl<'a> LineComparer<'a> {
                 lines.offsets.push(end);
                 lines.tokens.push(token);
                 offset = end;
-                base_index = self
-                    .line_indexes
-                    .get(token.0 as usize)
-                    .map_or(base_index, |index| index + 1);
+                if let Some(index) = self.line_indexes.get(token.0 as usize) {
+                    base_index = index + 1;
+                    lines.run_count += 1;
+                }
             }
         }
         lines

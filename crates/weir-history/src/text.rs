@@ -1,12 +1,42 @@
 //! Line-based operations on file content: three-way merge and conflict markers.
 
+use weir_format::codec::write_bytes;
+use weir_format::{Id, Kind};
+
 use crate::lines::{Hunk, LineComparer};
 
 /// A NUL byte this close to the start makes a file binary, as in git.
 const BINARY_PROBE_BYTES: usize = 8000;
+/// The length of git's conflict markers.
+const MIN_MARKER_LENGTH: usize = 7;
+/// The repeated character and the label of each marker of a conflict.
+const MARKERS: [(u8, &[u8]); 4] = [
+    (b'<', b" ours"),
+    (b'|', b" base"),
+    (b'=', b""),
+    (b'>', b" theirs"),
+];
+/// The start of a line that stands for a whole conflict in a virtual merge base.
+const PLACEHOLDER_PREFIX: &str = "(the merge bases conflict here: ";
 
-/// Stands for lines of a virtual base that were not computed.
-const UNKNOWN_LINE: &[u8] = b"??????? unknown lines of a virtual merge base\n";
+/// Returns whether `line` starts or ends a conflict, or starts its base section. The separator `=======` is not
+/// included, since it also underlines headings.
+pub fn is_conflict_marker(line: &[u8]) -> bool {
+    !line.starts_with(b"=") && get_marker_length(line) >= MIN_MARKER_LENGTH
+}
+
+/// Returns the number of repeated marker characters if `line` has the form of a marker, and otherwise 0.
+fn get_marker_length(line: &[u8]) -> usize {
+    let Some(character @ (b'<' | b'|' | b'=' | b'>')) = line.first() else {
+        return 0;
+    };
+    let length = line.iter().take_while(|&byte| byte == character).count();
+    if line.get(length).is_none_or(u8::is_ascii_whitespace) {
+        length
+    } else {
+        0
+    }
+}
 
 pub(crate) fn is_binary(content: &[u8]) -> bool {
     content[..content.len().min(BINARY_PROBE_BYTES)].contains(&0)
@@ -14,19 +44,31 @@ pub(crate) fn is_binary(content: &[u8]) -> bool {
 
 /// Splits `content` into lines, each with its line feed. Only the last may lack one.
 pub(crate) fn split_lines(content: &[u8]) -> Vec<&[u8]> {
-    imara_diff::sources::byte_lines(content).collect()
+    gix_imara_diff::sources::byte_lines(content).collect()
+}
+
+/// What a line merge writes where both sides changed the same lines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum OverlapStyle {
+    /// A conflict with markers, for the user.
+    Markers,
+    /// A conflict as one line that identifies its base and its sides, in either order.
+    Placeholder,
+    /// The lines of both sides, and no conflict.
+    Union,
 }
 
 /// The result of [`merge_text`].
 pub(crate) struct MergedText {
     pub content: Vec<u8>,
+    /// With [`OverlapStyle::Placeholder`], this includes the placeholders that came from a side.
     pub has_conflicts: bool,
     /// The lines that each side removed or added.
     pub changed_line_counts: [usize; 2],
 }
 
 /// Merges the changes from `base` to each of `sides`. Different changes that overlap or touch are a conflict.
-pub(crate) fn merge_text(base: &[u8], sides: [&[u8]; 2]) -> MergedText {
+pub(crate) fn merge_text(base: &[u8], sides: [&[u8]; 2], style: OverlapStyle) -> MergedText {
     let mut comparer = LineComparer::new(base);
     let [(left_lines, left_hunks), (right_lines, right_hunks)] =
         sides.map(|side| comparer.compare_text(side));
@@ -70,11 +112,9 @@ pub(crate) fn merge_text(base: &[u8], sides: [&[u8]; 2]) -> MergedText {
             .content
             .extend_from_slice(base_lines.get_text(base_position..start));
         match (left, right) {
-            (Some(left), Some(right)) if left != right => merged.append_conflict(
-                &[base_lines.get_text(start..end)],
-                &split_lines(left),
-                &split_lines(right),
-            ),
+            (Some(left), Some(right)) if left != right => {
+                merged.append_overlap(base_lines.get_text(start..end), [left, right], style);
+            }
             _ => merged
                 .content
                 .extend_from_slice(left.or(right).unwrap_or_default()),
@@ -84,76 +124,105 @@ pub(crate) fn merge_text(base: &[u8], sides: [&[u8]; 2]) -> MergedText {
     merged
         .content
         .extend_from_slice(base_lines.get_text(base_position..base_lines.count_lines()));
-    merged
-}
-
-/// Merges without a base: wherever `sides` differ, the result has one line that no real file has.
-///
-/// Used as a base, it merges cleanly only what every possible true base would, and conflicts show that line.
-pub(crate) fn mask_differences(sides: [&[u8]; 2]) -> MergedText {
-    let mut comparer = LineComparer::new(sides[0]);
-    let (hunks, left) = (comparer.compare_text(sides[1]).1, comparer.base);
-    let mut merged = MergedText {
-        content: Vec::new(),
-        has_conflicts: true,
-        changed_line_counts: [0; 2],
-    };
-    let mut position = 0;
-    for hunk in hunks {
-        merged.append_lines(&[left.get_text(position..hunk.old.start), UNKNOWN_LINE]);
-        position = hunk.old.end;
+    if style == OverlapStyle::Placeholder && !merged.has_conflicts {
+        let content = &merged.content;
+        merged.has_conflicts = memchr::memmem::find_iter(content, PLACEHOLDER_PREFIX)
+            .any(|offset| offset == 0 || content[offset - 1] == b'\n');
     }
-    merged.append_lines(&[left.get_text(position..left.count_lines())]);
     merged
 }
 
 impl MergedText {
     fn append_lines(&mut self, lines: &[&[u8]]) {
-        lines
-            .iter()
-            .for_each(|line| self.content.extend_from_slice(line));
+        for line in lines {
+            self.content.extend_from_slice(line);
+        }
     }
 
-    /// Appends a conflict in git's `zdiff3` style: with the base, and with the sides' common ends outside it.
-    fn append_conflict(&mut self, base: &[&[u8]], left: &[&[u8]], right: &[&[u8]]) {
-        let prefix_length = left
-            .iter()
-            .zip(right)
-            .take_while(|(left, right)| left == right)
-            .count();
-        let (prefix, left, right) = (
-            &left[..prefix_length],
-            &left[prefix_length..],
-            &right[prefix_length..],
-        );
-        let suffix_length = left
-            .iter()
-            .rev()
-            .zip(right.iter().rev())
-            .take_while(|(left, right)| left == right)
-            .count();
+    /// Terminates the last line, if it came from a file without a final line feed.
+    fn terminate_line(&mut self, line_ending: &[u8]) {
+        if self.content.last().is_some_and(|&byte| byte != b'\n') {
+            self.content.extend_from_slice(line_ending);
+        }
+    }
+
+    /// Appends a region that the sides changed differently. Their common first and last lines stay outside the
+    /// conflict, as in git's `zdiff3` style.
+    fn append_overlap(&mut self, base: &[u8], sides: [&[u8]; 2], style: OverlapStyle) {
+        let [left, right] = sides.map(split_lines);
+        let prefix_length = count_equal_lines(left.iter(), right.iter());
+        let (prefix, left) = left.split_at(prefix_length);
+        let right = &right[prefix_length..];
+        let suffix_length = count_equal_lines(left.iter().rev(), right.iter().rev());
         let (left, suffix) = left.split_at(left.len() - suffix_length);
-        let right = &right[..right.len() - suffix_length];
-        let uses_crlf = left
-            .iter()
-            .chain(right)
-            .next()
-            .is_some_and(|line| line.ends_with(b"\r\n"));
-        let line_ending: &[u8] = if uses_crlf { b"\r\n" } else { b"\n" };
+        let mut sides = [left, &right[..right.len() - suffix_length]];
+        if style != OverlapStyle::Markers {
+            sides.sort_unstable();
+        }
         self.append_lines(prefix);
-        let sections = [
-            ("<<<<<<< ours", left),
-            ("||||||| base", base),
-            ("=======", right),
-            (">>>>>>> theirs", suffix),
-        ];
-        for (marker, lines) in sections {
-            if self.content.last().is_some_and(|&byte| byte != b'\n') {
-                self.content.extend_from_slice(line_ending);
-            }
-            self.append_lines(&[marker.as_bytes(), line_ending]);
+        let first_line = sides
+            .into_iter()
+            .flatten()
+            .find(|line| line.ends_with(b"\n"));
+        let uses_crlf = first_line
+            .copied()
+            .unwrap_or(&self.content)
+            .ends_with(b"\r\n");
+        let line_ending: &[u8] = if uses_crlf { b"\r\n" } else { b"\n" };
+        match style {
+            OverlapStyle::Markers => self.append_markers(base, sides, line_ending),
+            OverlapStyle::Placeholder => self.append_placeholder(base, sides, line_ending),
+            OverlapStyle::Union => self.append_union(sides, line_ending),
+        }
+        self.append_lines(suffix);
+        self.has_conflicts |= style != OverlapStyle::Union;
+    }
+
+    fn append_markers(&mut self, base: &[u8], [left, right]: [&[&[u8]]; 2], line_ending: &[u8]) {
+        let base = split_lines(base);
+        let sections = [left, &base, right, &[]];
+        let inner_lengths: foldhash::HashSet<usize> = sections
+            .into_iter()
+            .flatten()
+            .map(|line| get_marker_length(line))
+            .collect();
+        let mut length = MIN_MARKER_LENGTH;
+        while inner_lengths.contains(&length) {
+            length += 2;
+        }
+        for ((character, label), lines) in MARKERS.into_iter().zip(sections) {
+            self.terminate_line(line_ending);
+            self.content.extend(std::iter::repeat_n(character, length));
+            self.append_lines(&[label, line_ending]);
             self.append_lines(lines);
         }
-        self.has_conflicts = true;
     }
+
+    /// The hash covers `base`, so that a conflict between two resolutions differs from the one that they resolved.
+    fn append_placeholder(&mut self, base: &[u8], sides: [&[&[u8]]; 2], line_ending: &[u8]) {
+        let mut identity = Vec::new();
+        for text in [base, &sides[0].concat(), &sides[1].concat()] {
+            write_bytes(&mut identity, text);
+        }
+        let hash = Id::compute(Kind::Blob, &identity).get_prefix();
+        self.append_lines(&[
+            format!("{PLACEHOLDER_PREFIX}{hash:016x})").as_bytes(),
+            line_ending,
+        ]);
+    }
+
+    fn append_union(&mut self, [first, second]: [&[&[u8]]; 2], line_ending: &[u8]) {
+        self.append_lines(first);
+        self.terminate_line(line_ending);
+        self.append_lines(second);
+    }
+}
+
+fn count_equal_lines<Line: PartialEq>(
+    left: impl Iterator<Item = Line>,
+    right: impl Iterator<Item = Line>,
+) -> usize {
+    left.zip(right)
+        .take_while(|(left, right)| left == right)
+        .count()
 }

@@ -1,16 +1,33 @@
 //! The kinds of merge conflict.
 
 use serde::{Deserialize, Serialize};
+use strum::{FromRepr, IntoStaticStr};
 
 /// A path that needs a decision.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Conflict {
+    /// The path in the merged tree.
     pub path: Vec<u8>,
+    /// Why it conflicts.
     pub kind: ConflictKind,
 }
 
-/// Why a path conflicts, and what the merged tree holds there.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Why a path conflicts, and what the merged tree holds there. Merge manifests store the discriminants.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    IntoStaticStr,
+    FromRepr,
+)]
+#[strum(serialize_all = "snake_case")]
+#[repr(u8)]
 #[serde(rename_all = "snake_case")]
 pub enum ConflictKind {
     /// Both sides changed the same lines. The file has conflict markers.
@@ -25,27 +42,24 @@ pub enum ConflictKind {
     Mode,
     /// Both sides changed a symlink's target. Ours is kept.
     Symlink,
-    /// Both sides changed a binary or very large file. Ours is kept.
+    /// Both sides changed a binary or very large file, or one whose attributes forbid a line merge. Ours is kept.
     Binary,
     /// One side renamed a file that the other deleted. The renamed file is kept.
     RenameDelete,
     /// The sides renamed one file to different paths. Both are kept.
     RenameRename,
+    /// One side added a file to a directory that the other renamed. The file moves too, if its new path is free.
+    DirectoryRename,
 }
 
 impl ConflictKind {
     /// The name in JSON and in messages.
     pub fn as_str(self) -> &'static str {
-        match self {
-            Self::Content => "content",
-            Self::AddAdd => "add_add",
-            Self::EditDelete => "edit_delete",
-            Self::FileDirectory => "file_directory",
-            Self::Mode => "mode",
-            Self::Symlink => "symlink",
-            Self::Binary => "binary",
-            Self::RenameDelete => "rename_delete",
-            Self::RenameRename => "rename_rename",
-        }
+        self.into()
+    }
+
+    /// Returns whether the conflicted file has conflict markers.
+    pub fn has_markers(self) -> bool {
+        matches!(self, Self::Content | Self::AddAdd)
     }
 }

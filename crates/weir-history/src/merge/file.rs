@@ -1,15 +1,14 @@
 //! The three-way merge of one file's presence, mode and content.
 
-use weir_format::{FileState, Mode};
+use weir_format::{FileState, Mode, Reference};
 
 use super::ConflictKind;
-use super::content::{ContentInputs, ContentOutput};
-use crate::Result;
+use super::content::ContentOutput;
 
-/// What a merged tree holds at one path. A conflict always comes with a file.
+/// What a merged tree holds at one path.
 ///
-/// A conflicted value in a virtual base equals no committed value, so two different resolutions conflict again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A conflicted entry of a virtual base equals no committed one, so two different resolutions conflict again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct MergedEntry {
     pub file: Option<FileState>,
     pub conflict: Option<ConflictKind>,
@@ -25,95 +24,127 @@ impl From<Option<FileState>> for MergedEntry {
 }
 
 impl MergedEntry {
-    /// A base that was not computed. Any difference between the sides conflicts.
-    pub const UNKNOWN: Self = Self {
-        file: None,
-        conflict: Some(ConflictKind::Content),
-    };
-
-    /// Keeps the conflict of `other`, an input of this value, unless this value has its own.
-    pub fn inherit_conflict(self, other: Self) -> Self {
+    /// Returns the entry with `conflict`, unless it has one of its own.
+    pub(super) fn or_conflict(self, conflict: impl Into<Option<ConflictKind>>) -> Self {
         Self {
-            conflict: self.conflict.or(other.conflict),
+            conflict: self.conflict.or(conflict.into()),
             ..self
         }
     }
 }
 
-/// Merges two values. `merge_content` is called if both sides changed a file's content.
-pub(super) fn merge_values(
-    base: MergedEntry,
-    [left, right]: [MergedEntry; 2],
-    merge_content: impl FnOnce(ContentInputs) -> Result<Option<ContentOutput>>,
-) -> Result<MergedEntry> {
-    let merged = match (left.file, right.file) {
-        _ if left.file == right.file => left,
-        _ if left == base => return Ok(right),
-        _ if right == base => return Ok(left),
-        (Some(left), Some(right)) => merge_files(base, [left, right], merge_content)?,
-        (left, right) => MergedEntry {
-            file: left.or(right),
-            conflict: Some(ConflictKind::EditDelete),
-        },
-    };
-    Ok(merged.inherit_conflict(left).inherit_conflict(right))
+/// Who reads the result of a merge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum MergePurpose {
+    /// The user, who gets conflict markers with the first side as "ours".
+    Output,
+    /// Another merge. The result does not depend on the order of the sides, and directory renames are not inferred.
+    VirtualBase,
 }
 
-fn merge_files(
+/// The result of [`merge_entries`].
+pub(super) enum FileMerge {
+    Finished(MergedEntry),
+    /// Both sides changed the content.
+    NeedsLineMerge(PendingFile),
+}
+
+/// A merge of a file that lacks only the result of its line merge.
+pub(super) struct PendingFile {
+    /// Without a base, the base is empty.
+    pub base: Option<Reference>,
+    pub sides: [Reference; 2],
+    mode: Mode,
+    /// The kind that a conflict of lines has.
+    line_conflict: ConflictKind,
+    /// The conflict that remains after a clean line merge.
+    other_conflict: Option<ConflictKind>,
+}
+
+impl PendingFile {
+    /// `output` is `None` if the file cannot be merged by line.
+    pub(super) fn finish(&self, output: Option<ContentOutput>) -> MergedEntry {
+        let (content, conflict) = match output {
+            None => (self.sides[0], Some(ConflictKind::Binary)),
+            Some(output) if output.has_conflicts => (output.content, Some(self.line_conflict)),
+            Some(output) => (output.content, self.other_conflict),
+        };
+        MergedEntry {
+            file: Some(FileState {
+                mode: self.mode,
+                content,
+            }),
+            conflict,
+        }
+    }
+}
+
+/// Merges the entries of one file, without reading content.
+pub(super) fn merge_entries(
     base: MergedEntry,
-    [left, right]: [FileState; 2],
-    merge_content: impl FnOnce(ContentInputs) -> Result<Option<ContentOutput>>,
-) -> Result<MergedEntry> {
+    mut sides: [MergedEntry; 2],
+    purpose: MergePurpose,
+) -> FileMerge {
+    if let Some(entry) = merge_scalars(Some(base), sides) {
+        return FileMerge::Finished(entry);
+    }
+    if purpose == MergePurpose::VirtualBase {
+        sides.sort_unstable();
+    }
+    let finish = |file, conflict: Option<ConflictKind>| {
+        let conflict = conflict.or(sides[0].conflict).or(sides[1].conflict);
+        FileMerge::Finished(MergedEntry { file, conflict })
+    };
+    let (left, right) = match sides.map(|side| side.file) {
+        [left, right] if left == right => return finish(left, None),
+        [Some(left), Some(right)] => (left, right),
+        [left, right] => return finish(left.or(right), Some(ConflictKind::EditDelete)),
+    };
     let is_symlink = left.mode == Mode::Symlink;
     if is_symlink != (right.mode == Mode::Symlink) {
-        return Ok(MergedEntry {
-            file: Some(left),
-            conflict: Some(ConflictKind::Mode),
-        });
+        return finish(Some(left), Some(ConflictKind::Mode));
     }
+
     // A base of another type, or one that stands for two unmerged values, says nothing about either side.
-    let base_file = base
-        .file
-        .filter(|file| (file.mode == Mode::Symlink) == is_symlink);
-    let base_file = base_file.filter(|_| base.conflict != Some(ConflictKind::Mode));
-    let mode = merge_scalars(base_file.map(|file| file.mode), [left.mode, right.mode]);
-    let is_base_merged = !matches!(
-        base.conflict,
-        Some(ConflictKind::Symlink | ConflictKind::Binary)
-    );
-    let base_content = base_file
-        .filter(|_| is_base_merged)
-        .map(|file| file.content);
-    let inputs = ContentInputs {
+    let base_file = match base.conflict {
+        Some(ConflictKind::Mode) => None,
+        _ => base
+            .file
+            .filter(|file| (file.mode == Mode::Symlink) == is_symlink),
+    };
+    let base_content = match base.conflict {
+        Some(ConflictKind::Symlink | ConflictKind::Binary) => None,
+        _ => base_file.map(|file| file.content),
+    };
+    let (mode, mode_conflict) =
+        match merge_scalars(base_file.map(|file| file.mode), [left.mode, right.mode]) {
+            Some(mode) => (mode, None),
+            None => (left.mode, Some(ConflictKind::Mode)),
+        };
+    let contents = [left.content, right.content];
+    if let Some(content) = merge_scalars(base_content, contents) {
+        return finish(Some(FileState { mode, content }), mode_conflict);
+    }
+    if is_symlink {
+        return finish(Some(left), Some(ConflictKind::Symlink));
+    }
+
+    let is_output = purpose == MergePurpose::Output;
+    // A replayed resolution removes a side's placeholders, so in a virtual base the merged text decides.
+    let side_conflict = sides
+        .iter()
+        .filter_map(|side| side.conflict)
+        .find(|kind| is_output || !kind.has_markers());
+    FileMerge::NeedsLineMerge(PendingFile {
         base: base_content,
-        is_base_unknown: base == MergedEntry::UNKNOWN,
-        sides: [left.content, right.content],
-    };
-    let (content, conflict) = match merge_scalars(inputs.base, inputs.sides) {
-        Some(content) => (content, None),
-        None if is_symlink => (left.content, Some(ConflictKind::Symlink)),
-        None => match merge_content(inputs)? {
-            None => (left.content, Some(ConflictKind::Binary)),
-            Some(ContentOutput {
-                content,
-                has_conflicts,
-            }) => {
-                let kind = if base.file.is_some() {
-                    ConflictKind::Content
-                } else {
-                    ConflictKind::AddAdd
-                };
-                (content, has_conflicts.then_some(kind))
-            }
+        sides: contents,
+        mode,
+        line_conflict: if is_output && base.file.is_none() {
+            ConflictKind::AddAdd
+        } else {
+            ConflictKind::Content
         },
-    };
-    let file = FileState {
-        mode: mode.unwrap_or(left.mode),
-        content,
-    };
-    Ok(MergedEntry {
-        file: Some(file),
-        conflict: conflict.or(mode.is_none().then_some(ConflictKind::Mode)),
+        other_conflict: mode_conflict.or(side_conflict),
     })
 }
 

@@ -1,31 +1,43 @@
 //! Three-way merges of trees. docs/merging.md states the rules, and journal/merges.md the reasons.
 
+mod attributes;
 mod backoff;
 mod conflict;
 mod content;
 mod file;
+mod heads;
+mod manifest;
 mod output;
+mod paths;
+mod record;
 mod rename;
-mod virtual_tree;
+mod replay;
+mod three_way;
+mod tree;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use weir_format::{Id, Manifest, ManifestHeader};
+use weir_format::{Id, Manifest};
 
 pub use self::conflict::{Conflict, ConflictKind};
-use self::virtual_tree::Merger;
+use self::content::ContentAccess;
+pub use self::content::MergeCache;
+use self::file::MergePurpose;
+use self::heads::HeadMerger;
+use self::output::build_output;
+pub use self::paths::{PathMerge, PathMergeRequest};
+use self::record::MergeRecord;
 use crate::{Change, History, HistoryError, RecordSink, Result};
 
 /// The author of every deterministic merge.
 const MERGE_AUTHOR: &str = "weir";
-/// The most branches that a deterministic merge's message names.
-const MAX_NAMED_BRANCH_COUNT: usize = 3;
 
 /// What to merge.
 #[derive(Clone, Copy, Debug)]
 pub struct MergeRequest<'a> {
     /// The working tree's manifest.
     pub ours: Id,
+    /// The manifests to merge into it.
     pub others: &'a [Id],
     /// Whether every one of `others` becomes a parent, even an ancestor of another head. `merge --all-heads` and
     /// `land` set it, so that the merge retires each open head.
@@ -40,6 +52,7 @@ pub struct Merge {
     /// The parents of the merge commit, sorted. A head that is an ancestor of another is left out, unless it is
     /// needed to retire a head of its branch.
     pub parents: Vec<Id>,
+    /// The merged tree.
     pub tree: TreeMerge,
 }
 
@@ -50,6 +63,32 @@ pub struct TreeMerge {
     pub changes: Vec<Change>,
     /// Sorted by path, with at most one for each path.
     pub conflicts: Vec<Conflict>,
+    /// The renames that the merge followed, sorted. They explain each changed path that the other side did not change.
+    pub renames: Vec<Rename>,
+    /// The header extensions of a merge manifest that has exactly the merged tree. Empty if there are conflicts.
+    pub extensions: BTreeMap<String, Vec<u8>>,
+}
+
+impl TreeMerge {
+    /// Records that a manifest with this tree is the automatic merge of its parents.
+    fn record_automatic_merge(&mut self) {
+        if self.conflicts.is_empty() {
+            let record = MergeRecord {
+                renames: self.renames.clone(),
+                ..MergeRecord::default()
+            };
+            self.extensions = record.to_extensions();
+        }
+    }
+}
+
+/// A file that moved.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Rename {
+    /// The old path.
+    pub source: Vec<u8>,
+    /// The new path.
+    pub target: Vec<u8>,
 }
 
 impl History {
@@ -62,12 +101,17 @@ impl History {
             others,
             keep_all_parents,
         } = request;
-        let mut merger = Merger::new(self);
-        let heads = merger
-            .ancestry
-            .find_independent_heads(&[&[ours], others].concat())?;
-        let tree = merge_heads(&mut merger, ours, &heads)?;
-        merger.write_contents(&tree, sink)?;
+        let mut cache = MergeCache::default();
+        let mut merger = HeadMerger::new(
+            self,
+            &mut cache,
+            ContentAccess::Parallel,
+            MergePurpose::Output,
+        );
+        let heads = merger.find_independent_heads(&[&[ours], others].concat())?;
+        let merged = merger.merge_heads(&heads, Some(ours))?;
+        let mut tree = build_output(&self.load_tree(ours)?, merged.tree);
+        merger.contents().write_contents(&tree.changes, sink)?;
 
         let mut parents = BTreeSet::from_iter(heads);
         if keep_all_parents {
@@ -82,6 +126,9 @@ impl History {
                 parents.insert(ours);
             }
         }
+        if parents.len() > 1 {
+            tree.record_automatic_merge();
+        }
         Ok(Merge {
             ours,
             parents: parents.into_iter().collect(),
@@ -89,105 +136,39 @@ impl History {
         })
     }
 
-    /// Builds the deterministic manifest of a clean `merge` on `branch`, and stores nothing. If the merge has one
-    /// parent and it is on `branch` (a fast-forward, or nothing to merge), the result is that existing manifest.
-    pub fn build_merge_manifest(&self, merge: &Merge, branch: &str) -> Result<Manifest> {
-        let parents = self.read_manifests(&merge.parents)?;
-        let headers = parents.iter().map(Manifest::header);
-        let mut other_branches: BTreeSet<&str> = headers
-            .clone()
-            .map(|header| header.branch.as_str())
-            .collect();
-        other_branches.remove(branch);
-        let message = match (other_branches.len(), parents.as_slice()) {
-            (0, [parent]) => return Ok(parent.clone()),
-            (0, _) => format!("Merge {} heads of {branch}", parents.len()),
-            (1..=MAX_NAMED_BRANCH_COUNT, _) => {
-                format!(
-                    "Merge {} into {branch}",
-                    Vec::from_iter(other_branches).join(", ")
-                )
-            }
-            (branch_count, _) => format!("Merge {branch_count} branches into {branch}"),
-        };
-        let header = ManifestHeader {
-            parents: merge.parents.clone(),
-            branch: branch.to_owned(),
-            author: MERGE_AUTHOR.to_owned(),
-            time_microseconds: headers
-                .map(|header| header.time_microseconds)
-                .max()
-                .unwrap_or(0),
-            message,
-            ..ManifestHeader::default()
-        };
-        self.build_manifest(
-            header,
-            Some(merge.ours),
-            merge.tree.changes.iter().map(Change::to_entry),
-        )
-    }
-
-    /// Undoes, in the tree of `ours`, the changes that `target` made to its parent.
+    /// Undoes, in the tree of `ours`, the changes that `target` made to its mainline.
     ///
-    /// Reverting a merge undoes what it brought in from other branches. Parents have no meaningful order, so a merge
-    /// fails with `AmbiguousRevert` unless some of its parents, but not all, are on its own branch.
+    /// Reverting a merge undoes what it brought in. It fails with `AmbiguousRevert` unless some of its parents, but
+    /// not all, are its mainline (see [`History::list_mainline_parents`]).
     pub fn revert(&self, ours: Id, target: Id, sink: &dyn RecordSink) -> Result<TreeMerge> {
         let manifest = self.read_manifest(target)?;
-        let parents =
-            self.read_manifests(&manifest.header().parents)
-                .map_err(|error| match error {
-                    HistoryError::NotVisible(parent) => HistoryError::HistoryMissing {
-                        missing: vec![parent],
-                    },
-                    error => error,
-                })?;
-        let is_mainline = |parent: &&Manifest| {
-            parents.len() == 1 || parent.header().branch == manifest.header().branch
-        };
-        let mainline: Vec<Id> = parents
-            .iter()
-            .filter(is_mainline)
-            .map(Manifest::id)
-            .collect();
-        if parents.len() > 1 && [0, parents.len()].contains(&mainline.len()) {
+        let parent_count = manifest.header().parents.len();
+        let mainline = self.list_mainline_parents(manifest.header())?;
+        if parent_count > 1 && [0, parent_count].contains(&mainline.len()) {
             return Err(HistoryError::AmbiguousRevert(target));
         }
-        let mut merger = Merger::new(self);
-        let (ours_node, base) = (merger.load_node(&[ours])?, merger.load_node(&[target])?);
-        let mainline = merger.ancestry.find_independent_heads(&mainline)?;
-        let parent_node = merger.load_node(&mainline)?;
-        let root = merger.join_nodes([ours_node, parent_node], Some(base));
-        let tree = merger.evaluate_changes(ours_node, root)?;
-        merger.write_contents(&tree, sink)?;
+        let mut cache = MergeCache::default();
+        let mut merger = HeadMerger::new(
+            self,
+            &mut cache,
+            ContentAccess::Parallel,
+            MergePurpose::Output,
+        );
+        let mainline = match merger.find_independent_heads(&mainline) {
+            Err(HistoryError::NotVisible(id)) => {
+                return Err(HistoryError::HistoryMissing { missing: vec![id] });
+            }
+            result => result?,
+        };
+        let our_tree = self.load_tree(ours)?;
+        let mainline = merger.merge_heads(&mainline, None)?;
+        let merged = merger.merge_sides(&[target], our_tree.clone().into(), mainline)?;
+        let tree = build_output(&our_tree, merged.tree);
+        merger.contents().write_contents(&tree.changes, sink)?;
         Ok(tree)
     }
 
     fn read_manifests<'a>(&self, ids: impl IntoIterator<Item = &'a Id>) -> Result<Vec<Manifest>> {
         ids.into_iter().map(|&id| self.read_manifest(id)).collect()
     }
-}
-
-/// Merges the independent `heads` into changes to `ours`.
-///
-/// The order by id decides whether a merge is clean, so that it is the same for everyone. Conflicts must show `ours`
-/// as ours, which takes a second evaluation, except for two heads: their merge is symmetric.
-fn merge_heads(merger: &mut Merger<'_>, ours: Id, heads: &[Id]) -> Result<TreeMerge> {
-    let ours_node = merger.load_node(&[ours])?;
-    let their_heads: Vec<Id> = heads.iter().copied().filter(|&head| head != ours).collect();
-    let mut sorted_merge = None;
-    if heads.len() != 2 || their_heads.len() == 2 {
-        let root = merger.load_node(heads)?;
-        let tree = merger.evaluate_changes(ours_node, root)?;
-        if tree.conflicts.is_empty() || their_heads.len() == heads.len() || heads[0] == ours {
-            return Ok(tree);
-        }
-        sorted_merge = Some(tree);
-    }
-    let their_node = merger.load_node(&their_heads)?;
-    let root = merger.join_nodes([ours_node, their_node], None);
-    let tree = merger.evaluate_changes(ours_node, root)?;
-    Ok(sorted_merge
-        .filter(|_| tree.conflicts.is_empty())
-        .unwrap_or(tree))
 }

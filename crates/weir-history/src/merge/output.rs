@@ -1,4 +1,4 @@
-//! Turning a merged node into changes to `ours`, and storing the merged content.
+//! Turning a merged tree into changes to `ours`, without a file where there is a directory.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -6,59 +6,41 @@ use weir_format::FileState;
 use weir_format::limits::MAX_PATH_COMPONENT_BYTES;
 use weir_format::path::{iterate_ancestors, split_path};
 
-use super::virtual_tree::{Merger, NodeIndex};
+use super::tree::MergedTree;
 use super::{Conflict, ConflictKind, TreeMerge};
-use crate::{Change, RecordSink, Result, Tree};
+use crate::{Change, Tree};
 
-impl Merger<'_> {
-    /// Evaluates `root` at every path where it can differ from the real tree `ours`.
-    pub(super) fn evaluate_changes(
-        &mut self,
-        ours: NodeIndex,
-        root: NodeIndex,
-    ) -> Result<TreeMerge> {
-        let mut builder = MergeOutputBuilder {
-            ours: self.get_tree(ours).clone(),
-            changes: BTreeMap::new(),
-        };
-        let paths = self.list_changeable_paths(ours, root);
-        self.prepare_contents(root, paths.iter())?;
-        let mut conflicts = BTreeMap::new();
-        for path in paths.iter() {
-            let (old, value) = (
-                self.resolve_path(ours, path)?.file,
-                self.resolve_path(root, path)?,
-            );
-            if old != value.file {
-                builder.changes.insert(path.to_vec(), (old, value.file));
-            }
-            conflicts.extend(value.conflict.map(|kind| (path.to_vec(), kind)));
+/// Returns the changes from `ours` to `merged`, and the conflicts.
+pub(super) fn build_output(ours: &Tree, merged: MergedTree) -> TreeMerge {
+    let mut builder = MergeOutputBuilder {
+        ours: ours.clone(),
+        changes: BTreeMap::new(),
+    };
+    let mut conflicts = BTreeMap::new();
+    for (path, [old, new]) in MergedTree::from(ours.clone()).diff(&merged) {
+        if let Some(kind) = new.conflict {
+            conflicts.insert(path.clone(), kind);
         }
-        for path in builder.find_blocking_files() {
-            builder.rename_conflicting_file(&path);
-            conflicts.insert(path, ConflictKind::FileDirectory);
+        if old.file != new.file {
+            builder.changes.insert(path, (old.file, new.file));
         }
-        let changes = builder
-            .changes
-            .into_iter()
-            .map(|(path, (old, new))| Change { path, old, new });
-        Ok(TreeMerge {
-            changes: changes.filter(|change| change.old != change.new).collect(),
-            conflicts: conflicts
-                .into_iter()
-                .map(|(path, kind)| Conflict { path, kind })
-                .collect(),
-        })
     }
-
-    /// Sends the content that the merge created for `tree` to `sink`.
-    pub(super) fn write_contents(&self, tree: &TreeMerge, sink: &dyn RecordSink) -> Result<()> {
-        self.contents.write_contents(
-            tree.changes
-                .iter()
-                .filter_map(|change| Some(change.new?.content)),
-            sink,
-        )
+    for path in builder.find_blocking_files() {
+        builder.rename_conflicting_file(&path);
+        conflicts.insert(path, ConflictKind::FileDirectory);
+    }
+    let changes = builder
+        .changes
+        .into_iter()
+        .map(|(path, (old, new))| Change { path, old, new });
+    TreeMerge {
+        changes: changes.filter(|change| change.old != change.new).collect(),
+        conflicts: conflicts
+            .into_iter()
+            .map(|(path, kind)| Conflict { path, kind })
+            .collect(),
+        renames: merged.renames.into_iter().collect(),
+        extensions: BTreeMap::new(),
     }
 }
 

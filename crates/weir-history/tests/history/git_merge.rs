@@ -255,7 +255,7 @@ fn classify_outcome(
         .map(|conflict| to_text(&conflict.path))
         .collect();
     // For a file that both sides renamed, git also lists the old path.
-    let files = case.heads.map(|head| fixture.list_files(head));
+    let files = [case.heads[0], case.heads[1], case.result].map(|id| fixture.list_files(id));
     let git_paths =
         &merge.conflict_paths & &files.iter().flat_map(Files::keys).map(to_text).collect();
     let is_edit_delete = |path: &String| {
@@ -328,17 +328,11 @@ fn merges_agree_with_git_or_differ_for_a_known_reason() {
         &["cat-file", "--batch-check=%(objectname)"],
         result_lines.as_bytes(),
     );
-    let arguments = [
-        "-c",
-        "merge.directoryRenames=false",
-        "merge-tree",
-        "--stdin",
-        "--name-only",
-        "--messages",
-    ];
+    let arguments = ["merge-tree", "--stdin", "--name-only", "--messages"];
     let merges = parse_merges(&git(&arguments, head_lines.as_bytes()));
     assert_eq!(merges.len(), cases.len());
     let mut counts: BTreeMap<_, usize> = BTreeMap::new();
+    let mut unexplained_cases = Vec::new();
     let tree_pairs: String = merges
         .iter()
         .zip(trees.lines())
@@ -354,9 +348,18 @@ fn merges_agree_with_git_or_differ_for_a_known_reason() {
         let paths =
             std::iter::from_fn(|| difference_lines.next_if(|line| line.len() < tree_pair.len()));
         let outcome = classify_outcome(&fixture, case, merge, &paths.map(remove_suffix).collect());
-        let outcome = outcome.unwrap_or_else(|| {
-            panic!("seed {}: {:?} against {merge:?}", case.seed, case.conflicts)
-        });
+        let Some(outcome) = outcome else {
+            let conflicts = case
+                .conflicts
+                .iter()
+                .map(|conflict| (conflict.path.escape_ascii().to_string(), conflict.kind));
+            unexplained_cases.push(format!(
+                "seed {}: {:?} against {merge:?}",
+                case.seed,
+                Vec::from_iter(conflicts)
+            ));
+            continue;
+        };
         *counts
             .entry((outcome, case.conflicts.is_empty(), merge.is_clean))
             .or_default() += 1;
@@ -369,6 +372,11 @@ fn merges_agree_with_git_or_differ_for_a_known_reason() {
     for ((outcome, is_clean, is_git_clean), count) in &counts {
         println!("{count:6} {outcome:?} (clean in weir: {is_clean}, in git: {is_git_clean})");
     }
+    assert!(
+        unexplained_cases.is_empty(),
+        "{}",
+        unexplained_cases.join("\n")
+    );
     let agreeing_count =
         counts[&(Outcome::SameTree, true, true)] + counts[&(Outcome::SameConflicts, false, false)];
     assert!(agreeing_count * 100 >= cases.len() * 99);

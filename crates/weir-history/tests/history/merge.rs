@@ -272,7 +272,8 @@ fn different_resolutions_of_one_conflict_conflict_again() {
 
 #[test]
 fn a_criss_cross_history_of_any_depth_merges_without_overflowing_the_stack() {
-    let fixture = Fixture::new();
+    let mut fixture = Fixture::new();
+    fixture.records_merges = false;
     let make_file = |left: usize, right: usize| {
         make_text(&fixture, &[(1, &left.to_string()), (8, &right.to_string())])
     };
@@ -330,13 +331,16 @@ fn a_wide_criss_cross_history_merges_without_reading_its_old_content() {
 }
 
 #[test]
-fn where_the_recursion_ends_a_merge_conflicts_instead_of_guessing_a_base() {
-    for (level_count, conflict_count) in [(6, 0), (40, 1)] {
-        let fixture = Fixture::new();
-        let (heads, _) = build_wide_history(&fixture, level_count, |_, agent| agent * 10);
+fn lines_that_change_at_every_level_of_a_wide_history_merge_exactly() {
+    for (level_count, records_merges) in [(6, true), (40, true), (40, false)] {
+        let mut fixture = Fixture::new();
+        fixture.records_merges = records_merges;
+        let (heads, lines) = build_wide_history(&fixture, level_count, |_, agent| agent * 10);
+        let merge = fixture.merge(heads[0], &heads[1..]).tree;
+        assert_eq!(merge.conflicts, []);
         assert_eq!(
-            fixture.merge(heads[0], &heads[1..]).tree.conflicts.len(),
-            conflict_count
+            fixture.read_text(merge.changes[0].new.unwrap()),
+            lines.concat()
         );
     }
 }

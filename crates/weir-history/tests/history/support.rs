@@ -17,6 +17,8 @@ pub type Files = BTreeMap<Vec<u8>, FileState>;
 pub struct Fixture {
     pub repository: Arc<MemoryRepository>,
     pub history: History,
+    /// Whether merges are written as a working tree writes them, or else as an import does.
+    pub records_merges: bool,
     seconds: Cell<i64>,
 }
 
@@ -26,6 +28,7 @@ impl Fixture {
         Self {
             repository,
             history,
+            records_merges: true,
             seconds: Cell::new(0),
         }
     }
@@ -91,7 +94,13 @@ impl Fixture {
         base: Option<Id>,
         entries: impl Iterator<Item = Entry<'a>>,
     ) -> Id {
-        let manifest = self.history.build_manifest(header, base, entries).unwrap();
+        let manifest = if self.records_merges {
+            self.history
+                .build_resolved_manifest(header, base, entries)
+                .unwrap()
+        } else {
+            self.history.build_manifest(header, base, entries).unwrap()
+        };
         self.repository.write_manifest(&manifest).unwrap();
         manifest.id()
     }

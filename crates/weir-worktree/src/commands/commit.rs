@@ -78,7 +78,7 @@ impl OpenTree {
         let manifest = context.measure("manifest", || {
             context
                 .history
-                .build_manifest(header, self.state().id, entries)
+                .build_resolved_manifest(header, self.state().id, entries)
         })?;
         self.apply_commit(context, &manifest, &changes, &fingerprints)?;
         if request.paths.is_empty() {

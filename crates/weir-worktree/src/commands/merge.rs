@@ -82,7 +82,8 @@ impl OpenTree {
                 context.measure("manifest", || history.build_merge_manifest(&merge, &branch))?,
             ),
             MergeCommit::Described(description) => {
-                let header = description.to_header(merge.parents.clone(), &branch)?;
+                let mut header = description.to_header(merge.parents.clone(), &branch)?;
+                header.extensions.clone_from(&merge.tree.extensions);
                 Some(history.build_manifest(
                     header,
                     Some(ours),
@@ -121,7 +122,9 @@ impl OpenTree {
         let result = context.history.revert(ours, target, &output)?;
         let conflict_records = output.take_conflict_records(&result, context.sink)?;
         match description {
-            _ if result == TreeMerge::default() => Err(Error::NothingToCommit),
+            _ if result.changes.is_empty() && result.conflicts.is_empty() => {
+                Err(Error::NothingToCommit)
+            }
             Some(description) if result.conflicts.is_empty() => {
                 let header = description.to_header(vec![ours], &branch)?;
                 let entries = result.changes.iter().map(Change::to_entry);

@@ -1,0 +1,271 @@
+//! Merges heads two sides at a time, each time on their merge base or on a virtual one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use weir_format::path::iterate_ancestors;
+use weir_format::{Entry, Id, Kind};
+
+use super::ConflictKind;
+use super::attributes::MergeAttributes;
+use super::content::{ContentAccess, ContentMerger, MergeCache};
+use super::file::MergePurpose;
+use super::replay::{Level, Replayer, SetIndex};
+use super::three_way::ThreeWayMerger;
+use super::tree::{MergedTree, Path};
+use crate::{History, Result, Tree};
+
+/// One head, or the merge of several.
+pub(super) struct MergeSide {
+    heads: Vec<Tree>,
+    pub tree: MergedTree,
+    /// The paths on which their side of the last merge differed from its base.
+    pub their_paths: Vec<Path>,
+}
+
+impl From<Tree> for MergeSide {
+    fn from(tree: Tree) -> Self {
+        Self {
+            heads: vec![tree.clone()],
+            tree: tree.into(),
+            their_paths: Vec::new(),
+        }
+    }
+}
+
+impl MergeSide {
+    fn list_head_ids(&self) -> Vec<Id> {
+        self.heads.iter().filter_map(Tree::id).collect()
+    }
+}
+
+/// The state of one merge.
+pub(super) struct HeadMerger<'a> {
+    replayer: Replayer<'a>,
+    purpose: MergePurpose,
+}
+
+impl<'a> HeadMerger<'a> {
+    pub(super) fn new(
+        history: &'a History,
+        cache: &'a mut MergeCache,
+        access: ContentAccess,
+        purpose: MergePurpose,
+    ) -> Self {
+        let merger = ThreeWayMerger {
+            contents: ContentMerger::new(history, cache, access),
+            attributes: MergeAttributes::default(),
+        };
+        Self {
+            replayer: Replayer::new(history, merger),
+            purpose,
+        }
+    }
+
+    pub(super) fn contents(&mut self) -> &mut ContentMerger<'a> {
+        &mut self.replayer.merger.contents
+    }
+
+    pub(super) fn find_independent_heads(&mut self, heads: &[Id]) -> Result<Vec<Id>> {
+        self.replayer.ancestry.find_independent_heads(heads)
+    }
+
+    /// Merges the independent `heads`. `ours` only decides which side a conflict shows as ours.
+    pub(super) fn merge_heads(&mut self, heads: &[Id], ours: Option<Id>) -> Result<MergeSide> {
+        let (our_heads, their_heads): (Vec<Id>, Vec<Id>) =
+            heads.iter().partition(|&&head| Some(head) == ours);
+        if our_heads.len() == 1 && their_heads.len() == 1 {
+            return self.merge_halves(&[our_heads], &[their_heads]);
+        }
+        let groups = self.group_heads(heads)?;
+        let mut merged = self.merge_groups(&groups)?;
+        if heads.len() > 2 {
+            self.remove_resolved_conflicts(heads, &mut merged.tree)?;
+        }
+        if self.purpose == MergePurpose::Output
+            && !our_heads.is_empty()
+            && merged
+                .tree
+                .overrides
+                .values()
+                .any(|entry| entry.conflict.is_some())
+        {
+            let their_groups = self.group_heads(&their_heads)?;
+            let our_view = self.merge_halves(&[our_heads], &their_groups)?;
+            for (path, entry) in &mut merged.tree.overrides {
+                let our_entry = our_view.tree.get_entry(path);
+                if entry.conflict.is_some() && our_entry.conflict == entry.conflict {
+                    *entry = our_entry;
+                }
+            }
+        }
+        Ok(merged)
+    }
+
+    /// Merges `theirs` into `ours` on the merge of `bases`.
+    pub(super) fn merge_sides(
+        &mut self,
+        bases: &[Id],
+        ours: MergeSide,
+        theirs: MergeSide,
+    ) -> Result<MergeSide> {
+        let heads = [ours.heads, theirs.heads].concat();
+        let bases = self.replayer.load_set(bases.to_vec())?;
+        self.replayer.merger.attributes =
+            MergeAttributes::new(heads.clone(), self.replayer.get_trees(bases).to_vec());
+        let base = self.build_base(bases, [&ours.tree, &theirs.tree])?;
+        let their_diff = base.diff(&theirs.tree);
+        let tree = self.replayer.merger.apply_diff(
+            &base,
+            ours.tree,
+            &theirs.tree,
+            &their_diff,
+            self.purpose,
+        )?;
+        Ok(MergeSide {
+            heads,
+            tree,
+            their_paths: their_diff.into_keys().collect(),
+        })
+    }
+
+    /// Groups the heads that have equal trees, in an order that depends only on those trees.
+    fn group_heads(&mut self, heads: &[Id]) -> Result<Vec<Vec<Id>>> {
+        let set = self.replayer.load_set(heads.to_vec())?;
+        let trees = self.replayer.get_trees(set);
+        let mut groups: BTreeMap<i128, Vec<Id>> = BTreeMap::new();
+        for tree in trees {
+            // The sum of the hashes of a tree's entries, less that of the first tree.
+            let mut key = 0;
+            for change in trees[0].diff(tree) {
+                key += hash_entry(change.to_entry())
+                    - hash_entry(Entry {
+                        path: &change.path,
+                        file: change.old,
+                    });
+            }
+            groups.entry(key).or_default().extend(tree.id());
+        }
+        Ok(groups.into_values().collect())
+    }
+
+    /// Merges `groups` as a balanced tree of three-way merges.
+    fn merge_groups(&mut self, groups: &[Vec<Id>]) -> Result<MergeSide> {
+        if let [group] = groups {
+            let set = self.replayer.load_set(group.clone())?;
+            let heads = self.replayer.get_trees(set).to_vec();
+            return Ok(MergeSide {
+                tree: heads[0].clone().into(),
+                heads,
+                their_paths: Vec::new(),
+            });
+        }
+        let (left, right) = groups.split_at(groups.len() / 2);
+        self.merge_halves(left, right)
+    }
+
+    fn merge_halves(&mut self, left: &[Vec<Id>], right: &[Vec<Id>]) -> Result<MergeSide> {
+        let left = self.merge_groups(left)?;
+        let right = self.merge_groups(right)?;
+        let bases = self
+            .replayer
+            .ancestry
+            .find_merge_bases(&left.list_head_ids(), &right.list_head_ids())?;
+        self.merge_sides(&bases, left, right)
+    }
+
+    /// Two heads can conflict on a file although a third has their edits and a resolution. So each conflicted file is
+    /// merged again by itself, without the heads that another supersedes.
+    fn remove_resolved_conflicts(&mut self, heads: &[Id], tree: &mut MergedTree) -> Result<()> {
+        let set = self.replayer.load_set(heads.to_vec())?;
+        let conflicted_entries = tree
+            .overrides
+            .iter()
+            .filter(|(_, entry)| entry.conflict.is_some());
+        let paths: Vec<Path> = conflicted_entries.map(|(path, _)| path.clone()).collect();
+        let rename_sources: BTreeMap<&Path, &Path> = tree
+            .renames
+            .iter()
+            .map(|rename| (&rename.target, &rename.source))
+            .collect();
+        for path in paths {
+            let names = self.replayer.list_file_names(set, &path)?;
+            // The merge of one file cannot see a conflict that comes from another path.
+            let involves_other_path = match rename_sources.get(&path) {
+                Some(source) => !names.contains(source),
+                None => tree.get_entry(&path).conflict == Some(ConflictKind::DirectoryRename),
+            };
+            if involves_other_path {
+                continue;
+            }
+            let mut entries = Vec::new();
+            for name in names.iter() {
+                entries.push((
+                    name.clone(),
+                    self.replayer.merge_path(set, name, Level::Heads)?,
+                ));
+            }
+            if entries.iter().all(|(_, entry)| entry.conflict.is_none()) {
+                tree.overrides.extend(entries);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the merge of `bases` wherever it can affect a merge of `sides`.
+    fn build_base(&mut self, bases: SetIndex, sides: [&MergedTree; 2]) -> Result<MergedTree> {
+        let (first_tree, other_trees) = self
+            .replayer
+            .get_trees(bases)
+            .split_first()
+            .expect("a set has a tree");
+        let mut base = MergedTree::from(first_tree.clone());
+        let paths: BTreeSet<Path> = other_trees
+            .iter()
+            .flat_map(|tree| first_tree.diff(tree))
+            .map(|change| change.path)
+            .collect();
+        for path in paths {
+            let entry = match sides.map(|side| side.get_entry(&path)) {
+                [ours, theirs] if ours == theirs && ours.file.is_some() => ours,
+                _ => self.replayer.merge_path(bases, &path, Level::Bases)?,
+            };
+            base.overrides.insert(path, entry);
+        }
+        mark_file_directory_conflicts(&mut base);
+        Ok(base)
+    }
+}
+
+/// Marks each file that is also a directory, and the files below it. Otherwise a side that kept the file and one that
+/// kept the directory would each seem to have deleted the other, and their merge would have neither.
+fn mark_file_directory_conflicts(base: &mut MergedTree) {
+    let mut blocking_paths = BTreeSet::new();
+    for (path, entry) in &base.overrides {
+        if entry.file.is_some() && base.tree.find_file(path).is_none() {
+            blocking_paths.extend(
+                iterate_ancestors(path)
+                    .filter(|directory| base.get_entry(directory).file.is_some()),
+            );
+            if base.has_directory(path) {
+                blocking_paths.insert(path);
+            }
+        }
+    }
+    let paths: Vec<Path> = blocking_paths
+        .into_iter()
+        .flat_map(|path| base.iterate_directory(path).chain([path]))
+        .map(<[u8]>::to_vec)
+        .collect();
+    for path in paths {
+        let entry = base
+            .get_entry(&path)
+            .or_conflict(ConflictKind::FileDirectory);
+        base.overrides.insert(path, entry);
+    }
+}
+
+fn hash_entry(entry: Entry<'_>) -> i128 {
+    let mut bytes = Vec::new();
+    entry.write_to(&mut bytes);
+    Id::compute(Kind::Blob, &bytes).get_prefix().into()
+}
