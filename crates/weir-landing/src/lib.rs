@@ -1,1 +1,25 @@
-//! The queue that merges landings into protected branches.
+//! The leader's side of landing: a queue for each protected branch. docs/landing.md has the rules.
+//!
+//! A [`Leader`] lives for one leadership. It does no I/O and reads no clock: whatever reads the store is a [`Job`],
+//! and whatever writes, proposes or answers goes through its [`Host`].
+
+#![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
+
+mod batch;
+mod closing;
+mod error;
+mod heads;
+mod host;
+mod job;
+mod landing;
+mod leader;
+mod mainline;
+mod queue;
+mod sequencer;
+mod tip;
+mod view;
+
+pub use closing::build_closing_manifest;
+pub use host::{Answer, Host, Proposal};
+pub use job::{Job, JobOutput};
+pub use leader::Leader;

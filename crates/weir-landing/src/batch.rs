@@ -1,0 +1,82 @@
+//! The input, the working state and the output of one job of a sequencer.
+
+use std::sync::Arc;
+
+use weir_format::{Artifact, Id, Manifest, Record};
+use weir_history::History;
+use weir_protocol::LandingConflict;
+
+use crate::Proposal;
+use crate::error::LandingError;
+use crate::landing::{Landing, Requester, SlowWork};
+use crate::view::BatchView;
+
+pub(crate) enum Task {
+    Land(Box<Landing>),
+    SetProtection {
+        ticket: u64,
+        is_protected: bool,
+    },
+    /// Gives a newly protected branch its first tip, and lists its other heads.
+    BeginAdoption,
+    EndAdoption,
+}
+
+/// An element of a branch's sequence. It takes effect once every proposal before it has committed.
+pub(crate) enum Step {
+    Propose(Proposal),
+    Answer(Requester, Result<Decision, LandingError>),
+}
+
+pub(crate) enum Decision {
+    Landed {
+        source: Id,
+        id: Id,
+        already_landed: bool,
+    },
+    Conflicted(Vec<LandingConflict>),
+    ProtectionSet,
+}
+
+/// What one job of a sequencer produces.
+#[derive(Default)]
+pub(crate) struct Batch {
+    pub(crate) steps: Vec<Step>,
+    /// The landings that need a job of their own.
+    pub(crate) slow_landings: Vec<(Box<Landing>, SlowWork)>,
+    /// The tasks to run again before any other.
+    pub(crate) returned_tasks: Vec<Task>,
+    /// The landings that wait for an older one's reserved paths.
+    pub(crate) blocked_tasks: Vec<Task>,
+    pub(crate) has_released_paths: bool,
+    /// The result of a [`Task::BeginAdoption`].
+    pub(crate) adopted_heads: Option<Result<Vec<Id>, LandingError>>,
+}
+
+/// How far a landing came in one turn.
+pub(crate) enum Progress {
+    Decided(Decision),
+    Slow(SlowWork),
+    Blocked,
+    /// It gave the branch its first tip, and lands on that in the next batch.
+    Returned,
+}
+
+/// The state of one job.
+pub(crate) struct Run {
+    pub(crate) batch: Batch,
+    pub(crate) records: Vec<Record>,
+    pub(crate) view: Arc<BatchView>,
+    /// Reads through `view`.
+    pub(crate) history: History,
+    pub(crate) unix_time: u64,
+    /// Whether the batch has one task, so that a content merge delays no other.
+    pub(crate) is_idle: bool,
+}
+
+impl Run {
+    pub(crate) fn add_manifest(&mut self, manifest: &Manifest) {
+        self.records
+            .push(Record::from_artifact(&Artifact::Manifest(manifest.clone())));
+    }
+}

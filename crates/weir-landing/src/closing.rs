@@ -1,0 +1,290 @@
+//! Closing the heads that landing leaves behind: landed sources, and the proposals of deposed leaders.
+//!
+//! Nothing records which of them are still open. A new leader finds them in the store, and since closing manifests are
+//! deterministic, two leaders that close one head write the same manifest.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use weir_format::{Artifact, FormatError, Id, Manifest, ManifestHeader, Record};
+use weir_history::HistoryError;
+use weir_store::{ManifestInfo, VerifiedRecords};
+
+use crate::heads::list_open_heads;
+use crate::job::{Context, Output};
+use crate::mainline::{MainlineIndex, Relation};
+use crate::{Host, Job};
+
+/// The author of every closing manifest that a leader writes.
+const CLOSING_AUTHOR: &str = "weir";
+/// The search for open sources ends after this many consecutive landings without one. Sources are closed in order,
+/// so the open ones are the newest.
+const CLOSED_RUN_LENGTH: usize = 1024;
+/// The most newly visible manifests that one job inspects.
+const TIMELINE_PAGE_SIZE: usize = 16_384;
+
+/// Builds the manifest with which a leader closes `head`. It depends on `head` alone.
+///
+/// With `is_landed`, `head` still counts as the last commit of its branch.
+pub fn build_closing_manifest(
+    head: &ManifestInfo,
+    is_landed: bool,
+) -> Result<Manifest, FormatError> {
+    let mut header = ManifestHeader {
+        parents: vec![head.id],
+        baseline: Some(head.id),
+        closed: true,
+        branch: head.branch.clone(),
+        author: CLOSING_AUTHOR.to_owned(),
+        time_microseconds: head.time_microseconds,
+        message: format!("Close the uncommitted landing {:.12}", head.id),
+        extensions: BTreeMap::new(),
+    };
+    if is_landed {
+        header.message = format!("Close the landed {:.12}", head.id);
+        header.mark_source_landed();
+    }
+    Manifest::build(&header, [])
+}
+
+/// The branches as one closing job sees them.
+pub(crate) struct BranchSnapshot {
+    /// The branches that are protected or about to be. Their sources stay open, since one may be a tip.
+    pub(crate) protected: BTreeSet<String>,
+    /// The committed tip of each branch whose earlier heads have been adopted.
+    pub(crate) tips: BTreeMap<String, Id>,
+}
+
+/// What remains to be inspected.
+#[derive(Clone)]
+struct Backlog {
+    landed_sources: Vec<Id>,
+    /// The branches that this leader has searched for what earlier ones left.
+    recovered_branches: BTreeSet<String>,
+    /// The ordinal up to which the timeline has no unclosed proposal of a recovered branch.
+    ordinal: u64,
+}
+
+pub(crate) struct ClosingOutput {
+    /// The backlog before the job.
+    backlog: Backlog,
+    result: Result<Closings, HistoryError>,
+}
+
+struct Closings {
+    records: Vec<VerifiedRecords>,
+    /// The commits on protected branches that only a closed proposal has as its source.
+    retired_forks: Vec<ManifestInfo>,
+    backlog: Backlog,
+}
+
+pub(crate) struct Closer {
+    context: Context,
+    landed_sources: Vec<Id>,
+    /// `None` while a job has it.
+    backlog: Option<Backlog>,
+    has_failed: bool,
+}
+
+impl Closer {
+    pub(crate) fn new(context: Context) -> Self {
+        Self {
+            landed_sources: Vec::new(),
+            backlog: Some(Backlog {
+                landed_sources: Vec::new(),
+                recovered_branches: BTreeSet::new(),
+                ordinal: context.store.get_visible_count(),
+            }),
+            has_failed: false,
+            context,
+        }
+    }
+
+    pub(crate) fn add_landed_sources(&mut self, sources: Vec<Id>) {
+        self.landed_sources.extend(sources);
+    }
+
+    /// Starts a job, unless one is running or nothing has changed.
+    pub(crate) fn start_job(&mut self, branches: BranchSnapshot, host: &mut dyn Host) {
+        let visible_count = self.context.store.get_visible_count();
+        let Some(mut backlog) = self.backlog.take_if(|backlog| {
+            !self.landed_sources.is_empty()
+                || !backlog.landed_sources.is_empty()
+                || branches.tips.keys().any(|branch| {
+                    backlog.ordinal < visible_count || !backlog.recovered_branches.contains(branch)
+                })
+        }) else {
+            return;
+        };
+        backlog.landed_sources.append(&mut self.landed_sources);
+        if backlog.recovered_branches.is_empty() {
+            backlog.ordinal = visible_count;
+        }
+        let context = self.context.clone();
+        host.run_job(Job::new(move || {
+            let search = Search {
+                context: &context,
+                branches: &branches,
+                closed_ids: BTreeSet::new(),
+                records: Vec::new(),
+                retired_forks: Vec::new(),
+            };
+            let result = search.run(backlog.clone());
+            Output::Closed(ClosingOutput { backlog, result })
+        }));
+    }
+
+    /// Writes the closing manifests of a job. Returns the forks that must be landed again, because no list shows them.
+    pub(crate) fn finish_job(
+        &mut self,
+        output: ClosingOutput,
+        host: &mut dyn Host,
+    ) -> Vec<ManifestInfo> {
+        self.backlog = Some(output.backlog);
+        let result = output
+            .result
+            .map_err(|error| error.to_string())
+            .and_then(|closings| {
+                for body in closings.records {
+                    host.append_records(body).map_err(|error| error.message)?;
+                }
+                self.backlog = Some(closings.backlog);
+                Ok(closings.retired_forks)
+            });
+        let had_failed = std::mem::replace(&mut self.has_failed, result.is_err());
+        result.unwrap_or_else(|error| {
+            if !had_failed {
+                host.log_warning(format!(
+                    "closing landed sources failed, and will be retried: {error}"
+                ));
+            }
+            Vec::new()
+        })
+    }
+}
+
+/// The state of one closing job.
+struct Search<'a> {
+    context: &'a Context,
+    branches: &'a BranchSnapshot,
+    closed_ids: BTreeSet<Id>,
+    records: Vec<Record>,
+    retired_forks: Vec<ManifestInfo>,
+}
+
+impl Search<'_> {
+    fn run(mut self, mut backlog: Backlog) -> Result<Closings, HistoryError> {
+        let (context, tips) = (self.context, &self.branches.tips);
+        backlog
+            .recovered_branches
+            .retain(|branch| tips.contains_key(branch));
+        for (branch, &tip) in tips {
+            if backlog.recovered_branches.insert(branch.clone()) {
+                self.close_earlier_sources(tip)?;
+                for head in list_open_heads(context, branch)? {
+                    self.close_if_deposed(&context.read_info(head)?)?;
+                }
+            }
+        }
+        for source in backlog.landed_sources.drain(..) {
+            let source = context.read_info(source)?;
+            if self.is_open_source(&source)? {
+                self.close_head(&source, true)?;
+            }
+        }
+        // A deposed leader's proposals may arrive at any time, such as when a partition ends.
+        for info in context
+            .store
+            .list_timeline_after(backlog.ordinal, TIMELINE_PAGE_SIZE)?
+        {
+            self.close_if_deposed(&info)?;
+            backlog.ordinal = info.ordinal;
+        }
+        Ok(Closings {
+            records: context.verify_records(&self.records)?,
+            retired_forks: self.retired_forks,
+            backlog,
+        })
+    }
+
+    fn close_head(&mut self, head: &ManifestInfo, is_landed: bool) -> Result<(), HistoryError> {
+        if self.closed_ids.insert(head.id) {
+            let manifest = build_closing_manifest(head, is_landed)?;
+            self.records
+                .push(Record::from_artifact(&Artifact::Manifest(manifest)));
+        }
+        Ok(())
+    }
+
+    fn is_open_source(&self, source: &ManifestInfo) -> Result<bool, HistoryError> {
+        Ok(!source.closed
+            && !self.branches.protected.contains(&source.branch)
+            && self.context.store.is_head(source.id)?)
+    }
+
+    /// Closes the sources that earlier leaders landed up to `tip` and left open, oldest first.
+    fn close_earlier_sources(&mut self, tip: Id) -> Result<(), HistoryError> {
+        let mut open_sources = Vec::new();
+        let mut landing = self.context.read_info(tip)?;
+        let mut run_length = 0;
+        while run_length < CLOSED_RUN_LENGTH
+            && let Some(&source) = landing.parents.last()
+        {
+            run_length += 1;
+            let source = self.context.read_info(source)?;
+            if self.is_open_source(&source)? && self.is_proposal(landing.id)? {
+                open_sources.push(source);
+                run_length = 0;
+            }
+            landing = self.context.read_info(landing.parents[0])?;
+        }
+        for source in open_sources.iter().rev() {
+            self.close_head(source, true)?;
+        }
+        Ok(())
+    }
+
+    /// Whether a leader of an earlier term of this epoch proposed `id`.
+    fn is_proposal(&self, id: Id) -> Result<bool, HistoryError> {
+        let manifest = self.context.history.read_manifest(id)?;
+        let own = self.context.term;
+        Ok(manifest
+            .header()
+            .get_landing_term()
+            .is_some_and(|landing| landing.epoch == own.epoch && landing.term < own.term))
+    }
+
+    /// Closes `head` if it is an earlier leader's proposal. An entry of this term has committed, so such a proposal
+    /// never will, unless it is the tip or has a child on its branch.
+    fn close_if_deposed(&mut self, head: &ManifestInfo) -> Result<(), HistoryError> {
+        let context = self.context;
+        let Some(&tip) = self.branches.tips.get(&head.branch) else {
+            return Ok(());
+        };
+        if head.id == tip
+            || head.closed
+            || self.closed_ids.contains(&head.id)
+            || !context.store.is_head(head.id)?
+            || !self.is_proposal(head.id)?
+        {
+            return Ok(());
+        }
+        self.close_head(head, false)?;
+        let Relation::Diverged(divergence) =
+            MainlineIndex::search_exhaustively(context, tip, head.id)?
+        else {
+            return Ok(());
+        };
+        for commit in divergence.commits.iter().rev() {
+            if let [_, source] = commit.parents[..]
+                && commit.branch == head.branch
+                && self.is_proposal(commit.id)?
+            {
+                let source = context.read_info(source)?;
+                if source.branch == head.branch {
+                    self.retired_forks.push(source);
+                }
+            }
+        }
+        Ok(())
+    }
+}

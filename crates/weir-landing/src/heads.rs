@@ -1,0 +1,59 @@
+//! What the name of a branch without a tip means.
+
+use weir_format::Id;
+use weir_history::HistoryError;
+use weir_store::{HeadQuery, ManifestInfo};
+
+use crate::job::Context;
+
+/// Returns the open heads of `branch`, newest first.
+pub(crate) fn list_open_heads(context: &Context, branch: &str) -> Result<Vec<Id>, HistoryError> {
+    let query = HeadQuery {
+        branch: Some(branch),
+        open_only: true,
+        ..HeadQuery::default()
+    };
+    let heads = context.store.list_heads(query, usize::MAX)?;
+    Ok(heads.into_iter().map(|head| head.id).collect())
+}
+
+/// Returns the manifest that the name `branch` means: its newest open head, or the last commit of a landed branch.
+pub(crate) fn resolve_branch(context: &Context, branch: &str) -> Result<Option<Id>, HistoryError> {
+    if let Some(&head) = list_open_heads(context, branch)?.first() {
+        return Ok(Some(head));
+    }
+    let query = HeadQuery {
+        branch: Some(branch),
+        ..HeadQuery::default()
+    };
+    let Some(closed_head) = context.store.list_heads(query, 1)?.pop() else {
+        return Ok(None);
+    };
+    let manifest = context.history.read_manifest(closed_head.id)?;
+    Ok(manifest.header().get_landed_source())
+}
+
+/// Returns the first tip for a request whose `source` was pushed to the target branch itself: the head that the name
+/// meant before the request's own commits, or the source if no other head stands in its way.
+pub(crate) fn resolve_branch_before(
+    context: &Context,
+    source: &ManifestInfo,
+) -> Result<Id, HistoryError> {
+    for head in list_open_heads(context, &source.branch)? {
+        let descends_from_source =
+            context.history.find_independent_heads(&[head, source.id])? == [head];
+        if descends_from_source {
+            continue;
+        }
+        // The source retired its parents, one of which may have been the newest head.
+        let mut newest = (context.read_info(head)?.time_microseconds, head);
+        for &parent in &source.parents {
+            let info = context.read_info(parent)?;
+            if info.branch == source.branch && !info.closed {
+                newest = newest.max((info.time_microseconds, parent));
+            }
+        }
+        return Ok(newest.1);
+    }
+    Ok(source.id)
+}

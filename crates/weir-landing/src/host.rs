@@ -1,0 +1,40 @@
+//! What a [`crate::Leader`] needs from the hub that runs it.
+
+use weir_protocol::{BranchRecord, BranchState, LandingOutcome, SyncError, TipPosition};
+use weir_store::VerifiedRecords;
+
+use crate::Job;
+
+/// The hub around a [`crate::Leader`].
+pub trait Host {
+    /// Returns the wall clock, in seconds since the Unix epoch.
+    fn get_unix_time(&self) -> u64;
+    /// Runs `job` on another thread, and passes its output to [`crate::Leader::finish_job`].
+    fn run_job(&mut self, job: Job);
+    /// Appends `records` to a replicated stream. They are readable when this returns.
+    fn append_records(&mut self, records: VerifiedRecords) -> Result<(), SyncError>;
+    /// Proposes one log entry. Returns `None` if the leadership has ended.
+    fn propose(&mut self, branch: &str, proposal: Proposal) -> Option<TipPosition>;
+    /// Delivers the only answer to the request `ticket`. An error is retryable.
+    fn answer(&mut self, ticket: u64, result: Result<Answer, SyncError>);
+    /// Writes a warning to the operator's log.
+    fn log_warning(&mut self, message: String);
+}
+
+/// A change of one branch. Its tip is visible on this hub (I10).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Proposal {
+    /// The new state.
+    pub state: BranchState,
+    /// Whether the heads that the branch had when it became protected have all been landed or left as forks.
+    pub ends_adoption: bool,
+}
+
+/// The final answer to a request.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Answer {
+    /// Answers [`crate::Leader::land`].
+    Landing(LandingOutcome),
+    /// Answers [`crate::Leader::set_protection`] with the committed record, if the branch was ever protected.
+    Protection(Option<BranchRecord>),
+}

@@ -1,0 +1,90 @@
+//! Work that reads the store, and so runs off the state machine's thread (I13).
+
+use std::fmt;
+
+use weir_format::{LandingTerm, Record, encode_records};
+use weir_history::{History, HistoryError};
+use weir_store::{ManifestInfo, Store, StoreError, UnverifiedRecords, VerifiedRecords};
+
+use crate::batch::Batch;
+use crate::closing::ClosingOutput;
+use crate::landing::Landing;
+use crate::sequencer::Sequencer;
+
+/// The size after which the records of a job continue in another batch of the hub's stream.
+const MAX_BODY_BYTES: usize = 1 << 20;
+
+/// What every job of one leadership reads.
+#[derive(Clone)]
+pub(crate) struct Context {
+    pub(crate) store: Store,
+    pub(crate) history: History,
+    pub(crate) term: LandingTerm,
+}
+
+impl Context {
+    /// Returns the metadata of the visible manifest `id`.
+    pub(crate) fn read_info(&self, id: weir_format::Id) -> Result<ManifestInfo, HistoryError> {
+        self.store
+            .get_manifest_info(id)?
+            .ok_or(HistoryError::NotVisible(id))
+    }
+
+    /// Verifies `records`, in bodies that must be appended in order.
+    pub(crate) fn verify_records(
+        &self,
+        records: &[Record],
+    ) -> Result<Vec<VerifiedRecords>, StoreError> {
+        let mut bodies = Vec::new();
+        let mut start_index = 0;
+        let mut body_bytes = 0;
+        for (index, record) in records.iter().enumerate() {
+            body_bytes += record.get_encoded_length();
+            if body_bytes >= MAX_BODY_BYTES || index + 1 == records.len() {
+                let body = encode_records(&records[start_index..=index]);
+                bodies.push(UnverifiedRecords::parse(body));
+                start_index = index + 1;
+                body_bytes = 0;
+            }
+        }
+        self.store.verify_bodies(bodies).into_iter().collect()
+    }
+}
+
+/// Work that blocks on the disk or takes long. Jobs may run concurrently, in any order.
+pub struct Job(Box<dyn FnOnce() -> Output + Send>);
+
+impl Job {
+    pub(crate) fn new(work: impl FnOnce() -> Output + Send + 'static) -> Self {
+        Self(Box::new(work))
+    }
+
+    /// Does the work.
+    pub fn run(self) -> JobOutput {
+        JobOutput(Box::new((self.0)()))
+    }
+}
+
+/// The result of a [`Job`].
+pub struct JobOutput(pub(crate) Box<Output>);
+
+pub(crate) enum Output {
+    /// A branch's sequencer has ordered some tasks.
+    Sequenced {
+        sequencer: Box<Sequencer>,
+        batch: Batch,
+        records: Result<Vec<VerifiedRecords>, StoreError>,
+    },
+    /// A landing's slow work is done, and it returns to the queue of `branch`.
+    Prepared {
+        branch: String,
+        landing: Box<Landing>,
+    },
+    Closed(ClosingOutput),
+}
+
+impl fmt::Debug for JobOutput {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("JobOutput").finish_non_exhaustive()
+    }
+}

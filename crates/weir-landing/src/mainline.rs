@@ -1,0 +1,306 @@
+//! An index of a tip's ancestors, which finds a source's merge bases by visiting only the source's own commits.
+//!
+//! Each ancestor is labelled with the first mainline commit that contains it. The index starts with the tip alone and
+//! grows at both ends: upwards with each landing, and downwards as far as the oldest fork point that was asked for.
+
+use std::collections::{BTreeMap, BinaryHeap};
+
+use foldhash::{HashMap, HashSet};
+use weir_format::Id;
+use weir_history::HistoryError;
+use weir_store::ManifestInfo;
+
+use crate::job::Context;
+
+/// The mainline commits that [`MainlineIndex::trim`] keeps: half an hour of landings at 500 a minute.
+const RETAINED_TIP_COUNT: i64 = 16_384;
+/// The manifests that one search may look up on the sequencer's thread: about 10 ms.
+const MAX_INLINE_LOOKUP_COUNT: usize = 4096;
+
+/// How a source is related to a tip.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Relation {
+    /// The source is in the tip's history, since this mainline commit.
+    Landed(Id),
+    Diverged(Divergence),
+}
+
+/// The part of a source's history that a tip lacks.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Divergence {
+    /// The source and its ancestors that the tip lacks, children before parents.
+    pub(crate) commits: Vec<ManifestInfo>,
+    /// The merge bases, sorted. Unrelated histories have none.
+    pub(crate) bases: Vec<Id>,
+}
+
+/// The first mainline commit that contains a manifest. Its `number` is one more than its first parent's.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Label {
+    number: i64,
+    id: Id,
+}
+
+/// How much a search may do.
+enum Effort {
+    /// It gives up after this many lookups, and labels all that it visits.
+    Limited(usize),
+    /// It always finishes, and keeps only the labels that it needs, so a long history takes no memory.
+    Exhaustive,
+}
+
+impl Effort {
+    /// Counts one lookup, and returns whether it is allowed.
+    fn try_spend(&mut self) -> bool {
+        match self {
+            Self::Limited(0) => false,
+            Self::Limited(remaining_count) => {
+                *remaining_count -= 1;
+                true
+            }
+            Self::Exhaustive => true,
+        }
+    }
+}
+
+pub(crate) struct MainlineIndex {
+    labels: HashMap<Id, Label>,
+    /// By generation: the manifests from which every ancestor without a label descends, each with the least label of
+    /// its visited children.
+    frontier: BTreeMap<(u64, Id), (Label, ManifestInfo)>,
+    tip_number: i64,
+    /// The least number in `labels`.
+    oldest_number: i64,
+}
+
+impl MainlineIndex {
+    /// Starts an index at the visible manifest `tip`.
+    pub(crate) fn new(tip: ManifestInfo) -> Self {
+        let mut index = Self {
+            labels: HashMap::default(),
+            frontier: BTreeMap::new(),
+            tip_number: 0,
+            oldest_number: 0,
+        };
+        let id = tip.id;
+        index.add_to_frontier(tip, Label { number: 0, id });
+        index
+    }
+
+    /// Returns the number of the tip, which [`Self::trim`] takes as a pin.
+    pub(crate) fn get_tip_number(&self) -> i64 {
+        self.tip_number
+    }
+
+    /// Relates `source` to the tip, or returns `None` if that takes [`Self::search_exhaustively`].
+    pub(crate) fn search(
+        &mut self,
+        context: &Context,
+        source: Id,
+    ) -> Result<Option<Relation>, HistoryError> {
+        self.search_with_effort(context, source, Effort::Limited(MAX_INLINE_LOOKUP_COUNT))
+    }
+
+    /// Relates `source` to the visible manifest `tip`, however long that takes.
+    pub(crate) fn search_exhaustively(
+        context: &Context,
+        tip: Id,
+        source: Id,
+    ) -> Result<Relation, HistoryError> {
+        let mut index = Self::new(context.read_info(tip)?);
+        let relation = index.search_with_effort(context, source, Effort::Exhaustive)?;
+        Ok(relation.expect("an exhaustive search finishes"))
+    }
+
+    /// Whether `relation`, which was found at a pinned tip, also holds at the present one.
+    pub(crate) fn is_current(&self, relation: &Relation) -> bool {
+        match relation {
+            Relation::Landed(_) => true,
+            Relation::Diverged(Divergence { commits, .. }) => commits
+                .iter()
+                .all(|commit| !self.labels.contains_key(&commit.id)),
+        }
+    }
+
+    /// Extends the mainline by `chain`, oldest first, which brings in `commits`.
+    pub(crate) fn append(&mut self, chain: &[Id], commits: &[ManifestInfo]) {
+        let mut inherited = HashMap::default();
+        for &id in chain {
+            self.tip_number += 1;
+            let number = self.tip_number;
+            inherited.insert(id, Label { number, id });
+        }
+        let tip_label = inherited[chain.last().expect("a chain has a tip")];
+        self.labels.insert(tip_label.id, tip_label);
+        for commit in commits {
+            let label = inherited.get(&commit.id).copied().unwrap_or(tip_label);
+            self.labels.insert(commit.id, label);
+            for &parent in &commit.parents {
+                let parent_label = inherited.entry(parent).or_insert(label);
+                *parent_label = label.min(*parent_label);
+            }
+        }
+    }
+
+    /// Forgets the oldest labels if there are many, but none of a landing after the tip `pinned_number`.
+    pub(crate) fn trim(
+        &mut self,
+        context: &Context,
+        pinned_number: Option<i64>,
+    ) -> Result<(), HistoryError> {
+        let cutoff = self.tip_number - RETAINED_TIP_COUNT;
+        if cutoff - self.oldest_number >= RETAINED_TIP_COUNT
+            && pinned_number.is_none_or(|number| number >= cutoff)
+        {
+            self.forget_labels(context, cutoff)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the mainline commit `cutoff` to the frontier: every manifest with a label up to it is its ancestor.
+    fn forget_labels(&mut self, context: &Context, cutoff: i64) -> Result<(), HistoryError> {
+        let Some(&label) = self.labels.values().find(|label| label.number == cutoff) else {
+            return Ok(());
+        };
+        let info = context.read_info(label.id)?;
+        self.labels.retain(|_, label| label.number > cutoff);
+        self.frontier.retain(|_, (label, _)| label.number > cutoff);
+        self.add_to_frontier(info, label);
+        self.oldest_number = cutoff;
+        Ok(())
+    }
+
+    fn search_with_effort(
+        &mut self,
+        context: &Context,
+        source: Id,
+        mut effort: Effort,
+    ) -> Result<Option<Relation>, HistoryError> {
+        let source_info = context.read_info(source)?;
+        let mut queue = BinaryHeap::from([(source_info.generation, source)]);
+        let mut queued_infos = HashMap::from_iter([(source, source_info)]);
+        let mut seen_ids = HashSet::from_iter([source]);
+        let mut commits = Vec::new();
+        let mut common_ancestors = Vec::new();
+        while let Some((generation, id)) = queue.pop() {
+            if !effort.try_spend() || !self.extend_to(context, generation, &mut effort)? {
+                return Ok(None);
+            }
+            let info = queued_infos.remove(&id).expect("each id is queued once");
+            match self.labels.get(&id) {
+                Some(label) if id == source => return Ok(Some(Relation::Landed(label.id))),
+                Some(&label) => common_ancestors.push((id, label)),
+                None => {
+                    for &parent in &info.parents {
+                        if seen_ids.insert(parent) {
+                            let parent_info = context.read_info(parent)?;
+                            queue.push((parent_info.generation, parent));
+                            queued_infos.insert(parent, parent_info);
+                        }
+                    }
+                    commits.push(info);
+                }
+            }
+        }
+        let mut bases = remove_dominated_ancestors(&common_ancestors);
+        if bases.len() > 1 {
+            if matches!(effort, Effort::Limited(_)) {
+                return Ok(None);
+            }
+            bases = context.history.find_independent_heads(&bases)?;
+        }
+        Ok(Some(Relation::Diverged(Divergence { commits, bases })))
+    }
+
+    /// Labels every ancestor of at least `generation`. Returns false if `effort` runs out.
+    fn extend_to(
+        &mut self,
+        context: &Context,
+        generation: u64,
+        effort: &mut Effort,
+    ) -> Result<bool, HistoryError> {
+        while let Some((&(next_generation, id), (label, info))) = self.frontier.last_key_value()
+            && next_generation >= generation
+        {
+            if !effort.try_spend() {
+                return Ok(false);
+            }
+            // The reads come first, so that an error leaves the index whole.
+            let label = *label;
+            let parents = read_labelled_parents(context, info, label)?;
+            self.frontier.pop_last();
+            for (parent, parent_label) in parents {
+                self.add_to_frontier(parent, parent_label);
+            }
+            if matches!(effort, Effort::Limited(_)) || next_generation == generation {
+                self.labels.insert(id, label);
+                self.oldest_number = self.oldest_number.min(label.number);
+            }
+        }
+        Ok(true)
+    }
+
+    fn add_to_frontier(&mut self, info: ManifestInfo, label: Label) {
+        let (least_label, _) = self
+            .frontier
+            .entry((info.generation, info.id))
+            .or_insert((label, info));
+        *least_label = label.min(*least_label);
+    }
+}
+
+/// Returns the parents of `child`, each with the label that it inherits from it.
+fn read_labelled_parents(
+    context: &Context,
+    child: &ManifestInfo,
+    label: Label,
+) -> Result<Vec<(ManifestInfo, Label)>, HistoryError> {
+    let mut parents = Vec::with_capacity(child.parents.len());
+    for &parent in &child.parents {
+        parents.push((context.read_info(parent)?, label));
+    }
+    if label.id != child.id {
+        return Ok(parents);
+    }
+    let first_parent = match parents.first() {
+        // The mainline rule gives this parent whatever the header says, so most manifests are not read.
+        Some((first, _)) if first.branch == child.branch => Some(first.id),
+        _ => {
+            let manifest = context.history.read_manifest(child.id)?;
+            if parents.len() == 1 && manifest.header().get_landing_term().is_some() {
+                // The first tip of an empty branch has only its source.
+                None
+            } else {
+                context.history.find_first_parent(manifest.header())?
+            }
+        }
+    };
+    for (parent, parent_label) in &mut parents {
+        if Some(parent.id) == first_parent {
+            *parent_label = Label {
+                number: label.number - 1,
+                id: parent.id,
+            };
+        }
+    }
+    Ok(parents)
+}
+
+/// Drops the common ancestors that the newest mainline commit among them contains.
+fn remove_dominated_ancestors(common_ancestors: &[(Id, Label)]) -> Vec<Id> {
+    let newest_mainline = common_ancestors
+        .iter()
+        .filter(|(id, label)| *id == label.id)
+        .map(|&(_, label)| label)
+        .max();
+    common_ancestors
+        .iter()
+        .filter(|(id, label)| {
+            newest_mainline.is_none_or(|newest| *id == newest.id || label.number > newest.number)
+        })
+        .map(|&(id, _)| id)
+        .collect()
+}
+
+#[cfg(test)]
+mod tests;

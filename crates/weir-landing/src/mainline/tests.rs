@@ -1,0 +1,169 @@
+//! The index against a brute-force walk, on random graphs.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use weir_format::{LandingTerm, Manifest, ManifestHeader};
+use weir_history::{History, RecordSink, StoreSink};
+use weir_store::disk::MemoryDisk;
+use weir_store::{StoreOptions, StoreWriter};
+
+use super::*;
+
+struct Graph {
+    context: Context,
+    sink: StoreSink,
+    commit_count: i64,
+}
+
+impl Graph {
+    fn new() -> Self {
+        let (writer, _) =
+            StoreWriter::open(Arc::new(MemoryDisk::new(1)), StoreOptions::for_leaf()).unwrap();
+        let store = writer.store().clone();
+        Self {
+            context: Context {
+                history: History::new(Arc::new(store.clone())),
+                store,
+                term: LandingTerm { epoch: 1, term: 1 },
+            },
+            sink: StoreSink::new(writer),
+            commit_count: 0,
+        }
+    }
+
+    fn stage_commit(&mut self, branch: &str, parents: &[Id]) -> Id {
+        self.commit_count += 1;
+        let header = ManifestHeader {
+            parents: parents.to_vec(),
+            branch: branch.to_owned(),
+            time_microseconds: self.commit_count,
+            ..ManifestHeader::default()
+        };
+        let manifest = Manifest::build(&header, []).unwrap();
+        self.sink.write_manifest(&manifest).unwrap();
+        manifest.id()
+    }
+
+    fn commit(&mut self, branch: &str, parents: &[Id]) -> Id {
+        let id = self.stage_commit(branch, parents);
+        self.sink.flush().unwrap();
+        id
+    }
+
+    fn list_ancestors(&self, id: Id) -> BTreeSet<Id> {
+        let mut ancestors = BTreeSet::new();
+        let mut stack = vec![id];
+        while let Some(id) = stack.pop() {
+            if ancestors.insert(id) {
+                stack.extend(self.context.read_info(id).unwrap().parents);
+            }
+        }
+        ancestors
+    }
+
+    fn create_index(&self, tip: Id) -> MainlineIndex {
+        MainlineIndex::new(self.context.read_info(tip).unwrap())
+    }
+}
+
+#[test]
+fn searches_agree_with_a_brute_force_walk() {
+    let (mut landed_count, mut criss_cross_count) = (0, 0);
+    for seed in 0..40 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut graph = Graph::new();
+        let context = graph.context.clone();
+        let mut tips = vec![graph.commit("main", &[])];
+        let mut ids = tips.clone();
+        let mut index = graph.create_index(tips[0]);
+        for _ in 0..80 {
+            let parent_count = *[0, 1, 1, 1, 1, 2, 2, 2, 3].choose(&mut random).unwrap();
+            let recent_ids = &ids[ids.len().saturating_sub(15)..];
+            let parents: Vec<Id> = recent_ids
+                .choose_multiple(&mut random, parent_count)
+                .copied()
+                .collect();
+            ids.push(graph.commit("task", &parents));
+            let tip = tips[tips.len() - 1];
+            match random.random_range(0..10) {
+                0 => index = graph.create_index(tip),
+                1 => index
+                    .forget_labels(&context, index.tip_number - random.random_range(0..4))
+                    .unwrap(),
+                _ => {}
+            }
+
+            let source = *ids[ids.len().saturating_sub(10)..]
+                .choose(&mut random)
+                .unwrap();
+            let relation = MainlineIndex::search_exhaustively(&context, tip, source).unwrap();
+            if let Some(inline_relation) = index.search(&context, source).unwrap() {
+                assert_eq!(inline_relation, relation, "seed {seed}");
+            }
+            let first_tip = tips
+                .iter()
+                .find(|&&tip| graph.list_ancestors(tip).contains(&source));
+            let Relation::Diverged(Divergence { commits, bases }) = &relation else {
+                assert_eq!(
+                    Some(relation),
+                    first_tip.copied().map(Relation::Landed),
+                    "seed {seed}"
+                );
+                landed_count += 1;
+                continue;
+            };
+            let expected_ids = &graph.list_ancestors(source) - &graph.list_ancestors(tip);
+            assert_eq!(
+                BTreeSet::from_iter(commits.iter().map(|commit| commit.id)),
+                expected_ids,
+                "seed {seed}"
+            );
+            assert_eq!(
+                *bases,
+                context.history.find_merge_bases(tip, source).unwrap(),
+                "seed {seed}"
+            );
+            criss_cross_count += usize::from(bases.len() > 1);
+            if random.random_bool(0.6) {
+                let landing = graph.commit("main", &[tip, source]);
+                assert!(index.is_current(&relation));
+                index.append(&[landing], commits);
+                assert!(!index.is_current(&relation));
+                tips.push(landing);
+                ids.push(landing);
+            }
+        }
+    }
+    assert!(landed_count > 100 && criss_cross_count > 100);
+}
+
+#[test]
+fn cost_follows_the_fork_point_and_not_the_age_of_the_branch() {
+    let mut graph = Graph::new();
+    let context = graph.context.clone();
+    let mut tips = vec![graph.stage_commit("main", &[])];
+    for index in 0..10_000 {
+        tips.push(graph.stage_commit("main", &[tips[index]]));
+    }
+    let [recent, old] = [9_990, 1].map(|index| graph.commit("task", &[tips[index]]));
+    let mut index = graph.create_index(tips[10_000]);
+
+    assert!(index.search(&context, recent).unwrap().is_some());
+    assert_eq!(index.labels.len(), 11);
+    let repeated = index.search_with_effort(&context, recent, Effort::Limited(2));
+    assert!(repeated.unwrap().is_some());
+
+    assert_eq!(index.search(&context, old).unwrap(), None);
+    let mut private_index = graph.create_index(tips[10_000]);
+    let relation = private_index
+        .search_with_effort(&context, old, Effort::Exhaustive)
+        .unwrap();
+    assert!(
+        matches!(relation, Some(Relation::Diverged(divergence)) if divergence.bases == [tips[1]])
+    );
+    assert_eq!(private_index.labels.len(), 2);
+}

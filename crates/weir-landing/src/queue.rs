@@ -1,0 +1,421 @@
+//! The pipeline of one branch: tasks wait for the sequencer, and its steps for visibility and then for their commit.
+
+use std::collections::VecDeque;
+
+use weir_format::{Id, escape_path};
+use weir_protocol::{BranchRecord, BranchState, LandingOutcome, SyncError, TipPosition};
+use weir_store::{StoreError, VerifiedRecords};
+
+use crate::batch::{Batch, Decision, Step, Task};
+use crate::error::{LandingError, make_storage_error};
+use crate::job::{Context, Output};
+use crate::landing::{Landing, Requester, SlowWork};
+use crate::sequencer::Sequencer;
+use crate::{Answer, Host, Job};
+
+/// The most tasks in one job of the sequencer. Its first landing waits for its last.
+const MAX_BATCH_TASK_COUNT: usize = 32;
+/// The uncommitted steps at which the sequencer pauses.
+const MAX_STEP_COUNT: usize = 4096;
+/// The most concurrent jobs of one branch for slow work.
+const MAX_SLOW_JOB_COUNT: usize = 32;
+
+/// How far the leader is in landing the heads that the branch had when it became protected.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Adoption {
+    Inactive,
+    /// A task that begins or ends it is queued, running or uncommitted.
+    Changing,
+    /// This many heads are unanswered.
+    Landing {
+        head_count: usize,
+        has_failed: bool,
+    },
+    /// A storage error interrupted it, and it starts again at the next tick.
+    Interrupted,
+}
+
+enum SequencerSlot {
+    /// A new one starts from the committed record, once no step is left.
+    Empty,
+    Idle(Box<Sequencer>),
+    Running,
+}
+
+pub(crate) struct Queue {
+    context: Context,
+    branch: String,
+    /// The committed record, unless the branch was never protected.
+    record: Option<BranchRecord>,
+    sequencer: SequencerSlot,
+    tasks: VecDeque<Task>,
+    blocked_tasks: Vec<Task>,
+    /// The landings whose slow work has not started.
+    slow_landings: VecDeque<(Box<Landing>, SlowWork)>,
+    slow_job_count: usize,
+    /// The steps from the first one whose tip is not visible yet.
+    unproposed_steps: VecDeque<Step>,
+    /// The earlier steps, each proposal with its position in the log.
+    proposed_steps: VecDeque<(Step, Option<TipPosition>)>,
+    adoption: Adoption,
+    last_number: u64,
+    /// The sources whose landings have committed since [`Self::take_landed_sources`].
+    landed_sources: Vec<Id>,
+}
+
+impl Queue {
+    pub(crate) fn new(context: Context, branch: String, record: Option<BranchRecord>) -> Self {
+        Self {
+            context,
+            branch,
+            record,
+            sequencer: SequencerSlot::Empty,
+            tasks: VecDeque::new(),
+            blocked_tasks: Vec::new(),
+            slow_landings: VecDeque::new(),
+            slow_job_count: 0,
+            unproposed_steps: VecDeque::new(),
+            proposed_steps: VecDeque::new(),
+            adoption: Adoption::Inactive,
+            last_number: 0,
+            landed_sources: Vec::new(),
+        }
+    }
+
+    pub(crate) fn add_landing(
+        &mut self,
+        requester: Requester,
+        source: Id,
+        message: Option<String>,
+    ) {
+        self.last_number += 1;
+        let landing = Landing::new(self.last_number, requester, source, message);
+        self.tasks.push_back(Task::Land(Box::new(landing)));
+    }
+
+    pub(crate) fn set_protection(&mut self, ticket: u64, is_protected: bool) {
+        self.tasks.push_back(Task::SetProtection {
+            ticket,
+            is_protected,
+        });
+    }
+
+    pub(crate) fn begin_adoption(&mut self) {
+        if matches!(self.adoption, Adoption::Inactive | Adoption::Interrupted) {
+            self.adoption = Adoption::Changing;
+            self.tasks.push_back(Task::BeginAdoption);
+        }
+    }
+
+    pub(crate) fn resume_adoption(&mut self) {
+        if self.adoption == Adoption::Interrupted {
+            self.begin_adoption();
+        }
+    }
+
+    pub(crate) fn is_adopting(&self) -> bool {
+        self.adoption != Adoption::Inactive
+    }
+
+    /// Whether the queue holds nothing but caches.
+    pub(crate) fn is_idle(&self) -> bool {
+        !matches!(self.sequencer, SequencerSlot::Running)
+            && self.tasks.is_empty()
+            && self.blocked_tasks.is_empty()
+            && self.slow_landings.is_empty()
+            && self.slow_job_count == 0
+            && self.count_steps() == 0
+            && !self.is_adopting()
+    }
+
+    pub(crate) fn take_landed_sources(&mut self) -> Vec<Id> {
+        std::mem::take(&mut self.landed_sources)
+    }
+
+    /// Takes the next committed record of the branch.
+    pub(crate) fn handle_commit(&mut self, record: BranchRecord, host: &mut dyn Host) {
+        let was_protected = self.get_committed_state() != BranchState::Unprotected;
+        let position = Some(record.position);
+        self.record = Some(record);
+        if let Some((Step::Propose(proposal), _)) = self
+            .proposed_steps
+            .pop_front_if(|(_, proposed)| *proposed == position)
+            && proposal.ends_adoption
+        {
+            self.adoption = Adoption::Inactive;
+        }
+        if !was_protected && self.get_committed_state() != BranchState::Unprotected {
+            self.begin_adoption();
+        }
+        self.send_answers(host);
+    }
+
+    /// Proposes what has become visible, and starts the jobs that are due.
+    pub(crate) fn advance(&mut self, host: &mut dyn Host) -> Result<(), StoreError> {
+        self.propose_steps(host)?;
+        self.send_answers(host);
+        self.start_slow_jobs(host)?;
+        self.start_sequencer(host);
+        Ok(())
+    }
+
+    pub(crate) fn finish_slow_job(&mut self, landing: Box<Landing>) {
+        self.slow_job_count -= 1;
+        // The sooner it runs, the likelier its merged contents are still current.
+        self.tasks.push_front(Task::Land(landing));
+    }
+
+    pub(crate) fn finish_batch(
+        &mut self,
+        sequencer: Box<Sequencer>,
+        mut batch: Batch,
+        records: Result<Vec<VerifiedRecords>, StoreError>,
+        host: &mut dyn Host,
+    ) {
+        let appended = records
+            .map_err(|error| error.to_string())
+            .and_then(|bodies| {
+                bodies
+                    .into_iter()
+                    .try_for_each(|body| host.append_records(body))
+                    .map_err(|error| error.message)
+            });
+        match appended {
+            Ok(()) => {
+                self.sequencer = SequencerSlot::Idle(sequencer);
+                self.unproposed_steps.extend(batch.steps);
+                self.slow_landings.extend(batch.slow_landings);
+            }
+            // The batch's tips will never be visible, so nothing may build on them.
+            Err(error) => {
+                self.sequencer = SequencerSlot::Empty;
+                batch.has_released_paths = true;
+                for (landing, _) in batch.slow_landings {
+                    batch.returned_tasks.push(Task::Land(landing));
+                }
+                if batch.adopted_heads.take().is_some() {
+                    self.adoption = Adoption::Interrupted;
+                }
+                self.fail_steps(batch.steps, &make_storage_error(error), host);
+            }
+        }
+        self.blocked_tasks.append(&mut batch.blocked_tasks);
+        if batch.has_released_paths {
+            batch.returned_tasks.append(&mut self.blocked_tasks);
+        }
+        for task in batch.returned_tasks.into_iter().rev() {
+            self.tasks.push_front(task);
+        }
+        match batch.adopted_heads {
+            None => {}
+            Some(Ok(heads)) => {
+                for &head in &heads {
+                    self.add_landing(Requester::Adoption(head), head, None);
+                }
+                self.update_adoption(heads.len(), false);
+            }
+            Some(Err(error)) => {
+                host.log_warning(format!("cannot list the heads of {}: {error}", self.branch));
+                self.adoption = Adoption::Interrupted;
+            }
+        }
+    }
+
+    fn get_committed_state(&self) -> BranchState {
+        self.record
+            .as_ref()
+            .map_or(BranchState::Unprotected, |record| record.state)
+    }
+
+    fn count_steps(&self) -> usize {
+        self.unproposed_steps.len() + self.proposed_steps.len()
+    }
+
+    fn start_sequencer(&mut self, host: &mut dyn Host) {
+        let max_step_count = match &self.sequencer {
+            SequencerSlot::Running => return,
+            SequencerSlot::Idle(sequencer) if !sequencer.needs_stored_tip() => MAX_STEP_COUNT,
+            SequencerSlot::Idle(_) | SequencerSlot::Empty => 0,
+        };
+        if self.tasks.is_empty() || self.count_steps() > max_step_count {
+            return;
+        }
+        let context = self.context.clone();
+        let mut sequencer = match std::mem::replace(&mut self.sequencer, SequencerSlot::Running) {
+            SequencerSlot::Idle(sequencer) => sequencer,
+            _ => Box::new(Sequencer::new(
+                context.clone(),
+                self.branch.clone(),
+                self.get_committed_state(),
+            )),
+        };
+        let task_count = self.tasks.len().min(MAX_BATCH_TASK_COUNT);
+        let tasks = self.tasks.drain(..task_count).collect();
+        let unix_time = host.get_unix_time();
+        host.run_job(Job::new(move || {
+            let (batch, records) = sequencer.run_tasks(tasks, unix_time);
+            Output::Sequenced {
+                sequencer,
+                batch,
+                records: context.verify_records(&records),
+            }
+        }));
+    }
+
+    fn start_slow_jobs(&mut self, host: &mut dyn Host) -> Result<(), StoreError> {
+        let mut index = 0;
+        while self.slow_job_count < MAX_SLOW_JOB_COUNT
+            && let Some((_, work)) = self.slow_landings.get(index)
+        {
+            if let SlowWork::Search { tip } = work
+                && !self.context.store.is_visible(*tip)?
+            {
+                index += 1;
+                continue;
+            }
+            let (mut landing, work) = self
+                .slow_landings
+                .remove(index)
+                .expect("the index is valid");
+            let context = self.context.clone();
+            let branch = self.branch.clone();
+            self.slow_job_count += 1;
+            host.run_job(Job::new(move || {
+                landing.prepare(&context, work);
+                Output::Prepared { branch, landing }
+            }));
+        }
+        Ok(())
+    }
+
+    fn propose_steps(&mut self, host: &mut dyn Host) -> Result<(), StoreError> {
+        while let Some(step) = self.unproposed_steps.front() {
+            let mut position = None;
+            if let Step::Propose(proposal) = step {
+                // I10: the leader, too, stores an entry only once its manifest is visible there.
+                if let BranchState::Tip(id) = proposal.state
+                    && !self.context.store.is_visible(id)?
+                {
+                    break;
+                }
+                position = host.propose(&self.branch, *proposal);
+                if position.is_none() {
+                    break;
+                }
+            }
+            let step = self
+                .unproposed_steps
+                .pop_front()
+                .expect("there is a first step");
+            self.proposed_steps.push_back((step, position));
+        }
+        Ok(())
+    }
+
+    /// Sends the answers that no uncommitted proposal precedes.
+    fn send_answers(&mut self, host: &mut dyn Host) {
+        while let Some((Step::Answer(requester, result), _)) = self
+            .proposed_steps
+            .pop_front_if(|(step, _)| matches!(step, Step::Answer(..)))
+        {
+            let answer = self.make_answer(result);
+            self.send_answer(requester, answer, host);
+        }
+    }
+
+    fn make_answer(&mut self, result: Result<Decision, LandingError>) -> Result<Answer, SyncError> {
+        let get_record = || self.record.clone().expect("a tip has committed");
+        let outcome = match result {
+            Ok(Decision::ProtectionSet) => return Ok(Answer::Protection(self.record.clone())),
+            Ok(Decision::Landed {
+                source,
+                id,
+                already_landed,
+            }) => {
+                self.landed_sources.push(source);
+                LandingOutcome::Landed {
+                    id,
+                    already_landed,
+                    record: get_record(),
+                }
+            }
+            Ok(Decision::Conflicted(conflicts)) => LandingOutcome::Conflicted {
+                conflicts,
+                record: get_record(),
+            },
+            Err(LandingError::Refused(reason, message)) => {
+                LandingOutcome::Refused { reason, message }
+            }
+            Err(LandingError::Unreadable(error)) => return Err(make_storage_error(error)),
+        };
+        Ok(Answer::Landing(outcome))
+    }
+
+    fn fail_steps(&mut self, steps: Vec<Step>, error: &SyncError, host: &mut dyn Host) {
+        for step in steps {
+            match step {
+                Step::Answer(requester, _) => self.send_answer(requester, Err(error.clone()), host),
+                Step::Propose(proposal) if proposal.ends_adoption => {
+                    self.adoption = Adoption::Interrupted
+                }
+                Step::Propose(_) => {}
+            }
+        }
+    }
+
+    fn send_answer(
+        &mut self,
+        requester: Requester,
+        answer: Result<Answer, SyncError>,
+        host: &mut dyn Host,
+    ) {
+        let source = match requester {
+            Requester::Client(ticket) => return host.answer(ticket, answer),
+            Requester::Adoption(source) | Requester::Recovery(source) => source,
+        };
+        if let Some(cause) = describe_failure(&answer) {
+            host.log_warning(format!(
+                "the head {source} of {} was not landed: {cause}",
+                self.branch
+            ));
+        }
+        if let (
+            Requester::Adoption(_),
+            Adoption::Landing {
+                head_count,
+                has_failed,
+            },
+        ) = (requester, self.adoption)
+        {
+            self.update_adoption(head_count - 1, has_failed || answer.is_err());
+        }
+    }
+
+    fn update_adoption(&mut self, head_count: usize, has_failed: bool) {
+        self.adoption = if head_count > 0 {
+            Adoption::Landing {
+                head_count,
+                has_failed,
+            }
+        } else if has_failed {
+            Adoption::Interrupted
+        } else {
+            self.tasks.push_back(Task::EndAdoption);
+            Adoption::Changing
+        };
+    }
+}
+
+/// Says why a source was not landed, unless it was.
+fn describe_failure(answer: &Result<Answer, SyncError>) -> Option<String> {
+    match answer {
+        Ok(Answer::Landing(LandingOutcome::Conflicted { conflicts, .. })) => Some(format!(
+            "it conflicts with the tip in {} path(s), such as {}",
+            conflicts.len(),
+            escape_path(&conflicts[0].path)
+        )),
+        Ok(Answer::Landing(LandingOutcome::Refused { message, .. })) => Some(message.clone()),
+        Ok(_) => None,
+        Err(error) => Some(error.to_string()),
+    }
+}

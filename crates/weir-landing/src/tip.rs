@@ -1,0 +1,258 @@
+//! The newest proposed tip of a branch, which exists only in memory, and the merge of one source into it.
+
+use std::collections::BTreeMap;
+
+use weir_format::{Id, Manifest};
+use weir_history::{Change, History, PathMerge, PathMergeRequest, Tree};
+use weir_protocol::{LandingConflict, RefusalReason};
+use weir_store::ManifestInfo;
+
+use crate::batch::{Decision, Progress, Run};
+use crate::error::{LandingError, refuse_on_panic};
+use crate::job::Context;
+use crate::landing::{Landing, SlowWork, list_checked_changes};
+use crate::mainline::{Divergence, MainlineIndex, Relation};
+
+pub(crate) struct Tip {
+    tree: Tree,
+    index: MainlineIndex,
+    /// For each landing that is out of the sequence, the number of the tip to which its relation refers.
+    pins: BTreeMap<u64, i64>,
+    /// For each landing that repeats a slow merge, the paths that younger ones must leave alone, so that it ends.
+    reservations: BTreeMap<u64, Vec<Vec<u8>>>,
+}
+
+impl Tip {
+    pub(crate) fn load(context: &Context, id: Id) -> Result<Self, LandingError> {
+        Ok(Self {
+            tree: context.history.load_tree(id)?,
+            index: MainlineIndex::new(context.read_info(id)?),
+            pins: BTreeMap::new(),
+            reservations: BTreeMap::new(),
+        })
+    }
+
+    /// Forgets the decided landing `number`. Returns whether it had reserved paths.
+    pub(crate) fn release_landing(&mut self, number: u64) -> bool {
+        self.pins.remove(&number);
+        self.reservations.remove(&number).is_some()
+    }
+
+    fn get_manifest(&self) -> &Manifest {
+        &self.tree.layers()[0]
+    }
+
+    /// Takes `landing` as far as it can go now. The tip moves only if the result is a new landing.
+    pub(crate) fn land(
+        &mut self,
+        context: &Context,
+        branch: &str,
+        landing: &mut Landing,
+        run: &mut Run,
+    ) -> Result<Progress, LandingError> {
+        self.index
+            .trim(context, self.pins.values().min().copied())?;
+        let was_pinned = self
+            .pins
+            .insert(landing.number, self.index.get_tip_number())
+            .is_some();
+        let relation = match landing.relation.take() {
+            Some(relation) if was_pinned && self.index.is_current(&relation) => Some(relation),
+            _ => self.index.search(context, landing.source)?,
+        };
+        let progress = match &relation {
+            None => Progress::Slow(SlowWork::Search {
+                tip: self.get_manifest().id(),
+            }),
+            Some(Relation::Landed(id)) => Progress::Decided(Decision::Landed {
+                source: landing.source,
+                id: *id,
+                already_landed: true,
+            }),
+            Some(Relation::Diverged(divergence)) => {
+                refuse_on_panic(|| self.land_divergence(context, branch, landing, divergence, run))?
+            }
+        };
+        landing.relation = relation;
+        Ok(progress)
+    }
+
+    fn land_divergence(
+        &mut self,
+        context: &Context,
+        branch: &str,
+        landing: &mut Landing,
+        Divergence { commits, bases }: &Divergence,
+        run: &mut Run,
+    ) -> Result<Progress, LandingError> {
+        if bases.is_empty() {
+            let message = format!(
+                "{:.12} and {branch} have no common ancestor",
+                landing.source
+            );
+            return Err(LandingError::Refused(
+                RefusalReason::UnrelatedHistories,
+                message,
+            ));
+        }
+        let source = context.history.load_tree(landing.source)?;
+        if let Some(chain) = self.find_fast_forward(context, branch, commits, bases)? {
+            return Ok(self.advance(source, &chain, commits));
+        }
+        let Some(merge) = self.merge(landing, &source, bases, run)? else {
+            if let Some(prepared) = &landing.prepared_merge {
+                let paths = prepared.list_contended_paths(&self.tree);
+                self.reservations
+                    .entry(landing.number)
+                    .or_default()
+                    .extend(paths);
+            }
+            return Ok(Progress::Slow(SlowWork::Merge {
+                tip: self.tree.clone(),
+                bases: bases.clone(),
+            }));
+        };
+        if !merge.tree.conflicts.is_empty() {
+            let conflicts = merge
+                .tree
+                .conflicts
+                .into_iter()
+                .map(|conflict| LandingConflict {
+                    path: conflict.path,
+                    kind: conflict.kind.as_str().to_owned(),
+                });
+            return Ok(Progress::Decided(Decision::Conflicted(conflicts.collect())));
+        }
+        let changes = list_checked_changes(&self.tree, &merge)?;
+        if self.is_reserved(landing.number, &changes) {
+            return Ok(Progress::Blocked);
+        }
+        let mut header = landing.make_header(
+            context,
+            branch,
+            Some(self.get_manifest()),
+            &source.layers()[0],
+            run.unix_time,
+        );
+        header.extensions.extend(merge.tree.extensions);
+        let manifest = self.tree.build_child_manifest(header, &changes)?;
+        let tree = self
+            .tree
+            .derive_tree(&manifest)
+            .expect("the baseline is a link of the tip");
+        for record in merge.records {
+            if run.view.add_record(&record)? {
+                run.records.push(record);
+            }
+        }
+        run.add_manifest(&manifest);
+        Ok(self.advance(tree, &[manifest.id()], commits))
+    }
+
+    /// Makes `tree` the tip. `chain` extends the mainline up to it, and brings in `commits`, the source first.
+    fn advance(&mut self, tree: Tree, chain: &[Id], commits: &[ManifestInfo]) -> Progress {
+        self.index.append(chain, commits);
+        self.tree = tree;
+        Progress::Decided(Decision::Landed {
+            source: commits[0].id,
+            id: self.get_manifest().id(),
+            already_landed: false,
+        })
+    }
+
+    /// Returns the source's first-parent chain after the tip, oldest first, if the source can become the tip itself.
+    fn find_fast_forward(
+        &self,
+        context: &Context,
+        branch: &str,
+        commits: &[ManifestInfo],
+        bases: &[Id],
+    ) -> Result<Option<Vec<Id>>, LandingError> {
+        let tip_id = self.get_manifest().id();
+        if bases != [tip_id] || commits[0].branch != branch {
+            return Ok(None);
+        }
+        // A deposed leader's proposal is about to be closed.
+        if context
+            .history
+            .read_manifest(commits[0].id)?
+            .header()
+            .is_proposal(context.term.epoch)
+        {
+            return Ok(None);
+        }
+        let mut chain = Vec::new();
+        let mut next_id = commits[0].id;
+        for commit in commits {
+            if commit.id != next_id {
+                continue;
+            }
+            let Some(parent) = find_sole_mainline_parent(&context.history, commit)? else {
+                break;
+            };
+            chain.push(commit.id);
+            // Only a child on the branch retires the old tip, which would otherwise be listed as a fork.
+            if parent == tip_id && commit.branch == branch {
+                chain.reverse();
+                return Ok(Some(chain));
+            }
+            next_id = parent;
+        }
+        Ok(None)
+    }
+
+    /// Merges the source, or returns `None` if its contents must first be merged by a job of their own.
+    fn merge(
+        &self,
+        landing: &mut Landing,
+        source: &Tree,
+        bases: &[Id],
+        run: &Run,
+    ) -> Result<Option<PathMerge>, LandingError> {
+        let request = PathMergeRequest {
+            bases,
+            tip: &self.tree,
+            source,
+        };
+        run.view.reset_budget();
+        // A file that many landings change is outdated again whenever a job returns, so it is merged here.
+        let result = if run.is_idle || landing.prepared_merge.is_some() {
+            run.history
+                .merge_paths(request, &mut landing.cache)
+                .map(Some)
+        } else {
+            run.history.try_merge_paths(request, &mut landing.cache)
+        };
+        if run.view.is_over_budget() {
+            return Ok(None);
+        }
+        Ok(result?)
+    }
+
+    /// Whether a landing older than `number` has reserved a path of `changes`. Waiting only for older ones cannot
+    /// form a cycle.
+    fn is_reserved(&self, number: u64, changes: &[Change]) -> bool {
+        self.reservations
+            .range(..number)
+            .flat_map(|(_, paths)| paths)
+            .any(|path| {
+                changes
+                    .binary_search_by(|change| change.path.cmp(path))
+                    .is_ok()
+            })
+    }
+}
+
+/// Returns the first parent of `commit` if that is also its whole mainline, so that every walk follows it.
+fn find_sole_mainline_parent(
+    history: &History,
+    commit: &ManifestInfo,
+) -> Result<Option<Id>, LandingError> {
+    if commit.parents.len() > 1 {
+        let manifest = history.read_manifest(commit.id)?;
+        if history.list_mainline_parents(manifest.header())? != commit.parents[..1] {
+            return Ok(None);
+        }
+    }
+    Ok(commit.parents.first().copied())
+}

@@ -1,0 +1,88 @@
+//! Which heads a leader closes.
+
+use weir_format::{LandingTerm, Manifest, ManifestHeader};
+use weir_landing::build_closing_manifest;
+
+use crate::support::Fixture;
+
+#[test]
+fn next_leader_closes_the_sources_that_its_predecessor_left_open() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    let [first, second, unlanded] =
+        ["a", "b", "c"].map(|name| fixture.commit(name, &[root], &[(name, name)]));
+    fixture.land_cleanly(first);
+    fixture.submit(second, "main");
+    fixture.drain();
+    let tip = fixture.get_tip("main");
+    assert_eq!(fixture.list_open_heads(), [second, unlanded, tip]);
+    fixture.elect_leader();
+    fixture.drain();
+    assert_eq!(fixture.list_open_heads(), [unlanded, tip]);
+    for source in [first, second] {
+        let info = fixture.store.get_manifest_info(source).unwrap().unwrap();
+        let closing = build_closing_manifest(&info, true).unwrap();
+        assert_eq!(
+            fixture.read_header(closing.id()).get_landed_source(),
+            Some(source)
+        );
+    }
+}
+
+#[test]
+fn deposed_proposals_are_closed_and_a_fork_that_they_retired_is_landed() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    let task = fixture.commit("task", &[root], &[("task", "task")]);
+    let other = fixture.commit("other", &[root], &[("other", "other")]);
+    let fork = fixture.commit("main", &[root], &[("fork", "fork")]);
+    let committed_tip = fixture.land_cleanly(other);
+    fixture.submit(fork, "main");
+    fixture.submit(task, "main");
+    fixture.propose_all();
+    assert_eq!(fixture.host.entries.len(), 2);
+    fixture.elect_leader();
+    fixture.run_until_idle();
+    let tip = fixture.get_tip("main");
+    assert_eq!(fixture.read_header(tip).parents, [committed_tip, fork]);
+    assert_eq!(fixture.list_open_heads(), [tip, task]);
+}
+
+#[test]
+fn late_proposal_is_closed_only_if_its_term_is_over_within_this_epoch() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    fixture.elect_leader();
+    fixture.run_until_idle();
+    for (epoch, term, is_closed) in [
+        (1, 1, true),
+        (1, 2, false),
+        (1, 3, false),
+        (0, 1, false),
+        (2, 1, false),
+    ] {
+        let mut header = ManifestHeader {
+            parents: vec![root],
+            branch: "main".to_owned(),
+            ..ManifestHeader::default()
+        };
+        header.mark_landing(LandingTerm { epoch, term });
+        let proposal = fixture.write_manifest(Vec::new(), Manifest::build(&header, []).unwrap());
+        fixture.run_until_idle();
+        assert_eq!(
+            !fixture.list_open_heads().contains(&proposal),
+            is_closed,
+            "epoch {epoch}, term {term}"
+        );
+    }
+}
+
+#[test]
+fn tip_that_is_landed_into_another_branch_stays_open() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    fixture.commit("release", &[root], &[("version", "1")]);
+    let tip = fixture.commit("main", &[root], &[("fix", "fix")]);
+    fixture.land_cleanly(tip);
+    fixture.land(tip, "release");
+    fixture.elect_leader();
+    fixture.run_until_idle();
+    assert_eq!(fixture.list_paths("release"), ["base", "fix", "version"]);
+    assert_eq!(fixture.list_open_heads(), [tip, fixture.get_tip("release")]);
+}

@@ -1,0 +1,121 @@
+//! How a branch gets its first tip, and what becomes of its other heads.
+
+use weir_protocol::{BranchState, LandingOutcome, RefusalReason};
+
+use crate::support::Fixture;
+
+#[test]
+fn one_of_two_concurrent_first_pushes_becomes_the_tip_and_the_other_is_refused() {
+    let mut fixture = Fixture::new();
+    let roots = ["a", "b"].map(|name| fixture.commit("main", &[], &[(name, name)]));
+    let tickets = roots.map(|root| fixture.submit(root, "main"));
+    fixture.run_until_idle();
+    let tip = fixture.get_tip("main");
+    let winner_index = roots.iter().position(|&root| root == tip).unwrap();
+    assert_eq!(fixture.get_landing(tickets[winner_index]).0, tip);
+    assert!(matches!(
+        fixture.get_outcome(tickets[1 - winner_index]),
+        LandingOutcome::Refused {
+            reason: RefusalReason::UnrelatedHistories,
+            ..
+        }
+    ));
+}
+
+#[test]
+fn first_tip_is_what_the_name_meant_before_the_commits_of_the_request() {
+    for extends_newest_head in [false, true] {
+        let mut fixture = Fixture::new();
+        let root = fixture.commit("main", &[], &[("base", "base")]);
+        let [older, newest] =
+            ["older", "newest"].map(|name| fixture.commit("main", &[root], &[(name, name)]));
+        let parent = if extends_newest_head { newest } else { root };
+        let source = fixture.commit("main", &[parent], &[("source", "source")]);
+        let tip = fixture.land_cleanly(source);
+        assert_eq!(fixture.read_header(tip).parents[0], newest);
+        assert_eq!(fixture.list_paths("main"), ["base", "newest", "source"]);
+        assert_eq!(fixture.list_open_heads(), [tip, older]);
+    }
+}
+
+#[test]
+fn first_tip_is_on_its_branch_even_if_the_source_is_not() {
+    let mut fixture = Fixture::new();
+    let first = fixture.commit("task", &[], &[("a", "a")]);
+    let second = fixture.commit("other", &[first], &[("b", "b")]);
+    let tickets = [first, second].map(|source| fixture.submit(source, "main"));
+    fixture.run_until_idle();
+    let header = fixture.read_header(fixture.get_landing(tickets[0]).0);
+    assert_eq!(
+        (header.branch.as_str(), header.parents),
+        ("main", vec![first])
+    );
+    assert_eq!(fixture.list_paths("main"), ["a", "b"]);
+    assert_eq!(fixture.list_open_heads(), [fixture.get_tip("main")]);
+    let repeated = fixture.land(first, "main");
+    assert_eq!(
+        fixture.get_landing(repeated),
+        (fixture.get_landing(tickets[0]).0, true)
+    );
+}
+
+#[test]
+fn adoption_lands_each_earlier_head_once_whenever_the_leader_dies() {
+    for commit_count in 0..5 {
+        let mut fixture = Fixture::new();
+        let root = fixture.commit("main", &[], &[("config", "base")]);
+        let [conflicting, _, _, newest] =
+            [("config", "old"), ("a", "a"), ("b", "b"), ("config", "new")]
+                .map(|file| fixture.commit("main", &[root], &[file]));
+        fixture.adopting_branches.push("main".to_owned());
+        fixture.elect_leader();
+        for index in 0..commit_count {
+            fixture.propose_all();
+            assert!(fixture.commit_entry());
+            assert_eq!(fixture.get_tip("main") == newest, index == 0);
+        }
+        fixture.elect_leader();
+        fixture.run_until_idle();
+        assert_eq!(fixture.list_paths("main"), ["a", "b", "config"]);
+        assert_eq!(fixture.read_text("config"), "new");
+        assert!(fixture.host.warnings[0].contains(&format!(
+            "{conflicting} of main was not landed: it conflicts"
+        )));
+
+        let tip = fixture.get_tip("main");
+        let later_fork = fixture.commit("main", &[root], &[("c", "c")]);
+        fixture.elect_leader();
+        fixture.run_until_idle();
+        assert_eq!(fixture.list_open_heads(), [tip, later_fork, conflicting]);
+    }
+}
+
+#[test]
+fn protection_adopts_the_heads_of_a_branch_each_time() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    assert_eq!(fixture.set_protection("release", false), None);
+    assert_eq!(
+        fixture.set_protection("empty", true),
+        Some(BranchState::AwaitingFirstTip)
+    );
+    let [_, newest] = ["a", "b"].map(|name| fixture.commit("release", &[root], &[(name, name)]));
+    assert_eq!(
+        fixture.set_protection("release", true),
+        Some(BranchState::Tip(newest))
+    );
+    assert_eq!(fixture.list_paths("release"), ["a", "b", "base"]);
+
+    assert_eq!(
+        fixture.set_protection("release", false),
+        Some(BranchState::Unprotected)
+    );
+    fixture.commit("release", &[root], &[("c", "c")]);
+    fixture.elect_leader();
+    let task = fixture.commit("task", &[root], &[("d", "d")]);
+    fixture.land(task, "release");
+    assert_eq!(fixture.list_paths("release"), ["a", "b", "base", "c", "d"]);
+    assert_eq!(
+        fixture.list_open_heads(),
+        [root, fixture.get_tip("release")]
+    );
+}

@@ -1,0 +1,170 @@
+//! What single requests are answered with.
+
+use weir_format::{Id, LandingTerm};
+use weir_landing::build_closing_manifest;
+use weir_protocol::{LandingOutcome, LandingRequest, RefusalReason};
+
+use crate::support::{Fixture, UNIX_TIME, make_text};
+
+#[test]
+fn landing_has_the_old_tip_first_the_source_author_and_the_leader_time() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    fixture.time_microseconds = (UNIX_TIME as i64 + 86_400) * 1_000_000;
+    let source = fixture.commit("task", &[root], &[("file", "work")]);
+    let landing = fixture.land_cleanly(source);
+    let header = fixture.read_header(landing);
+    assert_eq!(header.parents, [root, source]);
+    assert_eq!(header.baseline, Some(root));
+    assert_eq!(header.branch, "main");
+    assert_eq!(header.author, "author of task");
+    assert_eq!(header.message, "Merge task into main");
+    assert_eq!(header.time_microseconds, UNIX_TIME as i64 * 1_000_000);
+    assert_eq!(
+        header.get_landing_term(),
+        Some(LandingTerm { epoch: 1, term: 1 })
+    );
+
+    let source = fixture.commit("other", &[root], &[("other", "work")]);
+    let request = LandingRequest {
+        source,
+        branch: "main".to_owned(),
+        message: Some("Text".to_owned()),
+    };
+    fixture.leader.land(100, request);
+    fixture.drain();
+    assert_eq!(
+        fixture.read_header(fixture.get_landing(100).0).message,
+        "Text"
+    );
+    assert_eq!(fixture.list_paths("main"), ["base", "file", "other"]);
+}
+
+#[test]
+fn repeated_request_gets_the_landing_that_brought_the_source_in_under_any_leader() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    let first = fixture.commit("task", &[root], &[("a", "a")]);
+    let second = fixture.commit("task", &[first], &[("b", "b")]);
+    let landing = fixture.land_cleanly(second);
+    let other = fixture.commit("other", &[root], &[("c", "c")]);
+    let tip = fixture.land_cleanly(other);
+    for _ in 0..2 {
+        for (source, expected_id) in [
+            (first, landing),
+            (second, landing),
+            (landing, landing),
+            (root, root),
+            (other, tip),
+        ] {
+            let ticket = fixture.land(source, "main");
+            assert_eq!(fixture.get_landing(ticket), (expected_id, true));
+        }
+        fixture.elect_leader();
+    }
+    assert_eq!(fixture.get_tip("main"), tip);
+}
+
+#[test]
+fn work_on_a_landed_branch_continues_from_its_landed_commit() {
+    let (mut fixture, root) = Fixture::with_root(&[("file", "zero\n")]);
+    let first = fixture.commit("task", &[root], &[("file", "one\n")]);
+    fixture.land_cleanly(first);
+    let second = fixture.commit("task", &[first], &[("file", "two\n")]);
+    fixture.land_cleanly(second);
+    assert_eq!(fixture.read_text("file"), "two\n");
+}
+
+#[test]
+fn source_with_two_merge_bases_lands() {
+    let (mut fixture, root) = Fixture::with_root(&[("a", "0"), ("b", "0")]);
+    let other = fixture.commit("other", &[root], &[("a", "1")]);
+    let earlier_tip = fixture.land_cleanly(other);
+    let first = fixture.commit("task", &[root], &[("b", "1")]);
+    let merge = fixture.commit("task", &[first, earlier_tip], &[("a", "1")]);
+    let second = fixture.commit("task", &[merge], &[("a", "2"), ("b", "2")]);
+    let tickets = [first, second].map(|source| fixture.submit(source, "main"));
+    fixture.drain();
+    assert_eq!(
+        fixture.get_landing(tickets[1]),
+        (fixture.get_tip("main"), false)
+    );
+    assert_eq!(["a", "b"].map(|path| fixture.read_text(path)), ["2", "2"]);
+}
+
+#[test]
+fn edit_follows_a_file_that_the_tip_has_renamed() {
+    let text = make_text(30, &[]);
+    let (mut fixture, root) = Fixture::with_root(&[("old", &text)]);
+    let rename = fixture.commit("rename", &[root], &[("old", ""), ("new", &text)]);
+    let edited_text = make_text(30, &[(5, "edit")]);
+    let edit = fixture.commit("edit", &[root], &[("old", &edited_text)]);
+    fixture.land_cleanly(rename);
+    fixture.land_cleanly(edit);
+    assert_eq!(fixture.list_paths("main"), ["new"]);
+    assert_eq!(fixture.read_text("new"), edited_text);
+}
+
+#[test]
+fn only_a_first_parent_descendant_on_the_branch_becomes_the_tip_itself() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    let first = fixture.commit("main", &[root], &[("a", "a")]);
+    let side = fixture.commit("side", &[root], &[]);
+    let merge = fixture.commit("main", &[first, side], &[]);
+    let last = fixture.commit("main", &[merge], &[("b", "b")]);
+    assert_eq!(fixture.land_cleanly(last), last);
+    let ticket = fixture.land(side, "main");
+    assert_eq!(fixture.get_landing(ticket), (merge, true));
+
+    let make_sources: [fn(&mut Fixture, Id, Id) -> Id; 4] = [
+        |fixture, tip, fork| fixture.commit("main", &[fork, tip], &[]),
+        // Both parents are on the branch, so their order means nothing.
+        |fixture, tip, fork| fixture.commit("main", &[tip, fork], &[]),
+        |_, _, fork| fork,
+        |fixture, tip, fork| {
+            let task = fixture.commit("task", &[tip], &[]);
+            let child = fixture.commit("main", &[task], &[]);
+            let closing = build_closing_manifest(
+                &fixture.store.get_manifest_info(fork).unwrap().unwrap(),
+                false,
+            );
+            fixture.write_manifest(Vec::new(), closing.unwrap());
+            child
+        },
+    ];
+    for make_source in make_sources {
+        let tip = fixture.get_tip("main");
+        let fork = fixture.commit("main", &[root], &[]);
+        let source = make_source(&mut fixture, tip, fork);
+        let landing = fixture.land_cleanly(source);
+        assert_eq!(fixture.read_header(landing).parents, [tip, source]);
+        assert!(!fixture.list_open_heads().contains(&tip));
+    }
+}
+
+#[test]
+fn invalid_requests_are_refused_and_change_nothing() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    let unrelated = fixture.commit("main", &[], &[("note", "note")]);
+    let task = fixture.commit("task", &[root], &[("a", "a")]);
+    let closing = build_closing_manifest(
+        &fixture.store.get_manifest_info(root).unwrap().unwrap(),
+        false,
+    );
+    let closing = fixture.write_manifest(Vec::new(), closing.unwrap());
+    let records = fixture.records.clone();
+    for (source, branch, expected_reason) in [
+        (unrelated, "main", RefusalReason::UnrelatedHistories),
+        (closing, "main", RefusalReason::ClosingManifest),
+        (closing, "task", RefusalReason::ClosingManifest),
+        (task, "master", RefusalReason::UnknownBranch),
+    ] {
+        let ticket = fixture.land(source, branch);
+        let outcome = fixture.get_outcome(ticket);
+        assert!(
+            matches!(outcome, LandingOutcome::Refused { reason, .. } if reason == expected_reason),
+            "{outcome:?}"
+        );
+    }
+    assert_eq!(fixture.records, records);
+    fixture.land_cleanly(task);
+    assert_eq!(fixture.list_paths("main"), ["a", "base"]);
+}

@@ -1,0 +1,241 @@
+//! Concurrent landings: their order, when they are answered, and slow merges.
+
+use std::collections::BTreeMap;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use weir_protocol::{LandingConflict, LandingOutcome};
+
+use crate::support::{Fixture, make_text};
+
+/// Such a file exceeds what the sequencer reads itself.
+const LARGE_LINE_COUNT: usize = 16_000;
+
+#[test]
+fn landings_share_a_flush_and_each_is_answered_only_once_its_own_entry_commits() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    let sources = ["a", "b", "c"].map(|name| fixture.commit(name, &[root], &[(name, name)]));
+    let tickets = sources.map(|source| fixture.submit(source, "main"));
+    fixture.run_jobs();
+    assert!(fixture.host.entries.is_empty());
+    fixture.flush();
+    fixture.poll();
+    assert_eq!(fixture.host.entries.len(), 3);
+    for (ticket, source) in tickets.into_iter().zip(sources) {
+        let previous_tip = fixture.get_tip("main");
+        assert!(!fixture.host.answers.contains_key(&ticket));
+        fixture.commit_entry();
+        assert_eq!(
+            fixture.get_landing(ticket),
+            (fixture.get_tip("main"), false)
+        );
+        assert_eq!(
+            fixture.read_header(fixture.get_tip("main")).parents,
+            [previous_tip, source]
+        );
+    }
+}
+
+#[test]
+fn conflict_and_repeated_request_wait_for_the_commit_of_the_tip_that_they_saw() {
+    let (mut fixture, root) = Fixture::with_root(&[("file", "base\n")]);
+    let [first, second] = ["a", "b"].map(|name| fixture.commit(name, &[root], &[("file", name)]));
+    let [landed, conflicted, repeated] =
+        [first, second, first].map(|source| fixture.submit(source, "main"));
+    fixture.propose_all();
+    assert!(fixture.host.answers.range(landed..).next().is_none());
+    let third = fixture.commit("c", &[root], &[("other", "c")]);
+    let unaffected = fixture.submit(third, "main");
+    fixture.propose_all();
+
+    fixture.commit_entry();
+    assert_eq!(
+        fixture.get_landing(repeated),
+        (fixture.get_landing(landed).0, true)
+    );
+    let expected = LandingOutcome::Conflicted {
+        conflicts: vec![LandingConflict {
+            path: "file".into(),
+            kind: "content".to_owned(),
+        }],
+        record: fixture.records["main"].clone(),
+    };
+    assert_eq!(fixture.get_outcome(conflicted), expected);
+    fixture.run_until_idle();
+    assert_eq!(
+        fixture.list_open_heads(),
+        [second, fixture.get_landing(unaffected).0]
+    );
+    assert_eq!(fixture.read_text("file"), "a");
+}
+
+#[test]
+fn slow_merge_delays_only_those_that_would_make_it_start_a_third_time() {
+    let make_large_text = |edits: &[(usize, &str)]| make_text(LARGE_LINE_COUNT, edits);
+    let (mut fixture, root) = Fixture::with_root(&[("large", &make_large_text(&[]))]);
+    let submit_edit = |fixture: &mut Fixture, path: &str, text: &str| {
+        let source = fixture.commit("edit", &[fixture.get_tip("main")], &[(path, text)]);
+        let ticket = fixture.submit(source, "main");
+        fixture.drain();
+        ticket
+    };
+    let take_slow_job = |fixture: &mut Fixture| {
+        fixture.poll();
+        let sequencer_job = fixture.host.jobs.pop_front().unwrap();
+        fixture.run_job(sequencer_job);
+        fixture.host.jobs.pop_front().unwrap()
+    };
+    submit_edit(&mut fixture, "large", &make_large_text(&[(10, "one")]));
+    let slow_source = fixture.commit(
+        "slow",
+        &[root],
+        &[("large", &make_large_text(&[(500, "slow")]))],
+    );
+    let slow = fixture.submit(slow_source, "main");
+
+    let first_attempt = take_slow_job(&mut fixture);
+    let overtaking = submit_edit(&mut fixture, "large", &make_large_text(&[(10, "two")]));
+    fixture.get_landing(overtaking);
+    fixture.run_job(first_attempt);
+
+    let second_attempt = take_slow_job(&mut fixture);
+    let blocked = submit_edit(&mut fixture, "large", &make_large_text(&[(10, "three")]));
+    let unrelated = submit_edit(&mut fixture, "small", "small");
+    fixture.get_landing(unrelated);
+    assert!(
+        !fixture.host.answers.contains_key(&slow) && !fixture.host.answers.contains_key(&blocked)
+    );
+    fixture.run_job(second_attempt);
+    fixture.drain();
+    assert_eq!(
+        fixture.read_header(fixture.get_landing(blocked).0).parents[0],
+        fixture.get_landing(slow).0
+    );
+    assert!(fixture.read_text("large") == make_large_text(&[(10, "three"), (500, "slow")]));
+}
+
+#[test]
+fn failed_append_fails_its_batch_retryably_and_nothing_builds_on_it() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    let [first, second, third] =
+        ["a", "b", "c"].map(|name| fixture.commit(name, &[root], &[(name, name)]));
+    fixture.submit(first, "main");
+    fixture.propose_all();
+    fixture.host.is_disk_full = true;
+    let failed = fixture.submit(second, "main");
+    fixture.run_jobs();
+    assert!(
+        fixture.host.answers[&failed]
+            .as_ref()
+            .unwrap_err()
+            .code
+            .is_retryable()
+    );
+    fixture.host.is_disk_full = false;
+    fixture.land_cleanly(third);
+    assert_eq!(fixture.list_paths("main"), ["a", "base", "c"]);
+    fixture.land_cleanly(second);
+    assert_eq!(fixture.list_paths("main"), ["a", "b", "base", "c"]);
+}
+
+/// Tasks edit one of a few regions of a few files, so most overlap and many conflict. A task conflicts exactly if
+/// another has changed its region since its fork.
+#[test]
+fn random_schedules_agree_with_a_model_of_regions() {
+    const PATHS: [&str; 3] = ["a", "b", "c"];
+    let (mut landed_count, mut conflict_count) = (0, 0);
+    for seed in 0..30 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let text = make_text(100, &[]);
+        let (mut fixture, _) = Fixture::with_root(&PATHS.map(|path| (path, text.as_str())));
+        let mut tasks = BTreeMap::new();
+        let mut requests = BTreeMap::new();
+        for step in 0..600 {
+            match random.random_range(0..100) {
+                0..15 => {
+                    let (path, line_index) = (
+                        PATHS[random.random_range(0..3)],
+                        random.random_range(0..10) * 10,
+                    );
+                    let text = fixture.read_text(path);
+                    let old_line = format!("{}\n", text.lines().nth(line_index).unwrap());
+                    let new_line = format!("step {step}\n");
+                    let files = [(path, &*text.replace(&old_line, &new_line))];
+                    let source =
+                        fixture.commit(&format!("task-{step}"), &[fixture.get_tip("main")], &files);
+                    tasks.insert(source, (path, old_line, new_line));
+                    requests.insert(source, fixture.submit(source, "main"));
+                }
+                15..55 if !fixture.host.jobs.is_empty() => {
+                    let index = random.random_range(0..fixture.host.jobs.len());
+                    let job = fixture.host.jobs.remove(index).unwrap();
+                    fixture.run_job(job);
+                }
+                55..70 => {
+                    fixture.commit_entry();
+                }
+                70..80 => fixture.flush(),
+                80 => {
+                    fixture.elect_leader();
+                    for (&source, ticket) in &mut requests {
+                        if !fixture.host.answers.contains_key(ticket) {
+                            *ticket = fixture.submit(source, "main");
+                        }
+                    }
+                }
+                _ => fixture.poll(),
+            }
+        }
+        fixture.run_until_idle();
+
+        let mut mainline = vec![fixture.get_tip("main")];
+        while let Some(&parent) = fixture
+            .read_header(mainline[mainline.len() - 1])
+            .parents
+            .first()
+        {
+            mainline.push(parent);
+        }
+        let mut files = BTreeMap::from(PATHS.map(|path| (path, text.clone())));
+        let mut files_by_tip = BTreeMap::new();
+        for &tip in mainline.iter().rev() {
+            if let [_, source] = fixture.read_header(tip).parents[..] {
+                let (path, old_line, new_line) =
+                    tasks.remove(&source).expect("a source lands once");
+                assert!(
+                    files[path].contains(&old_line),
+                    "seed {seed}: a conflict was landed"
+                );
+                files.insert(path, files[path].replace(&old_line, &new_line));
+                assert_eq!(fixture.get_landing(requests[&source]).0, tip, "seed {seed}");
+                landed_count += 1;
+            }
+            files_by_tip.insert(tip, files.clone());
+        }
+        assert_eq!(
+            PATHS.map(|path| fixture.read_text(path)),
+            PATHS.map(|path| files[path].clone()),
+            "seed {seed}"
+        );
+        for (source, (path, old_line, _)) in &tasks {
+            let LandingOutcome::Conflicted { record, .. } = fixture.get_outcome(requests[source])
+            else {
+                panic!("seed {seed}: an acknowledged landing is not in the tip");
+            };
+            assert!(
+                !files_by_tip[&record.get_tip().unwrap()][path].contains(old_line),
+                "seed {seed}"
+            );
+            conflict_count += 1;
+        }
+        assert_eq!(
+            fixture.list_open_heads().len(),
+            1 + tasks.len(),
+            "seed {seed}"
+        );
+    }
+    assert!(
+        landed_count > 1000 && conflict_count > 100,
+        "{landed_count} {conflict_count}"
+    );
+}
