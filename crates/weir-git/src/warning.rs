@@ -1,9 +1,9 @@
 //! What an import or an export could not keep as it was.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// One thing that was left out or changed.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Warning {
     pub kind: WarningKind,
     /// The tag, ref, path or commit.
@@ -13,7 +13,7 @@ pub struct Warning {
 }
 
 /// The type of the thing that a [`Warning`] names.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum WarningKind {
     Tag,

@@ -1,36 +1,32 @@
 //! The weir command line.
 //!
-//! A command that operates on a leaf is sent to that leaf's daemon, which holds the store and the caches. If no
-//! daemon is running, this process opens the leaf and runs the same code.
+//! A command turns its arguments into a request of `weir_lib::operations`, and prints the result.
+//! The request runs in the leaf's daemon, which holds the store and the caches. If no daemon is
+//! running, this process opens the leaf and runs the same code.
 
 mod admin;
 mod arguments;
+mod client;
 mod commands;
+mod console;
 mod context;
 mod daemon;
 mod demo;
-mod json_content;
-mod leaf;
-mod location;
 mod logging;
 mod memory;
 mod output;
 mod process;
-mod progress;
-mod secrets;
-mod terminal;
 mod usage;
 
 use std::ffi::OsString;
 use std::process::ExitCode;
-use std::sync::Arc;
 
 use clap::{CommandFactory, Parser};
 use serde_json::json;
-use weir_api::ApiResult;
+use weir_lib::{ApiResult, progress, secrets, text as terminal};
 
 use crate::arguments::{Arguments, Command};
-use crate::context::{Context, Environment, ProcessConsole};
+use crate::context::{Context, capture_environment};
 use crate::output::{ErrorFormat, report_error};
 
 fn main() -> ExitCode {
@@ -39,27 +35,22 @@ fn main() -> ExitCode {
         Ok(arguments) => arguments,
         Err(error) => return usage::report_usage(&error, &command_line).into(),
     };
-    let exit_status = match Environment::capture(&global) {
+    let exit_status = match capture_environment(&global) {
         Ok(environment) => {
-            let context = Context::new(&global, environment, Arc::new(ProcessConsole));
-            run_command(command, &context, &command_line)
-                .unwrap_or_else(|error| context.report_error(&error))
+            let context = Context::new(&global, environment);
+            run_command(command, &context).unwrap_or_else(|error| context.report_error(&error))
         }
-        Err(error) => report_error(
-            &error,
-            ErrorFormat::from_command_line(&command_line),
-            &ProcessConsole,
-        ),
+        Err(error) => report_error(&error, ErrorFormat::from_command_line(&command_line)),
     };
     exit_status.into()
 }
 
 /// Returns the exit status of a command that has printed its outcome, or an error that is yet to be printed.
-fn run_command(command: Command, context: &Context, command_line: &[OsString]) -> ApiResult<u8> {
+fn run_command(command: Command, context: &Context) -> ApiResult<u8> {
     match command {
-        Command::Leaf(command) => commands::submit_leaf_command(command, context, command_line),
-        Command::Clone(arguments) => commands::clone::run_clone(&arguments, context, command_line),
-        Command::Daemon(command) => daemon::run_command(command, context, command_line),
+        Command::Leaf(command) => commands::run_leaf_command(command, context),
+        Command::Clone(arguments) => commands::clone::run_clone(arguments, context).map(|()| 0),
+        Command::Daemon(command) => daemon::run_command(command, context).map(|()| 0),
         Command::Verify { data_directory } => {
             commands::verify::run_verify(data_directory.as_deref(), context).map(|()| 0)
         }

@@ -1,16 +1,16 @@
 //! Conventions for errors and for the fields of results.
 
 use std::ffi::OsString;
-use std::io;
 use std::path::Path;
-use std::time::Duration;
 
 use serde::Serialize;
 use serde_json::{Map, Value, json};
-use weir_api::{ApiError, ApiResult, ErrorCode};
+use weir_lib::text::escape_text;
+pub use weir_lib::text::format_count;
+use weir_lib::{ApiError, ErrorCode};
+pub use weir_lib::{PathContext, to_microseconds};
 
-use crate::context::Console;
-use crate::terminal::escape_text;
+use crate::console::{write_stderr, write_stdout};
 
 /// How an error is printed.
 #[derive(Clone, Copy, PartialEq)]
@@ -36,15 +36,16 @@ impl ErrorFormat {
 }
 
 /// Prints `error` and returns its exit status.
-pub fn report_error(error: &ApiError, format: ErrorFormat, console: &dyn Console) -> u8 {
+pub fn report_error(error: &ApiError, format: ErrorFormat) -> u8 {
     let document = format!("{}\n", build_error_document(error));
     // If the stream is closed, the exit status is all that can be reported.
     let _ = match format {
-        ErrorFormat::Text => console.write_stderr(format_error(error).as_bytes()),
-        ErrorFormat::Json => console.write_stdout(document.as_bytes()),
-        ErrorFormat::JsonAfterArray => {
-            console.write_stdout(format!("],{}", &document[1..]).as_bytes())
+        ErrorFormat::Text => {
+            write_stderr(&format_error(error));
+            Ok(())
         }
+        ErrorFormat::Json => write_stdout(document.as_bytes()),
+        ErrorFormat::JsonAfterArray => write_stdout(format!("],{}", &document[1..]).as_bytes()),
     };
     error.code.get_exit_status()
 }
@@ -69,18 +70,6 @@ fn format_error(error: &ApiError) -> String {
     text
 }
 
-/// Names the file in an I/O error.
-pub trait PathContext<T> {
-    /// Converts the error, and prefixes its message with `path`.
-    fn with_path(self, path: &Path) -> ApiResult<T>;
-}
-
-impl<T> PathContext<T> for io::Result<T> {
-    fn with_path(self, path: &Path) -> ApiResult<T> {
-        self.map_err(|error| ApiError::from(error).with_context(path.display()))
-    }
-}
-
 /// Returns the fields of `record`, which must serialize as a JSON object.
 pub fn to_json_object(record: &impl Serialize) -> Map<String, Value> {
     serde_json::from_value(json!(record)).expect("the record is a JSON object")
@@ -94,15 +83,4 @@ pub fn format_variant(value: impl Serialize) -> String {
 /// Returns the JSON form of a path on this machine, which loses no byte. serde fails on one that is not UTF-8.
 pub fn escape_local_path(path: &Path) -> String {
     weir_format::escape_path(path.as_os_str().as_encoded_bytes()).into_owned()
-}
-
-/// Returns `duration` in the unit of every `timings` field.
-pub fn to_microseconds(duration: Duration) -> u64 {
-    duration.as_micros() as u64
-}
-
-/// Formats `count` with `noun` in the singular or the regular plural.
-pub fn format_count(count: impl TryInto<u64>, noun: &str) -> String {
-    let count = count.try_into().unwrap_or(u64::MAX);
-    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }

@@ -11,10 +11,11 @@ use weir_api::ErrorCode;
 pub fn build_detached_command() -> io::Result<Command> {
     let mut command = Command::new(std::env::current_exe()?);
     command.current_dir("/").stdin(Stdio::null());
-    // SAFETY: between fork and exec, the closure makes two system calls and allocates nothing.
+    // SAFETY: between fork and exec, the closure makes three system calls and allocates nothing.
     unsafe {
         command.pre_exec(|| {
             rustix::process::setsid()?;
+            unblock_signals();
             // Kernels before 5.11 lack this call, and the descriptors are then inherited.
             libc::syscall(
                 libc::SYS_close_range,
@@ -26,6 +27,17 @@ pub fn build_detached_command() -> io::Result<Command> {
         });
     }
     Ok(command)
+}
+
+/// Clears this thread's signal mask. A parent that uses `sigwait` or `signalfd` passes on a mask
+/// that blocks SIGTERM.
+pub fn unblock_signals() {
+    let mut signals = std::mem::MaybeUninit::uninit();
+    // SAFETY: `sigemptyset` initializes the set before it is read. Both calls are async-signal-safe.
+    unsafe {
+        libc::sigemptyset(signals.as_mut_ptr());
+        libc::pthread_sigmask(libc::SIG_SETMASK, signals.as_ptr(), std::ptr::null_mut());
+    }
 }
 
 /// Returns the code for a background process that has ended with `exit_status` while it was starting: `failure_code`

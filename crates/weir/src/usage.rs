@@ -5,7 +5,6 @@ use std::ffi::OsString;
 use clap::error::{ContextKind, ErrorKind};
 use weir_api::{ApiError, ErrorCode};
 
-use crate::context::ProcessConsole;
 use crate::output::{ErrorFormat, report_error};
 
 /// Prints help, the version or a usage error, and returns the exit status. A usage error is a JSON document if
@@ -41,7 +40,6 @@ pub fn report_usage(error: &clap::Error, command_line: &[OsString]) -> u8 {
     report_error(
         &ApiError::new(ErrorCode::Usage, message).with_hint(hint),
         format,
-        &ProcessConsole,
     )
 }
 

@@ -8,7 +8,7 @@ mod writer;
 
 use std::io::Write;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use weir_format::Id;
 
 use self::plan::ExportPlan;
@@ -16,7 +16,7 @@ use self::writer::StreamWriter;
 use crate::{Bridge, Result, Warning};
 
 /// What an export did.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ExportReport {
     /// The commits that were written: all of them in a stream, and those that a repository lacked.
     pub commit_count: usize,
@@ -25,7 +25,7 @@ pub struct ExportReport {
 }
 
 /// A git ref, and the manifest whose commit it names.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExportedRef {
     #[serde(rename = "ref")]
     pub ref_name: String,

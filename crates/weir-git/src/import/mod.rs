@@ -12,7 +12,7 @@ mod tree_builder;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::BufRead;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use weir_format::{FileState, Id};
 use weir_history::RecordSink;
 
@@ -29,7 +29,7 @@ pub struct ImportOptions {
 }
 
 /// What an import did.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ImportReport {
     /// The commits that became manifests.
     pub imported_count: usize,
@@ -40,7 +40,7 @@ pub struct ImportReport {
 }
 
 /// A git branch, and the manifest that stands for its tip.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ImportedBranch {
     pub branch: String,
     pub id: Id,

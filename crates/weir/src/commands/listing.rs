@@ -3,12 +3,13 @@
 use std::io::Write;
 
 use serde::Serialize;
-use serde_json::{Map, Value};
-use weir_api::{ApiResult, Page, PageRequest};
+use serde_json::Value;
 use weir_format::limits::MAX_PAGE_SIZE;
+use weir_lib::{ApiResult, Page, PageRequest, Revision};
 
-use crate::arguments::PageOptions;
+use super::options::PageOptions;
 use crate::context::Context;
+use crate::output::to_json_object;
 
 /// Text starts with a small page, so that `weir log | head` reads little. Each later page is larger.
 const FIRST_TEXT_PAGE_SIZE: usize = 256;
@@ -17,23 +18,24 @@ const PAGE_GROWTH_FACTOR: usize = 8;
 /// One list, as text lines or as the array `field` of a JSON document.
 pub struct Listing<'a, R> {
     pub field: &'static str,
-    /// Further fields of the JSON document.
-    pub extra_fields: Map<String, Value>,
+
     /// Returns a record's lines, each ending with a newline.
     pub format_record: &'a dyn Fn(&R) -> String,
 }
 
 impl<R: Serialize> Listing<'_, R> {
     /// Fetches and prints one page at a time, until the list ends or `options.limit` is reached.
+    /// The document also has the fields of the revision that comes with the first page.
     pub fn print<P: Page<Record = R>>(
         self,
         options: &PageOptions,
         context: &Context,
-        mut fetch_page: impl FnMut(&PageRequest) -> ApiResult<P>,
+        mut fetch_page: impl FnMut(PageRequest) -> ApiResult<(P, Option<Revision>)>,
     ) -> ApiResult<()> {
         let limit = options.limit.map_or(usize::MAX, |limit| limit as usize);
         let mut cursor = options.cursor.clone();
         let mut printed_count = 0;
+        let mut first_revision = None;
         let mut page_size = if context.json {
             MAX_PAGE_SIZE
         } else {
@@ -50,8 +52,10 @@ impl<R: Serialize> Listing<'_, R> {
                 cursor,
             };
             page_size = MAX_PAGE_SIZE.min(page_size * PAGE_GROWTH_FACTOR);
-            let records;
-            (records, cursor) = fetch_page(&request)?.into_parts();
+            let (page, revision) = fetch_page(request)?;
+            first_revision = first_revision.or(revision);
+            let (records, next_cursor) = page.into_parts();
+            cursor = next_cursor;
             for record in &records {
                 if context.json {
                     output.extend((printed_count > 0).then_some(b','));
@@ -66,14 +70,17 @@ impl<R: Serialize> Listing<'_, R> {
             }
             context.mark_json_array_open();
             context
-                .get_stdout()
+                .get_output()
                 .write_all(&std::mem::take(&mut output))?;
         }
         if context.json {
-            let mut fields = self.extra_fields;
+            let mut fields = first_revision
+                .as_ref()
+                .map(to_json_object)
+                .unwrap_or_default();
             fields.insert("next_cursor".to_owned(), cursor.into());
             writeln!(output, "],{}", &Value::Object(fields).to_string()[1..])?;
         }
-        Ok(context.get_stdout().write_all(&output)?)
+        Ok(context.get_output().write_all(&output)?)
     }
 }

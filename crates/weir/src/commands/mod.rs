@@ -1,179 +1,131 @@
-//! The commands that operate on a leaf, one module for each group.
+//! The commands that operate on a leaf. Each module has one command's arguments, turns them into a
+//! request of `weir_lib::operations`, and prints the result.
 
+mod blob;
+mod cat;
 mod checkout;
 pub mod clone;
 mod close;
 mod commit;
+mod deferred;
 mod diff;
-pub mod git;
+mod files;
+mod git;
 mod heads;
-mod intent;
+mod land;
 mod listing;
+mod log;
 mod merge;
-mod new_directory;
-mod outcome;
-mod query;
-mod retry;
+mod options;
+mod pull;
+mod push;
+mod restore;
 mod revert;
-mod revision;
+mod scope;
 mod show;
-mod staging;
 mod status;
-mod sync;
 pub mod verify;
+mod wait;
 mod worktree;
 
-use std::ffi::OsString;
-use std::time::Instant;
+use clap::Subcommand;
+use weir_lib::ApiResult;
+use weir_lib::location::Location;
+pub use weir_lib::operations::get_time_microseconds;
 
-use weir_api::{ApiResult, ErrorCode};
-use weir_node::Connectivity;
-
-pub use self::intent::get_time_microseconds;
-use self::retry::RetryRecord;
-use crate::arguments::{BlobCommand, LeafCommand, ScopeCommand};
+use crate::client::LeafClient;
 use crate::context::Context;
-use crate::daemon::client::{Dispatch, forward_or_lock};
-use crate::leaf::{Leaf, Session};
-use crate::location::Location;
 
-/// The branch that `clone` and `worktree add` check out.
-const DEFAULT_BRANCH: &str = "main";
-
-/// Sends `command_line` to the leaf's daemon. If there is none, opens the leaf with `connectivity` and calls
-/// `run_locally`, which does what the daemon would. Returns the exit status.
-fn run_on_leaf(
-    location: &Location,
-    connectivity: Connectivity,
-    context: &Context,
-    command_line: &[OsString],
-    run_locally: impl FnOnce(&Session) -> ApiResult<()>,
-) -> ApiResult<u8> {
-    match forward_or_lock(location, context, command_line)? {
-        Dispatch::Finished { exit_status } => Ok(exit_status),
-        Dispatch::Locked(lock) => {
-            let leaf = Leaf::open(&lock, connectivity, context)?;
-            let result = run_locally(&Session::new(&leaf, &location.tree_root));
-            leaf.close();
-            result.map(|()| 0)
-        }
-    }
+/// The commands that operate on a leaf. They run in its daemon, or in this process if none is running.
+#[derive(Debug, Subcommand)]
+#[command(defer = true)]
+pub enum LeafCommand {
+    /// Show working tree changes, the connection, and unacknowledged and deferred counts
+    Status(options::HubOption),
+    /// Record the working tree's changes as a new manifest
+    Commit(commit::CommitArguments),
+    /// Wait until every local commit is acknowledged by two hubs
+    Push,
+    /// Wait until this leaf has all that its hub has now; the working tree is not changed
+    Pull,
+    /// Wait until a manifest is visible on this leaf
+    Wait(wait::WaitArguments),
+    /// Update the working tree to a revision, or name the branch of the next commits
+    Checkout(checkout::CheckoutArguments),
+    /// Merge revisions into the working tree, and commit if there is no conflict
+    Merge(merge::MergeArguments),
+    /// Merge this branch with the open heads of `main`, commit on `main`, and push
+    Land(land::LandArguments),
+    /// Commit the inverse of a revision's changes
+    Revert(revert::RevertArguments),
+    /// Discard the working tree's changes to paths, or take them from another revision
+    Restore(restore::RestoreArguments),
+    /// Retire a head, so that it is no longer open
+    Close(close::CloseArguments),
+    /// Show the timeline
+    Log(log::LogArguments),
+    /// Print a revision's whole message and its changes
+    Show(show::ShowArguments),
+    /// List the heads
+    Leaves(heads::HeadsArguments),
+    /// List a revision's files
+    Files(files::FilesArguments),
+    /// Print a file of a revision
+    Cat(cat::CatArguments),
+    /// Print a unified diff that `git apply` accepts
+    Diff(diff::DiffArguments),
+    /// List deferred manifests with exactly what each is missing
+    Deferred(deferred::DeferredArguments),
+    /// Operate on blobs
+    #[command(subcommand)]
+    Blob(blob::BlobCommand),
+    /// Manage the working trees that share this leaf's store
+    #[command(subcommand)]
+    Worktree(worktree::WorktreeCommand),
+    /// Change the part of the repository that a scoped leaf holds
+    #[command(subcommand)]
+    Scope(scope::ScopeCommand),
+    /// Import from or export to git
+    #[command(subcommand)]
+    Git(git::GitCommand),
 }
 
-/// Runs `command` for this process's user, in the daemon or here. Prints its outcome and returns its exit status.
-pub fn submit_leaf_command(
-    command: LeafCommand,
-    context: &Context,
-    command_line: &[OsString],
-) -> ApiResult<u8> {
+/// Runs `command` on the leaf of the current directory, prints its outcome, and returns the exit
+/// status.
+pub fn run_leaf_command(command: LeafCommand, context: &Context) -> ApiResult<u8> {
     let location = Location::find(&context.environment.working_directory)?;
-    let record = RetryRecord::is_kept_by(&command)
-        .then(|| RetryRecord::locate(&command, &location.tree_root, context));
-    let exit_status = run_on_leaf(
-        &location,
-        select_connectivity(&command),
-        context,
-        command_line,
-        |session| run_leaf_command(command, session, context),
-    )
-    .unwrap_or_else(|error| context.report_error(&error));
-    if [0, ErrorCode::MergeConflict.get_exit_status()].contains(&exit_status) {
-        record.inspect(|record| record.remove());
-    }
+    let client = LeafClient::new(&location, context)?;
+    let exit_status = match dispatch_command(command, &client, context) {
+        Ok(()) => 0,
+        Err(error) => context.report_error(&error),
+    };
+    client.acknowledge_outcome();
     Ok(exit_status)
 }
 
-/// Returns whether `command` only reads what the leaf holds, or what the hub of its `--hub` option answers.
-pub fn is_query(command: &LeafCommand) -> bool {
-    use LeafCommand::*;
-    matches!(
-        command,
-        Status(_) | Log(_) | Show(_) | Leaves(_) | Files(_) | Cat(_) | Diff(_) | Deferred(_)
-    )
-}
-
-/// Returns whether `command` may need a hub when there is no daemon. The others connect to nothing.
-fn select_connectivity(command: &LeafCommand) -> Connectivity {
-    use LeafCommand::*;
+fn dispatch_command(command: LeafCommand, client: &LeafClient, context: &Context) -> ApiResult<()> {
     match command {
-        Commit(arguments) if !arguments.push => Connectivity::Offline,
-        Close(arguments) if !arguments.push => Connectivity::Offline,
-        _ if is_query(command) => Connectivity::Offline,
-        _ => Connectivity::Client,
-    }
-}
-
-/// Runs `command` and prints its result.
-///
-/// A command that reads a damaged artifact waits for the good copy, since without a daemon nothing would fetch it
-/// afterwards. It then runs again if a failed attempt prints and commits nothing.
-pub fn run_leaf_command(
-    command: LeafCommand,
-    session: &Session,
-    context: &Context,
-) -> ApiResult<()> {
-    use LeafCommand::{Checkout, Land, Merge, Restore, Worktree};
-    let is_repeatable = matches!(
-        command,
-        Checkout(_) | Restore(_) | Merge(_) | Land(_) | Worktree(_)
-    );
-    let deadline = Instant::now() + context.get_timeout();
-    loop {
-        let error = match dispatch_command(&command, session, context) {
-            Err(error) if error.code == ErrorCode::Damaged => error,
-            result => return result,
-        };
-        if session.leaf.connectivity == Connectivity::Offline {
-            return Err(error.with_hint(
-                "run `weir daemon start`, so that a good copy can be fetched, and retry",
-            ));
-        }
-        if !(session.leaf.wait_for_repairs(deadline, context) && is_repeatable) {
-            return Err(error);
-        }
-    }
-}
-
-fn dispatch_command(command: &LeafCommand, session: &Session, context: &Context) -> ApiResult<()> {
-    let locate_record = || RetryRecord::locate(command, session.tree_root, context);
-    match command {
-        LeafCommand::Status(hub) => status::run_status(hub, session, context),
-        LeafCommand::Commit(arguments) => {
-            commit::run_commit(arguments, &locate_record(), session, context)
-        }
-        LeafCommand::Push => sync::run_push(session, context),
-        LeafCommand::Pull => sync::run_pull(session, context),
-        LeafCommand::Wait { id } => sync::run_wait(id, session, context),
-        LeafCommand::Checkout(arguments) => {
-            checkout::run_checkout(arguments, &locate_record(), session, context)
-        }
-        LeafCommand::Merge(arguments) => {
-            merge::run_merge(arguments, &locate_record(), session, context)
-        }
-        LeafCommand::Land(arguments) => {
-            merge::run_land(arguments, &locate_record(), session, context)
-        }
-        LeafCommand::Revert(arguments) => {
-            revert::run_revert(arguments, &locate_record(), session, context)
-        }
-        LeafCommand::Restore(arguments) => checkout::run_restore(arguments, session, context),
-        LeafCommand::Close(arguments) => {
-            close::run_close(arguments, &locate_record(), session, context)
-        }
-        LeafCommand::Log(arguments) => query::run_log(arguments, session, context),
-        LeafCommand::Show(arguments) => show::run_show(arguments, session, context),
-        LeafCommand::Leaves(arguments) => query::run_leaves(arguments, session, context),
-        LeafCommand::Files(arguments) => query::run_files(arguments, session, context),
-        LeafCommand::Cat(arguments) => query::run_cat(arguments, session, context),
-        LeafCommand::Diff(arguments) => diff::run_diff(arguments, session, context),
-        LeafCommand::Deferred(arguments) => query::run_deferred(arguments, session, context),
-        LeafCommand::Blob(BlobCommand::Put { files }) => {
-            sync::run_blob_put(files, session, context)
-        }
-        LeafCommand::Worktree(command) => worktree::run_worktree(command, session, context),
-        LeafCommand::Scope(ScopeCommand::Widen(options)) => {
-            sync::run_scope_widen(options, session, context)
-        }
-        LeafCommand::Git(command) => git::run_command(command.clone(), session, context),
+        LeafCommand::Status(arguments) => status::run_status(arguments, client, context),
+        LeafCommand::Commit(arguments) => commit::run_commit(arguments, client, context),
+        LeafCommand::Push => push::run_push(client, context),
+        LeafCommand::Pull => pull::run_pull(client, context),
+        LeafCommand::Wait(arguments) => wait::run_wait(arguments, client, context),
+        LeafCommand::Checkout(arguments) => checkout::run_checkout(arguments, client, context),
+        LeafCommand::Merge(arguments) => merge::run_merge(arguments, client, context),
+        LeafCommand::Land(arguments) => land::run_land(arguments, client, context),
+        LeafCommand::Revert(arguments) => revert::run_revert(arguments, client, context),
+        LeafCommand::Restore(arguments) => restore::run_restore(arguments, client, context),
+        LeafCommand::Close(arguments) => close::run_close(arguments, client, context),
+        LeafCommand::Log(arguments) => log::run_log(arguments, client, context),
+        LeafCommand::Show(arguments) => show::run_show(arguments, client, context),
+        LeafCommand::Leaves(arguments) => heads::run_heads(arguments, client, context),
+        LeafCommand::Files(arguments) => files::run_files(arguments, client, context),
+        LeafCommand::Cat(arguments) => cat::run_cat(arguments, client, context),
+        LeafCommand::Diff(arguments) => diff::run_diff(arguments, client, context),
+        LeafCommand::Deferred(arguments) => deferred::run_deferred(arguments, client, context),
+        LeafCommand::Blob(arguments) => blob::run_blob(arguments, client, context),
+        LeafCommand::Worktree(arguments) => worktree::run_worktree(arguments, client, context),
+        LeafCommand::Scope(arguments) => scope::run_scope(arguments, client, context),
+        LeafCommand::Git(arguments) => git::run_git(arguments, client, context),
     }
 }

@@ -1,98 +1,34 @@
 //! `revert`.
 
-use std::time::Instant;
+use clap::Args;
+use weir_lib::ApiResult;
+use weir_lib::operations::revert::RevertRequest;
 
-use weir_api::{ApiError, ApiResult, ErrorCode};
-use weir_format::Id;
-
-use super::intent::CommitIntent;
-use super::merge::{find_pending_outcome, finish_merge, run_with_history};
-use super::outcome::CommitOutcome;
-use super::retry::{Attempt, RetryRecord};
-use super::revision::wait_for_revision;
-use crate::arguments::RevertArguments;
+use super::commit::format_commit;
+use super::options::MessageOption;
+use crate::client::LeafClient;
 use crate::context::Context;
-use crate::leaf::Session;
 
-/// Runs `revert`. A retry reverts what the first attempt did, or returns the commit that it made.
-pub fn run_revert(
-    arguments: &RevertArguments,
-    record: &RetryRecord,
-    session: &Session,
-    context: &Context,
-) -> ApiResult<()> {
-    const VERB: &str = "Reverted with";
-    // This comes first, so that if `REV` already means an earlier attempt's revert, that attempt's record exists.
-    let mut target_id = wait_for_revision(&arguments.revision, session, context)?.id;
-    let start_time = Instant::now();
-    let start_id = session.get_current_id(context)?;
-    // A daemon that was paused must not go on beside, or after, the retry of a caller that has timed out.
-    session.leaf.check_caller(context)?;
-    if let Some(outcome) = find_pending_outcome(record, session, context)? {
-        return finish_merge(outcome, VERB, start_time, false, session, context);
-    }
-    if let Some(Attempt {
-        start_id: earlier_start_id,
-        target_id: Some(earlier_target_id),
-    }) = record.read_attempt()
-    {
-        let history = session.leaf.queries.history();
-        if earlier_start_id == start_id {
-            target_id = earlier_target_id;
-        } else if let Some(id) = start_id {
-            let manifest = history.read_manifest(id)?;
-            let header = manifest.header();
-            if header.parents == earlier_start_id.as_slice()
-                && header.message == format_revert_message(arguments, earlier_target_id, session)?
-            {
-                context.print_notice(
-                    "notice: an interrupted run of this command has made the revert already",
-                );
-                let changed_file_count = history.diff(earlier_start_id, start_id)?.len();
-                return CommitOutcome {
-                    verb: VERB,
-                    id,
-                    changed_file_count,
-                    start_time,
-                }
-                .finish(false, session, context);
-            }
-        }
-    }
-    let message = format_revert_message(arguments, target_id, session)?;
-    let intent = CommitIntent::record(&message, session, context)?;
-    let outcome = record.run_attempt(
-        Attempt {
-            start_id,
-            target_id: Some(target_id),
-        },
-        || {
-            run_with_history(session, context, |tree, tree_context| {
-                tree.revert(tree_context, target_id, Some(intent.description))
-            })
-        },
-    );
-    let outcome = outcome.map_err(|error| match error.code {
-        ErrorCode::NothingToCommit => ApiError::new(
-            error.code,
-            format!("the checked-out commit has none of the changes of {target_id:.12}"),
-        )
-        .with_hint("run `weir log` to see whether they are reverted already"),
-        _ => error,
-    })?;
-    finish_merge(outcome, VERB, start_time, false, session, context)
+#[derive(Debug, Args)]
+pub struct RevertArguments {
+    /// The revision whose changes to undo; for a merge, what it took from other branches
+    #[arg(value_name = "REV")]
+    revision: String,
+    #[command(flatten)]
+    message: MessageOption,
 }
 
-fn format_revert_message(
-    arguments: &RevertArguments,
-    target_id: Id,
-    session: &Session,
-) -> ApiResult<String> {
-    let target = session.leaf.queries.history().read_manifest(target_id)?;
-    let subject = target.header().message.lines().next().unwrap_or_default();
-    let default_message = format!("Revert \"{subject:.200}\"\n\nThis reverts {target_id}.");
-    Ok(arguments
-        .message
-        .join_paragraphs()?
-        .unwrap_or(default_message))
+/// Runs `revert`.
+pub fn run_revert(
+    arguments: RevertArguments,
+    client: &LeafClient,
+    context: &Context,
+) -> ApiResult<()> {
+    let request = RevertRequest {
+        revision: arguments.revision,
+        message: arguments.message.join_paragraphs(),
+    };
+    context.print_output(&client.run(&request)?, |result| {
+        format_commit("Reverted with", result)
+    })
 }

@@ -2,39 +2,43 @@
 
 use std::fmt::Write;
 
-use weir_api::{ApiResult, ErrorCode, ManifestRecord};
+use clap::Args;
+use weir_lib::operations::show::ShowRequest;
+use weir_lib::text::escape_text;
+use weir_lib::{ApiResult, ManifestRecord};
 
-use super::diff::{Diff, print_diff};
-use super::revision::{CURRENT_REVISION, resolve_revision};
-use crate::arguments::ShowArguments;
+use super::options::{DiffOptions, unescape_arguments};
+use crate::client::LeafClient;
 use crate::context::Context;
-use crate::leaf::Session;
-use crate::output::to_json_object;
-use crate::terminal::escape_text;
 
-/// Runs `show`. A merge is compared with `REV^`, or with its first parent if that is ambiguous.
-pub fn run_show(arguments: &ShowArguments, session: &Session, context: &Context) -> ApiResult<()> {
-    let queries = &session.leaf.queries;
-    let text = arguments.revision.as_deref().unwrap_or(CURRENT_REVISION);
-    let manifest =
-        queries.describe_manifest(resolve_revision(text, queries, session, context)?.id)?;
-    let parent_id = match manifest.parents.first() {
-        None => None,
-        Some(&first_id) => {
-            match resolve_revision(&format!("{}^", manifest.id), queries, session, context) {
-                Err(error) if error.code == ErrorCode::AmbiguousRevision => Some(first_id),
-                result => Some(result?.id),
-            }
-        }
+#[derive(Debug, Args)]
+pub struct ShowArguments {
+    /// An id, a unique id prefix or a branch [default: the checked-out revision]
+    #[arg(value_name = "REV")]
+    revision: Option<String>,
+    #[command(flatten)]
+    options: DiffOptions,
+}
+
+/// Runs `show`.
+pub fn run_show(arguments: ShowArguments, client: &LeafClient, context: &Context) -> ApiResult<()> {
+    let mut request = ShowRequest {
+        revision: arguments.revision,
+        paths: unescape_arguments(&arguments.options.paths),
+        name_only: arguments.options.name_only,
+        stream: !context.json,
     };
-    let paths = session.to_tree_paths(&arguments.options.paths, context)?;
-    let diff = Diff::between_manifests(parent_id, manifest.id, &paths, session)?;
-    let mut document = to_json_object(&manifest);
-    document.insert("old_id".to_owned(), serde_json::json!(parent_id));
-    if !context.json && !arguments.options.name_only {
-        context.print_result(&document, || format_header(&manifest))?;
+    if request.stream && !request.name_only {
+        // The header precedes the patch, and a result follows its stream.
+        let summary = client.run(&ShowRequest {
+            name_only: true,
+            stream: false,
+            ..request.clone()
+        })?;
+        context.print_output(&summary.manifest, format_header)?;
+        request.revision = Some(summary.manifest.id.to_string());
     }
-    print_diff(&diff, &arguments.options, document, session, context)
+    context.print_output(&client.run(&request)?, |_| String::new())
 }
 
 fn format_header(manifest: &ManifestRecord) -> String {

@@ -3,13 +3,13 @@
 use std::path::Path;
 
 use serde_json::json;
-use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_format::Id;
+use weir_lib::location::Location;
+use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::{LEAF_DIRECTORY, LEAF_STORE_DIRECTORY};
 use weir_store::disk::FileDisk;
 
 use crate::context::Context;
-use crate::location::Location;
 use crate::output::{PathContext, format_count};
 
 /// The most violations in the error's message. Its `violations` field has all of them.

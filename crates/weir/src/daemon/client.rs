@@ -1,110 +1,239 @@
-//! The thin client: it forwards a command to the leaf's daemon, without a runtime, TLS or a store.
+//! The client's end of a connection to the daemon. It needs no runtime, TLS or store.
 
-use std::ffi::OsString;
-use std::io::{self, BufReader};
+use std::io::{self, BufReader, Write};
 use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 
-use weir_api::{ApiError, ApiResult, ErrorCode};
+use rustix::process::Pid;
+use serde::de::DeserializeOwned;
 use weir_format::Id;
+use weir_lib::location::{LeafLock, Location};
+use weir_lib::{ApiError, ApiResult, Context, ErrorCode, LocalPath, PathContext};
 use weir_node::connect_unix_socket;
 
+use super::callbacks::CallbackHandler;
+use super::peer::PeerCredentials;
 use super::protocol::{
-    self, HEARTBEAT_INTERVAL, Request, Tag, build_malformed_error, read_frame, write_frame,
+    CallbackResult, HEARTBEAT_INTERVAL, Reply, Request, encode_message, read_message, read_payload,
 };
-use crate::context::Context;
-use crate::location::{LeafLock, Location};
-use crate::output::PathContext;
 
 /// The least silence after which a daemon counts as paused, however small `--timeout` is.
 const MIN_SILENCE_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(4);
-/// With `--json`, this much output is held back until the exit status has arrived, so that an error can take its place.
-const MAX_HELD_OUTPUT_BYTES: usize = 16 << 20;
 const MIN_LOCK_RETRY_INTERVAL: Duration = Duration::from_micros(500);
 const MAX_LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+/// A daemon that drops this many connections in a row, without a reply, has another protocol. One
+/// that is killed drops each client once.
+const INCOMPATIBLE_DROP_COUNT: usize = 3;
 
-/// Who runs a command.
-pub enum Dispatch {
-    /// The daemon ran it and printed its outcome.
-    Finished { exit_status: u8 },
+/// Who runs a request.
+pub enum Dispatch<T> {
+    /// The daemon ran it.
+    Finished(T),
     /// No daemon is running, and this process now owns the leaf.
     Locked(LeafLock),
 }
 
-/// Runs `command_line` in the leaf's daemon, or takes the leaf's lock if there is no daemon.
-///
-/// It polls instead of blocking on the lock, because the holder may be a daemon that is about to listen.
-pub fn forward_or_lock(
-    location: &Location,
-    context: &Context,
-    command_line: &[OsString],
-) -> ApiResult<Dispatch> {
-    let deadline = Instant::now() + context.get_timeout();
-    let mut retry_interval = MIN_LOCK_RETRY_INTERVAL;
-    loop {
-        if let Some(exit_status) = forward_command(location, context, command_line)? {
-            return Ok(Dispatch::Finished { exit_status });
+/// Sends requests to a leaf's daemon, over one connection for as long as that lasts.
+pub struct DaemonClient<'a> {
+    location: &'a Location,
+    context: &'a Context,
+    connection: Option<BufReader<UnixStream>>,
+    daemon_pid: Option<Pid>,
+}
+
+/// The outcome of one attempt to send a request.
+enum Delivery<T> {
+    Finished(T),
+    /// No daemon has started the request.
+    NotStarted,
+    /// The daemon closed the connection without a reply.
+    Dropped,
+    /// This process may not connect to sockets, so a daemon may or may not be running.
+    Denied(io::Error),
+}
+
+/// What the client has learned about its request, for the error if the connection fails.
+#[derive(Default)]
+struct RequestState {
+    is_started: bool,
+    committed_id: Option<Id>,
+}
+
+impl<'a> DaemonClient<'a> {
+    /// Connects on the first request.
+    pub fn new(location: &'a Location, context: &'a Context) -> Self {
+        DaemonClient {
+            location,
+            context,
+            connection: None,
+            daemon_pid: None,
         }
-        if let Some(lock) = LeafLock::try_acquire(&location.leaf_directory)? {
-            return Ok(Dispatch::Locked(lock));
+    }
+
+    /// Returns the process that accepted the last connection, if it is in this PID namespace.
+    pub fn get_daemon_pid(&self) -> Option<Pid> {
+        self.daemon_pid
+    }
+
+    /// Runs `request` in the daemon, or takes the leaf's lock if there is no daemon.
+    ///
+    /// It polls instead of blocking on the lock, because the holder may be a daemon that is about
+    /// to listen.
+    pub fn send_or_lock<T: DeserializeOwned>(
+        &mut self,
+        request: &Request,
+        input_paths: &[LocalPath],
+    ) -> ApiResult<Dispatch<T>> {
+        let deadline = Instant::now() + self.context.get_timeout();
+        let mut retry_interval = MIN_LOCK_RETRY_INTERVAL;
+        let mut drop_count = 0;
+        loop {
+            let delivery = self.send_request(request, input_paths)?;
+            match delivery {
+                Delivery::Finished(output) => return Ok(Dispatch::Finished(output)),
+                Delivery::Dropped => drop_count += 1,
+                Delivery::NotStarted | Delivery::Denied(_) => drop_count = 0,
+            }
+            if drop_count == INCOMPATIBLE_DROP_COUNT {
+                return Err(super::build_version_error(
+                    "the daemon is an older version of weir than this command",
+                ));
+            }
+            if let Some(lock) = LeafLock::try_acquire(&self.location.leaf_directory)? {
+                return Ok(Dispatch::Locked(lock));
+            }
+            let is_overdue = Instant::now() >= deadline;
+            if let Delivery::Denied(error) = delivery
+                && self.location.get_socket_path().exists()
+            {
+                return Err(self.build_denied_error(error));
+            }
+            if is_overdue && drop_count == 0 {
+                let directory = self.location.leaf_directory.display();
+                let message = format!("another command is still using {directory}");
+                return Err(ApiError::new(ErrorCode::Timeout, message).with_hint(
+                    "run the command again; with `weir daemon start`, commands run concurrently",
+                ));
+            }
+            std::thread::sleep(retry_interval);
+            retry_interval = MAX_LOCK_RETRY_INTERVAL.min(retry_interval * 2);
         }
-        if Instant::now() >= deadline {
-            let message = format!(
-                "another command is still using {}",
-                location.leaf_directory.display()
-            );
-            return Err(ApiError::new(ErrorCode::Timeout, message).with_hint(
-                "run the command again; with `weir daemon start`, commands run concurrently",
-            ));
+    }
+
+    fn send_request<T: DeserializeOwned>(
+        &mut self,
+        request: &Request,
+        input_paths: &[LocalPath],
+    ) -> ApiResult<Delivery<T>> {
+        let socket_path = self.location.get_socket_path();
+        let mut connection = match self.connection.take() {
+            Some(connection) => connection,
+            None => match connect_unix_socket(&socket_path) {
+                Ok(stream) => {
+                    self.daemon_pid = PeerCredentials::read(&stream)?.pid;
+                    BufReader::new(stream)
+                }
+                Err(error) if is_daemon_absent(&error) => return Ok(Delivery::NotStarted),
+                Err(error) if is_denied(&error) => return Ok(Delivery::Denied(error)),
+                Err(error) => return Err(error).with_path(&socket_path),
+            },
+        };
+        let mut state = RequestState::default();
+        let callbacks = CallbackHandler::new(self.context, input_paths);
+        let error = match self.exchange_messages(&mut connection, request, callbacks, &mut state) {
+            Ok(None) => return Ok(Delivery::NotStarted),
+            Ok(Some(result)) => {
+                self.connection = Some(connection);
+                return result.map(Delivery::Finished);
+            }
+            Err(error) if is_daemon_absent(&error) && !state.is_started => {
+                return Ok(Delivery::Dropped);
+            }
+            Err(error) => self.describe_failure(error),
+        };
+        Err(match state.committed_id {
+            Some(id) => error.with_detail("id", id),
+            None => error,
+        })
+    }
+
+    /// Returns the request's outcome, or `None` if the daemon is stopping and has not started it.
+    fn exchange_messages<T: DeserializeOwned>(
+        &self,
+        connection: &mut BufReader<UnixStream>,
+        request: &Request,
+        mut callbacks: CallbackHandler,
+        state: &mut RequestState,
+    ) -> io::Result<Option<ApiResult<T>>> {
+        let silence_timeout = Some(self.context.get_timeout().max(MIN_SILENCE_TIMEOUT));
+        connection.get_ref().set_write_timeout(silence_timeout)?;
+        connection.get_ref().set_read_timeout(silence_timeout)?;
+        match connection
+            .get_mut()
+            .write_all(&encode_message(request, &[]))
+        {
+            // The daemon may have sent its reason before it closed the connection.
+            Err(error) if is_daemon_absent(&error) => {}
+            result => result?,
         }
-        std::thread::sleep(retry_interval);
-        retry_interval = MAX_LOCK_RETRY_INTERVAL.min(retry_interval * 2);
+        let caller = self.context.get_caller();
+        loop {
+            match read_message(connection, usize::MAX)? {
+                Reply::Heartbeat {} => state.is_started = true,
+                Reply::Notice(message) => caller.report_notice(&message),
+                Reply::Progress(update) => caller.report_progress(update.as_ref()),
+                Reply::Output { byte_count } => {
+                    caller.write_output(&read_payload(connection, byte_count)?)?
+                }
+                Reply::Committed(id) => state.committed_id = Some(id),
+                Reply::Callback(callback) => {
+                    let (payload, error) = match callbacks.run_callback(&callback) {
+                        Ok(payload) => (payload, None),
+                        Err(error) => (Vec::new(), Some(error)),
+                    };
+                    let byte_count = payload.len();
+                    let answer = encode_message(&CallbackResult { byte_count, error }, &payload);
+                    connection.get_mut().write_all(&answer)?;
+                }
+                Reply::Result(output) => return Ok(Some(Ok(output))),
+                Reply::Error(error) => return Ok(Some(Err(error))),
+                Reply::Closed {} => return Ok(None),
+            }
+        }
+    }
+
+    fn describe_failure(&self, error: io::Error) -> ApiError {
+        if is_daemon_absent(&error) {
+            let message = "the daemon exited while it was running the command";
+            ApiError::new(ErrorCode::Unavailable, message)
+                .with_hint("run `weir daemon start`, then the same command again")
+        } else if error.kind() == io::ErrorKind::WouldBlock {
+            let message = "the daemon does not respond; it may be paused";
+            ApiError::new(ErrorCode::Timeout, message).with_hint(format!(
+                "run the command again; if that fails too, kill the process in {} and run \
+                 `weir daemon start`",
+                self.location.get_pid_path().display()
+            ))
+        } else {
+            error.into()
+        }
+    }
+
+    fn build_denied_error(&self, error: io::Error) -> ApiError {
+        let socket_path = self.location.get_socket_path();
+        let message = format!("cannot connect to {}: {error}", socket_path.display());
+        ApiError::new(ErrorCode::Forbidden, message).with_hint(
+            "let the sandbox connect to that socket, or run `weir daemon stop` outside it",
+        )
     }
 }
 
-/// Runs `command_line` in the leaf's daemon and returns its exit status, or `None` if no daemon started it.
-pub fn forward_command(
-    location: &Location,
-    context: &Context,
-    command_line: &[OsString],
-) -> ApiResult<Option<u8>> {
-    let socket_path = location.get_socket_path();
-    let stream = match connect_unix_socket(&socket_path) {
-        Ok(stream) => stream,
-        Err(error) if is_daemon_absent(&error) => return Ok(None),
-        Err(error) => return Err(error).with_path(&socket_path),
-    };
-    let request = Request {
-        version: protocol::VERSION.to_owned(),
-        tree_root: location.tree_root.clone(),
-        environment: context.environment.clone(),
-        command_line: command_line.to_vec(),
-    };
-    let mut exchange = Exchange {
-        is_started: false,
-        committed_id: None,
-    };
-    let error = match exchange.run(&stream, &request, context) {
-        Ok(exit_status) => return Ok(Some(exit_status)),
-        Err(error) if is_daemon_absent(&error) && !exchange.is_started => return Ok(None),
-        Err(error) if is_daemon_absent(&error) => ApiError::new(
-            ErrorCode::Unavailable,
-            "the daemon exited while it was running the command",
-        )
-        .with_hint("run `weir daemon start`, then the same command again"),
-        Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-            let pid_path = location.get_pid_path();
-            ApiError::new(ErrorCode::Timeout, "the daemon does not respond; it may be paused").with_hint(format!(
-                "run the command again; if that fails too, kill the process in {} and run `weir daemon start`",
-                pid_path.display()
-            ))
-        }
-        Err(error) => error.into(),
-    };
-    Err(match exchange.committed_id {
-        Some(id) => error.with_detail("id", id),
-        None => error,
-    })
+/// Returns whether `error` is how a sandbox refuses `socket` or `connect`.
+fn is_denied(error: &io::Error) -> bool {
+    matches!(
+        error.raw_os_error(),
+        Some(libc::EPERM | libc::EACCES | libc::ENOSYS | libc::EAFNOSUPPORT)
+    )
 }
 
 fn is_daemon_absent(error: &io::Error) -> bool {
@@ -113,47 +242,4 @@ fn is_daemon_absent(error: &io::Error) -> bool {
         error.kind(),
         NotFound | ConnectionRefused | ConnectionReset | BrokenPipe | UnexpectedEof
     )
-}
-
-/// What the client has learned about its command, for the error if the connection fails.
-struct Exchange {
-    is_started: bool,
-    committed_id: Option<Id>,
-}
-
-impl Exchange {
-    fn run(&mut self, stream: &UnixStream, request: &Request, context: &Context) -> io::Result<u8> {
-        let silence_timeout = Some(context.get_timeout().max(MIN_SILENCE_TIMEOUT));
-        stream.set_write_timeout(silence_timeout)?;
-        write_frame(stream, Tag::Request, &request.encode())?;
-        stream.set_read_timeout(silence_timeout)?;
-        let console = context.get_console();
-        let mut reader = BufReader::new(stream);
-        let mut held_output = Vec::new();
-        loop {
-            let (tag, payload) = read_frame(&mut reader)?;
-            self.is_started = true;
-            match (tag, &payload[..]) {
-                (Tag::Heartbeat, _) => {}
-                (Tag::Stdout, bytes) if context.json => {
-                    held_output.extend_from_slice(bytes);
-                    if held_output.len() > MAX_HELD_OUTPUT_BYTES {
-                        console.write_stdout(&std::mem::take(&mut held_output))?;
-                    }
-                }
-                (Tag::Stdout, bytes) => console.write_stdout(bytes)?,
-                (Tag::Stderr, bytes) => drop(console.write_stderr(bytes)),
-                (Tag::Stdin, &[a, b, c, d]) => {
-                    let mut buffer = vec![0; u32::from_le_bytes([a, b, c, d]) as usize];
-                    let byte_count = console.read_stdin(&mut buffer)?;
-                    write_frame(stream, Tag::Stdin, &buffer[..byte_count])?;
-                }
-                (Tag::Committed, bytes) => self.committed_id = bytes.try_into().ok().map(Id),
-                (Tag::Exit, &[exit_status]) => {
-                    return console.write_stdout(&held_output).map(|()| exit_status);
-                }
-                _ => return Err(build_malformed_error("reply")),
-            }
-        }
-    }
 }

@@ -1,107 +1,206 @@
 //! The daemon's end of one client's connection.
 
-use std::io;
+use std::io::{self, BufReader, Read, Write};
+use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
-use std::time::Duration;
+use std::path::Path;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{SendFlags, send};
+use serde::Serialize;
 use weir_format::Id;
+use weir_format::limits::MAX_COMMAND_FRAME_BYTES;
+use weir_lib::progress::ProgressUpdate;
+use weir_lib::{ApiResult, Caller};
 
-use super::protocol::{Request, Tag, build_malformed_error, encode_frame, read_frame, write_frame};
-use crate::context::Console;
+use super::protocol::{
+    Callback, CallbackResult, MAX_PAYLOAD_BYTES, Reply, Request, build_malformed_error,
+    encode_message, read_message, read_payload,
+};
 
-/// The payload size of stream frames, which bounds the memory of `cat` and `git import`.
-const STREAM_FRAME_BYTES: usize = 256 << 10;
-/// A client sends its request as soon as it has connected.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// Relays a command's standard streams to its client.
+/// Carries one client's requests, one at a time.
 pub struct Connection {
-    stream: UnixStream,
-    /// Whether the command has started. Holding the lock keeps frames whole.
-    is_started: Mutex<bool>,
+    stream: Arc<UnixStream>,
+    reader: Mutex<BufReader<SharedStream>>,
+    /// Keeps messages whole.
+    write_lock: Mutex<()>,
+    state: Mutex<ConnectionState>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum ConnectionState {
+    Idle,
+    Running,
+    /// The running request is the last.
+    Closing,
+    Closed,
 }
 
 impl Connection {
     /// Wraps an accepted socket.
     pub fn new(stream: UnixStream) -> Self {
+        let stream = Arc::new(stream);
         Connection {
+            reader: Mutex::new(BufReader::new(SharedStream(stream.clone()))),
             stream,
-            is_started: Mutex::new(false),
+            write_lock: Mutex::default(),
+            state: Mutex::new(ConnectionState::Idle),
         }
     }
 
-    /// Reads the client's request and tells the client that it has started. This fails if the client has
-    /// timed out meanwhile, so a daemon that was paused runs no stale command.
-    pub fn start_request(&self) -> io::Result<Request> {
-        self.stream.set_read_timeout(Some(REQUEST_TIMEOUT))?;
-        let (Tag::Request, payload) = read_frame(&self.stream)? else {
-            return Err(build_malformed_error("request"));
-        };
-        let request = Request::decode(&payload)?;
-        self.send_frame(Tag::Heartbeat, &[])?;
-        Ok(request)
+    /// Waits for the client's next request.
+    pub fn read_request(&self) -> io::Result<Request> {
+        read_message(&mut *self.reader.lock(), MAX_COMMAND_FRAME_BYTES)
     }
 
-    /// Sends one frame, and blocks while the client is not reading.
-    pub fn send_frame(&self, tag: Tag, payload: &[u8]) -> io::Result<()> {
-        let mut is_started = self.is_started.lock();
-        *is_started = true;
-        write_frame(&self.stream, tag, payload)
+    /// Tells the client that its request has started. This fails if the client has timed out
+    /// meanwhile, so a daemon that was paused runs no stale request.
+    pub fn start_request(&self) -> io::Result<()> {
+        let mut state = self.state.lock();
+        if *state != ConnectionState::Idle {
+            return Err(io::ErrorKind::ConnectionAborted.into());
+        }
+        *state = ConnectionState::Running;
+        drop(state);
+        self.send_reply(&Reply::Heartbeat {}, &[])
     }
 
-    /// Sends a heartbeat unless that would block, in which case the client has other frames to read.
+    /// Sends the last reply to a request.
+    pub fn finish_request(&self, result: ApiResult<impl Serialize>) -> io::Result<()> {
+        let line = encode_message(&result.map_or_else(Reply::Error, Reply::Result), &[]);
+        // The state changes under the write lock, so that no heartbeat follows the last reply.
+        let _guard = self.write_lock.lock();
+        (&*self.stream).write_all(&line)?;
+        let mut state = self.state.lock();
+        match *state {
+            ConnectionState::Idle | ConnectionState::Running => *state = ConnectionState::Idle,
+            ConnectionState::Closing | ConnectionState::Closed => {
+                *state = ConnectionState::Closed;
+                self.stream.shutdown(Shutdown::Both)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether a request is running.
+    pub fn is_running(&self) -> bool {
+        matches!(
+            *self.state.lock(),
+            ConnectionState::Running | ConnectionState::Closing
+        )
+    }
+
+    /// Closes the connection as soon as no request is running.
+    pub fn close_when_idle(&self) {
+        let mut state = self.state.lock();
+        match *state {
+            ConnectionState::Running => *state = ConnectionState::Closing,
+            ConnectionState::Idle => {
+                *state = ConnectionState::Closed;
+                let line = encode_message(&Reply::<()>::Closed {}, &[]);
+                let _ = send(&self.stream, &line, SendFlags::DONTWAIT);
+                self.abort();
+            }
+            ConnectionState::Closing | ConnectionState::Closed => {}
+        }
+    }
+
+    /// Closes the connection now, which fails the running request's reads and writes.
+    pub fn abort(&self) {
+        let _ = self.stream.shutdown(Shutdown::Both);
+    }
+
+    /// Sends a heartbeat for the running request unless that would block, in which case the client
+    /// has other messages to read.
     pub fn send_heartbeat(&self) {
-        if let Some(_guard) = self.is_started.try_lock().filter(|is_started| **is_started) {
-            // A frame this small is sent whole or not at all.
-            let _ = send(
-                &self.stream,
-                &encode_frame(Tag::Heartbeat, &[]),
-                SendFlags::DONTWAIT,
-            );
+        if let Some(_guard) = self.write_lock.try_lock()
+            && self.is_running()
+        {
+            // A message this small is sent whole or not at all.
+            let line = encode_message(&Reply::<()>::Heartbeat {}, &[]);
+            let _ = send(&self.stream, &line, SendFlags::DONTWAIT);
         }
     }
 
-    fn send_stream(&self, tag: Tag, bytes: &[u8]) -> io::Result<()> {
-        bytes
-            .chunks(STREAM_FRAME_BYTES)
-            .try_for_each(|chunk| self.send_frame(tag, chunk))
+    /// Has the client do `callback`, and returns the bytes of its answer.
+    pub fn run_callback(&self, callback: Callback) -> ApiResult<Vec<u8>> {
+        let mut reader = self.reader.lock();
+        self.send_reply(&Reply::Callback(callback), &[])?;
+        let answer = read_message(&mut *reader, MAX_COMMAND_FRAME_BYTES).and_then(
+            |result: CallbackResult| {
+                Ok((read_payload(&mut *reader, result.byte_count)?, result.error))
+            },
+        );
+        // After a malformed answer, the start of the next message is unknown.
+        let (payload, error) = answer.inspect_err(|_| self.close_when_idle())?;
+        error.map_or(Ok(payload), Err)
+    }
+
+    /// Blocks while the client is not reading.
+    fn send_reply(&self, reply: &Reply, payload: &[u8]) -> io::Result<()> {
+        let bytes = encode_message(reply, payload);
+        let _guard = self.write_lock.lock();
+        (&*self.stream).write_all(&bytes)
     }
 }
 
-impl Console for Connection {
-    fn write_stdout(&self, bytes: &[u8]) -> io::Result<()> {
-        self.send_stream(Tag::Stdout, bytes)
-    }
-
-    fn write_stderr(&self, bytes: &[u8]) -> io::Result<()> {
-        self.send_stream(Tag::Stderr, bytes)
-    }
-
-    fn read_stdin(&self, buffer: &mut [u8]) -> io::Result<usize> {
-        // The client's stdin may be a slow producer.
-        self.stream.set_read_timeout(None)?;
-        self.send_frame(
-            Tag::Stdin,
-            &(buffer.len().min(STREAM_FRAME_BYTES) as u32).to_le_bytes(),
-        )?;
-        match read_frame(&self.stream)? {
-            (Tag::Stdin, bytes) if bytes.len() <= buffer.len() => {
-                buffer[..bytes.len()].copy_from_slice(&bytes);
-                Ok(bytes.len())
-            }
-            _ => Err(build_malformed_error("input")),
+impl Caller for Connection {
+    fn write_output(&self, bytes: &[u8]) -> io::Result<()> {
+        for chunk in bytes.chunks(MAX_PAYLOAD_BYTES) {
+            let byte_count = chunk.len();
+            self.send_reply(&Reply::Output { byte_count }, chunk)?;
         }
+        Ok(())
+    }
+
+    fn open_input(self: Arc<Self>, path: &Path) -> ApiResult<Box<dyn Read + Send>> {
+        self.run_callback(Callback::OpenInput { path: path.into() })?;
+        Ok(Box::new(ClientInput(self)))
+    }
+
+    fn report_notice(&self, message: &str) {
+        let _ = self.send_reply(&Reply::Notice(message.to_owned()), &[]);
+    }
+
+    fn report_progress(&self, update: Option<&ProgressUpdate>) {
+        let _ = self.send_reply(&Reply::Progress(update.cloned()), &[]);
     }
 
     fn announce_commit(&self, id: Id) {
-        let _ = self.send_frame(Tag::Committed, &id.0);
+        let _ = self.send_reply(&Reply::Committed(id), &[]);
     }
 
     fn is_disconnected(&self) -> bool {
         let mut descriptors = [PollFd::new(&self.stream, PollFlags::empty())];
         poll(&mut descriptors, Some(&Timespec::default())).is_ok_and(|ready_count| ready_count > 0)
+    }
+}
+
+/// The reading half of a socket, without a second descriptor.
+struct SharedStream(Arc<UnixStream>);
+
+impl Read for SharedStream {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        (&*self.0).read(buffer)
+    }
+}
+
+/// The file that the client has opened last.
+struct ClientInput(Arc<Connection>);
+
+impl Read for ClientInput {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let max_byte_count = buffer.len().min(MAX_PAYLOAD_BYTES);
+        let bytes = self
+            .0
+            .run_callback(Callback::ReadInput { max_byte_count })
+            .map_err(io::Error::other)?;
+        if bytes.len() > max_byte_count {
+            return Err(build_malformed_error("byte_count exceeds max_byte_count"));
+        }
+        buffer[..bytes.len()].copy_from_slice(&bytes);
+        Ok(bytes.len())
     }
 }

@@ -1,60 +1,85 @@
 //! The leaf daemon, its thin client, and the `daemon` command.
 
 mod base_cache;
+mod callbacks;
 pub mod client;
 mod connection;
-mod protocol;
+mod handler;
+mod ownership;
+mod peer;
+pub mod protocol;
 mod server;
 
-use std::ffi::OsString;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
+use rustix::process::{Signal, kill_process};
+use serde::de::IgnoredAny;
 use serde_json::json;
-use weir_api::{ApiError, ApiResult, ErrorCode, ErrorDocument};
+use weir_lib::location::{LeafLock, Location};
+use weir_lib::{ApiError, ApiResult, ErrorCode, ErrorDocument, PathContext};
 
-use self::client::{Dispatch, forward_command, forward_or_lock};
+use self::client::{DaemonClient, Dispatch};
+use self::protocol::{DaemonStatus, Request, STATUS_OPERATION, STOP_OPERATION, VERSION};
 use crate::arguments::DaemonCommand;
 use crate::context::Context;
-use crate::location::{LeafLock, Location};
-use crate::output::PathContext;
 use crate::process::{build_detached_command, classify_exit};
 
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
-/// Runs `daemon start`, `stop` or `run`, and returns the exit status.
-pub fn run_command(
-    command: DaemonCommand,
-    context: &Context,
-    command_line: &[OsString],
-) -> ApiResult<u8> {
+/// Runs `daemon start`, `stop` or `run`.
+pub fn run_command(command: DaemonCommand, context: &Context) -> ApiResult<()> {
     let location = Location::find(&context.environment.working_directory)?;
     if let DaemonCommand::Stop = command {
         stop_daemon(&location, context)?;
-        context.print_result(&json!({ "running": false }), || {
+        return context.print_result(&json!({ "running": false }), || {
             "The daemon is stopped.".to_owned()
-        })?;
-        return Ok(0);
+        });
     }
-    match (command, forward_or_lock(&location, context, command_line)?) {
-        (_, Dispatch::Finished { exit_status }) => Ok(exit_status),
+    match (command, query_or_lock(&location, context)?) {
         (DaemonCommand::Run, Dispatch::Locked(lock)) => {
-            server::run_daemon(&location, &lock, context).map(|()| 0)
+            server::run_daemon(&location, lock, context)
         }
+        (DaemonCommand::Run, Dispatch::Finished(DaemonStatus { pid, .. })) => {
+            let message = format!("a daemon is already running for this leaf (pid {pid})");
+            Err(ApiError::new(ErrorCode::AlreadyExists, message)
+                .with_hint("run `weir daemon stop` first"))
+        }
+        (_, Dispatch::Finished(status)) => print_running(status.pid, context),
         (_, Dispatch::Locked(lock)) => {
             drop(lock);
             start_daemon(&location, context)?;
-            forward_command(&location, context, command_line)?.ok_or_else(|| {
-                ApiError::new(
-                    ErrorCode::Unavailable,
-                    "the daemon exited right after it had started",
-                )
-                .with_hint(format!("see {}", location.get_log_path().display()))
-            })
+            let Dispatch::Finished(status) = query_or_lock(&location, context)? else {
+                let message = "the daemon exited right after it had started";
+                return Err(ApiError::new(ErrorCode::Unavailable, message)
+                    .with_hint(format!("see {}", location.get_log_path().display())));
+            };
+            print_running(status.pid, context)
         }
     }
+}
+
+fn query_or_lock(location: &Location, context: &Context) -> ApiResult<Dispatch<DaemonStatus>> {
+    let request = Request {
+        operation: STATUS_OPERATION.to_owned(),
+        token: context.environment.token.clone(),
+        version: Some(VERSION.to_owned()),
+        ..Request::default()
+    };
+    DaemonClient::new(location, context).send_or_lock(&request, &[])
+}
+
+fn print_running(pid: u32, context: &Context) -> ApiResult<()> {
+    context.print_result(&json!({ "running": true, "pid": pid }), || {
+        format!("The daemon is running (pid {pid}).")
+    })
+}
+
+fn build_version_error(message: &str) -> ApiError {
+    ApiError::new(ErrorCode::Incompatible, message)
+        .with_hint("run `weir daemon stop`, then `weir daemon start`")
 }
 
 /// Starts `weir daemon run` in a session of its own, and returns when it or another daemon accepts commands.
@@ -95,12 +120,18 @@ pub fn start_daemon(location: &Location, context: &Context) -> ApiResult<()> {
 
 /// Asks the daemon to stop, if one is running, and returns when it has released the leaf.
 pub fn stop_daemon(location: &Location, context: &Context) -> ApiResult<()> {
-    if let Dispatch::Locked(_) = forward_or_lock(
-        location,
-        context,
-        &["weir", "daemon", "stop"].map(OsString::from),
-    )? {
-        return Ok(());
+    let request = Request {
+        operation: STOP_OPERATION.to_owned(),
+        ..Request::default()
+    };
+    let mut client = DaemonClient::new(location, context);
+    match (client.send_or_lock(&request, &[]), client.get_daemon_pid()) {
+        (Ok(Dispatch::Locked(_)), _) => return Ok(()),
+        (Ok(Dispatch::Finished(IgnoredAny)), _) => {}
+        (Err(error), Some(pid)) if error.code == ErrorCode::Incompatible => {
+            kill_process(pid, Signal::TERM).map_err(std::io::Error::from)?;
+        }
+        (Err(error), _) => return Err(error),
     }
     let deadline = Instant::now() + context.get_timeout();
     while LeafLock::try_acquire(&location.leaf_directory)?.is_none() {

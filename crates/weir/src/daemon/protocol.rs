@@ -1,184 +1,182 @@
-//! The frames that a command-line client and the daemon exchange over the leaf's Unix socket.
+//! The messages of the socket API, which docs/socket-api.md specifies.
 //!
-//! A frame is a tag byte, a little-endian `u32` length and a payload. A connection carries one command: the
-//! client sends a [`Request`], and the daemon streams the command's output and then its exit status.
+//! A message is one line of JSON. One with a `byte_count` is followed by that many raw bytes. The
+//! protocol passes no descriptors, so any pair of byte streams can carry it.
 
-use std::ffi::OsString;
-use std::io::{self, Read, Write};
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::path::PathBuf;
+use std::io::{self, BufRead, Read};
 use std::time::Duration;
 
-use weir_format::limits::MAX_COMMAND_FRAME_BYTES;
-
-use crate::context::Environment;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use weir_format::Id;
+use weir_lib::progress::ProgressUpdate;
+use weir_lib::{ApiError, LocalPath};
 
 /// How often the daemon shows a waiting client that it is alive.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
-
-/// The version of the program, which a client and its daemon must share.
+/// The version of the program, which the command line and its daemon must share.
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");
+/// The most raw bytes after one message, which bounds the memory of `cat` and `git import`.
+pub const MAX_PAYLOAD_BYTES: usize = 256 << 10;
+/// The operation that returns a [`DaemonStatus`].
+pub const STATUS_OPERATION: &str = "daemon_status";
+/// The operation that makes the daemon exit.
+pub const STOP_OPERATION: &str = "stop_daemon";
 
-const HEADER_BYTES: usize = 5;
-
-/// The type of a frame.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[repr(u8)]
-pub enum Tag {
-    /// Client to daemon: an encoded [`Request`].
-    Request = 0,
-    /// Daemon to client: the command is running. The first one precedes any effect of the command.
-    Heartbeat = 1,
-    /// Daemon to client: bytes for stdout.
-    Stdout = 2,
-    /// Daemon to client: bytes for stderr.
-    Stderr = 3,
-    /// Daemon to client: a `u32` count of bytes to read. Client to daemon: the bytes, none at end of file.
-    Stdin = 4,
-    /// Daemon to client: the id of a manifest that the command has made durable.
-    Committed = 5,
-    /// Daemon to client: the exit status. The last frame.
-    Exit = 6,
-}
-
-/// Returns the bytes of a frame.
-pub fn encode_frame(tag: Tag, payload: &[u8]) -> Vec<u8> {
-    [
-        &[tag as u8][..],
-        &(payload.len() as u32).to_le_bytes(),
-        payload,
-    ]
-    .concat()
-}
-
-/// Writes one frame.
-pub fn write_frame(mut stream: impl Write, tag: Tag, payload: &[u8]) -> io::Result<()> {
-    stream.write_all(&encode_frame(tag, payload))
-}
-
-/// Reads one frame.
-pub fn read_frame(mut stream: impl Read) -> io::Result<(Tag, Vec<u8>)> {
-    use Tag::*;
-    let mut header = [0; HEADER_BYTES];
-    stream.read_exact(&mut header)?;
-    let [tag, length @ ..] = header;
-    let length = u32::from_le_bytes(length) as usize;
-    let tag = [Request, Heartbeat, Stdout, Stderr, Stdin, Committed, Exit]
-        .get(usize::from(tag))
-        .copied();
-    let (Some(tag), ..=MAX_COMMAND_FRAME_BYTES) = (tag, length) else {
-        return Err(build_malformed_error("frame header"));
-    };
-    let mut payload = vec![0; length];
-    stream.read_exact(&mut payload)?;
-    Ok((tag, payload))
-}
-
-/// Returns the error for a malformed `part` of the protocol.
-pub fn build_malformed_error(part: &str) -> io::Error {
-    io::Error::new(
-        io::ErrorKind::InvalidData,
-        format!("malformed {part} on the daemon's socket"),
-    )
-}
-
-/// A command to run. The command line travels unparsed, so paths that are not UTF-8 arrive intact.
-#[derive(Debug, PartialEq)]
+/// An operation to run, and its caller.
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Request {
-    /// The client's [`VERSION`].
-    pub version: String,
-    /// The root of the working tree that the command runs in.
-    pub tree_root: PathBuf,
-    pub environment: Environment,
-    pub command_line: Vec<OsString>,
+    pub operation: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub parameters: Option<Box<RawValue>>,
+    /// The root of the working tree.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tree: Option<LocalPath>,
+    /// Where relative paths start, if not at `tree`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub directory: Option<LocalPath>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub author: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub token: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub timeout_seconds: Option<f64>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub progress: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub caller: Option<weir_worktree::Caller>,
+    /// The [`VERSION`] that the daemon must have.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub version: Option<String>,
 }
 
-impl Request {
-    /// Joins the fields with NUL bytes, which no path, argument or environment variable contains.
-    pub fn encode(&self) -> Vec<u8> {
-        let environment = &self.environment;
-        let mut fields: Vec<&[u8]> = vec![
-            self.version.as_bytes(),
-            self.tree_root.as_os_str().as_bytes(),
-            environment.working_directory.as_os_str().as_bytes(),
-            environment.author.as_bytes(),
-            environment.token.as_deref().unwrap_or_default().as_bytes(),
-            if environment.stderr_is_terminal {
-                b"terminal"
-            } else {
-                b""
-            },
-        ];
-        fields.extend(self.command_line.iter().map(|argument| argument.as_bytes()));
-        fields.join(&0)
-    }
+/// What the daemon sends for a request whose result is a `T`.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reply<T = ()> {
+    /// The operation is running. The first heartbeat precedes all of its effects.
+    Heartbeat {},
+    Notice(String),
+    Progress(Option<ProgressUpdate>),
+    /// A part of the output stream follows.
+    Output {
+        byte_count: usize,
+    },
+    /// The operation has made this manifest durable.
+    Committed(Id),
+    /// The operation continues when the client has sent a [`CallbackResult`].
+    Callback(Callback),
+    /// The last reply to a request that succeeded.
+    Result(T),
+    /// The last reply to a request that failed.
+    Error(ApiError),
+    /// The daemon closes the connection, and starts no further request on it.
+    Closed {},
+}
 
-    /// Reverses [`Request::encode`].
-    pub fn decode(payload: &[u8]) -> io::Result<Self> {
-        let fields: Vec<&[u8]> = payload.split(|byte| *byte == 0).collect();
-        let [
-            version,
-            tree_root,
-            working_directory,
-            author,
-            token,
-            terminal,
-            command_line @ ..,
-        ] = &fields[..]
-        else {
-            return Err(build_malformed_error("request"));
-        };
-        let to_text = |field: &[u8]| String::from_utf8_lossy(field).into_owned();
-        let to_os_string = |field: &[u8]| OsString::from_vec(field.to_vec());
-        Ok(Request {
-            version: to_text(version),
-            tree_root: to_os_string(tree_root).into(),
-            environment: Environment {
-                working_directory: to_os_string(working_directory).into(),
-                author: to_text(author),
-                token: (!token.is_empty()).then(|| to_text(token)),
-                stderr_is_terminal: !terminal.is_empty(),
-            },
-            command_line: command_line
-                .iter()
-                .map(|argument| to_os_string(argument))
-                .collect(),
-        })
+/// Work that the client does, with its own permissions and its own view of the file system.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(tag = "action", rename_all = "snake_case")]
+pub enum Callback {
+    /// Open `path` as the input, in place of the previous one.
+    OpenInput { path: LocalPath },
+    /// Return the input's next bytes, or none at its end.
+    ReadInput { max_byte_count: usize },
+}
+
+/// The client's answer to a [`Callback`].
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CallbackResult {
+    pub byte_count: usize,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<ApiError>,
+}
+
+/// The result of [`STATUS_OPERATION`] and [`STOP_OPERATION`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DaemonStatus {
+    pub pid: u32,
+    pub version: String,
+}
+
+/// Returns the line of `message`, followed by `payload`.
+pub fn encode_message(message: &impl Serialize, payload: &[u8]) -> Vec<u8> {
+    let mut bytes = serde_json::to_vec(message).expect("messages serialize to JSON");
+    bytes.push(b'\n');
+    bytes.extend_from_slice(payload);
+    bytes
+}
+
+/// Reads one message. A line over `max_bytes` fails with `FileTooLarge`, and is read only in part.
+/// A line that is not a `T` fails with `InvalidData`.
+pub fn read_message<T: DeserializeOwned>(
+    reader: &mut impl BufRead,
+    max_bytes: usize,
+) -> io::Result<T> {
+    let mut line = Vec::new();
+    reader.take(max_bytes as u64).read_until(b'\n', &mut line)?;
+    if line.ends_with(b"\n") {
+        serde_json::from_slice(&line).map_err(build_malformed_error)
+    } else if line.len() == max_bytes {
+        let message = format!("a message on the daemon's socket exceeds {max_bytes} bytes");
+        Err(io::Error::new(io::ErrorKind::FileTooLarge, message))
+    } else {
+        Err(io::ErrorKind::UnexpectedEof.into())
     }
+}
+
+/// Reads the raw bytes that follow a message.
+pub fn read_payload(reader: &mut impl Read, byte_count: usize) -> io::Result<Vec<u8>> {
+    if byte_count > MAX_PAYLOAD_BYTES {
+        return Err(build_malformed_error(format!(
+            "byte_count {byte_count} exceeds {MAX_PAYLOAD_BYTES}"
+        )));
+    }
+    let mut payload = vec![0; byte_count];
+    reader.read_exact(&mut payload)?;
+    Ok(payload)
+}
+
+/// Returns the error for a message that breaks the protocol.
+pub fn build_malformed_error(cause: impl std::fmt::Display) -> io::Error {
+    let message = format!("malformed message on the daemon's socket: {cause}");
+    io::Error::new(io::ErrorKind::InvalidData, message)
 }
 
 #[cfg(test)]
 mod tests {
+    use std::ffi::OsStr;
+    use std::os::unix::ffi::OsStrExt;
+
     use super::*;
 
     #[test]
-    fn request_round_trips_empty_and_non_utf8_arguments() {
-        let request = Request {
-            version: VERSION.to_owned(),
-            tree_root: "/tree".into(),
-            environment: Environment {
-                working_directory: OsString::from_vec(b"/tree/\xff".to_vec()).into(),
-                author: "agent".to_owned(),
-                token: None,
-                stderr_is_terminal: true,
-            },
-            command_line: vec!["weir".into(), OsString::from_vec(vec![0xfe]), "".into()],
-        };
-        let (tag, payload) =
-            read_frame(&encode_frame(Tag::Request, &request.encode())[..]).unwrap();
-        assert_eq!(
-            (tag, Request::decode(&payload).unwrap()),
-            (Tag::Request, request)
-        );
+    fn request_round_trips_empty_quoted_and_non_utf8_paths() {
+        for bytes in [&b""[..], b"/tree/\xff\n", b"\"a\\xff\""] {
+            let request = Request {
+                directory: Some(OsStr::from_bytes(bytes).into()),
+                ..Request::default()
+            };
+            let line = encode_message(&request, &[]);
+            let decoded: Request = read_message(&mut &line[..], line.len()).unwrap();
+            assert_eq!(decoded.directory, request.directory);
+        }
     }
 
     #[test]
-    fn unknown_tag_and_oversized_frame_are_refused() {
-        for header in [[9, 0, 0, 0, 0], [0, 255, 255, 255, 255]] {
-            assert_eq!(
-                read_frame(&header[..]).unwrap_err().kind(),
-                io::ErrorKind::InvalidData
-            );
-        }
+    fn unknown_truncated_and_oversized_messages_are_refused() {
+        let read_error =
+            |mut bytes: &[u8]| read_message::<Reply>(&mut bytes, 16).unwrap_err().kind();
+        assert_eq!(read_error(b"{\"other\":1}\n"), io::ErrorKind::InvalidData);
+        assert_eq!(
+            read_error(b"{\"notice\":\"\"}"),
+            io::ErrorKind::UnexpectedEof
+        );
+        assert_eq!(read_error(&[b' '; 17]), io::ErrorKind::FileTooLarge);
+        let error = read_payload(&mut io::empty(), usize::MAX).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::InvalidData);
     }
 }

@@ -1,35 +1,35 @@
 //! Repeating a command that has ended with exit status 4, after it has taken effect.
 
 use std::fs;
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Write};
+use std::net::Shutdown;
 use std::os::unix::net::{UnixListener, UnixStream};
 
 use serde_json::Value;
 
 use crate::support::{Agent, Cluster, collect_field, get_string};
 
-/// Runs a command to its end in the daemon, but loses the daemon's last frame, the exit status. The caller sees
+/// Runs a command to its end in the daemon, but loses the daemon's last reply, the outcome. The caller sees
 /// what it would if the daemon were killed just before that.
 fn run_and_lose_outcome(agent: &Agent, arguments: &[&str]) {
-    const EXIT_FRAME_BYTES: usize = 6;
     let [socket_path, moved_path] =
         [".weir/daemon.sock", ".weir/moved.sock"].map(|path| agent.directory.join(path));
     fs::rename(&socket_path, &moved_path).unwrap();
     let listener = UnixListener::bind(&socket_path).unwrap();
     std::thread::scope(|scope| {
         scope.spawn(|| {
-            let (mut client, mut daemon) = (
-                listener.accept().unwrap().0,
-                UnixStream::connect(&moved_path).unwrap(),
-            );
-            let mut request = [0; 4096];
-            let length = client.read(&mut request).unwrap();
-            daemon.write_all(&request[..length]).unwrap();
-            let mut replies = Vec::new();
-            daemon.read_to_end(&mut replies).unwrap();
-            client
-                .write_all(&replies[..replies.len() - EXIT_FRAME_BYTES])
-                .unwrap();
+            let client = listener.accept().unwrap().0;
+            let daemon = UnixStream::connect(&moved_path).unwrap();
+            std::thread::scope(|scope| {
+                scope.spawn(|| std::io::copy(&mut &client, &mut &daemon));
+                for line in BufReader::new(&daemon).lines().map(Result::unwrap) {
+                    if line.starts_with(r#"{"result""#) || line.starts_with(r#"{"error""#) {
+                        break;
+                    }
+                    writeln!(&client, "{line}").unwrap();
+                }
+                client.shutdown(Shutdown::Both).unwrap();
+            });
         });
         agent.try_json(arguments).expect_error(4, "unavailable");
     });

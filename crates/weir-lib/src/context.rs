@@ -1,0 +1,121 @@
+//! What an operation knows about its caller.
+
+use std::io::{self, Read, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use weir_format::Id;
+
+use crate::ApiResult;
+use crate::progress::ProgressUpdate;
+
+/// The bound on a wait if the caller gives no timeout.
+pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Whoever requested an operation: this process, or a client of the daemon.
+pub trait Caller: Send + Sync {
+    /// Sends `bytes` of the operation's output stream.
+    fn write_output(&self, bytes: &[u8]) -> io::Result<()>;
+    /// Opens a file in the caller's own process. The `path` `-` is the caller's stdin.
+    fn open_input(self: Arc<Self>, path: &Path) -> ApiResult<Box<dyn Read + Send>>;
+    /// Sends a remark that is neither a result nor an error.
+    fn report_notice(&self, message: &str);
+    /// Sends the progress of a stage, or `None` when that stage has ended.
+    fn report_progress(&self, update: Option<&ProgressUpdate>);
+    /// Says that the manifest `id` is durable, so that the caller can name it if the daemon dies.
+    fn announce_commit(&self, _id: Id) {}
+    /// Returns whether the caller has exited, so that nobody waits for the operation's effects.
+    fn is_disconnected(&self) -> bool {
+        false
+    }
+}
+
+/// The parts of the caller's process state that affect an operation.
+#[derive(Clone, Debug)]
+pub struct Environment {
+    /// The absolute directory that relative paths start from, after `-C`.
+    pub working_directory: PathBuf,
+    /// `WEIR_AUTHOR`, or else the login name.
+    pub author: String,
+    /// `WEIR_TOKEN`.
+    pub token: Option<String>,
+    /// Whether the caller receives progress updates.
+    pub shows_progress: bool,
+    /// The caller's umask, real current directory and global git excludes.
+    pub tree_caller: weir_worktree::Caller,
+}
+
+/// The caller of one operation. The operation may run inside the daemon, so it never uses the
+/// process's streams, environment variables or current directory.
+#[derive(Clone)]
+pub struct Context {
+    /// The caller's directory and variables.
+    pub environment: Environment,
+    /// The value of `--timeout`, if it was given.
+    pub explicit_timeout: Option<Duration>,
+    start_time: Instant,
+    caller: Arc<dyn Caller>,
+}
+
+impl Context {
+    /// Creates the context of an operation that starts now.
+    pub fn new(
+        environment: Environment,
+        explicit_timeout: Option<Duration>,
+        caller: Arc<dyn Caller>,
+    ) -> Self {
+        Context {
+            environment,
+            explicit_timeout,
+            start_time: Instant::now(),
+            caller,
+        }
+    }
+
+    /// Returns the bound for a wait that starts now. An explicit `--timeout` bounds the sum of the command's
+    /// waits; the default applies to each wait, so long local work does not consume it.
+    pub fn get_timeout(&self) -> Duration {
+        match self.explicit_timeout {
+            Some(timeout) => timeout.saturating_sub(self.start_time.elapsed()),
+            None => DEFAULT_TIMEOUT,
+        }
+    }
+
+    /// Returns `path` as an absolute path, relative to the caller's directory.
+    pub fn resolve_path(&self, path: &Path) -> PathBuf {
+        self.environment.working_directory.join(path)
+    }
+
+    /// Sends `message` to the caller as a notice.
+    pub fn report_notice(&self, message: &str) {
+        self.caller.report_notice(message);
+    }
+
+    /// Returns the caller's output stream, unbuffered.
+    pub fn get_output(&self) -> impl Write + Send + use<> {
+        CallerStream(self.caller.clone())
+    }
+
+    /// Has the caller open `path`, which the operation's `list_input_paths` must return.
+    pub fn open_input(&self, path: &Path) -> ApiResult<Box<dyn Read + Send>> {
+        self.caller.clone().open_input(path)
+    }
+
+    /// Returns the caller.
+    pub fn get_caller(&self) -> &Arc<dyn Caller> {
+        &self.caller
+    }
+}
+
+struct CallerStream(Arc<dyn Caller>);
+
+impl Write for CallerStream {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write_output(bytes).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,94 @@
+//! An open leaf: its node, its caches and its working trees. Commands use it alike in the daemon and in a
+//! process of their own.
+
+mod session;
+mod sink;
+mod trees;
+mod wait;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use weir_history::History;
+
+use weir_node::{Connectivity, LEAF_CONFIG_FILE, LeafHandle};
+use weir_sync::Request;
+
+pub use self::session::Session;
+use self::sink::OutboxSink;
+use self::trees::TreeCache;
+use crate::context::Context;
+use crate::location::LeafLock;
+use crate::{ApiError, ApiResult, ErrorCode, HubClient, LocalQueries};
+
+/// The store, network connection and working trees of one leaf.
+pub struct Leaf {
+    /// The `.weir` directory of the tree that `clone` created.
+    pub directory: PathBuf,
+    pub connectivity: Connectivity,
+    pub trees: TreeCache,
+    pub queries: LocalQueries,
+    pub node: LeafHandle,
+    is_stopping: AtomicBool,
+}
+
+impl Leaf {
+    /// Recovers the leaf that `lock` guards. Keep the lock until after [`Leaf::close`].
+    pub fn open(lock: &LeafLock, connectivity: Connectivity, context: &Context) -> ApiResult<Self> {
+        let directory = lock.get_leaf_directory().to_owned();
+        if !directory.join(LEAF_CONFIG_FILE).exists() {
+            let message = format!(
+                "{} has no {LEAF_CONFIG_FILE}, so it is not a leaf",
+                directory.display()
+            );
+            return Err(ApiError::new(ErrorCode::NotARepository, message).with_hint(
+                "run the `weir clone` or `weir worktree add` that was interrupted again",
+            ));
+        }
+        let node = LeafHandle::open(
+            &directory,
+            connectivity,
+            context.environment.token.as_deref(),
+        )?;
+        let history = History::new(Arc::new(node.store().clone()));
+        Ok(Leaf {
+            directory,
+            connectivity,
+            trees: TreeCache::new(weir_worktree::Options {
+                background: connectivity == Connectivity::Daemon,
+            }),
+            queries: LocalQueries::new(node.store().clone(), history, node.shared().clone()),
+            node,
+            is_stopping: AtomicBool::new(false),
+        })
+    }
+
+    /// Connects to the HTTP API of the hub `hub_name`, with the caller's token if it has one.
+    pub fn connect_to_hub(&self, hub_name: &str, context: &Context) -> ApiResult<HubClient> {
+        let mut config = self.node.get_config();
+        if let Some(token) = &context.environment.token {
+            config.token.clone_from(token);
+        }
+        HubClient::connect(&config, hub_name, context.get_timeout())
+    }
+
+    /// Makes every wait for the network end with a retryable error.
+    pub fn interrupt_waits(&self) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+    }
+
+    fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Ordering::Relaxed)
+    }
+
+    /// Syncs the working trees and the latest acknowledgements, and stops the node. Nothing confirmed depends
+    /// on this: it spares the next process a recovery and a repeated push.
+    pub fn close(&self) {
+        self.trees.release_all();
+        if let Err(error) = self.wait_until_durable(self.node.begin_request(Request::Flush)) {
+            tracing::warn!(%error, "cannot flush the store before closing it");
+        }
+        self.node.shutdown();
+    }
+}

@@ -1,0 +1,222 @@
+//! One command's view of a leaf.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Component, Path, PathBuf};
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use weir_format::{Id, escape_path, validate_path};
+use weir_history::RecordSink;
+use weir_worktree::{REPAIR_REPORT_PATH, StageTimings, TreeState, WorkingTree};
+
+use super::{Leaf, OutboxSink};
+use crate::context::Context;
+use crate::progress::Progress;
+use crate::records::to_microseconds;
+use crate::text::format_count;
+use crate::{ApiError, ApiResult, ErrorCode, LocalPath, Queries, Timings};
+
+/// An open leaf, and the working tree that a command runs in.
+pub struct Session<'a> {
+    pub leaf: &'a Leaf,
+    /// The canonical path of the working tree.
+    pub tree_root: &'a Path,
+    /// Receives the command's new artifacts.
+    pub sink: OutboxSink<'a>,
+    tree_timings: StageTimings,
+    /// How many files were rewritten after a power loss, once the user has been told.
+    repaired_file_count: OnceLock<usize>,
+}
+
+impl<'a> Session<'a> {
+    /// Starts a command in the tree at `tree_root`. The tree is opened only if the command uses it.
+    pub fn new(leaf: &'a Leaf, tree_root: &'a Path) -> Self {
+        Session {
+            leaf,
+            tree_root,
+            sink: OutboxSink::new(leaf),
+            tree_timings: StageTimings::default(),
+            repaired_file_count: OnceLock::new(),
+        }
+    }
+
+    /// Runs `operation` on the working tree, with a progress line that says `progress_label`.
+    pub fn use_tree<T>(
+        &self,
+        context: &Context,
+        progress_label: &'static str,
+        operation: impl FnOnce(&WorkingTree, weir_worktree::Context<'_>) -> weir_worktree::Result<T>,
+    ) -> ApiResult<T> {
+        let tree = self.leaf.trees.open_tree(self.tree_root)?;
+        let progress = Progress::start(context, progress_label);
+        let update_progress = |done_count, total_count| progress.update(done_count, total_count);
+        let tree_context = weir_worktree::Context {
+            history: self.leaf.queries.history(),
+            sink: &self.sink,
+            progress: Some(&update_progress),
+            timings: Some(&self.tree_timings),
+        };
+        let result = operation(&tree, tree_context);
+        drop(progress);
+        let file_count = tree.get_repaired_file_count();
+        if file_count > 0 && self.repaired_file_count.set(file_count).is_ok() {
+            context.report_notice(&format!(
+                "{} repaired after a power loss, listed in {}. If you had just deleted, truncated or \
+                 reverted one of them, do that again",
+                format_count(file_count, "file"),
+                self.tree_root.join(REPAIR_REPORT_PATH).display(),
+            ));
+        }
+        Ok(result?)
+    }
+
+    /// Returns how many files were rewritten after a power loss, since the last commit before this command.
+    pub fn get_repaired_file_count(&self) -> usize {
+        self.repaired_file_count.get().copied().unwrap_or(0)
+    }
+
+    /// Returns the timings of `stages`, and of the working tree's stages so far.
+    pub fn build_timings(&self, stages: &[(&str, Duration)]) -> Timings {
+        let mut timings = Timings::new();
+        for &(stage, duration) in stages {
+            timings.insert(stage.to_owned(), to_microseconds(duration));
+        }
+        for (stage, duration) in self.tree_timings.list_stages() {
+            timings.insert(format!("tree_{stage}"), to_microseconds(duration));
+        }
+        timings
+    }
+
+    /// Returns what is checked out, without scanning the files.
+    pub fn get_tree_state(&self, context: &Context) -> ApiResult<TreeState> {
+        self.use_tree(
+            context,
+            "Finishing an interrupted update",
+            |tree, tree_context| tree.get_state(tree_context),
+        )
+    }
+
+    /// Returns the checked-out manifest, if there is one.
+    pub fn get_current_id(&self, context: &Context) -> ApiResult<Option<Id>> {
+        Ok(self.get_tree_state(context)?.id)
+    }
+
+    /// Waits until the visible manifest `id` is acknowledged, and returns the hubs that hold it.
+    pub fn push_manifest(&self, id: Id, context: &Context) -> ApiResult<Vec<String>> {
+        // A merge may yield a manifest that another agent made. Only pushing it tells which hubs hold it.
+        if self.sink.get_last_manifest_id() != Some(id) {
+            self.sink
+                .write_manifest(&self.leaf.queries.history().read_manifest(id)?)?;
+            self.sink.flush()?;
+        }
+        self.leaf.push_manifest(id, context)
+    }
+
+    /// Returns the hub `hub_name`, or else this leaf.
+    pub fn open_queries(
+        &self,
+        hub_name: Option<&str>,
+        context: &Context,
+    ) -> ApiResult<Box<dyn Queries>> {
+        Ok(match hub_name {
+            Some(hub_name) => Box::new(self.leaf.connect_to_hub(hub_name, context)?),
+            None => Box::new(self.leaf.queries.clone()),
+        })
+    }
+
+    /// Fails if one of `tree_paths` looks like a pattern. Call it when they matched nothing, since the caller would
+    /// take that for "no changes".
+    pub fn refuse_patterns(&self, tree_paths: &[Vec<u8>]) -> ApiResult<()> {
+        let is_pattern = |path: &&Vec<u8>| {
+            path.iter().any(|byte| b"*?".contains(byte))
+                && self
+                    .tree_root
+                    .join(OsStr::from_bytes(path))
+                    .symlink_metadata()
+                    .is_err()
+        };
+        let Some(path) = tree_paths.iter().find(is_pattern) else {
+            return Ok(());
+        };
+        Err(ApiError::new(
+            ErrorCode::NotFound,
+            format!("no file is named {}", escape_path(path)),
+        )
+        .with_hint(
+            "a PATH is not a pattern: name files or directories, or let the shell expand it",
+        ))
+    }
+
+    /// Converts arguments to paths from the tree's root. An empty list stands for the whole tree.
+    pub fn to_tree_paths(&self, paths: &[LocalPath], context: &Context) -> ApiResult<Vec<Vec<u8>>> {
+        let convert = |path: &LocalPath| to_tree_path(self.tree_root, &context.resolve_path(path));
+        let tree_paths = paths.iter().map(convert).collect::<ApiResult<Vec<_>>>()?;
+        Ok(if tree_paths.iter().any(Vec::is_empty) {
+            Vec::new()
+        } else {
+            tree_paths
+        })
+    }
+}
+
+/// Returns the absolute `path` relative to `tree_root`. Symlinks are followed only on the way to the root: inside
+/// the tree they are files, and the path need not exist.
+fn to_tree_path(tree_root: &Path, path: &Path) -> ApiResult<Vec<u8>> {
+    let mut resolved = PathBuf::new();
+    for component in path.components() {
+        let is_in_tree = resolved.starts_with(tree_root);
+        match component {
+            Component::ParentDir => drop(resolved.pop()),
+            component => resolved.push(component),
+        }
+        if !is_in_tree && !tree_root.starts_with(&resolved) {
+            resolved = resolved.canonicalize().unwrap_or(resolved);
+        }
+    }
+    let Ok(relative_path) = resolved.strip_prefix(tree_root) else {
+        let message = format!(
+            "{} is outside the working tree {}",
+            resolved.display(),
+            tree_root.display()
+        );
+        return Err(ApiError::new(ErrorCode::InvalidPath, message)
+            .with_hint("paths start at the current directory, or at the one that `-C` names"));
+    };
+    let bytes = relative_path.as_os_str().as_bytes();
+    if !bytes.is_empty() {
+        validate_path(bytes)?;
+    }
+    Ok(bytes.to_vec())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    #[test]
+    fn symlinks_are_followed_outside_the_tree_only() {
+        let directory = tempfile::tempdir().unwrap();
+        let base = directory.path().canonicalize().unwrap();
+        let root = base.join("tree");
+        std::fs::create_dir(&root).unwrap();
+        symlink(&root, base.join("alias")).unwrap();
+        symlink(&base, root.join("link")).unwrap();
+        let convert =
+            |path: &str| to_tree_path(&root, &base.join(path)).map_err(|error| error.code);
+
+        assert_eq!(
+            convert("alias/a/./b/../deleted/"),
+            Ok(b"a/deleted".to_vec())
+        );
+        assert_eq!(convert("tree/link"), Ok(b"link".to_vec()));
+        assert_eq!(convert("tree/a/.."), Ok(Vec::new()));
+        assert_eq!(convert("tree/../tree2/a"), Err(ErrorCode::InvalidPath));
+        assert_eq!(
+            convert("tree/.weir/config.toml"),
+            Err(ErrorCode::InvalidPath)
+        );
+    }
+}

@@ -1,0 +1,107 @@
+//! Writing new artifacts to the leaf's outbox.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use weir_format::{Id, Kind, Record};
+use weir_history::{HistoryError, RecordSink};
+use weir_node::PendingRequest;
+
+use super::Leaf;
+use crate::ApiResult;
+
+/// The content size at which buffered records become one write. An everyday commit is a single write, and so
+/// a single fsync and a single push.
+const WRITE_CONTENT_BYTES: usize = 4 << 20;
+/// The buffered size of a record apart from its content.
+const RECORD_OVERHEAD_BYTES: usize = 128;
+/// With this many writes awaiting their fsync, writers block.
+const MAX_PENDING_WRITE_COUNT: usize = 16;
+/// A write ends before the record that would take its payload past this. Every node fsyncs a write whole, and small
+/// pushes wait for that (journal/large-pushes.md).
+const MAX_WRITE_PAYLOAD_BYTES: usize = 1 << 20;
+
+/// Groups one command's records into writes. Threads that fill a write also verify it, in parallel.
+pub struct OutboxSink<'a> {
+    leaf: &'a Leaf,
+    buffer: Mutex<Buffer>,
+    pending_writes: Mutex<VecDeque<PendingRequest>>,
+    flush_duration: Mutex<Duration>,
+    last_manifest_id: Mutex<Option<Id>>,
+}
+
+#[derive(Default)]
+struct Buffer {
+    records: Vec<Record>,
+    content_bytes: usize,
+    payload_bytes: usize,
+}
+
+impl<'a> OutboxSink<'a> {
+    pub(super) fn new(leaf: &'a Leaf) -> Self {
+        OutboxSink {
+            leaf,
+            buffer: Mutex::default(),
+            pending_writes: Mutex::default(),
+            flush_duration: Mutex::default(),
+            last_manifest_id: Mutex::default(),
+        }
+    }
+
+    /// Returns the total time spent in [`RecordSink::flush`].
+    pub fn get_flush_duration(&self) -> Duration {
+        *self.flush_duration.lock()
+    }
+
+    /// Returns the last manifest that was written.
+    pub fn get_last_manifest_id(&self) -> Option<Id> {
+        *self.last_manifest_id.lock()
+    }
+
+    /// Starts writing `records`, then waits until at most `max_pending_count` writes are pending.
+    fn submit(&self, records: &[Record], max_pending_count: usize) -> ApiResult<()> {
+        let write = (!records.is_empty())
+            .then(|| self.leaf.node.begin_write(records))
+            .transpose()?;
+        let mut pending_writes = self.pending_writes.lock();
+        pending_writes.extend(write);
+        let excess_count = pending_writes.len().saturating_sub(max_pending_count);
+        pending_writes
+            .drain(..excess_count)
+            .try_for_each(|write| self.leaf.wait_until_durable(write))
+    }
+}
+
+impl RecordSink for OutboxSink<'_> {
+    fn write_record(&self, record: Record) -> Result<(), HistoryError> {
+        if record.kind == Kind::Manifest {
+            *self.last_manifest_id.lock() = Some(record.id);
+        }
+        let mut buffer = self.buffer.lock();
+        let is_full = buffer.content_bytes >= WRITE_CONTENT_BYTES
+            || buffer.payload_bytes + record.payload.len() > MAX_WRITE_PAYLOAD_BYTES;
+        let records = if is_full {
+            std::mem::take(&mut *buffer).records
+        } else {
+            Vec::new()
+        };
+        buffer.content_bytes += record.content_length as usize + RECORD_OVERHEAD_BYTES;
+        buffer.payload_bytes += record.payload.len();
+        buffer.records.push(record);
+        drop(buffer);
+        if records.is_empty() {
+            return Ok(());
+        }
+        self.submit(&records, MAX_PENDING_WRITE_COUNT)
+            .map_err(|error| HistoryError::Storage(error.into()))
+    }
+
+    fn flush(&self) -> Result<(), HistoryError> {
+        let start_time = Instant::now();
+        let records = std::mem::take(&mut *self.buffer.lock()).records;
+        let result = self.submit(&records, 0);
+        *self.flush_duration.lock() += start_time.elapsed();
+        result.map_err(|error| HistoryError::Storage(error.into()))
+    }
+}

@@ -1,0 +1,35 @@
+//! The operations, queries and errors behind weir's command line, socket API and HTTP API.
+//!
+//! An [`operations::Operation`] is a typed request. It runs in a [`Session`] on an open [`Leaf`],
+//! for the caller that a [`Context`] describes, and returns a serializable result. Nothing in this
+//! crate prints, or uses the process's current directory or environment variables.
+
+mod context;
+mod conversions;
+mod error;
+mod hub_client;
+mod json_content;
+mod leaf;
+mod local;
+mod local_path;
+pub mod location;
+pub mod operations;
+pub mod progress;
+mod queries;
+mod records;
+pub mod secrets;
+pub mod text;
+mod worktree_errors;
+
+pub use context::{Caller, Context, DEFAULT_TIMEOUT, Environment};
+pub use error::{ApiError, ApiResult, ErrorCode, ErrorDocument, PathContext, is_absent};
+pub use hub_client::HubClient;
+pub use json_content::Encoding;
+pub use leaf::{Leaf, Session};
+pub use local::{LocalQueries, TimelinePosition};
+pub use local_path::LocalPath;
+pub use queries::{DeferredQuery, HeadsQuery, LogQuery, PageRequest, Queries};
+pub use records::{
+    DeferredPage, DeferredRecord, FileRecord, FilesPage, HeadRecord, HeadsPage, HubStatus, LogPage,
+    ManifestRecord, MissingRecord, Page, Revision, Timings, VisibleSummary, to_microseconds,
+};

@@ -1,0 +1,145 @@
+//! Finding a working tree and its leaf on disk, and the lock that makes one process the leaf's owner.
+
+use std::fs::{self, File, Metadata, TryLockError};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use weir_node::LEAF_DIRECTORY;
+
+use crate::error::PathContext;
+use crate::{ApiError, ApiResult, ErrorCode};
+
+/// In a tree made by `worktree add`, a symlink in the metadata directory that points to the leaf directory.
+pub const LEAF_LINK: &str = "leaf";
+const LOCK_FILE: &str = "daemon.lock";
+
+/// A working tree, and the leaf whose store it uses.
+#[derive(Clone, Debug)]
+pub struct Location {
+    /// The canonical path of the working tree.
+    pub tree_root: PathBuf,
+    /// The metadata directory of the tree that `clone` created.
+    pub leaf_directory: PathBuf,
+}
+
+impl Location {
+    /// Returns the location of the tree that `clone` creates at `tree_root`.
+    pub fn from_clone_root(tree_root: PathBuf) -> Self {
+        Location {
+            leaf_directory: tree_root.join(LEAF_DIRECTORY),
+            tree_root,
+        }
+    }
+
+    /// Finds the innermost working tree that contains the canonical path `directory`.
+    pub fn find(directory: &Path) -> ApiResult<Self> {
+        let Some(tree_root) = directory
+            .ancestors()
+            .find(|root| root.join(LEAF_DIRECTORY).is_dir())
+        else {
+            let message = format!("{} is not inside a weir working tree", directory.display());
+            return Err(ApiError::new(ErrorCode::NotARepository, message)
+                .with_hint("pass `-C DIR`, or run `weir clone CLIENT_TOML DIR` to create one"));
+        };
+        let mut location = Location::from_clone_root(tree_root.to_owned());
+        if let Ok(leaf_directory) = fs::read_link(location.leaf_directory.join(LEAF_LINK)) {
+            location.leaf_directory = leaf_directory;
+        }
+        Ok(location)
+    }
+
+    /// Returns the root of the tree that `clone` created.
+    pub fn get_clone_root(&self) -> &Path {
+        self.leaf_directory.parent().unwrap_or(&self.tree_root)
+    }
+
+    /// Returns the path of the socket on which the daemon accepts commands.
+    pub fn get_socket_path(&self) -> PathBuf {
+        self.leaf_directory.join("daemon.sock")
+    }
+
+    /// Returns the path of the file that holds the running daemon's process id.
+    pub fn get_pid_path(&self) -> PathBuf {
+        self.leaf_directory.join("daemon.pid")
+    }
+
+    /// Returns the path of the background daemon's log.
+    pub fn get_log_path(&self) -> PathBuf {
+        self.leaf_directory.join("daemon.log")
+    }
+}
+
+/// Exclusive ownership of a leaf's store and working trees. The kernel releases it when the process ends.
+pub struct LeafLock {
+    _file: File,
+    identity: FileIdentity,
+    path: PathBuf,
+}
+
+impl LeafLock {
+    /// Takes the lock, or returns `None` if another process holds it.
+    pub fn try_acquire(leaf_directory: &Path) -> ApiResult<Option<Self>> {
+        let path = leaf_directory.join(LOCK_FILE);
+        if !leaf_directory.is_dir() {
+            let message = format!(
+                "the leaf {} of this working tree does not exist",
+                leaf_directory.display()
+            );
+            return Err(ApiError::new(ErrorCode::NotARepository, message).with_hint(
+                "move it back, or run `weir clone CLIENT_TOML DIR` and copy your files there",
+            ));
+        }
+        let file = File::options()
+            .create(true)
+            .append(true)
+            .open(&path)
+            .with_path(&path)?;
+        match file.try_lock() {
+            Ok(()) => Ok(Some(LeafLock {
+                identity: file.metadata()?.into(),
+                _file: file,
+                path,
+            })),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(TryLockError::Error(error)) => Err(error).with_path(&path),
+        }
+    }
+
+    /// Returns whether the leaf has been deleted, moved or replaced since the lock was taken.
+    pub fn is_orphaned(&self) -> bool {
+        self.identity.is_replaced(&self.path)
+    }
+
+    /// Returns the directory that the lock guards.
+    pub fn get_leaf_directory(&self) -> &Path {
+        self.path
+            .parent()
+            .expect("the lock file is in the leaf directory")
+    }
+}
+
+/// Tells a file from another that has taken its path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct FileIdentity {
+    device: u64,
+    inode: u64,
+}
+
+impl FileIdentity {
+    /// Returns whether `path` is known to be absent or another file. An I/O error shows neither.
+    pub fn is_replaced(self, path: &Path) -> bool {
+        match fs::metadata(path) {
+            Ok(metadata) => self != metadata.into(),
+            Err(error) => crate::is_absent(&error),
+        }
+    }
+}
+
+impl From<Metadata> for FileIdentity {
+    fn from(metadata: Metadata) -> Self {
+        FileIdentity {
+            device: metadata.dev(),
+            inode: metadata.ino(),
+        }
+    }
+}

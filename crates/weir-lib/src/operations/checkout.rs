@@ -1,0 +1,155 @@
+//! `checkout`.
+
+use std::time::Instant;
+
+use serde::{Deserialize, Serialize};
+use weir_format::Id;
+
+use super::retry::{Attempt, RetryRecord};
+use super::revision::{
+    CURRENT_REVISION, is_relative_to_current, validate_new_branch, wait_for_revision,
+};
+use super::{Access, Operation, build_usage_error};
+use crate::context::Context;
+use crate::leaf::Session;
+use crate::{ApiResult, Revision, Timings};
+
+/// Updates the working tree to a revision, or names the branch of the next commits.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CheckoutRequest {
+    /// The revision to check out. A full id is waited for.
+    pub revision: Option<String>,
+    /// The branch of the next commits.
+    pub new_branch: Option<String>,
+    /// Whether to discard uncommitted changes.
+    #[serde(default)]
+    pub force: bool,
+}
+
+/// The working tree after a [`CheckoutRequest`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckoutResult {
+    /// The checked-out manifest.
+    pub id: Option<Id>,
+    /// The number of open heads, if `revision` is a branch that has several.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub head_count: Option<usize>,
+    /// The branch of the next commits.
+    pub branch: String,
+    /// The files that were written or deleted.
+    pub changed_file_count: usize,
+    /// The duration of each stage, if a revision was checked out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timings: Option<Timings>,
+}
+
+impl Operation for CheckoutRequest {
+    const NAME: &str = "checkout";
+    const RESTARTS_AFTER_REPAIR: bool = true;
+    type Output = CheckoutResult;
+
+    fn get_access(&self) -> Access {
+        Access::Network
+    }
+
+    fn keeps_retry_record(&self) -> bool {
+        self.revision.as_deref().is_some_and(is_relative_to_current)
+    }
+
+    fn run(&self, session: &Session, context: &Context) -> ApiResult<CheckoutResult> {
+        let record = &RetryRecord::locate(self, session.tree_root, context);
+        let new_branch = self.new_branch.as_deref();
+        new_branch.map(validate_new_branch).transpose()?;
+        let Some(revision_text) = &self.revision else {
+            let branch = new_branch
+                .ok_or_else(|| build_usage_error("`revision` or `new_branch` is required"))?;
+            return set_branch(branch, session, context);
+        };
+        let start_time = Instant::now();
+        let revision = match is_relative_to_current(revision_text) {
+            true => resolve_ancestor(revision_text, record, session, context)?,
+            false => wait_for_revision(revision_text, session, context)?,
+        };
+        let wait_duration = start_time.elapsed();
+        let branch = match new_branch {
+            Some(branch) => branch.to_owned(),
+            None if revision_text == CURRENT_REVISION => session.get_tree_state(context)?.branch,
+            None => session
+                .leaf
+                .queries
+                .history()
+                .read_manifest(revision.id)?
+                .header()
+                .branch
+                .clone(),
+        };
+        let file_count = update_tree(revision.id, Some(&branch), self.force, session, context)
+            .inspect_err(|error| record.remove_after(error))?;
+        let stages = [
+            ("wait", wait_duration),
+            ("write", start_time.elapsed() - wait_duration),
+        ];
+        Ok(CheckoutResult {
+            id: Some(revision.id),
+            head_count: revision.head_count,
+            branch,
+            changed_file_count: file_count,
+            timings: Some(session.build_timings(&stages)),
+        })
+    }
+}
+
+/// Resolves `text`, such as `HEAD~1`, as the first attempt did, so that a retry goes no further back.
+fn resolve_ancestor(
+    text: &str,
+    record: &RetryRecord,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<Revision> {
+    let start_id = session.get_current_id(context)?;
+    if let Some(id) = start_id.filter(|_| {
+        record
+            .read_attempt()
+            .is_some_and(|attempt| attempt.target_id == start_id)
+    }) {
+        return Ok(Revision {
+            id,
+            head_count: None,
+        });
+    }
+    let revision = wait_for_revision(text, session, context)?;
+    session.leaf.check_caller(context)?;
+    record.write_attempt(Attempt {
+        start_id,
+        target_id: Some(revision.id),
+    })?;
+    Ok(revision)
+}
+
+fn set_branch(branch: &str, session: &Session, context: &Context) -> ApiResult<CheckoutResult> {
+    session.use_tree(context, "Writing files", |tree, tree_context| {
+        tree.set_branch(tree_context, branch)
+    })?;
+    Ok(CheckoutResult {
+        id: session.get_current_id(context)?,
+        head_count: None,
+        branch: branch.to_owned(),
+        changed_file_count: 0,
+        timings: None,
+    })
+}
+
+/// Checks out the visible manifest `id`, and returns how many files were written or deleted.
+pub(super) fn update_tree(
+    id: Id,
+    branch: Option<&str>,
+    force: bool,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<usize> {
+    let request = weir_worktree::CheckoutRequest { id, branch, force };
+    session.use_tree(context, "Writing files", |tree, tree_context| {
+        tree.checkout(tree_context, request)
+    })
+}

@@ -1,0 +1,219 @@
+//! `commit`.
+
+use std::time::Instant;
+
+use serde::{Deserialize, Serialize};
+use weir_format::Id;
+use weir_format::path::is_within;
+
+use super::intent::{CommitIntent, check_message};
+use super::new_directory::is_incomplete;
+use super::outcome::{CommitOutcome, CommitResult};
+use super::retry::{Attempt, RetryRecord};
+use super::revision::validate_new_branch;
+use super::status::ChangeRecord;
+use super::{Access, Operation};
+use crate::context::Context;
+use crate::leaf::Session;
+use crate::{ApiError, ApiResult, ErrorCode, LocalPath};
+
+/// Lists what a [`CommitRequest`] would commit, and stores nothing.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct PreviewCommitRequest(pub CommitRequest);
+
+/// The result of a [`PreviewCommitRequest`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommitPreview {
+    /// The changes that would be committed.
+    pub changes: Vec<ChangeRecord>,
+}
+
+impl Operation for PreviewCommitRequest {
+    const NAME: &str = "preview_commit";
+    type Output = CommitPreview;
+
+    fn get_access(&self) -> Access {
+        Access::Query
+    }
+
+    fn run(&self, session: &Session, context: &Context) -> ApiResult<CommitPreview> {
+        let request = &self.0;
+        if let Some(branch) = &request.branch {
+            validate_new_branch(branch)?;
+        }
+        let paths = session.to_tree_paths(&request.paths, context)?;
+        let changes = session.use_tree(context, "Reading files", |tree, tree_context| {
+            tree.preview_commit(tree_context, &paths)
+        })?;
+        Ok(CommitPreview {
+            changes: changes.iter().map(ChangeRecord::from).collect(),
+        })
+    }
+}
+
+/// Records the working tree's changes as a new manifest.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CommitRequest {
+    /// The commit message. The commit that concludes a merge has a default.
+    pub message: Option<String>,
+    /// The branch to commit on, and to stay on.
+    pub branch: Option<String>,
+    /// Whether to wait until two hubs have acknowledged the commit.
+    #[serde(default)]
+    pub push: bool,
+    /// The files or directories to commit. Empty means all.
+    #[serde(default)]
+    pub paths: Vec<LocalPath>,
+}
+
+impl Operation for CommitRequest {
+    const NAME: &str = "commit";
+    type Output = CommitResult;
+
+    fn get_access(&self) -> Access {
+        if self.push {
+            Access::Network
+        } else {
+            Access::Local
+        }
+    }
+
+    fn keeps_retry_record(&self) -> bool {
+        !self.push
+    }
+
+    fn run(&self, session: &Session, context: &Context) -> ApiResult<CommitResult> {
+        check_message(self.message.as_deref())?;
+        let record = &RetryRecord::locate(self, session.tree_root, context);
+        let start_time = Instant::now();
+        self.branch
+            .as_deref()
+            .map(validate_new_branch)
+            .transpose()?;
+        let paths = session.to_tree_paths(&self.paths, context)?;
+        // With `--push`, a repeat always has work to do, so it needs no record to be told from a new command.
+        let is_repeatable = self.push || record.read_attempt().is_some();
+        if !is_repeatable {
+            record.write_attempt(Attempt {
+                start_id: None,
+                target_id: None,
+            })?;
+        }
+        let result = select_message(self, session, context).and_then(|message| {
+            // The commit would be a new root with none of the repository's files, and the newest head of its branch.
+            if session.get_current_id(context)?.is_none() && is_incomplete(session.tree_root) {
+                return Err(ApiError::new(
+                    ErrorCode::InvalidState,
+                    "this working tree's first checkout has not finished",
+                )
+                .with_hint(
+                    "run the `weir clone` or `weir worktree add` that was interrupted again",
+                ));
+            }
+            let intent = CommitIntent::record(&message, session, context)?;
+            let request = weir_worktree::CommitRequest {
+                description: intent.description,
+                branch: self.branch.as_deref(),
+                paths: &paths,
+            };
+            session.use_tree(context, "Reading files", |tree, tree_context| {
+                tree.commit(tree_context, request)
+            })
+        });
+        let (id, changed_file_count) = match result {
+            Ok(commit) => Ok((commit.id, commit.changes.len())),
+            Err(error)
+                if is_repeatable
+                    && matches!(
+                        error.code,
+                        ErrorCode::NothingToCommit | ErrorCode::NotFound | ErrorCode::Usage
+                    ) =>
+            {
+                find_repeated_commit(self, paths, session, context)?.ok_or(error)
+            }
+            Err(error) => Err(error),
+        }
+        .inspect_err(|error| record.remove_after(error))?;
+        CommitOutcome {
+            id,
+            changed_file_count,
+            start_time,
+        }
+        .finish(self.push, session, context)
+    }
+}
+
+fn select_message(
+    request: &CommitRequest,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<String> {
+    if let Some(message) = request.message.clone() {
+        return Ok(message);
+    }
+    let merge = session.get_tree_state(context)?.merge;
+    merge
+        .map(|merge| format_resolution_message(&merge.parents))
+        .ok_or_else(|| {
+            ApiError::new(ErrorCode::Usage, "a commit needs a message")
+                .with_hint("run `weir commit -m MESSAGE`")
+        })
+}
+
+/// Returns the default message of the commit that concludes a merge or a revert.
+fn format_resolution_message(parents: &[Id]) -> String {
+    match parents {
+        [first, second] => format!("Merge {first:.12} and {second:.12}"),
+        [_, _, ..] => format!("Merge {} heads", parents.len()),
+        _ => "Resolve conflicts".to_owned(),
+    }
+}
+
+/// Returns the checked-out commit and its number of changed files, if this same command made it and nothing has
+/// changed since. That makes `commit --push` safe to repeat after any failure, with no state of its own.
+fn find_repeated_commit(
+    request: &CommitRequest,
+    mut paths: Vec<Vec<u8>>,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<Option<(Id, usize)>> {
+    let Some(id) = session.get_current_id(context)? else {
+        return Ok(None);
+    };
+    let history = session.leaf.queries.history();
+    let manifest = history.read_manifest(id)?;
+    let header = manifest.header();
+    let message = request
+        .message
+        .clone()
+        .unwrap_or_else(|| format_resolution_message(&header.parents));
+    if (&header.author, &header.message) != (&context.environment.author, &message)
+        || request
+            .branch
+            .as_ref()
+            .is_some_and(|branch| *branch != header.branch)
+    {
+        return Ok(None);
+    }
+    let changes = history.diff(header.parents.first().copied(), Some(id))?;
+    let is_unchanged = session.use_tree(context, "Reading files", |tree, tree_context| {
+        loop {
+            match tree.preview_commit(tree_context, &paths) {
+                Err(weir_worktree::Error::NothingToCommit) => return Ok(true),
+                // The first run committed this path's deletion.
+                Err(weir_worktree::Error::PathNotFound(path))
+                    if changes.iter().any(|change| is_within(&change.path, &path)) =>
+                {
+                    paths.retain(|other| *other != path);
+                    if paths.is_empty() {
+                        return Ok(true);
+                    }
+                }
+                _ => return Ok(false),
+            }
+        }
+    })?;
+    Ok(is_unchanged.then_some((id, changes.len())))
+}

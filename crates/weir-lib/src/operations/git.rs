@@ -1,0 +1,222 @@
+//! `git import` and `git export`.
+
+use std::io::{BufReader, BufWriter};
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use weir_git::{Bridge, ExportReport, GitError, ImportOptions, ImportReport};
+use weir_history::HistoryError;
+
+use super::{Access, Operation};
+use crate::json_content::JsonContent;
+use crate::progress::Progress;
+use crate::{ApiError, ApiResult, Context, Encoding, ErrorCode, LocalPath, Session};
+
+const STREAM_BUFFER_BYTES: usize = 256 << 10;
+
+/// Imports a git repository or a fast-import stream. Commits that are already here are skipped.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GitImportRequest {
+    /// A git repository, a file with a fast-import stream, or `-` for the caller's input.
+    pub source: LocalPath,
+    /// The git branch to import as `main`.
+    pub main_branch: Option<String>,
+    /// Whether to wait until the import is acknowledged.
+    #[serde(default)]
+    pub push: bool,
+}
+
+/// The result of a [`GitImportRequest`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GitImportResult {
+    /// What was imported.
+    #[serde(flatten)]
+    pub report: ImportReport,
+    /// The hubs that hold the import, if it was pushed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub acknowledged_by: Option<Vec<String>>,
+}
+
+impl Operation for GitImportRequest {
+    const NAME: &str = "git_import";
+    type Output = GitImportResult;
+
+    fn get_access(&self) -> Access {
+        Access::Network
+    }
+
+    fn list_input_paths(&self) -> &[LocalPath] {
+        std::slice::from_ref(&self.source)
+    }
+
+    fn run(&self, session: &Session, context: &Context) -> ApiResult<GitImportResult> {
+        let options = ImportOptions {
+            main_branch: self.main_branch.clone(),
+        };
+        let path = context.resolve_path(&self.source);
+        refuse_url(
+            &self.source,
+            "run `git clone --bare URL DIR`, and import DIR",
+        )?;
+        let report = use_bridge(session, context, |bridge| {
+            let result = if *self.source != *Path::new("-") && path.is_dir() {
+                bridge.import_repository(&path, &options, &session.sink)
+            } else {
+                let mut input = BufReader::with_capacity(
+                    STREAM_BUFFER_BYTES,
+                    context.open_input(&self.source)?,
+                );
+                bridge.import_stream(&mut input, &options, &session.sink)
+            };
+            result.map_err(convert_error)
+        })?;
+        let acknowledged_by = if self.push {
+            Some(session.leaf.push(context)?)
+        } else {
+            None
+        };
+        Ok(GitImportResult {
+            report,
+            acknowledged_by,
+        })
+    }
+}
+
+/// Exports into a git repository, or as a fast-import stream.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GitExportRequest {
+    /// The git repository to update or create.
+    pub destination: Option<LocalPath>,
+    /// The branches to export. Empty means all.
+    #[serde(default)]
+    pub branches: Vec<String>,
+    /// Whether the bytes go to the caller's output stream, instead of into the result.
+    #[serde(default)]
+    pub stream: bool,
+}
+
+/// The result of a [`GitExportRequest`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GitExportResult {
+    /// What was exported.
+    #[serde(flatten)]
+    pub report: ExportReport,
+    /// The encoding of `stream`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub encoding: Option<Encoding>,
+    /// The fast-import stream, unless it was streamed or written to a repository.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stream: Option<String>,
+}
+
+impl Operation for GitExportRequest {
+    const NAME: &str = "git_export";
+    type Output = GitExportResult;
+
+    fn get_access(&self) -> Access {
+        Access::Network
+    }
+
+    fn run(&self, session: &Session, context: &Context) -> ApiResult<GitExportResult> {
+        use_bridge(session, context, |bridge| run_export(self, bridge, context))
+    }
+}
+
+fn run_export(
+    request: &GitExportRequest,
+    bridge: Bridge<'_>,
+    context: &Context,
+) -> ApiResult<GitExportResult> {
+    let branches = &request.branches;
+    let report = if let Some(destination) = &request.destination {
+        refuse_url(
+            destination,
+            "export to a directory, and run `git push` there",
+        )?;
+        let path = context.resolve_path(destination);
+        bridge
+            .export_repository(branches, &path)
+            .map_err(|error| convert_error(error).with_context(path.display()))?
+    } else if request.stream {
+        let mut output = BufWriter::with_capacity(STREAM_BUFFER_BYTES, context.get_output());
+        bridge
+            .export_stream(branches, &mut output)
+            .map_err(convert_error)?
+    } else {
+        let (report, encoding, stream) = JsonContent::collect(|output| {
+            bridge
+                .export_stream(branches, output)
+                .map_err(convert_error)
+        })?;
+        return Ok(GitExportResult {
+            report,
+            encoding: Some(encoding),
+            stream: Some(stream),
+        });
+    };
+    Ok(GitExportResult {
+        report,
+        encoding: None,
+        stream: None,
+    })
+}
+
+fn use_bridge<T>(
+    session: &Session,
+    context: &Context,
+    convert: impl FnOnce(Bridge<'_>) -> ApiResult<T>,
+) -> ApiResult<T> {
+    let progress = Progress::start(context, "Converting commits");
+    let report_progress = |commit_count| {
+        progress.update(commit_count, 0);
+        session
+            .leaf
+            .check_caller(context)
+            .map_err(|error| HistoryError::Storage(error.into()))
+    };
+    let (store, history) = (session.leaf.node.store(), session.leaf.queries.history());
+    let bridge = Bridge {
+        store,
+        history,
+        report_progress: &report_progress,
+    };
+    convert(bridge)
+}
+
+/// An export would otherwise create a directory named after the URL.
+fn refuse_url(argument: &Path, hint: &str) -> ApiResult<()> {
+    let text = argument.to_string_lossy();
+    if text.contains("://") || (text.starts_with("git@") && text.contains(':')) {
+        return Err(ApiError::new(
+            ErrorCode::InvalidInput,
+            format!("{text} is a URL, not a local path"),
+        )
+        .with_hint(hint));
+    }
+    Ok(())
+}
+
+fn convert_error(error: GitError) -> ApiError {
+    let invalid_input = ApiError::new(ErrorCode::InvalidInput, error.to_string());
+    match error {
+        GitError::Stream { line_number, .. } => {
+            invalid_input.with_detail("line", line_number).with_hint(
+                "no commit was imported; run the import again with a whole, corrected stream",
+            )
+        }
+        GitError::Commit { .. } => {
+            invalid_input.with_hint("no commit was imported; rewrite that commit in git first")
+        }
+        GitError::Process { .. } => invalid_input,
+        GitError::Interrupted(message) => {
+            ApiError::new(ErrorCode::Unavailable, message).with_hint("run the same command again")
+        }
+        GitError::UnknownBranch(_) => ApiError {
+            code: ErrorCode::NotFound,
+            ..invalid_input
+        },
+        GitError::History(error) => error.into(),
+    }
+}

@@ -1,0 +1,324 @@
+//! `merge`, and the steps that `land` and `revert` share with it.
+
+use std::time::Instant;
+
+use serde::{Deserialize, Serialize};
+use weir_format::Id;
+use weir_history::HistoryError;
+use weir_sync::Scope;
+use weir_worktree::{MergeCommit, MergeOutcome, WorkingTree};
+
+use super::head_selection::select_heads;
+use super::intent::{CommitIntent, check_message};
+use super::outcome::{CommitOutcome, CommitResult};
+use super::retry::{Attempt, RetryRecord};
+use super::revision::wait_for_revision;
+use super::status::{ConflictRecord, format_conflicts};
+use super::{Access, Operation, build_usage_error};
+use crate::context::Context;
+use crate::leaf::Session;
+use crate::text::format_count;
+use crate::{ApiError, ApiResult, ErrorCode};
+
+/// How many generations a scoped leaf first fetches for a merge. Each further attempt fetches four times as many.
+const INITIAL_FETCH_DEPTH: u32 = 16;
+/// The most conflicts in the error's message. Its `conflicts` field has all of them.
+const LISTED_CONFLICT_COUNT: usize = 50;
+
+/// Merges revisions into the working tree, and commits if there is no conflict.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MergeRequest {
+    /// The revisions to merge. A full id is waited for.
+    #[serde(default)]
+    pub revisions: Vec<String>,
+    /// Whether to merge every open head of the current branch.
+    #[serde(default)]
+    pub all_heads: bool,
+    /// The commit message. It has a default.
+    pub message: Option<String>,
+    /// Whether to leave the result in the working tree, uncommitted.
+    #[serde(default)]
+    pub no_commit: bool,
+    /// Whether to wait until two hubs have acknowledged the merge.
+    #[serde(default)]
+    pub push: bool,
+}
+
+/// The result of a [`MergeRequest`] without conflicts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum MergeResult {
+    /// The merge is a manifest.
+    Committed {
+        /// The merge.
+        #[serde(flatten)]
+        commit: CommitResult,
+        /// Whether the checked-out manifest contained every revision already.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        already_merged: bool,
+    },
+    /// The merge is in the working tree only.
+    Uncommitted(UncommittedResult),
+}
+
+/// A change of the working tree that made no manifest.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UncommittedResult {
+    /// The checked-out manifest after an abort, and `None` while a merge is in progress.
+    pub id: Option<Id>,
+    /// Always empty, since conflicts are an error.
+    pub conflicts: Vec<ConflictRecord>,
+    /// The files that were written or deleted.
+    pub changed_file_count: usize,
+}
+
+impl Operation for MergeRequest {
+    const NAME: &str = "merge";
+    const RESTARTS_AFTER_REPAIR: bool = true;
+    type Output = MergeResult;
+
+    fn get_access(&self) -> Access {
+        Access::Network
+    }
+
+    fn keeps_retry_record(&self) -> bool {
+        true
+    }
+
+    fn run(&self, session: &Session, context: &Context) -> ApiResult<MergeResult> {
+        let record = &RetryRecord::locate(self, session.tree_root, context);
+        if self.revisions.is_empty() && !self.all_heads {
+            return Err(build_usage_error("`revisions` or `all_heads` is required"));
+        }
+        if self.no_commit && (self.push || self.message.is_some()) {
+            return Err(build_usage_error(
+                "`no_commit` excludes `push` and `message`",
+            ));
+        }
+        check_message(self.message.as_deref())?;
+        if let Some(outcome) = find_pending_outcome(record, session, context)? {
+            return self.build_result(outcome, None, Instant::now(), session, context);
+        }
+        let resolve = |text: &String| Ok(wait_for_revision(text, session, context)?.id);
+        let mut others = self
+            .revisions
+            .iter()
+            .map(resolve)
+            .collect::<ApiResult<Vec<Id>>>()?;
+        if self.all_heads {
+            others.extend(select_heads(
+                &session.get_tree_state(context)?.branch,
+                session,
+                context,
+            )?);
+        }
+        let start_time = Instant::now();
+        let previous_id = session.get_current_id(context)?;
+        let intent = record_intent(self.message.as_deref(), session, context)?;
+        let commit = if self.no_commit {
+            MergeCommit::Pending
+        } else {
+            select_merge_commit(intent.as_ref())
+        };
+        let request = weir_worktree::MergeRequest {
+            others: &others,
+            keep_all_parents: self.all_heads,
+            branch: None,
+            commit,
+        };
+        let outcome = apply_merge(request, record, session, context)?;
+        self.build_result(outcome, previous_id, start_time, session, context)
+    }
+}
+
+impl MergeRequest {
+    fn build_result(
+        &self,
+        outcome: MergeOutcome,
+        previous_id: Option<Id>,
+        start_time: Instant,
+        session: &Session,
+        context: &Context,
+    ) -> ApiResult<MergeResult> {
+        if outcome.is_pending && outcome.conflicts.is_empty() {
+            return Ok(MergeResult::Uncommitted(UncommittedResult {
+                id: None,
+                conflicts: Vec::new(),
+                changed_file_count: outcome.changed_file_count,
+            }));
+        }
+        Ok(MergeResult::Committed {
+            already_merged: previous_id == Some(outcome.id),
+            commit: finish_merge(outcome, start_time, self.push, session, context)?,
+        })
+    }
+}
+
+/// Abandons the merge in progress, and restores the files that it changed.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AbortMergeRequest {}
+
+impl Operation for AbortMergeRequest {
+    const NAME: &str = "abort_merge";
+    const RESTARTS_AFTER_REPAIR: bool = true;
+    type Output = UncommittedResult;
+
+    fn get_access(&self) -> Access {
+        Access::Network
+    }
+
+    fn run(&self, session: &Session, context: &Context) -> ApiResult<UncommittedResult> {
+        let changed_file_count =
+            session.use_tree(context, "Writing files", |tree, tree_context| {
+                tree.abort_merge(tree_context)
+            })?;
+        Ok(UncommittedResult {
+            id: session.get_current_id(context)?,
+            conflicts: Vec::new(),
+            changed_file_count,
+        })
+    }
+}
+
+pub(super) fn apply_merge(
+    request: weir_worktree::MergeRequest<'_>,
+    record: &RetryRecord,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<MergeOutcome> {
+    record.run_attempt(
+        Attempt {
+            start_id: session.get_current_id(context)?,
+            target_id: None,
+        },
+        || {
+            run_with_history(session, context, |tree, tree_context| {
+                tree.merge(tree_context, request)
+            })
+        },
+    )
+}
+
+/// Returns the outcome of an earlier attempt that left its result in the files, conflicted or uncommitted.
+pub(super) fn find_pending_outcome(
+    record: &RetryRecord,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<Option<MergeOutcome>> {
+    let Some(attempt) = record.read_attempt() else {
+        return Ok(None);
+    };
+    let state = session.get_tree_state(context)?;
+    Ok(state
+        .id
+        .zip(state.merge)
+        .filter(|_| attempt.start_id == state.id)
+        .map(|(id, merge)| MergeOutcome {
+            id,
+            is_pending: true,
+            changed_file_count: merge.count_changed_files(),
+            conflicts: merge.conflicts,
+        }))
+}
+
+/// A merge without a message is deterministic, and has no time of its own.
+pub(super) fn record_intent<'a>(
+    message: Option<&'a str>,
+    session: &Session,
+    context: &'a Context,
+) -> ApiResult<Option<CommitIntent<'a>>> {
+    message
+        .map(|message| CommitIntent::record(message, session, context))
+        .transpose()
+}
+
+pub(super) fn select_merge_commit<'a>(intent: Option<&CommitIntent<'a>>) -> MergeCommit<'a> {
+    intent.map_or(MergeCommit::Deterministic, |intent| {
+        MergeCommit::Described(intent.description)
+    })
+}
+
+/// Runs `operation`, and on a scoped leaf fetches the older history that it turns out to need.
+pub(super) fn run_with_history(
+    session: &Session,
+    context: &Context,
+    operation: impl Fn(&WorkingTree, weir_worktree::Context<'_>) -> weir_worktree::Result<MergeOutcome>,
+) -> ApiResult<MergeOutcome> {
+    let mut depth = INITIAL_FETCH_DEPTH;
+    loop {
+        let result =
+            session.use_tree(
+                context,
+                "Writing files",
+                |tree, tree_context| match operation(tree, tree_context) {
+                    Err(weir_worktree::Error::History(HistoryError::HistoryMissing {
+                        missing,
+                    })) => Ok(Err(missing)),
+                    result => result.map(Ok),
+                },
+            )?;
+        let missing = match result {
+            Ok(outcome) => return Ok(outcome),
+            Err(missing) => missing,
+        };
+        let scope = Scope {
+            branches: Vec::new(),
+            depth: Some(depth),
+            revisions: missing.clone(),
+        };
+        // An error keeps its code: a hub that lacks these manifests is behind the one that sent their descendants.
+        session
+            .leaf
+            .widen_scope(scope, context)
+            .and_then(|()| {
+                missing
+                    .iter()
+                    .try_for_each(|&id| session.leaf.queries.require_visible(id))
+            })
+            .map_err(|error| error.with_context(HistoryError::HistoryMissing { missing }))?;
+        depth = depth.saturating_mul(4);
+    }
+}
+
+/// Returns `outcome` as a commit, or its conflicts as an error.
+pub(super) fn finish_merge(
+    outcome: MergeOutcome,
+
+    start_time: Instant,
+    push: bool,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<CommitResult> {
+    let MergeOutcome {
+        id,
+        is_pending,
+        conflicts,
+        changed_file_count,
+    } = outcome;
+    if !conflicts.is_empty() {
+        let conflicts: Vec<_> = conflicts.iter().map(ConflictRecord::from).collect();
+        let listed = format_conflicts(&conflicts[..conflicts.len().min(LISTED_CONFLICT_COUNT)]);
+        let message = format!(
+            "conflicts in {}\n{}",
+            format_count(conflicts.len(), "file"),
+            listed.trim_end()
+        );
+        let option = if push { " --push" } else { "" };
+        return Err(ApiError::new(ErrorCode::MergeConflict, message)
+            .with_hint(format!(
+                "edit the files, then run `weir commit{option}`; or run `weir merge --abort`"
+            ))
+            .with_detail("conflicts", conflicts));
+    }
+    if is_pending {
+        return Err(weir_worktree::Error::MergeInProgress("do this").into());
+    }
+    CommitOutcome {
+        id,
+        changed_file_count,
+        start_time,
+    }
+    .finish(push, session, context)
+}

@@ -1,0 +1,117 @@
+//! The operations on a leaf: one module for each, with its request and its result.
+
+pub mod blob;
+pub mod cat;
+pub mod checkout;
+pub mod clone;
+pub mod close;
+pub mod commit;
+pub mod deferred;
+pub mod diff;
+pub mod files;
+pub mod git;
+mod head_selection;
+pub mod heads;
+mod intent;
+pub mod land;
+pub mod log;
+pub mod merge;
+mod new_directory;
+mod outcome;
+pub mod pull;
+pub mod push;
+mod registry;
+pub mod restore;
+mod retry;
+pub mod revert;
+mod revision;
+pub mod scope;
+pub mod show;
+mod staging;
+pub mod status;
+pub mod wait;
+pub mod worktree;
+
+use std::time::Instant;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use weir_node::Connectivity;
+
+pub use self::intent::get_time_microseconds;
+pub use self::outcome::CommitResult;
+pub use self::registry::{OPERATION_NAMES, OperationVisitor, visit_operation};
+pub use self::retry::RetryRecord;
+use crate::{ApiError, ApiResult, Context, ErrorCode, LocalPath, Session};
+
+/// The branch that `clone` and `worktree add` check out.
+const DEFAULT_BRANCH: &str = "main";
+
+/// A request to a leaf. Its JSON form is the `parameters` of a request to the socket API.
+pub trait Operation: Serialize + DeserializeOwned {
+    /// The name in the socket API.
+    const NAME: &str;
+    /// Whether an attempt that reads a damaged artifact has streamed and committed nothing, so that
+    /// it can start again once the good copy has arrived.
+    const RESTARTS_AFTER_REPAIR: bool = false;
+    /// The result. Its JSON form is what `--json` prints and the socket API returns.
+    type Output: Serialize + DeserializeOwned;
+
+    /// Returns what the operation uses.
+    fn get_access(&self) -> Access;
+
+    /// Returns whether the operation writes a [`RetryRecord`], which its caller must remove.
+    fn keeps_retry_record(&self) -> bool {
+        false
+    }
+
+    /// Returns the files that the operation may ask its caller to read. The caller refuses others.
+    fn list_input_paths(&self) -> &[LocalPath] {
+        &[]
+    }
+
+    /// Makes one attempt. Callers use [`run_operation`].
+    fn run(&self, session: &Session, context: &Context) -> ApiResult<Self::Output>;
+}
+
+/// What an operation uses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Access {
+    /// It reads what the leaf holds, or asks one hub with the caller's own token.
+    Query,
+    /// It writes to the leaf, and needs no hub.
+    Local,
+    /// It may wait for the leaf's connection to a hub.
+    Network,
+}
+
+/// Runs `request`.
+///
+/// An operation that reads a damaged artifact waits for the good copy, since without a daemon
+/// nothing would fetch it afterwards.
+pub fn run_operation<R: Operation>(
+    request: &R,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<R::Output> {
+    let deadline = Instant::now() + context.get_timeout();
+    loop {
+        let error = match request.run(session, context) {
+            Err(error) if error.code == ErrorCode::Damaged => error,
+            result => return result,
+        };
+        if session.leaf.connectivity == Connectivity::Offline {
+            return Err(error.with_hint(
+                "run `weir daemon start`, so that a good copy can be fetched, and retry",
+            ));
+        }
+        if !(session.leaf.wait_for_repairs(deadline, context) && R::RESTARTS_AFTER_REPAIR) {
+            return Err(error);
+        }
+    }
+}
+
+/// Returns the error for parameters that are incomplete or contradict each other.
+fn build_usage_error(message: &str) -> ApiError {
+    ApiError::new(ErrorCode::Usage, message)
+}

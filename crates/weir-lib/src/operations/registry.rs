@@ -1,0 +1,61 @@
+//! Finds an operation by its name.
+
+use super::Operation;
+
+/// Work that is generic in the operation, such as parsing and running a request.
+pub trait OperationVisitor {
+    /// The result of the work.
+    type Output;
+
+    /// Does the work for the operation `R`.
+    fn visit<R: Operation>(self) -> Self::Output;
+}
+
+macro_rules! register_operations {
+    ($($module:ident::$request:ident,)*) => {
+        /// The name of every operation.
+        pub const OPERATION_NAMES: &[&str] = &[$(super::$module::$request::NAME,)*];
+
+        /// Calls `visitor` for the operation `name`, if there is one.
+        pub fn visit_operation<V: OperationVisitor>(name: &str, visitor: V) -> Option<V::Output> {
+            match name {
+                $(super::$module::$request::NAME => {
+                    Some(visitor.visit::<super::$module::$request>())
+                })*
+                _ => None,
+            }
+        }
+    };
+}
+
+register_operations! {
+    blob::PutBlobsRequest,
+    cat::CatRequest,
+    checkout::CheckoutRequest,
+    clone::PopulateRequest,
+    close::CloseRequest,
+    commit::PreviewCommitRequest,
+    commit::CommitRequest,
+    deferred::DeferredRequest,
+    diff::DiffRequest,
+    files::FilesRequest,
+    git::GitImportRequest,
+    git::GitExportRequest,
+    heads::HeadsRequest,
+    land::LandRequest,
+    log::LogRequest,
+    merge::MergeRequest,
+    merge::AbortMergeRequest,
+    pull::PullRequest,
+    push::PushRequest,
+    restore::RestoreRequest,
+    revert::RevertRequest,
+    scope::WidenScopeRequest,
+    show::ShowRequest,
+    status::StatusRequest,
+    status::HubStatusRequest,
+    wait::WaitRequest,
+    worktree::AddWorktreeRequest,
+    worktree::ListWorktreesRequest,
+    worktree::RemoveWorktreeRequest,
+}

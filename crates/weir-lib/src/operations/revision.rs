@@ -1,0 +1,209 @@
+//! Turning a `REV` argument into a visible manifest.
+
+use weir_format::{FormatError, Id, validate_branch};
+use weir_node::Connectivity;
+
+use crate::context::Context;
+use crate::leaf::Session;
+use crate::text::escape_text;
+use crate::{
+    ApiError, ApiResult, ErrorCode, LogQuery, ManifestRecord, PageRequest, Queries, Revision,
+};
+
+/// Names the checked-out manifest, even if someone has pushed a branch with this name.
+pub const CURRENT_REVISION: &str = "HEAD";
+
+/// Resolves `text` without waiting, with a notice if it is a branch that has several open heads.
+pub fn resolve_revision(
+    text: &str,
+    queries: &dyn Queries,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<Revision> {
+    Resolver {
+        queries,
+        wait_for_id: &|_| Ok(()),
+        session,
+        context,
+    }
+    .resolve(text)
+}
+
+/// Resolves `text` on this leaf. A full id that is not visible yet is waited for, within the timeout.
+pub fn wait_for_revision(text: &str, session: &Session, context: &Context) -> ApiResult<Revision> {
+    let wait_for_id = &|id| session.leaf.wait_until_visible(id, context);
+    Resolver {
+        queries: &session.leaf.queries,
+        wait_for_id,
+        session,
+        context,
+    }
+    .resolve(text)
+}
+
+/// Returns whether `text` is an ancestor of `HEAD`, and so means another manifest after it has been checked out.
+pub fn is_relative_to_current(text: &str) -> bool {
+    matches!(split_ancestor_suffix(text), (CURRENT_REVISION, 1..))
+}
+
+/// Fails unless `branch` is a name that a `REV` can refer to.
+pub fn validate_new_branch(branch: &str) -> ApiResult<()> {
+    if split_ancestor_suffix(branch).0 == CURRENT_REVISION || branch.parse::<Id>().is_ok() {
+        let reason = "as a revision it means a manifest, not a branch";
+        return Err(FormatError::InvalidBranch {
+            branch: branch.to_owned(),
+            reason,
+        }
+        .into());
+    }
+    Ok(validate_branch(branch)?)
+}
+
+/// Returns the checked-out manifest, or fails if the working tree has none yet.
+pub fn require_current_id(session: &Session, context: &Context) -> ApiResult<Id> {
+    session.get_current_id(context)?.ok_or_else(|| {
+        ApiError::new(
+            ErrorCode::InvalidState,
+            "this working tree has no revision checked out",
+        )
+        .with_hint("run `weir checkout REV`, or `weir commit -m MESSAGE` in a new repository")
+    })
+}
+
+struct Resolver<'a> {
+    queries: &'a dyn Queries,
+    /// Is called before a manifest is looked up by its id.
+    wait_for_id: &'a dyn Fn(Id) -> ApiResult<()>,
+    session: &'a Session<'a>,
+    context: &'a Context,
+}
+
+impl Resolver<'_> {
+    fn resolve(&self, text: &str) -> ApiResult<Revision> {
+        let (name, generation_count) = split_ancestor_suffix(text);
+        // A branch may have a name such as `a~1`.
+        if name != CURRENT_REVISION && name != text {
+            match self.resolve_name(text) {
+                Err(error) if error.code == ErrorCode::NotFound => {}
+                result => return result,
+            }
+        }
+        let revision = self
+            .resolve_name(name)
+            .map_err(|error| self.add_hint(error, name))?;
+        let id = (0..generation_count).try_fold(revision.id, |id, _| self.find_parent(id))?;
+        Ok(Revision { id, ..revision })
+    }
+
+    fn resolve_name(&self, name: &str) -> ApiResult<Revision> {
+        if name == CURRENT_REVISION {
+            return Ok(Revision {
+                id: require_current_id(self.session, self.context)?,
+                head_count: None,
+            });
+        }
+        name.parse().map_or(Ok(()), self.wait_for_id)?;
+        let revision = self.queries.resolve_revision(name)?;
+        if let Some(head_count) = revision.head_count {
+            self.context.report_notice(&format!(
+                "{} has {head_count} open heads; using the newest, {:.12}",
+                escape_text(name),
+                revision.id
+            ));
+        }
+        Ok(revision)
+    }
+
+    /// Parents are sorted by id, so the parent of a merge is the one on its own branch, if there is exactly one.
+    fn find_parent(&self, id: Id) -> ApiResult<Id> {
+        let manifest = self.read_manifest(id)?;
+        let mut parents = Vec::new();
+        for &parent_id in &manifest.parents {
+            if self.read_manifest(parent_id)?.branch == manifest.branch
+                || manifest.parents.len() == 1
+            {
+                parents.push(parent_id);
+            }
+        }
+        match parents[..] {
+            [parent_id] => Ok(parent_id),
+            _ if manifest.parents.is_empty() => Err(ApiError::new(
+                ErrorCode::NotFound,
+                format!("{id:.12} has no parent"),
+            )),
+            _ => {
+                let message = format!(
+                    "{id:.12} is a merge with {} of its parents on {}",
+                    parents.len(),
+                    manifest.branch
+                );
+                Err(ApiError::new(ErrorCode::AmbiguousRevision, message)
+                    .with_hint(format!(
+                        "pass the id of a parent; `weir log {id:.12} --limit 1 --json` lists them"
+                    ))
+                    .with_detail("candidates", manifest.parents))
+            }
+        }
+    }
+
+    fn read_manifest(&self, id: Id) -> ApiResult<ManifestRecord> {
+        (self.wait_for_id)(id)?;
+        let (query, page) = (
+            LogQuery {
+                start: Some(id),
+                path: None,
+            },
+            PageRequest {
+                limit: Some(1),
+                cursor: None,
+            },
+        );
+        let manifest = self.queries.list_manifests(&query, &page)?.manifests.pop();
+        manifest
+            .ok_or_else(|| ApiError::new(ErrorCode::Internal, format!("the log of {id} is empty")))
+    }
+
+    /// Explains the likeliest reason why nothing is called `name`.
+    fn add_hint(&self, error: ApiError, name: &str) -> ApiError {
+        let leaf = self.session.leaf;
+        let hint = if error.code != ErrorCode::NotFound {
+            return error;
+        } else if name.starts_with("origin/") {
+            "there are no remote branches: leave out `origin/`"
+        } else if name.contains("..") && !name.contains("../") {
+            "there are no ranges: `weir diff A B` compares two revisions"
+        } else if !name.is_empty()
+            && self
+                .context
+                .resolve_path(name.as_ref())
+                .symlink_metadata()
+                .is_ok()
+        {
+            "for a file, run `weir diff -- PATH`, `weir log -- PATH` or `weir restore PATH`"
+        } else if !leaf.node.get_config().scope.is_full() {
+            "if it is a branch outside this leaf's scope, run `weir scope widen --branch NAME`"
+        } else if leaf.connectivity != Connectivity::Daemon {
+            "no daemon is running, so run `weir pull` first; `weir leaves` lists the branches"
+        } else {
+            return error;
+        };
+        error.with_hint(hint)
+    }
+}
+
+/// Splits `text` into a name and the generations that its `~N`, `~` and `^` suffixes go back.
+fn split_ancestor_suffix(text: &str) -> (&str, usize) {
+    let (mut name, mut generation_count) = (text, 0_usize);
+    loop {
+        let suffix = match name.strip_suffix(['^', '~']) {
+            Some(rest) => Some((rest, 1)),
+            None => name
+                .rsplit_once('~')
+                .and_then(|(rest, digits)| Some((rest, digits.parse().ok()?))),
+        };
+        let Some((rest, count)) = suffix else {
+            return (name, generation_count);
+        };
+        (name, generation_count) = (rest, generation_count.saturating_add(count));
+    }
+}

@@ -1,0 +1,61 @@
+//! `scope widen`.
+
+use serde::{Deserialize, Serialize};
+use weir_format::Id;
+use weir_sync::Scope;
+
+use super::pull::{PullResult, summarize_download};
+use super::{Access, Operation};
+use crate::{ApiError, ApiResult, Context, ErrorCode, Session};
+
+/// Adds branches or history to a scoped leaf. What is left out is taken from the current scope.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WidenScopeRequest {
+    /// Glob patterns of the branches to hold.
+    #[serde(default)]
+    pub branches: Vec<String>,
+    /// The generations of history to hold below each head, from 1.
+    pub depth: Option<u32>,
+    /// A manifest to hold, whatever its branch.
+    pub revision: Option<Id>,
+}
+
+impl Operation for WidenScopeRequest {
+    const NAME: &str = "widen_scope";
+    type Output = PullResult;
+
+    fn get_access(&self) -> Access {
+        Access::Network
+    }
+
+    fn run(&self, session: &Session, context: &Context) -> ApiResult<PullResult> {
+        if self.depth == Some(0) {
+            return Err(ApiError::new(
+                ErrorCode::Usage,
+                "`depth` is 0, and must be at least 1",
+            ));
+        }
+        if self.branches.is_empty() && self.depth.is_none() && self.revision.is_none() {
+            return Err(ApiError::new(
+                ErrorCode::Usage,
+                "`scope widen` needs `--branch`, `--depth` or `--rev`",
+            )
+            .with_hint("run `weir scope widen --branch '*'` to add every branch"));
+        }
+        // A full replica already holds whatever the options name.
+        if let Some(current) = session.leaf.node.get_status()?.scope {
+            let depth = self.depth.or(current.depth);
+            let scope = match (&self.branches[..], self.revision) {
+                ([], None) => Scope { depth, ..current },
+                (branches, revision) => Scope {
+                    branches: branches.to_vec(),
+                    depth,
+                    revisions: Vec::from_iter(revision),
+                },
+            };
+            session.leaf.widen_scope(scope, context)?;
+        }
+        summarize_download(session, context)
+    }
+}

@@ -1,0 +1,129 @@
+//! Writes the files of a scoped clone during its download. A scoped leaf gets a manifest before its blobs.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use weir_format::{Artifact, Id, Kind, Reference};
+use weir_history::{GraphNode, History, HistoryError, Repository};
+use weir_store::Store;
+use weir_worktree::StagedCheckout;
+
+use crate::ApiResult;
+use crate::leaf::Session;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// Which manifest the clone is expected to check out.
+#[derive(Clone, Copy)]
+pub enum ExpectedManifest<'a> {
+    Revision(Id),
+    HeadOf { branch: &'a str },
+}
+
+/// Runs `download`, and meanwhile stages the expected manifest. Returns `None` if that did not succeed, which leaves
+/// the work, or the error, to an ordinary checkout.
+pub fn stage_during_download(
+    session: &Session,
+    expected: ExpectedManifest<'_>,
+    download: impl FnOnce() -> ApiResult<()>,
+) -> ApiResult<Option<StagedCheckout>> {
+    let repository = Arc::new(IncomingRepository {
+        store: session.leaf.node.store().clone(),
+        was_downloaded: OnceLock::new(),
+    });
+    let (root, sink) = (session.tree_root, &session.sink);
+    let stage_files = || {
+        let id = repository.wait_for_manifest(expected)?;
+        let history = History::new(repository.clone());
+        let context = weir_worktree::Context {
+            history: &history,
+            sink,
+            progress: None,
+            timings: None,
+        };
+        StagedCheckout::write(root, context, id)
+            .inspect_err(|error| tracing::info!(%error, "cannot stage the checkout"))
+            .ok()
+    };
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new()
+            .name("staging".to_owned())
+            .spawn_scoped(scope, stage_files);
+        let _guard = DownloadGuard(&repository);
+        download()?;
+        let _ = repository.was_downloaded.set(true);
+        Ok(thread.ok().and_then(|thread| thread.join().ok()?))
+    })
+}
+
+/// Stops the staging thread if the download fails or panics.
+struct DownloadGuard<'a>(&'a IncomingRepository);
+
+impl Drop for DownloadGuard<'_> {
+    fn drop(&mut self) {
+        let _ = self.0.was_downloaded.set(false);
+    }
+}
+
+/// The store as it will be after the download: a read waits for its artifact, and no manifest is deferred.
+struct IncomingRepository {
+    store: Store,
+    /// Set when the download ends.
+    was_downloaded: OnceLock<bool>,
+}
+
+impl IncomingRepository {
+    /// Returns the first deferred manifest that fits `expected`: heads arrive before their ancestors. Returns `None`
+    /// if the download ends first.
+    fn wait_for_manifest(&self, expected: ExpectedManifest<'_>) -> Option<Id> {
+        let is_expected = |reference: Reference| match expected {
+            ExpectedManifest::Revision(id) => reference.id == id,
+            ExpectedManifest::HeadOf { branch } => matches!(
+                self.store.read_artifact(reference),
+                Ok(Some(Artifact::Manifest(manifest))) if manifest.header().branch == branch
+            ),
+        };
+        let mut last_sequence = 0;
+        while self.was_downloaded.get().is_none() {
+            for deferred in self.store.list_deferred(last_sequence, usize::MAX) {
+                if deferred.reference.kind == Kind::Manifest && is_expected(deferred.reference) {
+                    return Some(deferred.reference.id);
+                }
+                last_sequence = deferred.sequence;
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        None
+    }
+}
+
+impl Repository for IncomingRepository {
+    fn read_artifact(&self, reference: Reference) -> Result<Artifact, HistoryError> {
+        loop {
+            match self.was_downloaded.get() {
+                Some(false) => return Err(HistoryError::Missing(reference)),
+                None if !self.store.contains_artifact(reference)? => {
+                    std::thread::sleep(POLL_INTERVAL)
+                }
+                _ => return Repository::read_artifact(&self.store, reference),
+            }
+        }
+    }
+
+    fn contains_artifact(&self, reference: Reference) -> Result<bool, HistoryError> {
+        self.store.contains_artifact(reference)
+    }
+
+    fn get_graph_node(&self, id: Id) -> Result<Option<GraphNode>, HistoryError> {
+        let Artifact::Manifest(manifest) = self.read_artifact(Reference::manifest(id))? else {
+            return Ok(None);
+        };
+        let header = manifest.header();
+        Ok(Some(GraphNode {
+            parents: header.parents.clone(),
+            generation: 0,
+            has_complete_history: false,
+            time_microseconds: header.time_microseconds,
+        }))
+    }
+}

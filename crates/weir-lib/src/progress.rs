@@ -1,0 +1,86 @@
+//! Rate-limited progress updates for the caller.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::context::{Caller, Context};
+
+/// Work that ends sooner than this draws nothing.
+const INITIAL_DELAY: Duration = Duration::from_millis(300);
+const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
+
+/// How far one stage of an operation has come.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProgressUpdate {
+    /// The stage, such as "Writing files".
+    pub label: String,
+    /// The finished units of work.
+    pub done_count: u64,
+    /// All units of work, or 0 if their number is unknown.
+    pub total_count: u64,
+}
+
+/// Reports one stage, if the caller shows progress. Dropping it ends the stage.
+pub struct Progress {
+    label: &'static str,
+    caller: Option<Arc<dyn Caller>>,
+    state: Mutex<DrawState>,
+}
+
+struct DrawState {
+    next_draw_time: Instant,
+    is_drawn: bool,
+}
+
+impl Progress {
+    /// Starts a stage that is described by `label`, such as "Writing files".
+    pub fn start(context: &Context, label: &'static str) -> Self {
+        Progress {
+            label,
+            caller: context
+                .environment
+                .shows_progress
+                .then(|| context.get_caller().clone()),
+            state: Mutex::new(DrawState {
+                next_draw_time: Instant::now() + INITIAL_DELAY,
+                is_drawn: false,
+            }),
+        }
+    }
+
+    /// Reports `done_count` of `total_count` units; a `total_count` of 0 means unknown. Callable from any
+    /// thread, at any rate.
+    pub fn update(&self, done_count: u64, total_count: u64) {
+        let Some(caller) = &self.caller else {
+            return;
+        };
+        let Some(mut state) = self.state.try_lock() else {
+            return;
+        };
+        let now = Instant::now();
+        if now >= state.next_draw_time {
+            *state = DrawState {
+                next_draw_time: now + REDRAW_INTERVAL,
+                is_drawn: true,
+            };
+            caller.report_progress(Some(&ProgressUpdate {
+                label: self.label.to_owned(),
+                done_count,
+                total_count,
+            }));
+        }
+    }
+}
+
+impl Drop for Progress {
+    fn drop(&mut self) {
+        if let Some(caller) = &self.caller
+            && self.state.get_mut().is_drawn
+        {
+            caller.report_progress(None);
+        }
+    }
+}

@@ -1,0 +1,213 @@
+//! The JSON records. Paths are in the text form of [`weir_format::escape_path`].
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use weir_format::{FileState, Id, Kind, ManifestHeader, Mode, escape_path};
+
+/// A visible manifest, without its entries.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ManifestRecord {
+    pub id: Id,
+    pub parents: Vec<Id>,
+    pub baseline: Option<Id>,
+    pub branch: String,
+    /// Whether the manifest is a closed head.
+    pub closed: bool,
+    pub author: String,
+    /// By the author's clock. It is RFC 3339 in UTC, in JSON and in `Display`.
+    pub time: Timestamp,
+    pub message: String,
+}
+
+impl ManifestRecord {
+    /// Describes the valid manifest `id`.
+    pub fn new(id: Id, header: ManifestHeader) -> Self {
+        let ManifestHeader {
+            parents,
+            baseline,
+            closed,
+            branch,
+            author,
+            message,
+            ..
+        } = header;
+        let time = Timestamp::from_microsecond(header.time_microseconds)
+            .expect("a valid manifest's time is within the years 1 to 9998");
+        Self {
+            id,
+            parents,
+            baseline,
+            branch,
+            closed,
+            author,
+            time,
+            message,
+        }
+    }
+}
+
+/// A visible manifest with no visible child on its own branch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeadRecord {
+    pub id: Id,
+    pub branch: String,
+    pub closed: bool,
+}
+
+/// One file of a tree.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileRecord {
+    pub path: String,
+    pub mode: Mode,
+    pub id: Id,
+    /// `blob` or `chunk_list`.
+    pub kind: Kind,
+}
+
+impl FileRecord {
+    /// Describes `file` at `path`.
+    pub fn new(path: &[u8], file: FileState) -> Self {
+        let path = escape_path(path).into_owned();
+        Self {
+            path,
+            mode: file.mode,
+            id: file.content.id,
+            kind: file.content.kind,
+        }
+    }
+}
+
+/// An absent artifact that a deferred manifest needs, directly or through deferred manifests.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MissingRecord {
+    pub id: Id,
+    pub kind: Kind,
+    /// A path whose content it is, or is a chunk of. `None` for a parent or a baseline.
+    pub path: Option<String>,
+}
+
+/// A manifest that is stored but not visible (P4).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeferredRecord {
+    pub id: Id,
+    /// Every absent artifact, once each.
+    pub missing: Vec<MissingRecord>,
+    /// The token or node that sent the manifest, if known.
+    pub pushed_by: Option<String>,
+    pub age_seconds: u64,
+    /// How often this node has requested what is missing, since it started.
+    pub attempt_count: u32,
+    /// The nodes that it asked.
+    pub asked: Vec<String>,
+}
+
+/// The manifest that a `REV` names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revision {
+    pub id: Id,
+    /// The branch's number of open heads, if `REV` is a branch that has several.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub head_count: Option<usize>,
+}
+
+/// The size and digest of a node's visible set, and the size of its deferred set.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VisibleSummary {
+    pub visible_count: u64,
+    /// Equal on two nodes exactly when they show the same manifests.
+    pub visible_digest: String,
+    pub deferred_count: u64,
+}
+
+/// What a hub reports about itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HubStatus {
+    /// The name, state, peers and counters.
+    #[serde(flatten)]
+    pub node: weir_sync::Status,
+    #[serde(flatten)]
+    pub summary: VisibleSummary,
+    pub head_count: u64,
+    pub blob_count: u64,
+    /// Artifacts that failed a hash check and await a good copy.
+    pub damaged_count: u64,
+    pub log_bytes: u64,
+}
+
+impl HubStatus {
+    /// Combines the status of a hub's state machine with that of its store.
+    pub fn new(node: weir_sync::Status, store: &weir_store::StoreStatus) -> Self {
+        let &weir_store::StoreStatus {
+            head_count,
+            blob_count,
+            damaged_count,
+            log_bytes,
+            ..
+        } = store;
+        Self {
+            node,
+            summary: store.into(),
+            head_count,
+            blob_count,
+            damaged_count,
+            log_bytes,
+        }
+    }
+}
+
+/// One page of a list.
+pub trait Page {
+    /// The type of the list's elements.
+    type Record;
+
+    /// Returns the records, and the cursor of the next page unless this is the last.
+    fn into_parts(self) -> (Vec<Self::Record>, Option<String>);
+}
+
+macro_rules! define_page {
+    ($(#[$doc:meta])* $name:ident { $field:ident: $record:ty }) => {
+        $(#[$doc])*
+        #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+        pub struct $name {
+            pub $field: Vec<$record>,
+            /// The `cursor` of the next page, or `None` on the last.
+            pub next_cursor: Option<String>,
+        }
+
+        impl Page for $name {
+            type Record = $record;
+
+            fn into_parts(self) -> (Vec<$record>, Option<String>) {
+                (self.$field, self.next_cursor)
+            }
+        }
+    };
+}
+
+define_page! {
+    /// Manifests, with children before their parents.
+    LogPage { manifests: ManifestRecord }
+}
+define_page! {
+    /// Heads, by branch.
+    HeadsPage { leaves: HeadRecord }
+}
+define_page! {
+    /// Files, in byte order of their paths.
+    FilesPage { files: FileRecord }
+}
+define_page! {
+    /// Deferred manifests.
+    DeferredPage { deferred: DeferredRecord }
+}
+
+/// The microseconds that each stage of an operation took, by name.
+pub type Timings = BTreeMap<String, u64>;
+
+/// Returns `duration` in the unit of every `timings` field.
+pub fn to_microseconds(duration: Duration) -> u64 {
+    duration.as_micros() as u64
+}

@@ -1,0 +1,70 @@
+//! Keeping keys and tokens out of commits, which are replicated and permanent.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use crate::error::PathContext;
+use crate::location::Location;
+use crate::{ApiError, ApiResult, ErrorCode};
+
+const IGNORE_FILE: &str = ".gitignore";
+const IGNORE_ALL_RULE: &str = "*\n";
+
+/// Makes git and weir ignore all of `directory`, which holds secrets and may be inside someone's working tree.
+pub fn exclude_from_commits(directory: &Path) -> ApiResult<()> {
+    let path = directory.join(IGNORE_FILE);
+    fs::write(&path, IGNORE_ALL_RULE).with_path(&path)
+}
+
+/// Fails if a commit of weir or git could take a secret that is written to the absolute `path`.
+pub fn check_secret_path(path: &Path) -> ApiResult<()> {
+    let (Some(directory), Some(file_name)) = (path.parent(), path.file_name()) else {
+        return Err(ApiError::new(
+            ErrorCode::InvalidInput,
+            format!("{} names no file", path.display()),
+        ));
+    };
+    let directory = directory.canonicalize().with_path(directory)?;
+    let tool = if is_committed_by_weir(&directory) {
+        "weir"
+    } else if is_committed_by_git(&directory, Path::new(file_name)) {
+        "git"
+    } else {
+        return Ok(());
+    };
+    let message = format!(
+        "{} would hold a secret that the next {tool} commit could take",
+        path.display()
+    );
+    Err(ApiError::new(ErrorCode::InvalidInput, message).with_hint(format!(
+        "choose a directory outside the working tree, or one whose {IGNORE_FILE} is the single line `*`"
+    )))
+}
+
+/// Only a directory that ignores itself is safe: any other ignore rule is tracked, so a checkout can remove it.
+fn is_committed_by_weir(directory: &Path) -> bool {
+    let ignores_itself = |directory: &Path| {
+        fs::read_to_string(directory.join(IGNORE_FILE))
+            .is_ok_and(|rules| rules.trim() == IGNORE_ALL_RULE.trim())
+            && !directory.join(".weirignore").exists()
+    };
+    Location::find(directory).is_ok_and(|location| {
+        !directory
+            .ancestors()
+            .take_while(|ancestor| ancestor.starts_with(&location.tree_root))
+            .any(ignores_itself)
+    })
+}
+
+fn is_committed_by_git(directory: &Path, file_name: &Path) -> bool {
+    // git exits with 0 for an ignored path, and with 128 outside a working tree.
+    const NOT_IGNORED_EXIT_STATUS: i32 = 1;
+    let mut command = Command::new("git");
+    command
+        .args(["check-ignore", "--quiet"])
+        .arg(Path::new(".").join(file_name))
+        .current_dir(directory);
+    let status = command.stdin(Stdio::null()).stderr(Stdio::null()).status();
+    status.is_ok_and(|status| status.code() == Some(NOT_IGNORED_EXIT_STATUS))
+}

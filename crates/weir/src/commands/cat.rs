@@ -1,0 +1,34 @@
+//! `cat`.
+
+use std::ffi::OsString;
+
+use clap::Args;
+use weir_lib::ApiResult;
+use weir_lib::operations::cat::CatRequest;
+
+use super::options::HubOption;
+use crate::client::LeafClient;
+use crate::context::Context;
+
+#[derive(Debug, Args)]
+pub struct CatArguments {
+    /// An id, a unique id prefix or a branch
+    #[arg(value_name = "REV")]
+    revision: String,
+    /// The file's path from the repository root
+    #[arg(value_name = "PATH")]
+    path: OsString,
+    #[command(flatten)]
+    hub: HubOption,
+}
+
+/// Runs `cat`.
+pub fn run_cat(arguments: CatArguments, client: &LeafClient, context: &Context) -> ApiResult<()> {
+    let request = CatRequest {
+        revision: arguments.revision,
+        path: arguments.path.into(),
+        stream: !context.json,
+        hub: arguments.hub.hub_name,
+    };
+    context.print_output(&client.run(&request)?, |_| String::new())
+}

@@ -1,0 +1,66 @@
+//! `log`.
+
+use std::path::PathBuf;
+
+use clap::Args;
+use weir_lib::operations::log::LogRequest;
+use weir_lib::text::escape_text;
+use weir_lib::{ApiResult, ManifestRecord};
+
+use super::listing::Listing;
+use super::options::{HubOption, PageOptions, unescape_argument};
+use crate::client::LeafClient;
+use crate::context::Context;
+
+#[derive(Debug, Args)]
+pub struct LogArguments {
+    /// Show this revision and its ancestors [default: the checked-out revision]
+    #[arg(value_name = "REV")]
+    revision: Option<String>,
+    /// Show every visible manifest, on all branches
+    #[arg(long, conflicts_with = "revision")]
+    all: bool,
+    #[command(flatten)]
+    page: PageOptions,
+    #[command(flatten)]
+    hub: HubOption,
+    /// Show only the manifests that changed this file or directory
+    #[arg(value_name = "PATH", last = true)]
+    path: Option<PathBuf>,
+}
+
+/// Runs `log`.
+pub fn run_log(arguments: LogArguments, client: &LeafClient, context: &Context) -> ApiResult<()> {
+    let mut revision = arguments.revision;
+    let listing = Listing {
+        field: "manifests",
+        format_record: &format_manifest,
+    };
+    listing.print(&arguments.page, context, |page| {
+        let result = client.run(&LogRequest {
+            revision: revision.take(),
+            all: arguments.all,
+            path: arguments.path.as_deref().map(unescape_argument),
+            limit: page.limit,
+            cursor: page.cursor,
+            hub: arguments.hub.hub_name.clone(),
+        })?;
+        // A branch may move between two pages.
+        revision = result.revision.as_ref().map(|start| start.id.to_string());
+        Ok((result.page, result.revision))
+    })
+}
+
+fn format_manifest(manifest: &ManifestRecord) -> String {
+    let ManifestRecord {
+        id,
+        time,
+        branch,
+        author,
+        message,
+        ..
+    } = manifest;
+    let subject = message.lines().next().unwrap_or_default();
+    let line = format!("{id:.12}  {time:.0}  {branch}  {author}  {subject}");
+    format!("{}\n", escape_text(&line))
+}

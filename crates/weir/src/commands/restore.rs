@@ -1,0 +1,40 @@
+//! `restore`.
+
+use std::path::PathBuf;
+
+use clap::Args;
+use weir_lib::ApiResult;
+use weir_lib::operations::restore::RestoreRequest;
+use weir_lib::text::format_count;
+
+use super::options::unescape_arguments;
+use crate::client::LeafClient;
+use crate::context::Context;
+
+#[derive(Debug, Args)]
+pub struct RestoreArguments {
+    /// The files or directories to restore
+    #[arg(value_name = "PATH", required = true)]
+    paths: Vec<PathBuf>,
+    /// Take the content from this revision instead of the checked-out one
+    #[arg(long = "from", value_name = "REV")]
+    revision: Option<String>,
+}
+
+/// Runs `restore`.
+pub fn run_restore(
+    arguments: RestoreArguments,
+    client: &LeafClient,
+    context: &Context,
+) -> ApiResult<()> {
+    let request = RestoreRequest {
+        paths: unescape_arguments(&arguments.paths),
+        revision: arguments.revision,
+    };
+    context.print_output(&client.run(&request)?, |result| {
+        format!(
+            "Restored {}.",
+            format_count(result.changed_file_count, "file")
+        )
+    })
+}

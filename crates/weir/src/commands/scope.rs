@@ -1,0 +1,27 @@
+//! `scope widen`.
+
+use clap::Subcommand;
+use weir_lib::ApiResult;
+use weir_lib::operations::scope::WidenScopeRequest;
+
+use super::options::ScopeOptions;
+use super::pull::format_summary;
+use crate::client::LeafClient;
+use crate::context::Context;
+
+#[derive(Debug, Subcommand)]
+pub enum ScopeCommand {
+    /// Add branches or history to a scoped leaf
+    Widen(ScopeOptions),
+}
+
+/// Runs `scope widen`.
+pub fn run_scope(arguments: ScopeCommand, client: &LeafClient, context: &Context) -> ApiResult<()> {
+    let ScopeCommand::Widen(options) = arguments;
+    let request = WidenScopeRequest {
+        branches: options.branches,
+        depth: options.depth,
+        revision: options.revision,
+    };
+    context.print_output(&client.run(&request)?, format_summary)
+}

@@ -1,0 +1,195 @@
+//! Runs the requests of a connection.
+
+use std::io::{self, Write};
+use std::os::unix::net::UnixStream;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde_json::value::{RawValue, to_raw_value};
+use weir_lib::operations::{
+    Access, OPERATION_NAMES, Operation, OperationVisitor, run_operation, visit_operation,
+};
+use weir_lib::{ApiError, ApiResult, Context, Environment, ErrorCode, Leaf, PathContext, Session};
+
+use super::base_cache::BaseCacheSizer;
+use super::connection::Connection;
+use super::ownership::LeafOwnership;
+use super::protocol::{DaemonStatus, Request, STATUS_OPERATION, STOP_OPERATION, VERSION};
+use crate::arguments::convert_seconds;
+
+/// What the connections of one opening of the leaf share.
+pub struct RequestHandler {
+    /// The leaf, or why it could not be opened again.
+    pub leaf: ApiResult<Leaf>,
+    pub ownership: Arc<LeafOwnership>,
+    pub base_cache_sizer: Mutex<BaseCacheSizer>,
+    /// A byte that is written here stops the daemon.
+    pub stop_sender: Arc<UnixStream>,
+}
+
+impl RequestHandler {
+    /// Answers requests until the connection is closed.
+    pub fn serve_connection(&self, connection: &Arc<Connection>) -> io::Result<()> {
+        loop {
+            let request = match connection.read_request() {
+                Ok(request) => request,
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                    let error = ApiError::new(ErrorCode::Usage, error.to_string());
+                    connection.finish_request(Err::<(), _>(error))?;
+                    continue;
+                }
+                Err(error) if error.kind() == io::ErrorKind::FileTooLarge => {
+                    let error = ApiError::new(ErrorCode::LimitExceeded, error.to_string());
+                    return connection.finish_request(Err::<(), _>(error));
+                }
+                Err(error) => return Err(error),
+            };
+            self.ownership.exit_if_replaced();
+            connection.start_request()?;
+            let result = catch_unwind(AssertUnwindSafe(|| self.run_request(&request, connection)));
+            connection.finish_request(result.unwrap_or_else(|_| Err(build_panic_error())))?;
+        }
+    }
+
+    fn run_request(
+        &self,
+        request: &Request,
+        connection: &Arc<Connection>,
+    ) -> ApiResult<Box<RawValue>> {
+        if request.operation == STOP_OPERATION {
+            (&*self.stop_sender).write_all(&[0])?;
+            return Ok(encode_status());
+        }
+        if let Some(version) = &request.version
+            && version != VERSION
+        {
+            return Err(super::build_version_error(&format!(
+                "the daemon (version {VERSION}) is another build of weir than this command \
+                 (version {version})"
+            )));
+        }
+        let leaf = self.leaf.as_ref().map_err(|cause| {
+            let message = format!("the daemon cannot open the leaf again yet: {cause}");
+            ApiError::new(ErrorCode::Unavailable, message).with_hint("run the command again")
+        })?;
+        let call = OperationCall {
+            leaf,
+            request,
+            connection,
+        };
+        if request.operation == STATUS_OPERATION {
+            call.check_token()?;
+            return Ok(encode_status());
+        }
+        self.base_cache_sizer
+            .lock()
+            .handle_command(leaf.node.store());
+        visit_operation(&request.operation, call).unwrap_or_else(|| {
+            let message = format!("there is no operation {:?}", request.operation);
+            let hint = format!("the operations are {}", OPERATION_NAMES.join(", "));
+            Err(ApiError::new(ErrorCode::Usage, message).with_hint(hint))
+        })
+    }
+}
+
+struct OperationCall<'a> {
+    leaf: &'a Leaf,
+    request: &'a Request,
+    connection: &'a Arc<Connection>,
+}
+
+impl OperationVisitor for OperationCall<'_> {
+    type Output = ApiResult<Box<RawValue>>;
+
+    fn visit<R: Operation>(self) -> Self::Output {
+        let parameters = self
+            .request
+            .parameters
+            .as_deref()
+            .map_or("{}", RawValue::get);
+        let deserializer = &mut serde_json::Deserializer::from_str(parameters);
+        let operation: R = serde_path_to_error::deserialize(deserializer).map_err(|error| {
+            let message = format!("invalid parameters of `{}`: {error}", R::NAME);
+            ApiError::new(ErrorCode::Usage, message)
+        })?;
+        if operation.get_access() != Access::Query {
+            self.check_token()?;
+        }
+        let Some(tree) = self.request.tree.as_ref().filter(|path| path.is_absolute()) else {
+            let message = "`tree` must be the absolute path of a working tree";
+            return Err(ApiError::new(ErrorCode::Usage, message));
+        };
+        let tree_root = tree.canonicalize().with_path(tree)?;
+        let context = self.build_context(&tree_root)?;
+        let session = Session::new(self.leaf, &tree_root);
+        Ok(encode_result(&run_operation(
+            &operation, &session, &context,
+        )?))
+    }
+}
+
+impl OperationCall<'_> {
+    fn build_context(&self, tree_root: &Path) -> ApiResult<Context> {
+        let request = self.request;
+        let timeout = request
+            .timeout_seconds
+            .map(convert_seconds)
+            .transpose()
+            .map_err(|message| {
+                ApiError::new(ErrorCode::Usage, message).with_context("`timeout_seconds`")
+            })?;
+        let author = request
+            .author
+            .as_deref()
+            .filter(|author| !author.trim().is_empty());
+        let environment = Environment {
+            working_directory: match &request.directory {
+                Some(directory) => tree_root.join(&**directory),
+                None => tree_root.to_owned(),
+            },
+            author: author.unwrap_or("unknown").to_owned(),
+            token: request.token.clone(),
+            tree_caller: request.caller.clone().unwrap_or_default(),
+            shows_progress: request.progress,
+        };
+        Ok(Context::new(environment, timeout, self.connection.clone()))
+    }
+
+    fn check_token(&self) -> ApiResult<()> {
+        match &self.request.token {
+            Some(token) if *token != self.leaf.node.get_config().token => Err(build_token_error()),
+            _ => Ok(()),
+        }
+    }
+}
+
+fn encode_status() -> Box<RawValue> {
+    encode_result(&DaemonStatus {
+        pid: std::process::id(),
+        version: VERSION.to_owned(),
+    })
+}
+
+fn encode_result(result: &impl Serialize) -> Box<RawValue> {
+    to_raw_value(result).expect("results serialize to JSON")
+}
+
+/// The daemon pushes and fetches for all of its working trees over one connection, and so with one token.
+fn build_token_error() -> ApiError {
+    let message =
+        "WEIR_TOKEN is not the token that this leaf's daemon uses, so the command was not run";
+    ApiError::new(ErrorCode::InvalidState, message).with_hint(
+        "to switch the leaf to WEIR_TOKEN, run `weir daemon stop`, then `weir daemon start`; to keep the daemon's token, unset WEIR_TOKEN",
+    )
+}
+
+fn build_panic_error() -> ApiError {
+    ApiError::new(
+        ErrorCode::Internal,
+        "the command panicked inside the daemon",
+    )
+    .with_hint("see .weir/daemon.log; run `weir daemon stop`, then `weir daemon start`")
+}
