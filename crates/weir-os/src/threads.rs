@@ -6,6 +6,7 @@
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
+use std::time::{Duration, Instant};
 
 /// Returns the number of cores that this process could use at the first call. Reading it takes several system calls.
 pub fn get_core_count() -> usize {
@@ -14,50 +15,104 @@ pub fn get_core_count() -> usize {
     *CORE_COUNT
 }
 
-/// Calls `process` on each of `items`, and returns the results in the order of `items`.
-///
-/// The calling thread is one of at most `thread_count`, so a count of 0 or 1 starts none. A thread that is free takes
-/// the next item. After an error, no further item is taken.
+/// The calling thread works alone for this long, to estimate the remaining work.
+const SAMPLE_DURATION: Duration = Duration::from_micros(200);
+/// A thread is started for each such amount of remaining work.
+const WORK_PER_THREAD: Duration = Duration::from_millis(1);
+const MAX_RUN_LENGTH: usize = 64;
+
+/// How many threads a map uses, the calling one included.
+#[derive(Clone, Copy, Debug)]
+pub enum ThreadCount {
+    /// This many, from the start. Each takes one item at a time.
+    Fixed(usize),
+    /// As many as the duration of the first items justifies. Each takes runs of adjacent items.
+    ///
+    /// A scoped thread costs 40 µs or more, and on a busy machine the caller waits until it has been scheduled
+    /// (journal/diverging-agents.md).
+    Measured {
+        /// The upper limit.
+        max_count: usize,
+    },
+}
+
+impl ThreadCount {
+    /// Returns the thread count and the run length for `remaining_count` items.
+    fn choose(
+        self,
+        start_time: Instant,
+        finished_count: usize,
+        remaining_count: usize,
+    ) -> (usize, usize) {
+        let max_count = match self {
+            Self::Fixed(count) => return (count.min(remaining_count), 1),
+            Self::Measured { max_count } => max_count.min(remaining_count),
+        };
+        if max_count <= 1 || finished_count == 0 || start_time.elapsed() < SAMPLE_DURATION {
+            return (1, 1);
+        }
+        let finished_work = start_time.elapsed().div_duration_f64(WORK_PER_THREAD);
+        let remaining_work = finished_work * remaining_count as f64 / finished_count as f64;
+        let count = (remaining_work.ceil() as usize).min(max_count);
+        (
+            count,
+            (remaining_count / (count * 16)).clamp(1, MAX_RUN_LENGTH),
+        )
+    }
+}
+
+/// As [`map_parallel`], on a fixed number of threads that need no state. A count of 0 or 1 starts none.
 pub fn map_on_threads<'a, Item: Sync, Output: Send, Error: Send>(
     items: &'a [Item],
     thread_count: usize,
     process: impl Fn(&'a Item) -> Result<Output, Error> + Sync,
 ) -> Result<Vec<Output>, Error> {
-    map_on_threads_with_state(items, thread_count, (), || (), |(), item| process(item))
+    let thread_count = ThreadCount::Fixed(thread_count);
+    map_parallel(items, thread_count, || (), |(), item| process(item))
 }
 
-/// As [`map_on_threads`], with a state for each thread: `own_state` for the calling one, and a result of `make_state`
-/// for each other.
-pub fn map_on_threads_with_state<'a, Item: Sync, State, Output: Send, Error: Send>(
+/// Calls `process` on each of `items` with its thread's result of `make_state`, and returns the results in the order
+/// of `items`. After an error, no further run of items is taken.
+pub fn map_parallel<'a, Item: Sync, State, Output: Send, Error: Send>(
     items: &'a [Item],
-    thread_count: usize,
-    mut own_state: State,
+    thread_count: ThreadCount,
     make_state: impl Fn() -> State + Sync,
     process: impl Fn(&mut State, &'a Item) -> Result<Output, Error> + Sync,
 ) -> Result<Vec<Output>, Error> {
-    let thread_count = thread_count.min(items.len());
-    if thread_count <= 1 {
-        return items
-            .iter()
-            .map(|item| process(&mut own_state, item))
-            .collect();
-    }
+    let mut outputs = Vec::with_capacity(items.len());
+    let mut own_state = make_state();
+    let start_time = Instant::now();
+    let (thread_count, run_length) = loop {
+        let Some(item) = items.get(outputs.len()) else {
+            return Ok(outputs);
+        };
+        let (count, run_length) =
+            thread_count.choose(start_time, outputs.len(), items.len() - outputs.len());
+        if count > 1 {
+            break (count, run_length);
+        }
+        outputs.push(process(&mut own_state, item)?);
+    };
+
+    let runs: Vec<&[Item]> = items[outputs.len()..].chunks(run_length).collect();
     let next_index = AtomicUsize::new(0);
     let run_worker = |mut state: State| {
-        let mut outputs = Vec::new();
+        let mut run_outputs: Vec<(usize, Vec<Output>)> = Vec::new();
         loop {
             let index = next_index.fetch_add(1, Ordering::Relaxed);
-            let Some(item) = items.get(index) else {
-                return Ok(outputs);
+            let Some(run) = runs.get(index) else {
+                return Ok(run_outputs);
             };
-            let result = process(&mut state, item);
-            outputs.push((
-                index,
-                result.inspect_err(|_| next_index.store(items.len(), Ordering::Relaxed))?,
-            ));
+            match run.iter().map(|item| process(&mut state, item)).collect() {
+                Ok(outputs) => run_outputs.push((index, outputs)),
+                Err(error) => {
+                    next_index.store(runs.len(), Ordering::Relaxed);
+                    return Err(error);
+                }
+            }
         }
     };
-    let mut outputs = thread::scope(|scope| {
+    let mut run_outputs = thread::scope(|scope| {
         // If the process may start no more threads, the running ones do the work.
         let start_worker = |_| {
             let builder = thread::Builder::new().name("weir-worker".into());
@@ -66,18 +121,19 @@ pub fn map_on_threads_with_state<'a, Item: Sync, State, Output: Send, Error: Sen
                 .ok()
         };
         let workers: Vec<_> = (1..thread_count).map_while(start_worker).collect();
-        let mut outputs = run_worker(own_state)?;
+        let mut run_outputs = run_worker(own_state)?;
         for worker in workers {
-            outputs.extend(
+            run_outputs.extend(
                 worker
                     .join()
                     .unwrap_or_else(|panic| std::panic::resume_unwind(panic))?,
             );
         }
-        Ok(outputs)
+        Ok(run_outputs)
     })?;
-    outputs.sort_unstable_by_key(|&(index, _)| index);
-    Ok(outputs.into_iter().map(|(_, output)| output).collect())
+    run_outputs.sort_unstable_by_key(|&(index, _)| index);
+    outputs.extend(run_outputs.into_iter().flat_map(|(_, outputs)| outputs));
+    Ok(outputs)
 }
 
 #[cfg(test)]
@@ -111,10 +167,29 @@ mod tests {
     }
 
     #[test]
+    fn measured_work_that_is_long_goes_to_further_threads_and_keeps_its_order() {
+        let items: Vec<u32> = (0..3).collect();
+        let barrier = Barrier::new(2);
+        let process = |(): &mut (), &item: &u32| {
+            if item == 0 {
+                thread::sleep(2 * WORK_PER_THREAD);
+            } else {
+                barrier.wait();
+            }
+            Ok::<_, Infallible>(item)
+        };
+        let thread_count = ThreadCount::Measured { max_count: 2 };
+        assert_eq!(
+            map_parallel(&items, thread_count, || (), process),
+            Ok(items.clone())
+        );
+    }
+
+    #[test]
     fn each_thread_has_its_own_state() {
-        let (barrier, state_count) = (Barrier::new(4), AtomicUsize::new(1));
+        let (barrier, state_count) = (Barrier::new(4), AtomicUsize::new(0));
         let make_state = || state_count.fetch_add(1, Ordering::Relaxed);
-        let Ok(states) = map_on_threads_with_state(&[(); 4], 4, 0, make_state, |state, ()| {
+        let Ok(states) = map_parallel(&[(); 4], ThreadCount::Fixed(4), make_state, |state, ()| {
             barrier.wait();
             Ok::<_, Infallible>(*state)
         });

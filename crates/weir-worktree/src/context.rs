@@ -13,11 +13,13 @@ const PROGRESS_INTERVAL: u64 = 256;
 /// The repository of a working tree, and where a command reports progress.
 #[derive(Clone, Copy)]
 pub struct Context<'a> {
+    /// Reads manifests and blobs.
     pub history: &'a History,
     /// Receives the artifacts of commits and merges.
     pub sink: &'a dyn RecordSink,
     /// Called from any thread with the finished and the total file count of a long step.
     pub progress: Option<&'a (dyn Fn(u64, u64) + Sync)>,
+    /// Receives the duration of each stage.
     pub timings: Option<&'a StageTimings>,
 }
 
@@ -45,7 +47,8 @@ impl Context<'_> {
 
     /// Returns a function to call once for each of `total_count` files.
     pub(crate) fn start_progress(&self, total_count: usize) -> impl Fn() + Sync {
-        let (finished_count, progress) = (AtomicU64::new(0), self.progress);
+        let finished_count = AtomicU64::new(0);
+        let progress = self.progress;
         move || {
             if let Some(progress) = progress {
                 let count = finished_count.fetch_add(1, Ordering::Relaxed) + 1;

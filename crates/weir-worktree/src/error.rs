@@ -51,7 +51,12 @@ pub enum Error {
     NoCommit,
     /// The repository cannot supply the content of `path`.
     #[error("cannot write {}: {source}", escape_path(path))]
-    Content { path: Vec<u8>, source: HistoryError },
+    Content {
+        /// The file that was to be written.
+        path: Vec<u8>,
+        /// Why its content cannot be read.
+        source: HistoryError,
+    },
     /// An update could not be repaired after a power loss, so the tree is back where it was before it.
     #[error("an interrupted update could not be finished and was undone: {0}")]
     UpdateUndone(Box<Error>),
@@ -64,12 +69,17 @@ pub enum Error {
     /// A system call on `path`, which is relative to the root unless it is absolute, failed.
     #[error("cannot {operation} {}: {source}", if path.is_empty() { ".".into() } else { escape_path(path) })]
     Io {
+        /// What was attempted, as a verb phrase.
         operation: &'static str,
+        /// The object of `operation`.
         path: Vec<u8>,
+        /// The error of the system call.
         source: io::Error,
     },
+    /// A path, name or size is one that no manifest can hold.
     #[error(transparent)]
     Format(#[from] FormatError),
+    /// The repository failed, or lacks a manifest.
     #[error(transparent)]
     History(#[from] HistoryError),
 }

@@ -1,19 +1,18 @@
 //! Makes the files of finished transitions durable, off the path of any command, and then forgets the transitions.
 
 use std::collections::BTreeSet;
-use std::fs::File;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 
 use rustix::io::Errno;
-
-use crate::disk::{DirectoryCursor, open_for_reading};
-use crate::error::IoContext;
-use crate::index::IndexWrite;
-use crate::{Error, Result};
 use weir_format::path::{iterate_ancestors, split_path};
 
+use crate::disk::{DirectoryCursor, Disk, Timestamp, open_for_reading};
+use crate::error::IoContext;
+use crate::index::IndexWrite;
+use crate::journal::Readiness;
 use crate::open_tree::OpenTree;
+use crate::{Error, Result};
 
 /// A job that is awaited syncs the whole file system instead of more than this many paths.
 const MAX_AWAITED_FSYNC_COUNT: usize = 64;
@@ -22,7 +21,7 @@ const MAX_LISTED_PATH_COUNT: usize = 1 << 20;
 
 /// What must be synced before the journal's transitions can be dropped.
 #[derive(Debug)]
-pub enum UnsyncedPaths {
+enum UnsyncedPaths {
     /// Each path, and whether its directory entry changed.
     Listed(Vec<(Box<[u8]>, bool)>),
     /// Any path may be unsynced.
@@ -37,44 +36,41 @@ impl Default for UnsyncedPaths {
     }
 }
 
-impl UnsyncedPaths {
+/// The files of the journal's transitions.
+#[derive(Default)]
+pub(crate) struct UnsyncedFiles {
+    paths: UnsyncedPaths,
+    /// Whether a flush has taken some of `paths` and has not finished.
+    is_flushing: bool,
+    /// When the agent last had no uncommitted change to a tracked file, as far as is known.
+    pub clean_time: Option<Timestamp>,
+}
+
+impl UnsyncedFiles {
     /// Adds paths, each with whether it was created, replaced or deleted.
-    pub fn extend<'a>(&mut self, new_paths: impl Iterator<Item = (&'a [u8], bool)>) {
-        if let Self::Listed(paths) = self {
+    pub(crate) fn extend<'a>(&mut self, new_paths: impl Iterator<Item = (&'a [u8], bool)>) {
+        if let UnsyncedPaths::Listed(paths) = &mut self.paths {
             paths.extend(new_paths.map(|(path, is_entry_changed)| (path.into(), is_entry_changed)));
             if paths.len() > MAX_LISTED_PATH_COUNT {
-                *self = Self::Unknown;
+                self.paths = UnsyncedPaths::Unknown;
             }
         }
     }
 
     /// Records that the transitions include paths that were not added.
-    pub fn invalidate(&mut self) {
-        if let Self::Listed(_) = self {
-            *self = Self::Unknown;
+    pub(crate) fn invalidate(&mut self) {
+        if let UnsyncedPaths::Listed(_) = self.paths {
+            self.paths = UnsyncedPaths::Unknown;
         }
     }
-}
 
-/// The I/O of one flush, which runs without the tree's lock. One job exists at a time.
-pub struct FlushJob {
-    root: Arc<File>,
-    paths: UnsyncedPaths,
-    transition_count: usize,
-    index_write: Option<IndexWrite>,
-}
-
-impl OpenTree {
     /// Returns those of `paths` that may belong to a transition in the journal.
-    pub fn select_unsynced_paths<'a>(
+    pub(crate) fn select_paths<'a>(
         &self,
         paths: impl Iterator<Item = &'a [u8]>,
     ) -> BTreeSet<&'a [u8]> {
-        if self.journal.transitions.is_empty() {
-            return BTreeSet::new();
-        }
         let paths: BTreeSet<&[u8]> = paths.collect();
-        match &self.unsynced_paths {
+        match &self.paths {
             UnsyncedPaths::Listed(files) if !self.is_flushing && !paths.is_empty() => files
                 .iter()
                 .filter_map(|(path, _)| paths.get(&**path).copied())
@@ -82,47 +78,19 @@ impl OpenTree {
             _ => paths,
         }
     }
+}
 
-    /// Returns `None` if recovery must come first.
-    pub fn begin_flush(&mut self) -> Option<FlushJob> {
-        if !self.is_recovered || self.is_stale {
-            return None;
-        }
-        let (paths, transition_count) = match self.unsynced_paths {
-            UnsyncedPaths::Failed => (UnsyncedPaths::default(), 0),
-            _ => (
-                std::mem::take(&mut self.unsynced_paths),
-                self.journal.transitions.len(),
-            ),
-        };
-        self.is_flushing = true;
-        let index_write = self.index_file.prepare_write(&mut self.index);
-        Some(FlushJob {
-            root: Arc::clone(&self.root),
-            paths,
-            transition_count,
-            index_write,
-        })
-    }
-
-    /// Drops the transitions that `job` made durable. The write is fsynced: otherwise a torn write hours later
-    /// could bring them back, and a recovery would undo the deletions that the agent made since.
-    pub fn finish_flush(&mut self, job: FlushJob, result: Result<()>) -> Result<()> {
-        self.is_flushing = false;
-        let was_reopened = !Arc::ptr_eq(&job.root, &self.root);
-        if result.is_err() {
-            self.unsynced_paths = UnsyncedPaths::Failed;
-        } else if job.transition_count > 0 && !was_reopened && !self.is_stale {
-            self.journal.transitions.drain(..job.transition_count);
-            self.save_journal_durably()?;
-        }
-        result
-    }
+/// The I/O of one flush, which runs without the tree's lock. One job exists at a time.
+pub(crate) struct FlushJob {
+    disk: Arc<Disk>,
+    paths: UnsyncedPaths,
+    transition_count: usize,
+    index_write: Option<IndexWrite>,
 }
 
 /// Who waits for a flush.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum FlushPriority {
+pub(crate) enum FlushPriority {
     Background,
     /// Speed matters more than other processes' I/O.
     Awaited,
@@ -131,13 +99,43 @@ pub enum FlushPriority {
 }
 
 impl FlushJob {
+    /// Returns `None` if recovery must come first.
+    pub(crate) fn begin(tree: &mut OpenTree) -> Option<Self> {
+        if tree.journal.readiness() != Readiness::Ready {
+            return None;
+        }
+        let (paths, transition_count) = match &mut tree.unsynced_files.paths {
+            UnsyncedPaths::Failed => (UnsyncedPaths::default(), 0),
+            paths => (std::mem::take(paths), tree.journal.transitions().len()),
+        };
+        tree.unsynced_files.is_flushing = transition_count > 0;
+        Some(Self {
+            disk: Arc::clone(&tree.disk),
+            paths,
+            transition_count,
+            index_write: tree.cache.prepare_write(),
+        })
+    }
+
+    /// Drops the transitions that the job made durable, given the `result` of [`Self::run`].
+    pub(crate) fn finish(self, tree: &mut OpenTree, result: Result<()>) -> Result<()> {
+        tree.unsynced_files.is_flushing = false;
+        let is_same_journal =
+            Arc::ptr_eq(&self.disk, &tree.disk) && tree.journal.readiness() != Readiness::Stale;
+        if result.is_err() {
+            tree.unsynced_files.paths = UnsyncedPaths::Failed;
+        } else if self.transition_count > 0 && is_same_journal {
+            tree.journal
+                .drop_synced_transitions(self.transition_count)?;
+        }
+        result
+    }
+
     /// Syncs one path at a time, so that the log's fsync never queues behind more than one file, and other
     /// processes' unsynced data stays unsynced (journal/working-tree-durability.md).
-    pub fn run(&self, get_flush_priority: impl Fn() -> FlushPriority) -> Result<()> {
-        self.index_write.iter().for_each(IndexWrite::run);
-        #[cfg(test)]
-        if crate::tests::faults::is_simulating() {
-            return Ok(());
+    pub(crate) fn run(&self, get_flush_priority: impl Fn() -> FlushPriority) -> Result<()> {
+        if let Some(index_write) = &self.index_write {
+            index_write.run();
         }
         let UnsyncedPaths::Listed(files) = &self.paths else {
             return self.sync_file_system();
@@ -149,7 +147,7 @@ impl FlushJob {
                 paths.extend(iterate_ancestors(path).chain([&b""[..]]));
             }
         }
-        let mut cursor = DirectoryCursor::new(self.root.as_fd());
+        let mut cursor = self.disk.create_cursor();
         // A directory comes after its files: a later command may have replaced one of them before it was synced.
         for (remaining_count, path) in paths.into_iter().enumerate().rev() {
             let priority = get_flush_priority();
@@ -166,18 +164,22 @@ impl FlushJob {
     }
 
     fn sync_file_system(&self) -> Result<()> {
-        rustix::fs::syncfs(&*self.root).in_operation("sync the file system of", b"")
+        self.disk
+            .system
+            .sync_file_system(self.disk.root())
+            .in_operation("sync the file system of", b"")
     }
 }
 
 /// Returns false if `path` cannot be opened for an fsync.
 fn sync_path(cursor: &mut DirectoryCursor<'_>, path: &[u8]) -> Result<bool> {
+    let system = cursor.disk.system;
     let (prefix, name) = split_path(path);
     let Some(directory) = cursor.find(prefix)? else {
         return Ok(true);
     };
     let name = if name.is_empty() { b"." } else { name };
-    match open_for_reading(directory, name).map(rustix::fs::fsync) {
+    match open_for_reading(directory, name).map(|file| system.sync_file(file.as_fd())) {
         // A removal is synced with its directory, and a special file has nothing to sync.
         Err(Errno::NOENT) | Ok(Err(Errno::INVAL)) => Ok(true),
         // A symlink or an unreadable file.

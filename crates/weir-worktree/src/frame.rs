@@ -4,7 +4,7 @@ use weir_format::codec::Reader;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Returns `body` after its length and its checksum, and the checksum. A file chains its frames through `seed`.
-pub fn encode_frame(body: &[u8], seed: u64) -> (Vec<u8>, u64) {
+pub(crate) fn encode_frame(body: &[u8], seed: u64) -> (Vec<u8>, u64) {
     let checksum = xxh3_64_with_seed(body, seed);
     (
         [
@@ -18,7 +18,7 @@ pub fn encode_frame(body: &[u8], seed: u64) -> (Vec<u8>, u64) {
 }
 
 /// Reads a frame's body and checksum. Returns `None` if the frame is truncated or damaged.
-pub fn read_frame<'a>(reader: &mut Reader<'a>, seed: u64) -> Option<(&'a [u8], u64)> {
+pub(crate) fn read_frame<'a>(reader: &mut Reader<'a>, seed: u64) -> Option<(&'a [u8], u64)> {
     let length = u64::from_le_bytes(reader.read_array("frame length").ok()?);
     let checksum = u64::from_le_bytes(reader.read_array("frame checksum").ok()?);
     let body = reader

@@ -19,6 +19,8 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+#![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
+
 mod caller;
 mod commands;
 mod context;
@@ -31,8 +33,9 @@ mod index;
 mod journal;
 mod maintenance;
 mod open_tree;
-mod parallel;
 mod scan;
+mod state_directory;
+mod system;
 #[cfg(test)]
 mod tests;
 mod update;

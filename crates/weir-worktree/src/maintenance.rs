@@ -7,8 +7,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::MutexGuard;
 
+use crate::commands::record_recent_edits;
+use crate::journal::Readiness;
 use crate::open_tree::OpenTree;
-use crate::scan::Scanner;
+use crate::scan::Backlog;
 use crate::working_tree::Shared;
 use crate::{Error, Result};
 
@@ -34,7 +36,7 @@ const MIN_WATCHED_FILE_AGE: Duration = Duration::from_secs(30);
 
 /// When each task is due.
 #[derive(Default)]
-pub struct Schedule {
+pub(crate) struct Schedule {
     refresh_time: Option<Instant>,
     flush_time: Option<Instant>,
     poll_time: Option<Instant>,
@@ -44,7 +46,7 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    pub fn handle_command_finished(&mut self, transition_count: usize) {
+    pub(crate) fn handle_command_finished(&mut self, transition_count: usize) {
         let now = Instant::now();
         self.refresh_time = Some(now + REFRESH_DELAY);
         self.flush_time = if transition_count >= MAX_TRANSITION_COUNT {
@@ -61,7 +63,7 @@ fn draw_flush_delay() -> Duration {
 }
 
 /// Runs until [`Schedule::is_stopping`] is set.
-pub fn run_maintenance(shared: &Shared) {
+pub(crate) fn run_maintenance(shared: &Shared) {
     thread::scope(|scope| {
         let mut flush_thread: Option<ScopedJoinHandle<'_, _>> = None;
         let mut was_after_command = false;
@@ -73,17 +75,17 @@ pub fn run_maintenance(shared: &Shared) {
             let now = Instant::now();
             if schedule.flush_time.take_if(|time| *time <= now).is_some() {
                 // A flush can take seconds, in which the watcher's queue must not fill up.
-                let spawn_flush = || {
+                let new_thread = if flush_thread
+                    .as_ref()
+                    .is_none_or(ScopedJoinHandle::is_finished)
+                {
                     thread::Builder::new()
                         .spawn_scoped(scope, || log_failure(shared.flush()))
                         .ok()
+                } else {
+                    None
                 };
-                match flush_thread
-                    .as_ref()
-                    .is_none_or(ScopedJoinHandle::is_finished)
-                    .then(spawn_flush)
-                    .flatten()
-                {
+                match new_thread {
                     Some(thread) => {
                         flush_thread = Some(thread);
                         schedule.poll_time = schedule
@@ -147,25 +149,21 @@ fn log_failure(result: Result<()>) {
 /// `should_record_edits` journals edits to unsynced files, so that a recovery keeps them. That can take an fsync.
 fn refresh_watcher(shared: &Shared, is_due: bool, should_record_edits: bool) -> bool {
     let tree: &mut OpenTree = &mut shared.tree.lock();
-    if !tree.is_recovered || tree.is_stale || !tree.watcher.is_enabled() {
+    let backlog = tree.detector.get_backlog();
+    if tree.journal.readiness() != Readiness::Ready || backlog == Backlog::Unsupported {
         return false;
     }
-    if is_due || tree.watcher.has_queued_events() {
+    if is_due || backlog == Backlog::Pending {
         let should_stop = || shared.waiting_count.load(Ordering::Relaxed) > 0;
-        let (scanner, watcher) = tree.create_scanner();
-        let result = watcher.refresh(
-            Scanner {
-                should_stop: Some(&should_stop),
-                ..scanner
-            },
-            MIN_WATCHED_FILE_AGE,
-        );
-        log_failure(
-            result.and_then(|result| match should_record_edits && !should_stop() {
-                true => tree.record_recent_edits(result.candidates),
-                false => Ok(()),
-            }),
-        );
+        let (mut scanner, detector) = tree.create_scanner();
+        scanner.should_stop = Some(&should_stop);
+        match detector.refresh(scanner, MIN_WATCHED_FILE_AGE) {
+            Ok(result) if should_record_edits && !should_stop() => {
+                log_failure(record_recent_edits(tree, result.candidates))
+            }
+            Ok(_) => {}
+            Err(error) => log_failure(Err(error)),
+        }
     }
     true
 }

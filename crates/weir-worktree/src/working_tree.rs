@@ -1,7 +1,6 @@
 //! The public handle of a working tree.
 
 use std::io::Read;
-use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -13,12 +12,15 @@ use weir_history::Change;
 
 use crate::disk::open_file;
 use crate::error::IoContext;
-use crate::flush::FlushPriority;
+use crate::flush::{FlushJob, FlushPriority};
 use crate::maintenance::{Schedule, run_maintenance};
-use crate::open_tree::{OpenTree, STATE_DIRECTORY};
+use crate::open_tree::OpenTree;
+use crate::state_directory::STATE_DIRECTORY;
+use crate::system::Linux;
+use crate::update::adopt_checkout;
 use crate::{
     CheckoutRequest, Commit, CommitRequest, Context, Description, Error, MergeOutcome,
-    MergeRequest, PathChange, Result, StagedCheckout, Status, TreeState,
+    MergeRequest, PathChange, Result, StagedCheckout, Status, TreeState, commands,
 };
 
 /// How a working tree is opened.
@@ -51,8 +53,8 @@ pub(crate) struct Shared {
 
 impl Shared {
     /// Syncs the files of all earlier commands, and saves the stat cache. Calls must not overlap.
-    pub fn flush(&self) -> Result<()> {
-        let Some(job) = self.tree.lock().begin_flush() else {
+    pub(crate) fn flush(&self) -> Result<()> {
+        let Some(job) = FlushJob::begin(&mut self.tree.lock()) else {
             return Ok(());
         };
         let result = job.run(|| match *self.schedule.lock() {
@@ -64,7 +66,7 @@ impl Shared {
             } => FlushPriority::Awaited,
             _ => FlushPriority::Background,
         });
-        self.tree.lock().finish_flush(job, result)
+        job.finish(&mut self.tree.lock(), result)
     }
 }
 
@@ -83,21 +85,20 @@ impl WorkingTree {
     /// Loads the state and the stat cache of the working tree at `root`.
     pub fn open(root: &Path, options: Options) -> Result<Self> {
         let shared = Arc::new(Shared {
-            tree: Mutex::new(OpenTree::open(root, options.background)?),
+            tree: Mutex::new(OpenTree::open(root, options, &Linux)?),
             waiting_count: AtomicUsize::new(0),
             repaired_file_count: AtomicUsize::new(0),
             schedule: Mutex::default(),
             schedule_changed: Condvar::new(),
         });
-        let maintenance_thread = options.background.then(|| {
+        let mut maintenance_thread = None;
+        if options.background {
             let shared = Arc::clone(&shared);
-            thread::Builder::new()
+            let thread = thread::Builder::new()
                 .name("worktree".to_owned())
-                .spawn(move || run_maintenance(&shared))
-        });
-        let maintenance_thread = maintenance_thread
-            .transpose()
-            .in_operation("start a thread for", root.as_os_str().as_bytes())?;
+                .spawn(move || run_maintenance(&shared));
+            maintenance_thread = Some(thread.at_path("start a thread for", root)?);
+        }
         Ok(Self {
             shared,
             maintenance_thread,
@@ -117,26 +118,26 @@ impl WorkingTree {
 
     /// Returns what is checked out and how the files differ from it.
     pub fn get_status(&self, context: Context<'_>) -> Result<Status> {
-        self.run_command(context, |tree| tree.get_status())
+        self.run_command(context, commands::get_status)
     }
 
     /// Returns the changes in `paths`, or in the whole tree if there are none, with the ids that a commit would
     /// give them. The new content is not stored: [`Self::open_file`] reads it.
     pub fn list_changes(&self, context: Context<'_>, paths: &[Vec<u8>]) -> Result<Vec<Change>> {
-        self.run_command(context, |tree| tree.list_changes(paths))
+        self.run_command(context, |tree| commands::list_changes(tree, paths))
     }
 
     /// Opens the content of the file, or the target of the symlink, at `path`. No symlink is followed.
     pub fn open_file(&self, path: &[u8]) -> Result<impl Read + use<>> {
         validate_path(path)?;
         let tree = self.shared.tree.lock();
-        open_file(&mut tree.create_cursor(), path)?
+        open_file(&mut tree.disk.create_cursor(), path)?
             .ok_or_else(|| Error::PathNotFound(path.to_vec()))
     }
 
     /// Commits, and returns after the manifest and this tree's new state are durable.
     pub fn commit(&self, context: Context<'_>, request: CommitRequest<'_>) -> Result<Commit> {
-        self.run_command(context, |tree| tree.commit(context, request))
+        self.run_command(context, |tree| commands::commit(tree, context, request))
     }
 
     /// Returns the changes that a commit of `paths` would hold, or the error that it would fail with.
@@ -145,13 +146,15 @@ impl WorkingTree {
         context: Context<'_>,
         paths: &[Vec<u8>],
     ) -> Result<Vec<PathChange>> {
-        self.run_command(context, |tree| tree.preview_commit(context, paths))
+        self.run_command(context, |tree| {
+            commands::preview_commit(tree, context, paths)
+        })
     }
 
     /// Moves to another manifest, and returns how many files were written or deleted. Uncommitted changes to other
     /// files stay.
     pub fn checkout(&self, context: Context<'_>, request: CheckoutRequest<'_>) -> Result<usize> {
-        self.run_command(context, |tree| tree.checkout(context, request))
+        self.run_command(context, |tree| commands::checkout(tree, context, request))
     }
 
     /// Makes `staged` the tree's first checkout, and returns its file count. Returns `None` and deletes it, unless
@@ -161,17 +164,17 @@ impl WorkingTree {
         context: Context<'_>,
         staged: StagedCheckout,
     ) -> Result<Option<usize>> {
-        self.run_command(context, |tree| tree.adopt_checkout(context, staged))
+        self.run_command(context, |tree| adopt_checkout(tree, context, staged))
     }
 
     /// Durably sets the branch of the next commit.
     pub fn set_branch(&self, context: Context<'_>, branch: &str) -> Result<()> {
-        self.run_command(context, |tree| tree.set_branch(branch))
+        self.run_command(context, |tree| commands::set_branch(tree, branch))
     }
 
     /// Merges other heads into the tree. Uncommitted changes to other files stay, and are not committed.
     pub fn merge(&self, context: Context<'_>, request: MergeRequest<'_>) -> Result<MergeOutcome> {
-        self.run_command(context, |tree| tree.merge(context, request))
+        self.run_command(context, |tree| commands::merge(tree, context, request))
     }
 
     /// Undoes the changes of `target`, and commits that with `description` if there is one and nothing conflicts.
@@ -182,12 +185,14 @@ impl WorkingTree {
         target: Id,
         description: Option<Description<'_>>,
     ) -> Result<MergeOutcome> {
-        self.run_command(context, |tree| tree.revert(context, target, description))
+        self.run_command(context, |tree| {
+            commands::revert(tree, context, target, description)
+        })
     }
 
     /// Resets the files that the pending merge changed, and returns how many were written or deleted.
     pub fn abort_merge(&self, context: Context<'_>) -> Result<usize> {
-        self.run_command(context, |tree| tree.abort_merge(context))
+        self.run_command(context, |tree| commands::abort_merge(tree, context))
     }
 
     /// Resets `paths` to their state in `source`, or in the checked-out manifest, and returns how many files were
@@ -198,7 +203,9 @@ impl WorkingTree {
         paths: &[Vec<u8>],
         source: Option<Id>,
     ) -> Result<usize> {
-        self.run_command(context, |tree| tree.restore(context, paths, source))
+        self.run_command(context, |tree| {
+            commands::restore(tree, context, paths, source)
+        })
     }
 
     /// Stops syncing files, now and when the handle is dropped, for a tree that is deleted or moved. The journal
@@ -217,18 +224,16 @@ impl WorkingTree {
         self.shared.waiting_count.fetch_sub(1, Ordering::Relaxed);
         let tree = &mut *guard.0;
         let is_background = self.maintenance_thread.is_some();
-        let result = tree
-            .reopen_if_needed(is_background)
-            .and_then(|()| tree.recover(context));
+        let result = tree.prepare(context);
         self.shared
             .repaired_file_count
-            .store(tree.journal.repaired_file_count, Ordering::Relaxed);
+            .store(tree.journal.repaired_file_count(), Ordering::Relaxed);
         let result = result.and_then(|()| command(tree));
         if is_background {
             self.shared
                 .schedule
                 .lock()
-                .handle_command_finished(tree.journal.transitions.len());
+                .handle_command_finished(tree.journal.transitions().len());
             self.shared.schedule_changed.notify_one();
         }
         result
@@ -256,6 +261,8 @@ struct CommandGuard<'a>(parking_lot::MutexGuard<'a, OpenTree>);
 
 impl Drop for CommandGuard<'_> {
     fn drop(&mut self) {
-        self.0.is_stale |= thread::panicking();
+        if thread::panicking() {
+            self.0.journal.mark_stale();
+        }
     }
 }

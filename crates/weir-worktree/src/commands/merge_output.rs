@@ -14,7 +14,7 @@ const MAX_JOURNALED_BYTES: usize = 128 << 10;
 
 /// Holds the records of a merge until its conflicts are known.
 #[derive(Default)]
-pub struct MergeOutput(Mutex<Vec<Record>>);
+pub(crate) struct MergeOutput(Mutex<Vec<Record>>);
 
 impl RecordSink for MergeOutput {
     fn write_record(&self, record: Record) -> Result<(), HistoryError> {
@@ -29,7 +29,7 @@ impl RecordSink for MergeOutput {
 
 impl MergeOutput {
     /// Returns the records of the conflicted files of `merge`, and sends the others to `sink`.
-    pub fn take_conflict_records(
+    pub(crate) fn take_conflict_records(
         self,
         merge: &TreeMerge,
         sink: &dyn RecordSink,

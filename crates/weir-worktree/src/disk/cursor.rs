@@ -7,7 +7,7 @@ use rustix::fs::{FileType, Mode, OFlags, RawDir, ResolveFlags};
 use rustix::io::Errno;
 use weir_format::path::{split_path, to_path};
 
-use super::{FileStat, stat_at};
+use super::{Disk, FileStat};
 use crate::Result;
 use crate::error::IoContext;
 
@@ -15,7 +15,7 @@ use crate::error::IoContext;
 const MAX_OPEN_DIRECTORY_COUNT: usize = 12;
 
 /// The result of resolving a directory prefix.
-pub enum Lookup<'a> {
+pub(crate) enum Lookup<'a> {
     /// An `O_PATH` descriptor of the directory.
     Found(BorrowedFd<'a>),
     /// A component does not exist.
@@ -25,29 +25,29 @@ pub enum Lookup<'a> {
 }
 
 /// Keeps the directories of the last prefix open, which makes visits in path order cheap.
-pub struct DirectoryCursor<'a> {
-    root: BorrowedFd<'a>,
+pub(crate) struct DirectoryCursor<'a> {
+    pub disk: &'a Disk,
     prefix: Vec<u8>,
     /// Each open directory, with the length of its part of `prefix`.
     stack: Vec<(usize, OwnedFd)>,
 }
 
 impl<'a> DirectoryCursor<'a> {
-    pub fn new(root: BorrowedFd<'a>) -> Self {
+    pub(crate) fn new(disk: &'a Disk) -> Self {
         Self {
-            root,
+            disk,
             prefix: Vec::new(),
             stack: Vec::new(),
         }
     }
 
     /// Resolves `prefix`.
-    pub fn look_up(&mut self, prefix: &[u8]) -> Result<Lookup<'_>> {
+    pub(crate) fn look_up(&mut self, prefix: &[u8]) -> Result<Lookup<'_>> {
         self.descend(prefix, false)
     }
 
     /// Returns the directory with `prefix`, or `None` if there is none.
-    pub fn find(&mut self, prefix: &[u8]) -> Result<Option<BorrowedFd<'_>>> {
+    pub(crate) fn find(&mut self, prefix: &[u8]) -> Result<Option<BorrowedFd<'_>>> {
         Ok(match self.descend(prefix, false)? {
             Lookup::Found(directory) => Some(directory),
             _ => None,
@@ -55,7 +55,7 @@ impl<'a> DirectoryCursor<'a> {
     }
 
     /// Returns the directory with `prefix`, creating it and its ancestors as needed.
-    pub fn create(&mut self, prefix: &[u8]) -> Result<BorrowedFd<'_>> {
+    pub(crate) fn create(&mut self, prefix: &[u8]) -> Result<BorrowedFd<'_>> {
         match self.descend(prefix, true)? {
             Lookup::Found(directory) => Ok(directory),
             Lookup::Absent => Err(Errno::NOENT).in_operation("create directory", to_path(prefix)),
@@ -66,12 +66,13 @@ impl<'a> DirectoryCursor<'a> {
     }
 
     /// Returns the metadata of `path`, or `None` if it does not exist.
-    pub fn stat(&mut self, path: &[u8]) -> Result<Option<FileStat>> {
+    pub(crate) fn stat(&mut self, path: &[u8]) -> Result<Option<FileStat>> {
+        let system = self.disk.system;
         let (prefix, name) = split_path(path);
         let Some(directory) = self.find(prefix)? else {
             return Ok(None);
         };
-        stat_at(directory, name).in_operation("stat", path)
+        system.stat_at(directory, name).in_operation("stat", path)
     }
 
     fn descend(&mut self, prefix: &[u8], should_create: bool) -> Result<Lookup<'_>> {
@@ -129,7 +130,7 @@ impl<'a> DirectoryCursor<'a> {
     fn get_top(&self) -> BorrowedFd<'_> {
         self.stack
             .last()
-            .map_or(self.root, |(_, directory)| directory.as_fd())
+            .map_or(self.disk.root(), |(_, directory)| directory.as_fd())
     }
 }
 
@@ -147,7 +148,10 @@ fn open_descendant(ancestor: BorrowedFd<'_>, path: &[u8]) -> rustix::io::Result<
 }
 
 /// Opens the directory `name` in `parent` for listing or syncing. Returns `None` if it is not a directory.
-pub fn open_directory(parent: BorrowedFd<'_>, name: &[u8]) -> rustix::io::Result<Option<OwnedFd>> {
+pub(crate) fn open_directory(
+    parent: BorrowedFd<'_>,
+    name: &[u8],
+) -> rustix::io::Result<Option<OwnedFd>> {
     let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
     match rustix::fs::openat(
         parent,
@@ -162,7 +166,7 @@ pub fn open_directory(parent: BorrowedFd<'_>, name: &[u8]) -> rustix::io::Result
 
 /// Calls `visit` with the name and type of each entry of the newly opened `directory`, whose prefix is `prefix`.
 /// The type may be [`FileType::Unknown`].
-pub fn list_directory(
+pub(crate) fn list_directory(
     directory: BorrowedFd<'_>,
     prefix: &[u8],
     mut visit: impl FnMut(&[u8], FileType) -> Result<()>,

@@ -10,12 +10,12 @@ use weir_format::path::split_path;
 use weir_format::{FileState, Mode, Reference};
 use weir_history::{HistoryError, hash_file};
 
-use super::{DirectoryCursor, FileStat, Fingerprint, Timestamp, has_writer, stat_at};
+use super::{DirectoryCursor, FileStat, Fingerprint, Timestamp, has_writer};
 use crate::error::IoContext;
 use crate::{Error, Result};
 
 /// The content of a regular file or the target of a symlink, with metadata from before it is read.
-pub struct OpenFile {
+pub(crate) struct OpenFile {
     pub stat: FileStat,
     pub mode: Mode,
     source: Source,
@@ -53,7 +53,10 @@ impl Read for OpenFile {
 }
 
 /// Opens `name` in `directory`. A symlink fails with `ELOOP`.
-pub fn open_for_reading(directory: BorrowedFd<'_>, name: &[u8]) -> rustix::io::Result<OwnedFd> {
+pub(crate) fn open_for_reading(
+    directory: BorrowedFd<'_>,
+    name: &[u8],
+) -> rustix::io::Result<OwnedFd> {
     // Without O_NONBLOCK, a FIFO that took the file's place would block the command.
     let flags =
         OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
@@ -61,19 +64,20 @@ pub fn open_for_reading(directory: BorrowedFd<'_>, name: &[u8]) -> rustix::io::R
 }
 
 /// Opens `path`. Returns `None` if it is absent, a directory or a special file.
-pub fn open_file(cursor: &mut DirectoryCursor<'_>, path: &[u8]) -> Result<Option<OpenFile>> {
+pub(crate) fn open_file(cursor: &mut DirectoryCursor<'_>, path: &[u8]) -> Result<Option<OpenFile>> {
+    let system = cursor.disk.system;
     let (prefix, name) = split_path(path);
     let Some(directory) = cursor.find(prefix)? else {
         return Ok(None);
     };
     let (stat, source) = match open_for_reading(directory, name) {
         Ok(file) => (
-            rustix::fs::fstat(&file).in_operation("stat", path)?.into(),
+            system.stat(file.as_fd()).in_operation("stat", path)?,
             Source::File(file.into()),
         ),
         Err(Errno::NOENT | Errno::NXIO) => return Ok(None),
         Err(Errno::LOOP) => {
-            let Some(stat) = stat_at(directory, name).in_operation("stat", path)? else {
+            let Some(stat) = system.stat_at(directory, name).in_operation("stat", path)? else {
                 return Ok(None);
             };
             let target = rustix::fs::readlinkat(directory, name, Vec::new())
@@ -87,7 +91,7 @@ pub fn open_file(cursor: &mut DirectoryCursor<'_>, path: &[u8]) -> Result<Option
 
 /// Returns the state that a commit would give `path`, and its fingerprint if that proves the content.
 /// `read_time` is a reading of the file system's clock from before this call.
-pub fn hash_path(
+pub(crate) fn hash_path(
     cursor: &mut DirectoryCursor<'_>,
     path: &[u8],
     read_time: Timestamp,
@@ -96,7 +100,7 @@ pub fn hash_path(
 }
 
 /// As [`hash_path`], with `compute_content` reading the file.
-pub fn read_path(
+pub(crate) fn read_path(
     cursor: &mut DirectoryCursor<'_>,
     path: &[u8],
     read_time: Timestamp,

@@ -1,15 +1,13 @@
 //! File metadata, and the rules for when unchanged metadata proves unchanged content.
 
 use std::num::NonZeroU64;
-use std::os::fd::BorrowedFd;
 use std::sync::LazyLock;
 
-use rustix::fs::{AtFlags, FileType, Stat};
-use rustix::io::Errno;
+use rustix::fs::{FileType, Stat};
 use weir_format::Mode;
 
 /// Nanoseconds since the Unix epoch, by the file system's clock.
-pub type Timestamp = i128;
+pub(crate) type Timestamp = i128;
 
 const NANOSECONDS_PER_SECOND: Timestamp = 1_000_000_000;
 /// A `write` sets the timestamps before it copies its data. Where a reader cannot wait for it, it gets this long.
@@ -19,23 +17,23 @@ const COARSEST_TICK_NANOSECONDS: Timestamp = 2 * NANOSECONDS_PER_SECOND;
 
 /// A hash of a file's inode number, size, permissions, mtime and ctime.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Fingerprint(pub NonZeroU64);
+pub(crate) struct Fingerprint(pub NonZeroU64);
 
 /// The fields of `stat` that the working tree uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct FileStat {
+pub(crate) struct FileStat {
     pub size: u64,
     pub inode: u64,
     raw_mode: u32,
     is_hard_linked: bool,
     owner_id: u32,
-    modified: Timestamp,
+    pub modified: Timestamp,
     pub changed: Timestamp,
 }
 
 impl From<Stat> for FileStat {
     fn from(stat: Stat) -> Self {
-        let stat = Self {
+        Self {
             size: stat.st_size as u64,
             inode: stat.st_ino,
             raw_mode: stat.st_mode,
@@ -45,20 +43,13 @@ impl From<Stat> for FileStat {
                 + stat.st_mtime_nsec as Timestamp,
             changed: stat.st_ctime as Timestamp * NANOSECONDS_PER_SECOND
                 + stat.st_ctime_nsec as Timestamp,
-        };
-        #[cfg(test)]
-        let stat = Self {
-            modified: crate::tests::faults::round_timestamp(stat.modified),
-            changed: crate::tests::faults::round_timestamp(stat.changed),
-            ..stat
-        };
-        stat
+        }
     }
 }
 
 impl FileStat {
     /// Returns the manifest mode, or `None` for a directory or a special file.
-    pub fn get_mode(&self) -> Option<Mode> {
+    pub(crate) fn get_mode(&self) -> Option<Mode> {
         match FileType::from_raw_mode(self.raw_mode) {
             FileType::RegularFile if self.raw_mode & 0o100 != 0 => Some(Mode::Executable),
             FileType::RegularFile => Some(Mode::File),
@@ -67,22 +58,22 @@ impl FileStat {
         }
     }
 
-    pub fn is_directory(&self) -> bool {
+    pub(crate) fn is_directory(&self) -> bool {
         FileType::from_raw_mode(self.raw_mode) == FileType::Directory
     }
 
     /// Whether this is a file with more than one name.
-    pub fn is_hard_linked(&self) -> bool {
+    pub(crate) fn is_hard_linked(&self) -> bool {
         self.is_hard_linked && !self.is_directory()
     }
 
     /// Whether this process owns the file and the owner may write it.
-    pub fn is_writable_as_owner(&self) -> bool {
+    pub(crate) fn is_writable_as_owner(&self) -> bool {
         static USER_ID: LazyLock<u32> = LazyLock::new(|| rustix::process::geteuid().as_raw());
         self.raw_mode & 0o200 != 0 && self.owner_id == *USER_ID
     }
 
-    pub fn get_fingerprint(&self) -> Fingerprint {
+    pub(crate) fn get_fingerprint(&self) -> Fingerprint {
         let fields = [
             self.inode,
             self.size,
@@ -96,7 +87,7 @@ impl FileStat {
 
     /// Returns the fingerprint of a file whose content was read after the file system's clock showed `read_time`,
     /// unless a later edit could fall in the tick of the last one and leave the fingerprint as it is.
-    pub fn get_fingerprint_after_read(&self, read_time: Timestamp) -> Option<Fingerprint> {
+    pub(crate) fn get_fingerprint_after_read(&self, read_time: Timestamp) -> Option<Fingerprint> {
         let tick = if self.changed % NANOSECONDS_PER_SECOND == 0 {
             COARSEST_TICK_NANOSECONDS
         } else {
@@ -107,12 +98,12 @@ impl FileStat {
 
     /// Returns the fingerprint of a file that was just written and then given an explicit mtime. Any later write
     /// makes mtime and ctime equal, so if they differ now, even a write in this tick changes the fingerprint.
-    pub fn get_fingerprint_after_write(&self) -> Option<Fingerprint> {
+    pub(crate) fn get_fingerprint_after_write(&self) -> Option<Fingerprint> {
         (self.modified != self.changed).then(|| self.get_fingerprint())
     }
 
     /// Whether `later` shows the same, unmodified file. Unlinking another name of a file changes only its ctime.
-    pub fn is_unmodified(&self, later: &Self) -> bool {
+    pub(crate) fn is_unmodified(&self, later: &Self) -> bool {
         *self
             == if self.is_hard_linked {
                 Self {
@@ -123,13 +114,5 @@ impl FileStat {
             } else {
                 *later
             }
-    }
-}
-
-/// Returns the metadata of `name` in `directory` without following a symlink, or `None` if it does not exist.
-pub fn stat_at(directory: BorrowedFd<'_>, name: &[u8]) -> rustix::io::Result<Option<FileStat>> {
-    match rustix::fs::statat(directory, name, AtFlags::SYMLINK_NOFOLLOW) {
-        Err(Errno::NOENT) => Ok(None),
-        result => result.map(|stat| Some(stat.into())),
     }
 }

@@ -5,18 +5,19 @@ use std::os::fd::AsFd;
 use rustix::fs::FileType;
 use weir_format::path::{is_reserved, split_path, to_prefix};
 
-use super::{DirectoryCursor, list_directory, open_directory, stat_at};
+use super::{DirectoryCursor, list_directory, open_directory};
 use crate::Result;
 use crate::error::IoContext;
 
 /// Everything at and below a directory. A `.git` or `.weir` directory counts as a file.
 #[derive(Default)]
-pub struct Subtree {
+pub(crate) struct Subtree {
     pub file_paths: Vec<Vec<u8>>,
     pub directory_paths: Vec<Vec<u8>>,
 }
 
-pub fn list_subtree(cursor: &mut DirectoryCursor<'_>, path: &[u8]) -> Result<Subtree> {
+pub(crate) fn list_subtree(cursor: &mut DirectoryCursor<'_>, path: &[u8]) -> Result<Subtree> {
+    let system = cursor.disk.system;
     let mut subtree = Subtree::default();
     let mut pending_paths = vec![path.to_vec()];
     while let Some(path) = pending_paths.pop() {
@@ -33,8 +34,9 @@ pub fn list_subtree(cursor: &mut DirectoryCursor<'_>, path: &[u8]) -> Result<Sub
             let child_path = [&prefix, name].concat();
             let is_directory = match file_type {
                 FileType::Unknown => {
-                    let stat =
-                        stat_at(directory.as_fd(), name).in_operation("stat", &child_path)?;
+                    let stat = system
+                        .stat_at(directory.as_fd(), name)
+                        .in_operation("stat", &child_path)?;
                     stat.is_some_and(|stat| stat.is_directory())
                 }
                 file_type => file_type == FileType::Directory,

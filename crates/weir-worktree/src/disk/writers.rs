@@ -21,7 +21,7 @@ const LOCAL_FILE_SYSTEM_TYPES: [u32; 7] = [
 const F_SETSIG: libc::c_int = 10;
 
 /// Fails with `ENOTSUP` unless leases and inotify reveal every writer on the file system of `file`.
-pub fn check_file_system_is_local(file: BorrowedFd<'_>) -> rustix::io::Result<()> {
+pub(crate) fn check_file_system_is_local(file: BorrowedFd<'_>) -> rustix::io::Result<()> {
     let file_system_type = rustix::fs::fstatfs(file)?.f_type as u32;
     LOCAL_FILE_SYSTEM_TYPES
         .contains(&file_system_type)
@@ -34,7 +34,7 @@ pub fn check_file_system_is_local(file: BorrowedFd<'_>) -> rustix::io::Result<()
 ///
 /// The kernel refuses a read lease on such a file. A granted lease ends with the next system call: a writer's
 /// `open` in between waits for that, or fails with `EAGAIN` if it is non-blocking.
-pub fn has_writer(file: BorrowedFd<'_>) -> io::Result<bool> {
+pub(crate) fn has_writer(file: BorrowedFd<'_>) -> io::Result<bool> {
     let run_fcntl = |command, argument: libc::c_int| {
         // SAFETY: `file` is open, and both commands take an integer argument.
         let status = unsafe { libc::fcntl(file.as_raw_fd(), command, argument) };

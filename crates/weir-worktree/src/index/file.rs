@@ -22,7 +22,7 @@ const FIRST_SEED: u64 = u64::from_le_bytes(*b"WEIRIDX2");
 const MIN_COMPACTION_BYTES: u64 = 256 << 10;
 
 /// The position at which the next frame is appended.
-pub struct IndexFile {
+pub(crate) struct IndexFile {
     path: PathBuf,
     first_frame_length: u64,
     /// The length of the valid frames, or 0 if the file must be rewritten.
@@ -33,7 +33,7 @@ pub struct IndexFile {
 
 impl IndexFile {
     /// Reads the valid frames in `state_directory`. An absent or damaged file gives an empty index.
-    pub fn load(state_directory: &Path) -> (Self, Index) {
+    pub(crate) fn load(state_directory: &Path) -> (Self, Index) {
         let mut file = Self::new(state_directory);
         let bytes = Bytes::from(fs::read(&file.path).unwrap_or_default());
         let mut reader = Reader::new(&bytes);
@@ -51,8 +51,7 @@ impl IndexFile {
         (file, index)
     }
 
-    /// Returns a position at which the next save rewrites the file.
-    pub fn new(state_directory: &Path) -> Self {
+    fn new(state_directory: &Path) -> Self {
         let path = state_directory.join("index");
         Self {
             path,
@@ -63,8 +62,15 @@ impl IndexFile {
         }
     }
 
+    /// Makes the next save rewrite the file.
+    pub(crate) fn rewind(&mut self) {
+        self.length = 0;
+        self.checksum = FIRST_SEED;
+        self.manifest = None;
+    }
+
     /// Encodes the changes of `index` since the last call, or all of it if the changes have piled up.
-    pub fn prepare_write(&mut self, index: &mut Index) -> Option<IndexWrite> {
+    pub(crate) fn prepare_write(&mut self, index: &mut Index) -> Option<IndexWrite> {
         let prefixes = std::mem::take(&mut index.unsaved_prefixes);
         if prefixes.is_empty() && self.manifest == index.manifest {
             return None;
@@ -73,7 +79,7 @@ impl IndexFile {
             || self.length - self.first_frame_length
                 > MIN_COMPACTION_BYTES.max(self.first_frame_length)
         {
-            (self.length, self.checksum) = (0, FIRST_SEED);
+            self.rewind();
             encode_directories(index, index.iterate_directories(b""))
         } else {
             encode_directories(index, prefixes.iter().map(AsRef::as_ref))
@@ -92,12 +98,14 @@ impl IndexFile {
         if self.length == 0 {
             self.first_frame_length = length;
         }
-        (self.length, self.checksum, self.manifest) = (length, checksum, manifest);
+        self.length = length;
+        self.checksum = checksum;
+        self.manifest = manifest;
     }
 }
 
 /// A frame to append, or to replace the file with if `offset` is 0.
-pub struct IndexWrite {
+pub(crate) struct IndexWrite {
     path: PathBuf,
     offset: u64,
     frame: Vec<u8>,
@@ -105,7 +113,7 @@ pub struct IndexWrite {
 
 impl IndexWrite {
     /// A failure is only logged. Checksums are chained, so a reader stops before the frame that is missing.
-    pub fn run(&self) {
+    pub(crate) fn run(&self) {
         let result = if self.offset == 0 {
             let temporary_path = self.path.with_extension("new");
             fs::write(&temporary_path, &self.frame)
@@ -165,11 +173,11 @@ fn apply_frame(index: &mut Index, body: Bytes) -> Result<(), FormatError> {
 
 fn decode_directory(bytes: &[u8]) -> Directory {
     let mut reader = Reader::new(bytes);
-    let read_next = || {
-        (!reader.is_empty())
-            .then(|| read_entry(&mut reader).expect("the frame passed its checksum"))
-    };
-    std::iter::from_fn(read_next).collect()
+    let mut entries = Vec::new();
+    while !reader.is_empty() {
+        entries.push(read_entry(&mut reader).expect("the frame passed its checksum"));
+    }
+    Directory::from_iter(entries)
 }
 
 fn read_entry(reader: &mut Reader<'_>) -> Result<(Box<[u8]>, IndexEntry), FormatError> {

@@ -2,6 +2,7 @@
 //!
 //! The index is derived data. It is never fsynced, and a lost or stale index costs only time.
 
+mod cache;
 mod file;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,12 +12,14 @@ use std::sync::LazyLock;
 use weir_format::path::{iterate_ancestors, split_path, to_prefix};
 use weir_format::{FileState, Id};
 
-pub use self::file::{IndexFile, IndexWrite};
+pub(crate) use self::cache::StatCache;
+use self::file::IndexFile;
+pub(crate) use self::file::IndexWrite;
 use crate::disk::{FileStat, Fingerprint};
 
 /// A tracked file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct IndexEntry {
+pub(crate) struct IndexEntry {
     pub file: FileState,
     /// If the file on disk has this fingerprint, it equals `file`.
     pub fingerprint: Option<Fingerprint>,
@@ -24,19 +27,19 @@ pub struct IndexEntry {
 
 impl IndexEntry {
     /// Whether `stat` proves that the file on disk equals [`Self::file`].
-    pub fn matches(&self, stat: &FileStat) -> bool {
+    pub(crate) fn matches(&self, stat: &FileStat) -> bool {
         self.fingerprint == Some(stat.get_fingerprint())
     }
 }
 
 /// The tracked files directly in one directory, by name.
-pub type Directory = BTreeMap<Box<[u8]>, IndexEntry>;
+pub(crate) type Directory = BTreeMap<Box<[u8]>, IndexEntry>;
 
 /// Opening a tree decodes no directory. A command decodes those that it uses, and a scan does so in parallel.
 type LazyDirectory = LazyLock<Directory, Box<dyn FnOnce() -> Directory + Send>>;
 
 #[derive(Default)]
-pub struct Index {
+pub(crate) struct Index {
     /// The manifest whose tree the index lists.
     manifest: Option<Id>,
     /// By directory prefix. A directory with no file directly in it is absent.
@@ -47,7 +50,7 @@ pub struct Index {
 
 impl Index {
     /// Returns the index of `manifest`, which only a new [`IndexFile`] saves whole. `entries` is in path order.
-    pub fn from_entries<'a>(
+    pub(crate) fn from_entries<'a>(
         manifest: Id,
         entries: impl Iterator<Item = (&'a [u8], IndexEntry)>,
     ) -> Self {
@@ -77,31 +80,34 @@ impl Index {
         }
     }
 
-    pub fn manifest(&self) -> Option<Id> {
+    pub(crate) fn manifest(&self) -> Option<Id> {
         self.manifest
     }
 
     /// Records that the entries now list the tree of `manifest`.
-    pub fn set_manifest(&mut self, manifest: Option<Id>) {
+    pub(crate) fn set_manifest(&mut self, manifest: Option<Id>) {
         self.manifest = manifest;
     }
 
-    pub fn get(&self, path: &[u8]) -> Option<&IndexEntry> {
+    pub(crate) fn get(&self, path: &[u8]) -> Option<&IndexEntry> {
         let (prefix, name) = split_path(path);
         self.directories.get(prefix)?.get(name)
     }
 
     /// Returns the tracked state of `path`.
-    pub fn get_file(&self, path: &[u8]) -> Option<FileState> {
+    pub(crate) fn get_file(&self, path: &[u8]) -> Option<FileState> {
         self.get(path).map(|entry| entry.file)
     }
 
-    pub fn get_directory(&self, prefix: &[u8]) -> Option<&Directory> {
+    pub(crate) fn get_directory(&self, prefix: &[u8]) -> Option<&Directory> {
         self.directories.get(prefix).map(LazyLock::force)
     }
 
     /// Iterates over the prefixes of the directories at and below `prefix` that directly hold a tracked file.
-    pub fn iterate_directories<'a>(&'a self, prefix: &[u8]) -> impl Iterator<Item = &'a [u8]> {
+    pub(crate) fn iterate_directories<'a>(
+        &'a self,
+        prefix: &[u8],
+    ) -> impl Iterator<Item = &'a [u8]> {
         let directories = self
             .directories
             .range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded));
@@ -111,12 +117,12 @@ impl Index {
     }
 
     /// Whether any tracked file lies below `prefix`.
-    pub fn has_files_below(&self, prefix: &[u8]) -> bool {
+    pub(crate) fn has_files_below(&self, prefix: &[u8]) -> bool {
         self.iterate_directories(prefix).next().is_some()
     }
 
     /// Returns the topmost directory above `path` that has no tracked file below it.
-    pub fn find_untracked_ancestor<'a>(&self, path: &'a [u8]) -> Option<&'a [u8]> {
+    pub(crate) fn find_untracked_ancestor<'a>(&self, path: &'a [u8]) -> Option<&'a [u8]> {
         if self.directories.contains_key(split_path(path).0) {
             return None;
         }
@@ -124,7 +130,7 @@ impl Index {
     }
 
     /// Sets or removes the entry of `path`.
-    pub fn set(&mut self, path: &[u8], entry: Option<IndexEntry>) {
+    pub(crate) fn set(&mut self, path: &[u8], entry: Option<IndexEntry>) {
         let (prefix, name) = split_path(path);
         if !self.unsaved_prefixes.contains(prefix) {
             self.unsaved_prefixes.insert(prefix.into());
@@ -132,7 +138,9 @@ impl Index {
         match (self.directories.get_mut(prefix), entry) {
             (Some(directory), Some(entry)) => match directory.get_mut(name) {
                 Some(existing) => *existing = entry,
-                None => drop(directory.insert(name.into(), entry)),
+                None => {
+                    directory.insert(name.into(), entry);
+                }
             },
             (None, Some(entry)) => {
                 let directory = Directory::from([(name.into(), entry)]);
@@ -150,7 +158,12 @@ impl Index {
     }
 
     /// Records that `path` held `file` when it had `fingerprint`, if `file` is its tracked state.
-    pub fn confirm(&mut self, path: &[u8], file: FileState, fingerprint: Option<Fingerprint>) {
+    pub(crate) fn confirm(
+        &mut self,
+        path: &[u8],
+        file: FileState,
+        fingerprint: Option<Fingerprint>,
+    ) {
         if self
             .get(path)
             .is_some_and(|entry| entry.file == file && entry.fingerprint != fingerprint)

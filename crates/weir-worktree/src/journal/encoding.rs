@@ -5,19 +5,19 @@ use weir_format::limits::{MAX_BRANCH_BYTES, MAX_PATH_BYTES};
 use weir_format::{Entry, FormatError, Id, Record, encode_records, parse_records};
 use weir_history::{Change, Conflict, ConflictKind};
 
-use super::{Journal, PendingMerge, Phase, ReplacedPaths, Transition, TreeState};
+use super::{JournalRecord, PendingMerge, Phase, ReplacedPaths, Transition, TreeState};
 
 type Result<T> = std::result::Result<T, FormatError>;
 
-pub fn write_optional_id(output: &mut Vec<u8>, id: Option<Id>) {
+pub(crate) fn write_optional_id(output: &mut Vec<u8>, id: Option<Id>) {
     write_list(output, id.as_slice(), |output, id| output.extend(id.0));
 }
 
-pub fn read_optional_id(reader: &mut Reader<'_>) -> Result<Option<Id>> {
+pub(crate) fn read_optional_id(reader: &mut Reader<'_>) -> Result<Option<Id>> {
     Ok(read_list(reader, |reader| reader.read_id("manifest id"))?.pop())
 }
 
-impl Journal {
+impl JournalRecord {
     pub(super) fn write_to(&self, output: &mut Vec<u8>) {
         write_state(output, &self.state);
         write_list(output, &self.transitions, write_transition);
@@ -29,14 +29,14 @@ impl Journal {
             Phase::Undoing => (3, None),
         };
         output.push(tag);
-        previous
-            .into_iter()
-            .for_each(|previous| write_state(output, previous));
+        if let Some(previous) = previous {
+            write_state(output, previous);
+        }
         write_varint(output, self.repaired_file_count as u64);
         write_bytes(output, &encode_records(&self.conflict_records));
-        self.transitions
-            .iter()
-            .for_each(|transition| write_extension(output, transition));
+        for transition in &self.transitions {
+            write_extension(output, transition);
+        }
     }
 
     pub(super) fn read_from(reader: &mut Reader<'_>) -> Result<Self> {
@@ -218,7 +218,9 @@ fn write_list<Item>(
     write_item: impl Fn(&mut Vec<u8>, &Item),
 ) {
     write_varint(output, items.len() as u64);
-    items.iter().for_each(|item| write_item(output, item));
+    for item in items {
+        write_item(output, item);
+    }
 }
 
 fn read_list<Item>(

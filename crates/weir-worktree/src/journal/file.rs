@@ -10,15 +10,17 @@ use std::path::Path;
 
 use weir_format::codec::{Reader, write_varint};
 
-use super::Journal;
+use super::JournalRecord;
 use crate::frame::{encode_frame, read_frame};
+use crate::system::System;
 
 const FILE_NAMES: [&str; 2] = ["journal-0", "journal-1"];
 /// It doubles as the format version: another version fails the checksum.
 const CHECKSUM_SEED: u64 = u64::from_le_bytes(*b"WEIRJNL1");
 const BLOCK_BYTES: usize = 4096;
 
-pub struct JournalFile {
+pub(crate) struct JournalFile {
+    system: &'static dyn System,
     files: [File; 2],
     generation: u64,
     /// The file that writes leave alone.
@@ -29,7 +31,7 @@ pub struct JournalFile {
 
 impl JournalFile {
     /// Creates both files in `directory`, durably apart from their directory entries.
-    pub fn create(directory: &Path, journal: &Journal) -> io::Result<()> {
+    pub(crate) fn create(directory: &Path, journal: &JournalRecord) -> io::Result<()> {
         FILE_NAMES.iter().try_for_each(|name| {
             let file = File::create(directory.join(name))?;
             file.write_all_at(&encode_journal(journal, 0), 0)?;
@@ -38,7 +40,10 @@ impl JournalFile {
     }
 
     /// Returns the newest valid journal in `directory`, or `None` if there is none.
-    pub fn open(directory: &Path) -> io::Result<Option<(Self, Journal)>> {
+    pub(crate) fn open(
+        directory: &Path,
+        system: &'static dyn System,
+    ) -> io::Result<Option<(Self, JournalRecord)>> {
         let [first, second] = FILE_NAMES.map(|name| {
             File::options()
                 .read(true)
@@ -60,6 +65,7 @@ impl JournalFile {
         Ok(newest.map(|(generation, retained_index, journal)| {
             (
                 Self {
+                    system,
                     files,
                     generation,
                     retained_index,
@@ -71,7 +77,7 @@ impl JournalFile {
     }
 
     /// Makes the journal that [`Self::open`] returned durable, unless a later one is.
-    pub fn sync_retained(&mut self) -> io::Result<()> {
+    pub(crate) fn sync_retained(&mut self) -> io::Result<()> {
         if !self.is_retained_synced {
             self.sync_file(self.retained_index)?;
             self.is_retained_synced = true;
@@ -80,17 +86,16 @@ impl JournalFile {
     }
 
     /// Writes `journal` so that it survives the end of this process, but not necessarily a power loss.
-    pub fn write(&mut self, journal: &Journal) -> io::Result<()> {
+    pub(crate) fn write(&mut self, journal: &JournalRecord) -> io::Result<()> {
         self.sync_retained()?;
         self.generation += 1;
-        #[cfg(test)]
-        crate::tests::faults::reach_fault_point()?;
-        self.files[1 - self.retained_index]
-            .write_all_at(&encode_journal(journal, self.generation), 0)
+        let bytes = encode_journal(journal, self.generation);
+        self.system
+            .write_journal(&self.files[1 - self.retained_index], &bytes)
     }
 
     /// Makes the journal of the last [`Self::write`] durable.
-    pub fn sync_written(&mut self) -> io::Result<()> {
+    pub(crate) fn sync_written(&mut self) -> io::Result<()> {
         self.sync_file(1 - self.retained_index)?;
         self.retained_index = 1 - self.retained_index;
         Ok(())
@@ -100,12 +105,12 @@ impl JournalFile {
     /// this file and overwrite the other, so the pages are written again, which makes them dirty.
     fn sync_file(&self, file_index: usize) -> io::Result<()> {
         let file = &self.files[file_index];
-        #[cfg(test)]
-        let result = crate::tests::faults::sync_journal(file, FILE_NAMES[file_index]);
-        #[cfg(not(test))]
-        let result = file.sync_data();
-        // The caller gets the error of the fsync, whatever the result of the write.
-        result.inspect_err(|_| drop(read_file(file).and_then(|bytes| file.write_all_at(&bytes, 0))))
+        let result = self.system.sync_journal(file);
+        if result.is_err() {
+            // The caller gets the error of the fsync, whatever the result of the write.
+            let _ = read_file(file).and_then(|bytes| file.write_all_at(&bytes, 0));
+        }
+        result
     }
 }
 
@@ -115,7 +120,7 @@ fn read_file(file: &File) -> io::Result<Vec<u8>> {
     Ok(bytes)
 }
 
-fn encode_journal(journal: &Journal, generation: u64) -> Vec<u8> {
+fn encode_journal(journal: &JournalRecord, generation: u64) -> Vec<u8> {
     let mut body = Vec::new();
     write_varint(&mut body, generation);
     journal.write_to(&mut body);
@@ -125,10 +130,10 @@ fn encode_journal(journal: &Journal, generation: u64) -> Vec<u8> {
     frame
 }
 
-fn decode_journal(bytes: &[u8]) -> Option<(u64, Journal)> {
+fn decode_journal(bytes: &[u8]) -> Option<(u64, JournalRecord)> {
     let mut reader = Reader::new(read_frame(&mut Reader::new(bytes), CHECKSUM_SEED)?.0);
     Some((
         reader.read_varint("generation").ok()?,
-        Journal::read_from(&mut reader).ok()?,
+        JournalRecord::read_from(&mut reader).ok()?,
     ))
 }

@@ -2,145 +2,220 @@
 
 mod encoding;
 mod file;
+mod record;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::Path;
 
-use weir_format::{FileState, Id, Record};
-use weir_history::{Change, Conflict};
+use weir_format::{FileState, Record};
 
-pub use self::encoding::{read_optional_id, write_optional_id};
-pub use self::file::JournalFile;
+pub(crate) use self::encoding::{read_optional_id, write_optional_id};
+use self::file::JournalFile;
+use self::record::JournalRecord;
+pub use self::record::{PendingMerge, TreeState};
+pub(crate) use self::record::{Phase, ReplacedPaths, Transition};
+use crate::error::IoContext;
+use crate::state_directory::STATE_DIRECTORY;
+use crate::system::System;
+use crate::{Error, Result};
 
-/// Beyond this many, a transition does not list its replaced paths, so that the journal stays small.
-const MAX_REPLACED_PATH_COUNT: usize = 256;
-
-/// What a working tree has checked out.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct TreeState {
-    /// The checked-out manifest, or `None` before the first commit or checkout.
-    pub id: Option<Id>,
-    /// The branch of the next commit.
-    pub branch: String,
-    pub merge: Option<PendingMerge>,
+/// What must happen before the next command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Readiness {
+    /// Nothing: no transition is unfinished, and the files and the index agree with the journal.
+    Ready,
+    /// The journal was just opened, or a transition is unfinished.
+    NeedsRecovery,
+    /// A write failed or a command panicked, so the tree must be opened again.
+    Stale,
 }
 
-/// A merge or revert whose result is in the working tree and is not committed yet.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct PendingMerge {
-    /// The parents of the next commit. A revert has only the checked-out manifest.
-    pub parents: Vec<Id>,
-    /// The conflicts as the merge reported them. Editing a file does not remove it from the list.
-    pub conflicts: Vec<Conflict>,
-    /// The paths that the merge changed, sorted.
-    pub(crate) paths: Vec<Vec<u8>>,
-    /// The branch to return to on an abort.
-    pub(crate) previous_branch: String,
+/// The journal in memory and on disk. Every change of either goes through its methods.
+pub(crate) struct Journal {
+    record: JournalRecord,
+    file: JournalFile,
+    readiness: Readiness,
 }
 
-impl PendingMerge {
-    /// Returns how many files the merge wrote or deleted.
-    pub fn count_changed_files(&self) -> usize {
-        self.paths.len()
-    }
-}
-
-/// An update or commit whose files were not fsynced yet.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Transition {
-    pub from: Option<Id>,
-    pub to: Option<Id>,
-    /// The paths at which the change on disk is not the one in the diff of `from` and `to`, sorted.
-    pub overrides: Vec<Change>,
-    /// The uncommitted files that the update was told to overwrite.
-    pub discarded: Vec<(Vec<u8>, FileState)>,
-    pub replaced_paths: ReplacedPaths,
-    /// What the agent was seen to leave at unsynced paths, after this transition and before the next.
-    pub edits: BTreeMap<Vec<u8>, Option<FileState>>,
-    /// The [`Journal::conflict_records`] that the transition may have written or overwritten.
-    pub conflict_records: Vec<Record>,
-}
-
-/// The paths that were not overwritten in place, apart from those added or deleted. A crash can remove their files.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum ReplacedPaths {
-    Listed(BTreeSet<Vec<u8>>),
-    Unknown,
-}
-
-impl Default for ReplacedPaths {
-    fn default() -> Self {
-        Self::Listed(BTreeSet::new())
-    }
-}
-
-impl ReplacedPaths {
-    pub fn extend<'a>(&mut self, new_paths: impl Iterator<Item = &'a [u8]>) {
-        if let Self::Listed(paths) = self {
-            paths.extend(
-                new_paths
-                    .take(MAX_REPLACED_PATH_COUNT + 1)
-                    .map(<[u8]>::to_vec),
-            );
-            if paths.len() > MAX_REPLACED_PATH_COUNT {
-                *self = Self::Unknown;
-            }
-        }
+impl Journal {
+    /// Creates the journal of an empty tree in `directory`, durably apart from the directory's entries.
+    pub(crate) fn create(directory: &Path, branch: &str) -> io::Result<()> {
+        let mut record = JournalRecord::default();
+        branch.clone_into(&mut record.state.branch);
+        JournalFile::create(directory, &record)
     }
 
-    pub fn may_contain(&self, path: &[u8]) -> bool {
-        match self {
-            Self::Listed(paths) => paths.contains(path),
-            Self::Unknown => true,
-        }
-    }
-}
-
-impl Transition {
-    /// Returns the last state that [`Self::edits`] or [`Self::overrides`] gives `path`.
-    pub fn find_listed_state(&self, path: &[u8]) -> Option<Option<FileState>> {
-        self.edits.get(path).copied().or_else(|| {
-            let index = self
-                .overrides
-                .binary_search_by(|change| (*change.path).cmp(path))
-                .ok()?;
-            Some(self.overrides[index].new)
+    pub(crate) fn open(directory: &Path, system: &'static dyn System) -> Result<Self> {
+        let (file, record) = JournalFile::open(directory, system)
+            .at_path("read the journal in", directory)?
+            .ok_or_else(|| Error::DamagedState(directory.to_owned()))?;
+        Ok(Self {
+            record,
+            file,
+            readiness: Readiness::NeedsRecovery,
         })
     }
 
-    /// Turns this into the transition that undoes it.
-    pub fn reverse(&mut self) {
-        std::mem::swap(&mut self.from, &mut self.to);
-        self.discarded.clear();
-        self.overrides
-            .iter_mut()
-            .for_each(|change| std::mem::swap(&mut change.old, &mut change.new));
+    pub(crate) fn readiness(&self) -> Readiness {
+        self.readiness
     }
-}
 
-/// What remains to be done for the last transition.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub enum Phase {
-    #[default]
-    Finished,
-    /// Its manifest is being stored. It writes no files.
-    Committing { previous: TreeState },
-    /// Its files are being written.
-    Updating { previous: TreeState },
-    /// It is the reverse of an update that failed, and its files are being written.
-    Undoing,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Journal {
     /// The state after the last transition.
-    pub state: TreeState,
-    /// Oldest first.
-    pub transitions: Vec<Transition>,
-    pub phase: Phase,
-    /// Identifies the page cache that holds the files of `transitions`. If it changed, they may be lost.
-    pub cache_epoch: u64,
-    /// How many files recoveries have rewritten after a power loss, since the last commit.
-    pub repaired_file_count: usize,
+    pub(crate) fn state(&self) -> &TreeState {
+        &self.record.state
+    }
+
+    /// The transitions whose files may be unsynced, oldest first.
+    pub(crate) fn transitions(&self) -> &[Transition] {
+        &self.record.transitions
+    }
+
+    pub(crate) fn phase(&self) -> &Phase {
+        &self.record.phase
+    }
+
+    pub(crate) fn cache_epoch(&self) -> u64 {
+        self.record.cache_epoch
+    }
+
+    pub(crate) fn repaired_file_count(&self) -> usize {
+        self.record.repaired_file_count
+    }
+
     /// The conflicted files that the pending merge wrote, which the repository lacks.
-    pub conflict_records: Vec<Record>,
+    pub(crate) fn conflict_records(&self) -> &[Record] {
+        &self.record.conflict_records
+    }
+
+    pub(crate) fn mark_stale(&mut self) {
+        self.readiness = Readiness::Stale;
+    }
+
+    /// Durably applies a change of the state that changes no file.
+    pub(crate) fn update_state(&mut self, update: impl FnOnce(&mut TreeState)) -> Result<()> {
+        assert_eq!(self.readiness, Readiness::Ready);
+        update(&mut self.record.state);
+        self.save_durably()
+    }
+
+    /// Durably records `transition`, which leads to `state`, before any file changes.
+    /// From here until [`Self::finish_transition`], an early return leaves the rest to the next command's recovery.
+    pub(crate) fn begin_transition(
+        &mut self,
+        state: TreeState,
+        transition: Transition,
+        make_phase: fn(TreeState) -> Phase,
+    ) -> Result<()> {
+        assert_eq!(self.readiness, Readiness::Ready);
+        self.readiness = Readiness::NeedsRecovery;
+        self.record
+            .conflict_records
+            .clone_from(&transition.conflict_records);
+        self.record.transitions.push(transition);
+        self.record.phase = make_phase(std::mem::replace(&mut self.record.state, state));
+        self.save_durably()
+    }
+
+    /// Records the end of the last transition, without an fsync.
+    pub(crate) fn finish_transition(&mut self) -> Result<()> {
+        if let Phase::Committing { .. } = self.record.phase {
+            self.record.repaired_file_count = 0;
+        }
+        self.record.phase = Phase::Finished;
+        if self.record.state.merge.is_none() {
+            self.record.conflict_records.clear();
+        }
+        self.save()?;
+        self.readiness = Readiness::Ready;
+        Ok(())
+    }
+
+    /// Durably replaces the unfinished update with its reverse.
+    pub(crate) fn begin_undo(&mut self) -> Result<()> {
+        let phase = std::mem::replace(&mut self.record.phase, Phase::Undoing);
+        let Phase::Updating { previous } = phase else {
+            panic!("only an unfinished update can be undone, and the phase is {phase:?}");
+        };
+        self.record.state = previous;
+        self.get_last_transition().reverse();
+        self.save_durably()
+    }
+
+    /// Forgets the unfinished transition, which has had no effect.
+    pub(crate) fn drop_unfinished_transition(&mut self) {
+        if let Phase::Committing { previous } | Phase::Updating { previous } =
+            std::mem::take(&mut self.record.phase)
+        {
+            self.record.state = previous;
+            self.record.transitions.pop();
+        }
+    }
+
+    /// Drops the oldest `count` transitions, whose files are durable. The write is fsynced: otherwise a torn write
+    /// hours later could bring them back, and a recovery would question the deletions that the agent made since.
+    pub(crate) fn drop_synced_transitions(&mut self, count: usize) -> Result<()> {
+        self.record.transitions.drain(..count);
+        self.save_durably()
+    }
+
+    /// Durably records what the agent left at some paths of the transitions, so that a recovery keeps it.
+    pub(crate) fn record_edits(
+        &mut self,
+        edits: impl Iterator<Item = (Vec<u8>, Option<FileState>)>,
+    ) -> Result<()> {
+        self.get_last_transition().edits.extend(edits);
+        self.save_durably()
+    }
+
+    /// Fsyncs the journal as it was opened, since its writer may have been killed before its own fsync.
+    pub(crate) fn begin_recovery(&mut self) -> Result<()> {
+        let result = self.file.sync_retained();
+        self.check_write(result)
+    }
+
+    /// Durably records that a recovery replaces the files at `paths`, and how many files its report lists.
+    pub(crate) fn begin_repairs<'a>(
+        &mut self,
+        paths: impl Iterator<Item = &'a [u8]>,
+        repaired_file_count: usize,
+    ) -> Result<()> {
+        self.record.repaired_file_count = repaired_file_count;
+        self.get_last_transition().replaced_paths.extend(paths);
+        self.save_durably()
+    }
+
+    /// Records that the files agree with the journal, and are in the page cache of `cache_epoch`.
+    pub(crate) fn finish_recovery(&mut self, cache_epoch: u64, needs_save: bool) -> Result<()> {
+        self.record.phase = Phase::Finished;
+        self.record.cache_epoch = cache_epoch;
+        if needs_save {
+            self.save()?;
+        }
+        self.readiness = Readiness::Ready;
+        Ok(())
+    }
+
+    fn get_last_transition(&mut self) -> &mut Transition {
+        let transition = self.record.transitions.last_mut();
+        transition.expect("the journal has a transition")
+    }
+
+    /// Writes the journal without an fsync.
+    pub(crate) fn save(&mut self) -> Result<()> {
+        let result = self.file.write(&self.record);
+        self.check_write(result)
+    }
+
+    fn save_durably(&mut self) -> Result<()> {
+        self.save()?;
+        let result = self.file.sync_written();
+        self.check_write(result)
+    }
+
+    fn check_write(&mut self, result: io::Result<()>) -> Result<()> {
+        if result.is_err() {
+            self.mark_stale();
+        }
+        result.in_operation("write the journal in", STATE_DIRECTORY.as_bytes())
+    }
 }

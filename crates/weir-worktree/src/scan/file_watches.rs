@@ -5,7 +5,7 @@
 //! once its watch existed is unchanged until the watch fires.
 
 use std::collections::HashMap;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, BorrowedFd};
 
 use rustix::fs::inotify::{self, WatchFlags};
 use rustix::io::Errno;
@@ -13,10 +13,11 @@ use weir_format::path::split_path;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::watch_quota::WatchQuota;
-use crate::disk::{FileStat, Fingerprint, has_writer, open_for_reading};
+use crate::disk::{Fingerprint, has_writer, open_for_reading};
+use crate::system::System;
 
 /// The result of [`FileWatches::add`].
-pub enum WatchOutcome {
+pub(crate) enum WatchOutcome {
     Added,
     /// The file has a writer or has changed, so another attempt may succeed.
     Busy,
@@ -28,7 +29,8 @@ pub enum WatchOutcome {
     LimitReached,
 }
 
-pub struct FileWatches {
+pub(crate) struct FileWatches {
+    system: &'static dyn System,
     /// The path and key of each watch descriptor.
     files: HashMap<i32, (Box<[u8]>, u64)>,
     /// The newest watch descriptor of each key, which is a hash of a path and an inode number.
@@ -37,9 +39,10 @@ pub struct FileWatches {
 }
 
 impl FileWatches {
-    pub fn new() -> Self {
-        let quota = WatchQuota::open().ok();
+    pub(crate) fn new(system: &'static dyn System) -> Self {
+        let quota = WatchQuota::open(system).ok();
         Self {
+            system,
             files: HashMap::new(),
             descriptors: HashMap::new(),
             quota,
@@ -47,13 +50,13 @@ impl FileWatches {
     }
 
     /// Whether the file with `inode` has been watched as `path`, and no event has been read since.
-    pub fn contains(&self, path: &[u8], inode: u64) -> bool {
+    pub(crate) fn contains(&self, path: &[u8], inode: u64) -> bool {
         self.descriptors
             .contains_key(&xxh3_64_with_seed(path, inode))
     }
 
     /// Watches `path`, which is in `directory`, if it has `fingerprint` and no writer.
-    pub fn add(
+    pub(crate) fn add(
         &mut self,
         inotify: BorrowedFd<'_>,
         directory: BorrowedFd<'_>,
@@ -74,16 +77,13 @@ impl FileWatches {
         // A file that is opened often, such as a header in a build, queues one event instead of one each time.
         let flags =
             WatchFlags::OPEN | WatchFlags::MODIFY | WatchFlags::ATTRIB | WatchFlags::ONESHOT;
-        let descriptor = match add_watch(inotify, file.as_fd(), flags) {
+        let descriptor = match self.system.add_watch(inotify, file.as_fd(), flags) {
             Ok(descriptor) => descriptor,
             Err(Errno::NOSPC) => return WatchOutcome::LimitReached,
             Err(_) => return WatchOutcome::Unsupported,
         };
         // The metadata is read last: a writer may have come and gone before the watch existed.
-        let outcome = match (
-            has_writer(file.as_fd()),
-            rustix::fs::fstat(&file).map(FileStat::from),
-        ) {
+        let outcome = match (has_writer(file.as_fd()), self.system.stat(file.as_fd())) {
             (Ok(false), Ok(stat)) if stat.get_fingerprint() == fingerprint => {
                 let key = xxh3_64_with_seed(path, stat.inode);
                 self.files.insert(descriptor, (path.into(), key));
@@ -99,7 +99,7 @@ impl FileWatches {
     }
 
     /// Drops the record of the watch with `descriptor`, which has fired, and returns its path.
-    pub fn take_path(&mut self, descriptor: i32) -> Option<Box<[u8]>> {
+    pub(crate) fn take_path(&mut self, descriptor: i32) -> Option<Box<[u8]>> {
         let (path, key) = self.files.remove(&descriptor)?;
         if self.descriptors.get(&key) == Some(&descriptor) {
             self.descriptors.remove(&key);
@@ -108,34 +108,19 @@ impl FileWatches {
     }
 
     /// Drops the record of every watch, since any may have fired. Watching a file again ends its old watch.
-    pub fn clear_tables(&mut self) {
+    pub(crate) fn clear_tables(&mut self) {
         self.files.clear();
         self.descriptors.clear();
     }
 
     /// Removes every watch, and from now on uses half as many, so that other programs get some.
-    pub fn halve_quota(&mut self, inotify: BorrowedFd<'_>) {
-        self.quota
-            .iter_mut()
-            .for_each(|quota| quota.restrict(self.files.len() / 2));
+    pub(crate) fn halve_quota(&mut self, inotify: BorrowedFd<'_>) {
+        if let Some(quota) = &mut self.quota {
+            quota.restrict(self.files.len() / 2);
+        }
         for &descriptor in self.files.keys() {
             let _ = inotify::remove_watch(inotify, descriptor);
         }
         self.clear_tables();
     }
-}
-
-/// Watches the inode of the open file or directory `target`.
-pub fn add_watch(
-    inotify: BorrowedFd<'_>,
-    target: BorrowedFd<'_>,
-    flags: WatchFlags,
-) -> rustix::io::Result<i32> {
-    #[cfg(test)]
-    crate::tests::faults::consume_watch()?;
-    inotify::add_watch(
-        inotify,
-        format!("/proc/self/fd/{}", target.as_raw_fd()),
-        flags,
-    )
 }

@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::io::Read;
-use std::os::fd::BorrowedFd;
 use std::rc::Rc;
 
 use gix_ignore::glob::pattern::Case;
@@ -12,7 +11,7 @@ use weir_format::path::{iterate_ancestors, split_path, to_path};
 use weir_format::{FormatError, Mode, normalize_encoding};
 
 use crate::Result;
-use crate::disk::{DirectoryCursor, open_file};
+use crate::disk::{DirectoryCursor, Disk, open_file};
 use crate::error::IoContext;
 
 /// The ignore files of a directory. A rule in a later one takes precedence.
@@ -21,19 +20,19 @@ const IGNORE_FILE_NAMES: [&[u8]; 2] = [b".gitignore", b".weirignore"];
 const NESTED_TREE_MARKER: &[u8] = b".weir";
 
 /// Whether a change to `name` can change what is ignored in its directory.
-pub fn affects_ignore_rules(name: &[u8]) -> bool {
+pub(crate) fn affects_ignore_rules(name: &[u8]) -> bool {
     name == NESTED_TREE_MARKER || IGNORE_FILE_NAMES.contains(&name)
 }
 
 /// Identifies the content of an ignore file as it was read.
 #[derive(PartialEq, Eq)]
-pub struct IgnoreFileVersion {
+pub(crate) struct IgnoreFileVersion {
     pub inode: u64,
     content_hash: u64,
 }
 
 /// Returns the content of the ignore file at `path`. Like git, this does not follow a symlink.
-pub fn read_ignore_file(
+pub(crate) fn read_ignore_file(
     cursor: &mut DirectoryCursor<'_>,
     path: &[u8],
 ) -> Result<Option<(Vec<u8>, IgnoreFileVersion)>> {
@@ -83,7 +82,7 @@ impl Rules {
 }
 
 /// One thread's cache of rules, for one scan.
-pub struct IgnoreMatcher<'a> {
+pub(crate) struct IgnoreMatcher<'a> {
     cursor: DirectoryCursor<'a>,
     rules_by_prefix: HashMap<Vec<u8>, Rc<Rules>>,
     /// Each ignore file that was read, with its path.
@@ -91,16 +90,16 @@ pub struct IgnoreMatcher<'a> {
 }
 
 impl<'a> IgnoreMatcher<'a> {
-    pub fn new(root: BorrowedFd<'a>) -> Self {
+    pub(crate) fn new(disk: &'a Disk) -> Self {
         Self {
-            cursor: DirectoryCursor::new(root),
+            cursor: disk.create_cursor(),
             rules_by_prefix: HashMap::new(),
             loaded_files: Vec::new(),
         }
     }
 
     /// Whether `path` is ignored or belongs to a nested working tree.
-    pub fn is_ignored(&mut self, path: &[u8], is_directory: bool) -> Result<bool> {
+    pub(crate) fn is_ignored(&mut self, path: &[u8], is_directory: bool) -> Result<bool> {
         if let Some(rules) = self.rules_by_prefix.get(split_path(path).0) {
             return Ok(rules.is_ignored(path, is_directory));
         }

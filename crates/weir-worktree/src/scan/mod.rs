@@ -4,12 +4,13 @@
 //! [`Scope`]. The scan runs in waves: the first takes every tracked directory from the index, and each later one the
 //! untracked directories that the previous one found.
 
+mod detector;
 mod file_watches;
 mod ignore;
 mod scope;
 mod watch_quota;
 mod watch_registry;
-mod watcher;
+pub(crate) mod watcher;
 
 use std::collections::BTreeMap;
 use std::os::fd::{AsFd, BorrowedFd};
@@ -17,29 +18,29 @@ use std::os::fd::{AsFd, BorrowedFd};
 use rustix::fs::FileType;
 use weir_format::Mode;
 use weir_format::path::{is_reserved, split_path, to_path, to_prefix};
+use weir_os::threads::map_parallel;
 
+pub(crate) use self::detector::{Backlog, ChangeDetector, create_change_detector};
 use self::ignore::{IgnoreFileVersion, IgnoreMatcher};
-pub use self::scope::Scope;
+pub(crate) use self::scope::Scope;
 use self::watch_registry::WatchRegistry;
-pub use self::watcher::Watcher;
 use self::watcher::{UnwatchedFile, UnwatchedFiles};
-use crate::disk::{DirectoryCursor, FileStat, list_directory, open_directory, stat_at};
+use crate::disk::{DirectoryCursor, Disk, FileStat, list_directory, open_directory};
 use crate::error::IoContext;
 use crate::index::{Directory, Index, IndexEntry};
-use crate::parallel::map_parallel;
 use crate::{Error, Result};
 
 const DIRECTORIES_PER_THREAD: usize = 16;
 
 /// A path that may have changed: an untracked file, or a tracked one that is absent or has other metadata.
-pub struct Candidate {
+pub(crate) struct Candidate {
     pub path: Vec<u8>,
     /// `None` if there is no regular file or symlink at `path`.
     pub stat: Option<FileStat>,
 }
 
 #[derive(Default)]
-pub struct ScanResult {
+pub(crate) struct ScanResult {
     /// In path order.
     pub candidates: Vec<Candidate>,
     /// With the prefix of their directory. Only a scan that watches lists them.
@@ -50,8 +51,8 @@ pub struct ScanResult {
 
 /// The inputs of a scan.
 #[derive(Clone, Copy)]
-pub struct Scanner<'a> {
-    pub root: BorrowedFd<'a>,
+pub(crate) struct Scanner<'a> {
+    pub disk: &'a Disk,
     pub index: &'a Index,
     /// Makes this a background scan: it uses one thread, and fails with [`Error::Interrupted`] once this is true.
     pub should_stop: Option<&'a (dyn Fn() -> bool + Sync)>,
@@ -68,7 +69,7 @@ type ThreadState<'root> = (DirectoryCursor<'root>, IgnoreMatcher<'root>);
 
 impl<'root> Scanner<'root> {
     /// Examines everything in `scope`.
-    pub fn scan(&self, scope: &Scope) -> Result<ScanResult> {
+    pub(crate) fn scan(&self, scope: &Scope) -> Result<ScanResult> {
         self.scan_and_watch(scope, None)
     }
 
@@ -107,10 +108,7 @@ impl<'root> Scanner<'root> {
     }
 
     fn create_thread_state(&self) -> ThreadState<'root> {
-        (
-            DirectoryCursor::new(self.root),
-            IgnoreMatcher::new(self.root),
-        )
+        (self.disk.create_cursor(), IgnoreMatcher::new(self.disk))
     }
 
     fn plan_first_wave<'a>(&'a self, scope: &'a Scope) -> Vec<Task<'a>> {
@@ -158,6 +156,7 @@ impl<'root> Scanner<'root> {
         let run_task = |(cursor, ignore): &mut ThreadState<'root>, task: &Task<'_>| {
             self.check_interruption()?;
             let mut scan = DirectoryScan {
+                disk: self.disk,
                 index: self.index,
                 prefix: task.prefix,
                 tracked: self.index.get_directory(task.prefix),
@@ -178,17 +177,14 @@ impl<'root> Scanner<'root> {
             scan.result.ignore_files = std::mem::take(&mut scan.ignore.loaded_files);
             Ok(scan.result)
         };
-        let task_results: Vec<ScanResult> = match tasks.len() < DIRECTORIES_PER_THREAD {
-            true => tasks
+        let task_results: Vec<ScanResult> = if tasks.len() < DIRECTORIES_PER_THREAD {
+            tasks
                 .iter()
                 .map(|task| run_task(state, task))
-                .collect::<Result<_>>()?,
-            false => map_parallel(
-                tasks,
-                tasks_per_thread,
-                || self.create_thread_state(),
-                run_task,
-            )?,
+                .collect::<Result<_>>()?
+        } else {
+            let thread_count = self.disk.limit_threads(tasks.len(), tasks_per_thread);
+            map_parallel(tasks, thread_count, || self.create_thread_state(), run_task)?
         };
         let mut prefixes = Vec::new();
         for task_result in task_results {
@@ -203,6 +199,7 @@ impl<'root> Scanner<'root> {
 
 /// The scan of one directory.
 struct DirectoryScan<'a, 'root> {
+    disk: &'a Disk,
     index: &'a Index,
     prefix: &'a [u8],
     tracked: Option<&'a Directory>,
@@ -346,7 +343,9 @@ impl DirectoryScan<'_, '_> {
     }
 
     fn stat_name(&self, directory: BorrowedFd<'_>, name: &[u8]) -> Result<Option<FileStat>> {
-        stat_at(directory, name)
+        self.disk
+            .system
+            .stat_at(directory, name)
             .or_else(|error| Err(error).in_operation("stat", &[self.prefix, name].concat()))
     }
 }

@@ -6,16 +6,16 @@ use weir_format::path::iterate_ancestors;
 
 /// A set of paths, each of which stands for everything at and below it. The empty path is the whole tree.
 #[derive(Clone, Debug, Default)]
-pub struct Scope(BTreeSet<Vec<u8>>);
+pub(crate) struct Scope(BTreeSet<Vec<u8>>);
 
 impl Scope {
     /// The whole tree.
-    pub fn all() -> Self {
+    pub(crate) fn all() -> Self {
         Self([Vec::new()].into())
     }
 
     /// The given paths, or the whole tree if there are none.
-    pub fn from_arguments(paths: &[Vec<u8>]) -> Self {
+    pub(crate) fn from_arguments(paths: &[Vec<u8>]) -> Self {
         if paths.is_empty() {
             Self::all()
         } else {
@@ -23,11 +23,11 @@ impl Scope {
         }
     }
 
-    pub fn is_all(&self) -> bool {
+    pub(crate) fn is_all(&self) -> bool {
         self.0.first().is_some_and(Vec::is_empty)
     }
 
-    pub fn insert(&mut self, path: &[u8]) {
+    pub(crate) fn insert(&mut self, path: &[u8]) {
         if path.is_empty() {
             *self = Self::all();
         } else if !self.is_all() && !self.0.contains(path) {
@@ -36,12 +36,12 @@ impl Scope {
     }
 
     /// Whether `path` is at or below one of the paths.
-    pub fn contains(&self, path: &[u8]) -> bool {
+    pub(crate) fn contains(&self, path: &[u8]) -> bool {
         self.0.contains(path) || self.contains_ancestor(path)
     }
 
     /// Iterates in order over the paths that are not below another.
-    pub fn iterate_roots(&self) -> impl Iterator<Item = &[u8]> {
+    pub(crate) fn iterate_roots(&self) -> impl Iterator<Item = &[u8]> {
         self.0
             .iter()
             .map(Vec::as_slice)

@@ -8,13 +8,14 @@ use std::io::{self, Read};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 
-const WATCH_LIMIT_PATH: &str = "/proc/sys/fs/inotify/max_user_watches";
+use crate::system::System;
+
 const MIN_WATCHES_PER_BLOCK: usize = 512;
 /// Every lock command walks all locks of the file, under one kernel lock. So a high limit gives larger blocks, not more.
 const MAX_BLOCK_COUNT: usize = 256;
 
 /// How many files one tree may watch. The other half of the limit is left to directories and to other programs.
-pub struct WatchQuota {
+pub(crate) struct WatchQuota {
     limit_file: File,
     /// The byte offsets that stand for this user's blocks.
     block_offsets: Range<i64>,
@@ -23,14 +24,13 @@ pub struct WatchQuota {
     /// Where the next search begins. The blocks before it were taken when it was last moved.
     next_offset: i64,
     max_watch_count: usize,
+    /// How many lock commands the tree has run. Each takes a lock that the whole kernel shares.
+    lock_command_count: usize,
 }
 
 impl WatchQuota {
-    pub fn open() -> io::Result<Self> {
-        let limit_file = File::open(WATCH_LIMIT_PATH);
-        #[cfg(test)]
-        let limit_file = limit_file.and_then(crate::tests::faults::copy_watch_limit_file);
-        Self::from_limit_file(limit_file?)
+    pub(crate) fn open(system: &dyn System) -> io::Result<Self> {
+        Self::from_limit_file(system.open_watch_limit_file()?)
     }
 
     fn from_limit_file(mut limit_file: File) -> io::Result<Self> {
@@ -47,18 +47,19 @@ impl WatchQuota {
             claimed_offsets: Vec::new(),
             next_offset: first_offset,
             max_watch_count: usize::MAX,
+            lock_command_count: 0,
         })
     }
 
     /// Returns whether the tree may have `watch_count` watches, and claims a block if that takes one.
-    pub fn try_reserve(&mut self, watch_count: usize) -> bool {
+    pub(crate) fn try_reserve(&mut self, watch_count: usize) -> bool {
         watch_count <= self.max_watch_count
             && (watch_count <= self.claimed_offsets.len() * self.watches_per_block
                 || self.claim_block().unwrap_or(false))
     }
 
     /// Refuses more than `max_watch_count` watches from now on.
-    pub fn restrict(&mut self, max_watch_count: usize) {
+    pub(crate) fn restrict(&mut self, max_watch_count: usize) {
         self.max_watch_count = max_watch_count;
     }
 
@@ -73,6 +74,11 @@ impl WatchQuota {
             if !self.is_locked_by_other_tree(offset)? {
                 self.claimed_offsets.push(offset);
                 self.next_offset = offset + 1;
+                tracing::debug!(
+                    offset,
+                    self.lock_command_count,
+                    "claimed a block of watches"
+                );
                 return Ok(true);
             }
             self.run_lock_command(libc::F_OFD_SETLK, libc::F_UNLCK, offset)?;
@@ -80,23 +86,21 @@ impl WatchQuota {
         Ok(false)
     }
 
-    fn is_locked_by_other_tree(&self, offset: i64) -> io::Result<bool> {
+    fn is_locked_by_other_tree(&mut self, offset: i64) -> io::Result<bool> {
         let lock = self.run_lock_command(libc::F_OFD_GETLK, libc::F_WRLCK, offset)?;
         Ok(libc::c_int::from(lock.l_type) != libc::F_UNLCK)
     }
 
     fn run_lock_command(
-        &self,
+        &mut self,
         command: libc::c_int,
         lock_type: libc::c_int,
         offset: i64,
     ) -> io::Result<libc::flock> {
-        #[cfg(test)]
-        tests::LOCK_COMMAND_COUNT.set(tests::LOCK_COMMAND_COUNT.get() + 1);
-        let (l_type, l_whence) = (lock_type as libc::c_short, libc::SEEK_SET as libc::c_short);
+        self.lock_command_count += 1;
         let mut lock = libc::flock {
-            l_type,
-            l_whence,
+            l_type: lock_type as libc::c_short,
+            l_whence: libc::SEEK_SET as libc::c_short,
             l_start: offset,
             l_len: 1,
             l_pid: 0,
@@ -113,13 +117,7 @@ impl WatchQuota {
 
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
-
     use super::*;
-
-    thread_local! {
-        pub static LOCK_COMMAND_COUNT: Cell<usize> = const { Cell::new(0) };
-    }
 
     fn reserve_up_to(quota: &mut WatchQuota, max_count: usize) -> usize {
         (1..=max_count)
@@ -154,10 +152,10 @@ mod tests {
                     .all(|quota| quota.try_reserve(watch_count))
             );
         }
+        let command_count: usize = quotas.iter().map(|quota| quota.lock_command_count).sum();
         assert!(
-            LOCK_COMMAND_COUNT.get() <= quotas.len() * MAX_BLOCK_COUNT,
-            "{}",
-            LOCK_COMMAND_COUNT.get()
+            command_count <= quotas.len() * MAX_BLOCK_COUNT,
+            "{command_count}"
         );
     }
 }

@@ -13,12 +13,14 @@ use rustix::io::Errno;
 use weir_format::path::{is_reserved, to_path};
 
 use super::Scope;
-use super::file_watches::{FileWatches, add_watch};
+use super::file_watches::FileWatches;
 use super::ignore::affects_ignore_rules;
 use crate::disk::check_file_system_is_local;
+use crate::system::System;
 
 /// The inotify instance and what each of its watches stands for.
-pub struct WatchRegistry {
+pub(crate) struct WatchRegistry {
+    system: &'static dyn System,
     pub inotify: OwnedFd,
     /// A mount inside the tree replaces files without an event. It only makes this file ready for one `poll`.
     mount_table: File,
@@ -29,18 +31,19 @@ pub struct WatchRegistry {
 }
 
 impl WatchRegistry {
-    pub fn open() -> std::io::Result<Self> {
+    pub(crate) fn open(system: &'static dyn System) -> std::io::Result<Self> {
         Ok(Self {
+            system,
             inotify: inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?,
             mount_table: File::open("/proc/self/mountinfo")?,
             prefixes: Mutex::default(),
-            files: FileWatches::new(),
+            files: FileWatches::new(system),
             failure: OnceLock::new(),
         })
     }
 
     /// Watches `directory`. A renamed directory keeps its watch, which is mapped to the new `prefix`.
-    pub fn watch_directory(&self, directory: BorrowedFd<'_>, prefix: &[u8]) {
+    pub(crate) fn watch_directory(&self, directory: BorrowedFd<'_>, prefix: &[u8]) {
         if self.failure.get().is_some() {
             return;
         }
@@ -50,16 +53,22 @@ impl WatchRegistry {
             | WatchFlags::MODIFY
             | WatchFlags::ATTRIB
             | WatchFlags::ONLYDIR;
-        let result = check_file_system_is_local(directory)
-            .and_then(|()| add_watch(self.inotify.as_fd(), directory, flags));
+        let result = check_file_system_is_local(directory).and_then(|()| {
+            self.system
+                .add_watch(self.inotify.as_fd(), directory, flags)
+        });
         match result {
-            Ok(descriptor) => drop(self.prefixes.lock().insert(descriptor, prefix.to_vec())),
-            Err(error) => drop(self.failure.set(error)),
+            Ok(descriptor) => {
+                self.prefixes.lock().insert(descriptor, prefix.to_vec());
+            }
+            Err(error) => {
+                self.failure.get_or_init(|| error);
+            }
         }
     }
 
     /// Adds the paths of the queued events to `dirty`.
-    pub fn read_events(&mut self, dirty: &mut Scope) {
+    pub(crate) fn read_events(&mut self, dirty: &mut Scope) {
         if poll(
             &mut [PollFd::new(&self.mount_table, PollFlags::PRI)],
             Some(&Timespec::default()),

@@ -8,7 +8,7 @@
 //! tree, and a directory that cannot be watched turns the watcher off.
 
 use std::collections::{BTreeMap, HashMap};
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::AsFd;
 use std::time::{Duration, SystemTime};
 
 use weir_format::path::{split_path, to_path};
@@ -16,10 +16,10 @@ use weir_format::path::{split_path, to_path};
 use super::file_watches::WatchOutcome;
 use super::ignore::{IgnoreFileVersion, read_ignore_file};
 use super::watch_registry::WatchRegistry;
-use super::{DIRECTORIES_PER_THREAD, ScanResult, Scanner, Scope};
+use super::{Backlog, ChangeDetector, DIRECTORIES_PER_THREAD, ScanResult, Scanner, Scope};
 use crate::Result;
-use crate::disk::{DirectoryCursor, Fingerprint, Timestamp, stat_at};
-use crate::parallel::map_parallel;
+use crate::disk::{DirectoryCursor, Disk, Fingerprint, Timestamp};
+use crate::system::System;
 
 /// Adding a file's watch can queue two events, so the queue is drained after this many.
 const FILES_PER_QUEUE_DRAIN: usize = 1024;
@@ -27,17 +27,17 @@ const FILES_PER_QUEUE_DRAIN: usize = 1024;
 const MAX_POSTPONED_FILE_COUNT: usize = 4096;
 
 /// A tracked file that matched the index when it was last examined, and has no watch.
-pub struct UnwatchedFile {
+pub(crate) struct UnwatchedFile {
     pub fingerprint: Fingerprint,
     pub changed: Timestamp,
     pub is_watchable: bool,
 }
 
 /// The unwatched files directly in one directory, by name.
-pub type UnwatchedFiles = BTreeMap<Box<[u8]>, UnwatchedFile>;
+pub(crate) type UnwatchedFiles = BTreeMap<Box<[u8]>, UnwatchedFile>;
 
 /// Tracks the paths that may differ from the index. When it is off, every scan is a full scan.
-pub struct Watcher {
+pub(crate) struct Watcher {
     watches: Option<WatchRegistry>,
     /// Everything outside this scope matched the index when it was last examined, and has had no event since.
     dirty: Scope,
@@ -47,68 +47,69 @@ pub struct Watcher {
     ignore_files: HashMap<Vec<u8>, IgnoreFileVersion>,
 }
 
+impl ChangeDetector for Watcher {
+    fn scan(&mut self, scanner: Scanner<'_>) -> Result<ScanResult> {
+        self.read_events(scanner.disk);
+        self.check_unwatched_files(scanner.disk)?;
+        self.scan_dirty_paths(scanner)
+    }
+
+    fn mark_dirty(&mut self, path: &[u8]) {
+        self.dirty.insert(path);
+    }
+
+    fn get_backlog(&self) -> Backlog {
+        match &self.watches {
+            None => Backlog::Unsupported,
+            Some(watches) if rustix::io::ioctl_fionread(&watches.inotify) == Ok(0) => {
+                Backlog::Empty
+            }
+            Some(_) => Backlog::Pending,
+        }
+    }
+
+    /// Examines the paths that had events, and watches the files that are unchanged.
+    fn refresh(&mut self, scanner: Scanner<'_>, min_age: Duration) -> Result<ScanResult> {
+        self.read_events(scanner.disk);
+        let scan_result = self.scan_dirty_paths(scanner)?;
+        let result = self.watch_files(scanner, min_age);
+        self.unwatched_files.retain(|_, files| !files.is_empty());
+        tracing::trace!(
+            unwatched_file_count = self.count_unwatched_files(),
+            "refreshed the watches"
+        );
+        result.map(|()| scan_result)
+    }
+}
+
 impl Watcher {
     /// Creates a watcher whose first scan is full and watches the directories.
-    pub fn new(is_enabled: bool) -> Self {
+    pub(crate) fn new(system: &'static dyn System) -> Self {
+        let watches = WatchRegistry::open(system).inspect_err(|error| log_fallback(error));
+        Self::from_registry(watches.ok())
+    }
+
+    fn from_registry(watches: Option<WatchRegistry>) -> Self {
         Self {
-            watches: is_enabled
-                .then(|| {
-                    WatchRegistry::open()
-                        .inspect_err(|error| log_fallback(error))
-                        .ok()
-                })
-                .flatten(),
+            watches,
             dirty: Scope::all(),
             unwatched_files: BTreeMap::new(),
             ignore_files: HashMap::new(),
         }
     }
 
-    pub fn is_enabled(&self) -> bool {
-        self.watches.is_some()
-    }
-
-    pub fn has_queued_events(&self) -> bool {
-        self.watches
-            .as_ref()
-            .is_some_and(|watches| rustix::io::ioctl_fionread(&watches.inotify) != Ok(0))
-    }
-
     /// How many unchanged files every scan examines.
-    #[cfg(test)]
-    pub fn count_unwatched_files(&self) -> usize {
+    pub(crate) fn count_unwatched_files(&self) -> usize {
         self.unwatched_files.values().map(BTreeMap::len).sum()
     }
 
-    /// Makes the next scan examine everything at and below `path`.
-    pub fn mark_dirty(&mut self, path: &[u8]) {
-        self.dirty.insert(path);
-    }
-
-    /// Returns the candidates of the whole tree.
-    pub fn scan(&mut self, scanner: Scanner<'_>) -> Result<ScanResult> {
-        self.read_events(scanner.root);
-        self.check_unwatched_files(scanner.root)?;
-        self.scan_dirty_paths(scanner)
-    }
-
-    /// Makes the next scan cheaper: examines the paths that had events, and watches the files that are unchanged.
-    /// Files that changed less than `min_age` ago are left for a later refresh, unless they are many.
-    pub fn refresh(&mut self, scanner: Scanner<'_>, min_age: Duration) -> Result<ScanResult> {
-        self.read_events(scanner.root);
-        let scan_result = self.scan_dirty_paths(scanner)?;
-        let result = self.watch_files(scanner, min_age);
-        self.unwatched_files.retain(|_, files| !files.is_empty());
-        result.map(|()| scan_result)
-    }
-
     /// Also marks the directories dirty whose ignore files changed without an event.
-    fn read_events(&mut self, root: BorrowedFd<'_>) {
+    fn read_events(&mut self, disk: &Disk) {
         let Some(watches) = &mut self.watches else {
             return;
         };
         watches.read_events(&mut self.dirty);
-        let mut cursor = DirectoryCursor::new(root);
+        let mut cursor = disk.create_cursor();
         self.ignore_files.retain(|path, version| {
             let directory_path = to_path(split_path(path).0);
             let is_current = !self.dirty.contains(directory_path)
@@ -125,12 +126,13 @@ impl Watcher {
     }
 
     /// Marks the unwatched files dirty whose metadata changed.
-    fn check_unwatched_files(&mut self, root: BorrowedFd<'_>) -> Result<()> {
+    fn check_unwatched_files(&mut self, disk: &Disk) -> Result<()> {
         let list_changed_paths =
             |cursor: &mut DirectoryCursor<'_>, &(prefix, files): &(&Vec<u8>, &UnwatchedFiles)| {
                 let directory = cursor.find(prefix).ok().flatten();
                 let changed_files = files.iter().filter(|(name, file)| {
-                    let stat = directory.and_then(|directory| stat_at(directory, name).ok()?);
+                    let stat = directory
+                        .and_then(|directory| disk.system.stat_at(directory, name).ok()?);
                     stat.is_none_or(|stat| stat.get_fingerprint() != file.fingerprint)
                 });
                 Ok(changed_files
@@ -138,13 +140,8 @@ impl Watcher {
                     .collect::<Vec<_>>())
             };
         let directories: Vec<_> = self.unwatched_files.iter().collect();
-        let create_cursor = || DirectoryCursor::new(root);
-        let paths = map_parallel(
-            &directories,
-            DIRECTORIES_PER_THREAD,
-            create_cursor,
-            list_changed_paths,
-        )?;
+        let paths =
+            disk.map_with_cursors(&directories, DIRECTORIES_PER_THREAD, list_changed_paths)?;
         for path in paths.iter().flatten() {
             let (prefix, name) = split_path(path);
             self.unwatched_files
@@ -163,9 +160,9 @@ impl Watcher {
             .and_then(|watches| watches.failure.get())
         {
             log_fallback(error);
-            *self = Self::new(false);
+            *self = Self::from_registry(None);
         }
-        if self.is_enabled() {
+        if self.watches.is_some() {
             self.dirty = result
                 .candidates
                 .iter()
@@ -188,7 +185,7 @@ impl Watcher {
         let Some(watches) = &mut self.watches else {
             return Ok(());
         };
-        let mut cursor = DirectoryCursor::new(scanner.root);
+        let mut cursor = scanner.disk.create_cursor();
         let mut attempt_count = 0;
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let is_recent = |file: &UnwatchedFile| {
@@ -218,7 +215,9 @@ impl Watcher {
                     .files
                     .add(watches.inotify.as_fd(), directory, &path, file.fingerprint)
                 {
-                    WatchOutcome::Added => drop(files.remove(&name)),
+                    WatchOutcome::Added => {
+                        files.remove(&name);
+                    }
                     WatchOutcome::Busy => {}
                     WatchOutcome::Unsupported => file.is_watchable = false,
                     WatchOutcome::QuotaReached => return Ok(()),

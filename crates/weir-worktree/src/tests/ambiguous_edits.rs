@@ -23,7 +23,7 @@ fn reboot(fixture: &mut Fixture) {
 
 /// Returns what was found at each path, if the user is told of a report.
 fn read_report(fixture: &Fixture) -> BTreeMap<Vec<u8>, String> {
-    if fixture.tree.journal.repaired_file_count == 0 {
+    if fixture.tree.journal.repaired_file_count() == 0 {
         return BTreeMap::new();
     }
     let report = fs::read_to_string(fixture.get_path(REPAIR_REPORT_PATH)).unwrap();
@@ -57,7 +57,7 @@ fn the_deletion_of_an_overwritten_file_survives_a_power_loss() {
         assert_eq!(read_report(&fixture), [expected].into());
     }
     fixture.commit(&[]).unwrap();
-    assert_eq!(fixture.tree.journal.repaired_file_count, 0);
+    assert_eq!(fixture.tree.journal.repaired_file_count(), 0);
 }
 
 #[test]
@@ -68,7 +68,7 @@ fn the_deletion_of_a_file_that_was_edited_in_place_and_committed_survives_a_powe
     );
     let read_change_time =
         |name| FileStat::from(rustix::fs::stat(fixture.get_path(name)).unwrap()).changed;
-    while fixture.tree.read_clock().unwrap() <= read_change_time("c") {}
+    while fixture.tree.state_directory.read_clock().unwrap() <= read_change_time("c") {}
     fixture.write("c", "new");
     fixture.commit(&[]).unwrap();
     fixture.flush();
@@ -92,7 +92,7 @@ fn edits_that_the_background_thread_saw_survive_a_power_loss() {
     fixture.write("b", "");
     let (scanner, watcher) = fixture.tree.create_scanner();
     let candidates = watcher.scan(scanner).unwrap().candidates;
-    fixture.tree.record_recent_edits(candidates).unwrap();
+    crate::commands::record_recent_edits(&mut fixture.tree, candidates).unwrap();
     reboot(&mut fixture);
     assert_eq!(fixture.get_status_lines(), ["modified a", "modified b"]);
     assert_eq!(read_report(&fixture), BTreeMap::new());
@@ -105,7 +105,7 @@ fn a_journal_of_the_first_release_is_read() {
     for name in ["journal-0", "journal-1"] {
         let path = fixture
             .root
-            .join(crate::open_tree::STATE_DIRECTORY)
+            .join(crate::state_directory::STATE_DIRECTORY)
             .join(name);
         let (bytes, seed) = (fs::read(&path).unwrap(), u64::from_le_bytes(*b"WEIRJNL1"));
         let body = crate::frame::read_frame(&mut weir_format::codec::Reader::new(&bytes), seed)
@@ -150,15 +150,16 @@ fn an_edit_that_looks_like_damage_is_kept_or_reported() {
             } else {
                 [None, Some(0), Some(PAGE_BYTES)][random.random_range(0..3)]
             };
-            match random.random_bool(0.4) {
-                true => simulation.fixture.remove(&path),
-                false => simulation.fixture.put(
+            if random.random_bool(0.4) {
+                simulation.fixture.remove(&path);
+            } else {
+                simulation.fixture.put(
                     &path,
                     &(
                         *mode,
                         content[..length.unwrap_or(usize::MAX).min(content.len())].to_vec(),
                     ),
-                ),
+                );
             }
             simulation.unsynced_versions.remove(&path);
         }
@@ -192,9 +193,10 @@ fn an_edit_that_looks_like_damage_is_kept_or_reported() {
                         .fixture
                         .get_path(REPAIR_REPORT_PATH)
                         .with_file_name(id.to_string());
-                    let saved = match *found == format!("stored {id}") {
-                        true => simulation.fixture.history.read_blob(id).unwrap().to_vec(),
-                        false => fs::read(copy_path).unwrap(),
+                    let saved = if *found == format!("stored {id}") {
+                        simulation.fixture.history.read_blob(id).unwrap().to_vec()
+                    } else {
+                        fs::read(copy_path).unwrap()
                     };
                     assert!(saved == *content, "{description}");
                 }

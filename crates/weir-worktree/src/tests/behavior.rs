@@ -115,9 +115,9 @@ fn any_name_mode_and_size_survives_a_handoff_between_background_trees() {
         .filter(|&byte| byte != b'/')
         .map(|byte| vec![byte, b'x', byte]);
     files.extend(names.map(|name| ([&name[..], &name].join(&b'/'), (Mode::File, name))));
-    files
-        .iter()
-        .for_each(|(path, content)| source.put(path, content));
+    for (path, content) in &files {
+        source.put(path, content);
+    }
 
     let (repository, history) = MemoryRepository::create_with_history();
     let context = Context {
@@ -264,13 +264,13 @@ fn a_power_loss_keeps_edits_and_repairs_damage() {
             ("zeroed", "one\n"),
         ],
     );
-    [
+    for (path, text) in [
         ("cut", "one\n"),
         ("edited", "two\n"),
         ("zeroed", "\0\0\0\0"),
-    ]
-    .into_iter()
-    .for_each(|(path, text)| fixture.write(path, text));
+    ] {
+        fixture.write(path, text);
+    }
     FAULTS.with_borrow_mut(|faults| faults.boot_count += 1);
     fixture.reopen();
     assert_eq!(

@@ -99,14 +99,14 @@ fn a_power_loss_after_a_failed_fsync_of_the_journal_keeps_the_last_confirmed_sta
     for step in 0.. {
         for seed in 0..20 {
             let mut simulation = Simulation::new();
-            simulation.fixture.tree.set_branch("confirmed").unwrap();
+            simulation.fixture.set_branch("confirmed").unwrap();
             if !simulation.inject(step, Fault::DiskFull, |fixture| {
-                drop(fixture.tree.set_branch("failed"))
+                drop(fixture.set_branch("failed"))
             }) {
                 return;
             }
             simulation.fixture.reopen();
-            simulation.fixture.tree.save_journal().unwrap();
+            simulation.fixture.tree.journal.save().unwrap();
             simulation.cut_power(&mut ChaCha8Rng::seed_from_u64(seed));
             let branch = simulation.fixture.get_state().branch;
             assert!(

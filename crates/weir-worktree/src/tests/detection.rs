@@ -4,7 +4,8 @@ use std::fs::{self, File};
 
 use super::faults::FAULTS;
 use super::fixture::{Fixture, make_files};
-use crate::open_tree::STATE_DIRECTORY;
+use crate::scan::Backlog;
+use crate::state_directory::STATE_DIRECTORY;
 
 const NO_CHANGES: [&str; 0] = [];
 
@@ -79,7 +80,7 @@ fn running_out_of_watches_loses_no_change() {
     let mut fixture = Fixture::with_files(true, &[("a/file", "old"), ("b/file", "old")]);
     FAULTS.with_borrow_mut(|faults| faults.remaining_watch_count = Some(1));
     assert_eq!(fixture.get_status_lines(), NO_CHANGES);
-    assert!(!fixture.tree.watcher.is_enabled());
+    assert_eq!(fixture.tree.detector.get_backlog(), Backlog::Unsupported);
     fixture.write("a/file", "new");
     fixture.write("b/file", "new");
     assert_eq!(
@@ -151,11 +152,9 @@ fn ignore_rules_follow_git_and_weirignore_takes_precedence() {
         "sub/top",
         "sub/x.log",
     ];
-    ignored
-        .iter()
-        .chain(&nested_tree)
-        .chain(&included)
-        .for_each(|path| fixture.write(path, ""));
+    for path in ignored.iter().chain(&nested_tree).chain(&included) {
+        fixture.write(path, "");
+    }
     assert_eq!(
         fixture.get_status_lines(),
         included.map(|path| format!("added {path}"))

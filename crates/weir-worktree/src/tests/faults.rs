@@ -3,18 +3,22 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
+use std::io;
+use std::os::fd::BorrowedFd;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::time::UNIX_EPOCH;
 
-use rustix::io::Errno;
+use rustix::fs::inotify::WatchFlags;
+use rustix::fs::{AtFlags, MemfdFlags, Timestamps, memfd_create};
+use rustix::io::{Errno, Result};
 
-use crate::disk::Timestamp;
+use crate::disk::{FileStat, Timestamp};
+use crate::system::{Linux, System};
 
-pub const PAGE_BYTES: usize = 4096;
+pub(crate) const PAGE_BYTES: usize = 4096;
 
 /// What happens at a fault point.
-pub enum Fault {
+pub(crate) enum Fault {
     /// Unwinds with [`Killed`], so that no error handling runs.
     Kill,
     /// Fails as a full disk does.
@@ -24,10 +28,10 @@ pub enum Fault {
 }
 
 /// The panic payload of [`Fault::Kill`].
-pub struct Killed;
+pub(crate) struct Killed;
 
 #[derive(Default)]
-pub struct Faults {
+pub(crate) struct Faults {
     /// Whether syncs are recorded here instead of reaching the disk.
     pub is_simulating: bool,
     /// A fault, and how many fault points pass before it.
@@ -37,15 +41,15 @@ pub struct Faults {
     pub remaining_watch_count: Option<usize>,
     /// The granularity of file timestamps.
     pub tick_nanoseconds: Option<Timestamp>,
-    /// The content of each journal file at its last fsync.
-    pub synced_journals: BTreeMap<&'static str, Vec<u8>>,
+    /// The content of each journal file at its last fsync, by inode number.
+    pub synced_journals: BTreeMap<u64, Vec<u8>>,
 }
 
 thread_local! {
     pub static FAULTS: RefCell<Faults> = RefCell::default();
 }
 
-pub fn reach_fault_point() -> io::Result<()> {
+fn reach_fault_point() -> Result<()> {
     let fault = FAULTS.with_borrow_mut(|faults| match &mut faults.scheduled {
         Some((0, _)) => faults.scheduled.take(),
         Some((remaining_count, _)) => {
@@ -57,7 +61,7 @@ pub fn reach_fault_point() -> io::Result<()> {
     match fault {
         None => Ok(()),
         Some((_, Fault::Kill)) => std::panic::resume_unwind(Box::new(Killed)),
-        Some((_, Fault::DiskFull)) => Err(Errno::NOSPC.into()),
+        Some((_, Fault::DiskFull)) => Err(Errno::NOSPC),
         Some((_, Fault::Run(function))) => {
             function();
             Ok(())
@@ -65,62 +69,140 @@ pub fn reach_fault_point() -> io::Result<()> {
     }
 }
 
-/// Splits a write at its first page, with a fault point before each part. Returns the second part.
-pub fn write_first_page<'a>(output: &mut File, content: &'a [u8]) -> io::Result<&'a [u8]> {
-    let offset = io::Seek::stream_position(output)? as usize;
-    let (first_page, rest) = content.split_at(content.len().min(PAGE_BYTES - offset % PAGE_BYTES));
-    reach_fault_point()?;
-    output.write_all(first_page)?;
-    reach_fault_point()?;
-    Ok(rest)
-}
-
-pub fn sync_journal(file: &File, name: &'static str) -> io::Result<()> {
-    if !is_simulating() {
-        return file.sync_data();
-    }
-    // A failed fsync leaves the pages clean, so no later one writes them until the file is written again. The
-    // modification time marks that state.
-    reach_fault_point().inspect_err(|_| file.set_modified(UNIX_EPOCH).unwrap())?;
-    if file.metadata()?.modified()? == UNIX_EPOCH {
-        return Ok(());
-    }
-    let mut content = vec![0; file.metadata()?.len() as usize];
-    file.read_exact_at(&mut content, 0)?;
-    FAULTS.with_borrow_mut(|faults| faults.synced_journals.insert(name, content));
-    reach_fault_point()
-}
-
-pub fn is_simulating() -> bool {
+fn is_simulating() -> bool {
     FAULTS.with_borrow(|faults| faults.is_simulating)
 }
 
-pub fn get_boot_count() -> u64 {
-    FAULTS.with_borrow(|faults| faults.boot_count)
+fn adjust_timestamps(mut stat: FileStat) -> FileStat {
+    if let Some(tick) = FAULTS.with_borrow(|faults| faults.tick_nanoseconds) {
+        stat.modified -= stat.modified % tick;
+        stat.changed -= stat.changed % tick;
+    }
+    stat
 }
 
-pub fn consume_watch() -> rustix::io::Result<()> {
-    FAULTS.with_borrow_mut(|faults| {
-        if let Some(count) = &mut faults.remaining_watch_count {
-            *count = count.checked_sub(1).ok_or(Errno::NOSPC)?;
+/// [`Linux`], with a fault point before each change and the other effects of [`FAULTS`].
+pub(crate) struct SimulatedSystem;
+
+impl System for SimulatedSystem {
+    fn stat(&self, file: BorrowedFd<'_>) -> Result<FileStat> {
+        Linux.stat(file).map(adjust_timestamps)
+    }
+
+    fn stat_at(&self, directory: BorrowedFd<'_>, name: &[u8]) -> Result<Option<FileStat>> {
+        Ok(Linux.stat_at(directory, name)?.map(adjust_timestamps))
+    }
+
+    fn create_file(&self, directory: BorrowedFd<'_>, name: &[u8], mode: u32) -> Result<File> {
+        reach_fault_point()?;
+        Linux.create_file(directory, name, mode)
+    }
+
+    fn create_symlink(&self, directory: BorrowedFd<'_>, name: &[u8], target: &[u8]) -> Result<()> {
+        reach_fault_point()?;
+        Linux.create_symlink(directory, name, target)
+    }
+
+    /// Splits the write at its first page, with a fault point before each part.
+    fn write_content(&self, file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let length = bytes.len().min(PAGE_BYTES - offset as usize % PAGE_BYTES);
+        reach_fault_point()?;
+        Linux.write_content(file, &bytes[..length], offset)?;
+        reach_fault_point()?;
+        Linux.write_content(file, &bytes[length..], offset + length as u64)
+    }
+
+    fn set_length(&self, file: &File, length: u64) -> io::Result<()> {
+        reach_fault_point()?;
+        Linux.set_length(file, length)
+    }
+
+    fn set_times(&self, file: &File, times: &Timestamps) -> Result<()> {
+        reach_fault_point()?;
+        Linux.set_times(file, times)
+    }
+
+    fn unlink(&self, directory: BorrowedFd<'_>, name: &[u8], flags: AtFlags) -> Result<()> {
+        reach_fault_point()?;
+        Linux.unlink(directory, name, flags)
+    }
+
+    fn move_entry(
+        &self,
+        source: BorrowedFd<'_>,
+        target: BorrowedFd<'_>,
+        name: &[u8],
+    ) -> Result<()> {
+        reach_fault_point()?;
+        Linux.move_entry(source, target, name)
+    }
+
+    fn write_journal(&self, file: &File, bytes: &[u8]) -> io::Result<()> {
+        reach_fault_point()?;
+        Linux.write_journal(file, bytes)
+    }
+
+    fn sync_journal(&self, file: &File) -> io::Result<()> {
+        if !is_simulating() {
+            return Linux.sync_journal(file);
         }
-        Ok(())
-    })
-}
+        // A failed fsync leaves the pages clean, so no later one writes them until the file is written again. The
+        // modification time marks that state.
+        reach_fault_point().inspect_err(|_| file.set_modified(UNIX_EPOCH).unwrap())?;
+        let metadata = file.metadata()?;
+        if metadata.modified()? == UNIX_EPOCH {
+            return Ok(());
+        }
+        let mut content = vec![0; metadata.len() as usize];
+        file.read_exact_at(&mut content, 0)?;
+        FAULTS.with_borrow_mut(|faults| faults.synced_journals.insert(metadata.ino(), content));
+        Ok(reach_fault_point()?)
+    }
 
-/// Returns a private copy, so that the machine's other working trees take nothing from a test's quota.
-pub fn copy_watch_limit_file(mut limit_file: File) -> io::Result<File> {
-    let mut copy = File::from(rustix::fs::memfd_create(
-        "watch-limit",
-        rustix::fs::MemfdFlags::CLOEXEC,
-    )?);
-    copy.write_all(io::read_to_string(&mut limit_file)?.as_bytes())?;
-    io::Seek::rewind(&mut copy)?;
-    Ok(copy)
-}
+    fn sync_file(&self, file: BorrowedFd<'_>) -> Result<()> {
+        if is_simulating() {
+            return Ok(());
+        }
+        Linux.sync_file(file)
+    }
 
-pub fn round_timestamp(timestamp: Timestamp) -> Timestamp {
-    FAULTS
-        .with_borrow(|faults| faults.tick_nanoseconds)
-        .map_or(timestamp, |tick| timestamp - timestamp % tick)
+    fn sync_file_system(&self, file: BorrowedFd<'_>) -> Result<()> {
+        if is_simulating() {
+            return Ok(());
+        }
+        Linux.sync_file_system(file)
+    }
+
+    fn read_boot_id(&self) -> io::Result<Vec<u8>> {
+        Ok(FAULTS.with_borrow(|faults| faults.boot_count.to_le_bytes().to_vec()))
+    }
+
+    fn add_watch(
+        &self,
+        inotify: BorrowedFd<'_>,
+        target: BorrowedFd<'_>,
+        flags: WatchFlags,
+    ) -> Result<i32> {
+        FAULTS.with_borrow_mut(|faults| {
+            if let Some(count) = &mut faults.remaining_watch_count {
+                *count = count.checked_sub(1).ok_or(Errno::NOSPC)?;
+            }
+            Linux.add_watch(inotify, target, flags)
+        })
+    }
+
+    /// Returns a private copy, so that the machine's other working trees take nothing from a test's quota.
+    fn open_watch_limit_file(&self) -> io::Result<File> {
+        let copy = File::from(memfd_create("watch-limit", MemfdFlags::CLOEXEC)?);
+        let text = io::read_to_string(Linux.open_watch_limit_file()?)?;
+        copy.write_all_at(text.as_bytes(), 0)?;
+        Ok(copy)
+    }
+
+    fn get_max_thread_count(&self) -> usize {
+        if is_simulating() {
+            return 1;
+        }
+        Linux.get_max_thread_count()
+    }
 }

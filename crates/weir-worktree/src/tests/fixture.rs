@@ -1,5 +1,6 @@
 //! A working tree in a temporary directory, and naive ways to read and write it.
 
+use std::any::Any;
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::fs;
@@ -13,23 +14,26 @@ use weir_format::path::{is_within, iterate_ancestors};
 use weir_format::{Entry, FileState, Id, Mode};
 use weir_history::{History, MemoryRepository, RecordSink};
 
-use super::faults::{FAULTS, Faults};
-use crate::flush::FlushPriority;
+use super::faults::{FAULTS, Faults, SimulatedSystem};
+use crate::flush::{FlushJob, FlushPriority};
 use crate::open_tree::OpenTree;
-use crate::{CheckoutRequest, CommitRequest, Context, Description, Result, TreeState};
+use crate::scan::watcher::Watcher;
+use crate::{
+    CheckoutRequest, CommitRequest, Context, Description, Options, Result, TreeState, commands,
+};
 
-pub const DESCRIPTION: Description<'static> = Description {
+pub(crate) const DESCRIPTION: Description<'static> = Description {
     author: "agent",
     message: "Test",
     time_microseconds: 0,
 };
 
 /// A file's mode and content.
-pub type Content = (Mode, Vec<u8>);
+pub(crate) type Content = (Mode, Vec<u8>);
 /// The content of every file, by path.
-pub type Files = BTreeMap<Vec<u8>, Content>;
+pub(crate) type Files = BTreeMap<Vec<u8>, Content>;
 
-pub fn make_files(files: &[(&str, &str)]) -> Files {
+pub(crate) fn make_files(files: &[(&str, &str)]) -> Files {
     files
         .iter()
         .map(|&(path, text)| (path.into(), (Mode::File, text.into())))
@@ -37,22 +41,22 @@ pub fn make_files(files: &[(&str, &str)]) -> Files {
 }
 
 /// Removes from `files` whatever a file at `path` excludes.
-pub fn remove_overlapping(files: &mut Files, path: &[u8]) {
+pub(crate) fn remove_overlapping(files: &mut Files, path: &[u8]) {
     files.retain(|other, _| !is_within(other, path) && !is_within(path, other));
 }
 
 /// It drives an [`OpenTree`] directly: no background thread runs, and dropping one is the same as a kill.
-pub struct Fixture {
+pub(crate) struct Fixture {
     pub directory: TempDir,
     pub root: PathBuf,
     pub repository: Arc<MemoryRepository>,
     pub history: History,
     pub tree: OpenTree,
-    should_watch: bool,
+    options: Options,
 }
 
 impl Fixture {
-    pub fn new(should_watch: bool) -> Self {
+    pub(crate) fn new(should_watch: bool) -> Self {
         FAULTS.set(Faults::default());
         // Thousands of trees are created, which is far quicker in memory.
         let directory = tempfile::tempdir_in("/dev/shm")
@@ -61,30 +65,33 @@ impl Fixture {
         let root = directory.path().join("tree");
         OpenTree::create(&root, "main").unwrap();
         let (repository, history) = MemoryRepository::create_with_history();
-        let tree = OpenTree::open(&root, should_watch).unwrap();
+        let options = Options {
+            background: should_watch,
+        };
+        let tree = OpenTree::open(&root, options, &SimulatedSystem).unwrap();
         Self {
             directory,
             root,
             repository,
             history,
             tree,
-            should_watch,
+            options,
         }
     }
 
     /// Creates a tree in which `files` are checked out.
-    pub fn with_files(should_watch: bool, files: &[(&str, &str)]) -> Self {
+    pub(crate) fn with_files(should_watch: bool, files: &[(&str, &str)]) -> Self {
         let mut fixture = Self::new(should_watch);
         let id = fixture.store_files(None, &make_files(files));
         fixture.checkout(id).unwrap();
         fixture
     }
 
-    pub fn reopen(&mut self) {
-        self.tree = OpenTree::open(&self.root, self.should_watch).unwrap();
+    pub(crate) fn reopen(&mut self) {
+        self.tree = OpenTree::open(&self.root, self.options, &SimulatedSystem).unwrap();
     }
 
-    pub fn run<T>(
+    pub(crate) fn run<T>(
         &mut self,
         command: impl FnOnce(&mut OpenTree, Context<'_>) -> Result<T>,
     ) -> Result<T> {
@@ -94,18 +101,29 @@ impl Fixture {
             progress: None,
             timings: None,
         };
-        self.tree.reopen_if_needed(self.should_watch)?;
-        self.tree.recover(context)?;
+        self.tree.prepare(context)?;
         command(&mut self.tree, context)
     }
 
-    pub fn get_state(&mut self) -> TreeState {
+    pub(crate) fn count_unwatched_files(&self) -> usize {
+        let detector: &dyn Any = &*self.tree.detector;
+        detector
+            .downcast_ref()
+            .map_or(0, Watcher::count_unwatched_files)
+    }
+
+    pub(crate) fn set_branch(&mut self, branch: &str) -> Result<()> {
+        self.run(|tree, _| commands::set_branch(tree, branch))
+    }
+
+    pub(crate) fn get_state(&mut self) -> TreeState {
         self.run(|tree, _| Ok(tree.state().clone())).unwrap()
     }
 
-    pub fn checkout(&mut self, id: Id) -> Result<usize> {
+    pub(crate) fn checkout(&mut self, id: Id) -> Result<usize> {
         self.run(|tree, context| {
-            tree.checkout(
+            commands::checkout(
+                tree,
                 context,
                 CheckoutRequest {
                     id,
@@ -116,33 +134,36 @@ impl Fixture {
         })
     }
 
-    pub fn commit(&mut self, paths: &[Vec<u8>]) -> Result<Id> {
+    pub(crate) fn commit(&mut self, paths: &[Vec<u8>]) -> Result<Id> {
         let request = CommitRequest {
             description: DESCRIPTION,
             branch: None,
             paths,
         };
-        self.run(|tree, context| Ok(tree.commit(context, request)?.id))
+        self.run(|tree, context| Ok(commands::commit(tree, context, request)?.id))
     }
 
     /// Returns the status as lines such as `modified a/b`.
-    pub fn get_status_lines(&mut self) -> Vec<String> {
-        let changes = self.run(|tree, _| tree.get_status()).unwrap().changes;
+    pub(crate) fn get_status_lines(&mut self) -> Vec<String> {
+        let changes = self
+            .run(|tree, _| commands::get_status(tree))
+            .unwrap()
+            .changes;
         changes
             .iter()
             .map(|change| format!("{} {}", change.kind.as_str(), change.path.escape_ascii()))
             .collect()
     }
 
-    pub fn flush(&mut self) {
+    pub(crate) fn flush(&mut self) {
         self.get_state();
-        let job = self.tree.begin_flush().unwrap();
+        let job = FlushJob::begin(&mut self.tree).unwrap();
         let result = job.run(|| FlushPriority::Awaited);
-        self.tree.finish_flush(job, result).unwrap();
+        job.finish(&mut self.tree, result).unwrap();
     }
 
     /// Stores a manifest of exactly `files`.
-    pub fn store_files(&self, parent: Option<Id>, files: &Files) -> Id {
+    pub(crate) fn store_files(&self, parent: Option<Id>, files: &Files) -> Id {
         let entries = files.iter().map(|(path, (mode, content))| {
             let content = self
                 .history
@@ -164,7 +185,7 @@ impl Fixture {
         manifest.id()
     }
 
-    pub fn read_content(&self, file: FileState) -> Content {
+    pub(crate) fn read_content(&self, file: FileState) -> Content {
         (
             file.mode,
             self.history
@@ -175,23 +196,23 @@ impl Fixture {
         )
     }
 
-    pub fn read_manifest_files(&self, id: Option<Id>) -> Files {
+    pub(crate) fn read_manifest_files(&self, id: Option<Id>) -> Files {
         let tree = self.history.load_tree(id).unwrap();
         tree.iterate_files()
             .map(|(path, file)| (path.to_vec(), self.read_content(file)))
             .collect()
     }
 
-    pub fn read_disk(&self) -> Files {
+    pub(crate) fn read_disk(&self) -> Files {
         read_directory(&self.root)
     }
 
-    pub fn get_path(&self, path: impl AsRef<[u8]>) -> PathBuf {
+    pub(crate) fn get_path(&self, path: impl AsRef<[u8]>) -> PathBuf {
         self.root.join(OsStr::from_bytes(path.as_ref()))
     }
 
     /// Removes the file or directory at `path`, unless the path leads through a symlink.
-    pub fn remove(&self, path: &[u8]) {
+    pub(crate) fn remove(&self, path: &[u8]) {
         if !iterate_ancestors(path).any(|ancestor| self.get_path(ancestor).is_symlink()) {
             let _ = fs::remove_file(self.get_path(path))
                 .or_else(|_| fs::remove_dir_all(self.get_path(path)));
@@ -199,7 +220,7 @@ impl Fixture {
     }
 
     /// Makes `path` free for a new file, by removing whatever is in the way and creating its directories.
-    pub fn prepare_path(&self, path: &[u8]) {
+    pub(crate) fn prepare_path(&self, path: &[u8]) {
         for ancestor in iterate_ancestors(path) {
             let _ = fs::remove_file(self.get_path(ancestor));
             let _ = fs::create_dir(self.get_path(ancestor));
@@ -208,7 +229,7 @@ impl Fixture {
     }
 
     /// Replaces whatever is at `path` with a new file.
-    pub fn put(&self, path: &[u8], (mode, content): &Content) {
+    pub(crate) fn put(&self, path: &[u8], (mode, content): &Content) {
         self.prepare_path(path);
         let path = self.get_path(path);
         if *mode == Mode::Symlink {
@@ -224,14 +245,14 @@ impl Fixture {
     }
 
     /// Writes `text` as an editor would: in place if the file exists.
-    pub fn write(&self, path: &str, text: &str) {
+    pub(crate) fn write(&self, path: &str, text: &str) {
         fs::create_dir_all(self.get_path(path).parent().unwrap()).unwrap();
         fs::write(self.get_path(path), text).unwrap();
     }
 }
 
 /// Reads every file below `root`, apart from the working tree's state.
-pub fn read_directory(root: &Path) -> Files {
+pub(crate) fn read_directory(root: &Path) -> Files {
     let mut files = Files::new();
     let mut pending_paths = vec![root.to_owned()];
     while let Some(path) = pending_paths.pop() {
@@ -269,7 +290,7 @@ pub fn read_directory(root: &Path) -> Files {
 }
 
 /// Returns the paths at which `left` and `right` differ.
-pub fn list_different_paths(left: &Files, right: &Files) -> Vec<Vec<u8>> {
+pub(crate) fn list_different_paths(left: &Files, right: &Files) -> Vec<Vec<u8>> {
     let paths: std::collections::BTreeSet<_> = left.keys().chain(right.keys()).collect();
     paths
         .into_iter()
@@ -280,7 +301,7 @@ pub fn list_different_paths(left: &Files, right: &Files) -> Vec<Vec<u8>> {
 
 /// Compares without printing the content.
 #[track_caller]
-pub fn assert_same_files(actual: &Files, expected: &Files, description: &str) {
+pub(crate) fn assert_same_files(actual: &Files, expected: &Files, description: &str) {
     let describe = |files: &Files, path| {
         files
             .get(path)

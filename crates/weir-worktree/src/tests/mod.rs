@@ -1,10 +1,10 @@
-//! These tests are inside the crate because they use its fault injection points.
+//! These tests are inside the crate because they run it on a simulated system.
 
 mod ambiguous_edits;
 mod behavior;
 mod crash;
 mod detection;
-pub mod faults;
+pub(crate) mod faults;
 mod fixture;
 mod model;
 mod operation;

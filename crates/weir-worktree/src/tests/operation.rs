@@ -9,14 +9,14 @@ use weir_format::path::is_within;
 use weir_format::{Id, Mode};
 
 use super::fixture::{Content, DESCRIPTION, Files, Fixture, remove_overlapping};
-use crate::{CheckoutRequest, MergeCommit, MergeRequest, Result};
+use crate::{CheckoutRequest, MergeCommit, MergeRequest, Result, commands};
 
 /// `a.o` sorts between `a` and `a/`, and is the name that the ignore file matches.
 const NAMES: [&str; 3] = ["a", "a.o", "b"];
-pub const IGNORE_RULE: &[u8] = b"*.o\n";
+pub(crate) const IGNORE_RULE: &[u8] = b"*.o\n";
 
 /// Returns how many seeds a property test runs. `WEIR_SEED_FACTOR` multiplies it.
-pub fn get_seed_count(default_count: u64) -> u64 {
+pub(crate) fn get_seed_count(default_count: u64) -> u64 {
     default_count * std::env::var("WEIR_SEED_FACTOR").map_or(1, |factor| factor.parse().unwrap())
 }
 
@@ -68,7 +68,7 @@ fn generate_content(random: &mut impl Rng) -> Content {
 }
 
 /// Stores another agent's commit on a random manifest.
-pub fn store_random_commit(random: &mut impl Rng, fixture: &Fixture) {
+pub(crate) fn store_random_commit(random: &mut impl Rng, fixture: &Fixture) {
     let parent = fixture.repository.list_manifests().choose(random).copied();
     let mut files = fixture.read_manifest_files(parent);
     for _ in 0..random.random_range(1..6) {
@@ -83,7 +83,7 @@ pub fn store_random_commit(random: &mut impl Rng, fixture: &Fixture) {
 
 /// Something that an agent does to the files.
 #[derive(Debug)]
-pub enum Edit {
+pub(crate) enum Edit {
     /// Overwrites the start of a regular file in place, keeping its size.
     Overwrite(Vec<u8>, u64),
     Put(Vec<u8>, Content),
@@ -92,7 +92,7 @@ pub enum Edit {
 }
 
 impl Edit {
-    pub fn generate(random: &mut impl Rng, files: &Files) -> Self {
+    pub(crate) fn generate(random: &mut impl Rng, files: &Files) -> Self {
         let path = choose_path(random, files);
         let ignore_path = ["", "a/", "b/"].choose(random).unwrap().to_string() + ".gitignore";
         match (random.random_range(0..12), files.get(&path)) {
@@ -112,7 +112,7 @@ impl Edit {
         }
     }
 
-    pub fn apply(&self, fixture: &Fixture) {
+    pub(crate) fn apply(&self, fixture: &Fixture) {
         match self {
             Self::Overwrite(path, value) => {
                 let file = fs::File::options()
@@ -136,7 +136,7 @@ impl Edit {
 }
 
 #[derive(Debug)]
-pub enum Command {
+pub(crate) enum Command {
     Commit {
         paths: Vec<Vec<u8>>,
     },
@@ -159,7 +159,7 @@ pub enum Command {
 }
 
 impl Command {
-    pub fn generate(random: &mut impl Rng, fixture: &mut Fixture) -> Self {
+    pub(crate) fn generate(random: &mut impl Rng, fixture: &mut Fixture) -> Self {
         let state = fixture.get_state();
         let id = *fixture.repository.list_manifests().choose(random).unwrap();
         let files = fixture.read_disk();
@@ -188,18 +188,19 @@ impl Command {
     }
 
     /// Whether the command is meant to destroy uncommitted work.
-    pub fn is_destructive(&self) -> bool {
+    pub(crate) fn is_destructive(&self) -> bool {
         matches!(
             self,
             Self::Checkout { force: true, .. } | Self::AbortMerge | Self::Restore { .. }
         )
     }
 
-    pub fn run(&self, fixture: &mut Fixture) -> Result<()> {
+    pub(crate) fn run(&self, fixture: &mut Fixture) -> Result<()> {
         match *self {
             Self::Commit { ref paths } => fixture.commit(paths).map(drop),
             Self::Checkout { id, force } => fixture.run(|tree, context| {
-                tree.checkout(
+                commands::checkout(
+                    tree,
                     context,
                     CheckoutRequest {
                         id,
@@ -224,14 +225,16 @@ impl Command {
                     branch: None,
                     commit,
                 };
-                fixture.run(|tree, context| tree.merge(context, request).map(drop))
+                fixture.run(|tree, context| commands::merge(tree, context, request).map(drop))
             }
-            Self::Revert { target } => fixture
-                .run(|tree, context| tree.revert(context, target, Some(DESCRIPTION)).map(drop)),
-            Self::AbortMerge => fixture.run(|tree, context| tree.abort_merge(context).map(drop)),
-            Self::Restore { ref paths, source } => {
-                fixture.run(|tree, context| tree.restore(context, paths, source).map(drop))
+            Self::Revert { target } => fixture.run(|tree, context| {
+                commands::revert(tree, context, target, Some(DESCRIPTION)).map(drop)
+            }),
+            Self::AbortMerge => {
+                fixture.run(|tree, context| commands::abort_merge(tree, context).map(drop))
             }
+            Self::Restore { ref paths, source } => fixture
+                .run(|tree, context| commands::restore(tree, context, paths, source).map(drop)),
         }
     }
 }

@@ -42,10 +42,7 @@ fn watch_files(fixture: &mut Fixture, expected_unwatched_count: usize) {
     wait_for_timestamps_to_age();
     assert_eq!(fixture.get_status_lines(), NO_CHANGES);
     refresh_watcher(fixture);
-    assert_eq!(
-        fixture.tree.watcher.count_unwatched_files(),
-        expected_unwatched_count
-    );
+    assert_eq!(fixture.count_unwatched_files(), expected_unwatched_count);
 }
 
 fn write_through_new_link(fixture: &Fixture, path: &str, text: &str) {
@@ -166,7 +163,7 @@ fn recently_changed_files_are_left_unwatched_unless_they_are_many() {
         assert_eq!(fixture.get_status_lines(), NO_CHANGES);
         let (scanner, watcher) = fixture.tree.create_scanner();
         watcher.refresh(scanner, Duration::from_secs(3600)).unwrap();
-        assert_eq!(watcher.count_unwatched_files(), expected_unwatched_count);
+        assert_eq!(fixture.count_unwatched_files(), expected_unwatched_count);
         write_through_new_link(&fixture, "7", "new");
         assert_eq!(fixture.get_status_lines(), ["modified 7"]);
     }
@@ -182,9 +179,9 @@ fn files_that_get_no_watch_are_examined_by_every_command() {
     FAULTS.with_borrow_mut(|faults| faults.remaining_watch_count = None);
     // The tree has returned half of the four watches that it got.
     watch_files(&mut fixture, 4);
-    paths
-        .iter()
-        .for_each(|path| write_through_new_link(&fixture, path, "new"));
+    for path in &paths {
+        write_through_new_link(&fixture, path, "new");
+    }
     assert_eq!(
         fixture.get_status_lines(),
         paths.map(|path| format!("modified {path}"))
@@ -207,9 +204,9 @@ fn reading_more_files_than_the_queue_holds_loses_no_watch_and_no_write() {
     );
     refresh_watcher(&mut fixture);
     let last_path = paths.last().unwrap();
-    paths
-        .iter()
-        .for_each(|path| drop(fs::read(fixture.get_path(path)).unwrap()));
+    for path in &paths {
+        fs::read(fixture.get_path(path)).unwrap();
+    }
     let mut mapping = map_file(&fixture, last_path);
     refresh_watcher(&mut fixture);
     wait_for_timestamps_to_age();
@@ -266,10 +263,11 @@ fn random_silent_writes_match_the_content_on_disk() {
             let (path, text) = (*PATHS.choose(&mut random).unwrap(), format!("{step:08}"));
             match random.random_range(0..13) {
                 0 => mappings.push(map_file(&fixture, path)),
-                1 | 2 => mappings
-                    .last_mut()
-                    .into_iter()
-                    .for_each(|mapping| mapping[7] = b'A' + step),
+                1 | 2 => {
+                    if let Some(mapping) = mappings.last_mut() {
+                        mapping[7] = b'A' + step;
+                    }
+                }
                 3 => mappings.clear(),
                 4 => write_through_new_link(&fixture, path, &text),
                 5 => drop(fs::read(fixture.get_path(path)).unwrap()),

@@ -16,13 +16,16 @@ use super::faults::{FAULTS, Fault, Killed, PAGE_BYTES};
 use super::fixture::{Content, Files, Fixture, list_different_paths};
 use super::operation::{Command, Edit, store_random_commit};
 use crate::TreeState;
-use crate::open_tree::STATE_DIRECTORY;
+use crate::journal::Readiness;
+use crate::state_directory::STATE_DIRECTORY;
+
+const JOURNAL_NAMES: [&str; 2] = ["journal-0", "journal-1"];
 
 /// The number and the birth time of the inode of each file.
 type Inodes = BTreeMap<Vec<u8>, (u64, Option<std::time::SystemTime>)>;
 
 /// A tree on a simulated disk.
-pub struct Simulation {
+pub(crate) struct Simulation {
     pub fixture: Fixture,
     /// The versions of each path that a power loss can leave, whole or in pieces.
     pub unsynced_versions: BTreeMap<Vec<u8>, Vec<Content>>,
@@ -35,7 +38,7 @@ pub struct Simulation {
 
 impl Simulation {
     /// Returns an empty tree.
-    pub fn new() -> Self {
+    pub(crate) fn new() -> Self {
         let simulation = Self {
             fixture: Fixture::new(false),
             unsynced_versions: BTreeMap::new(),
@@ -49,10 +52,12 @@ impl Simulation {
     }
 
     /// Replays the history of `seed`, and returns its last command without running it.
-    pub fn prepare(seed: u64) -> (Self, Command) {
+    pub(crate) fn prepare(seed: u64) -> (Self, Command) {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut simulation = Self::new();
-        (0..4).for_each(|_| store_random_commit(&mut random, &simulation.fixture));
+        for _ in 0..4 {
+            store_random_commit(&mut random, &simulation.fixture);
+        }
         for _ in 0..random.random_range(1..12) {
             if random.random_bool(0.35) {
                 simulation.apply_edit(&Edit::generate(
@@ -114,7 +119,7 @@ impl Simulation {
     }
 
     /// Runs `function`, and records what it wrote. The files of a finished commit count as unsynced too.
-    pub fn track_writes(&mut self, function: impl FnOnce(&mut Fixture)) {
+    pub(crate) fn track_writes(&mut self, function: impl FnOnce(&mut Fixture)) {
         let read_trees = |fixture: &Fixture| {
             let id = fixture
                 .tree
@@ -134,7 +139,7 @@ impl Simulation {
             self.fixture
                 .tree
                 .journal
-                .conflict_records
+                .conflict_records()
                 .iter()
                 .map(|record| record.id),
         );
@@ -142,7 +147,9 @@ impl Simulation {
             .extend(self.list_replacements(&old_inodes));
         let (new_disk, new_tracked, new_manifests) = read_trees(&self.fixture);
         let mut pairs = vec![(old_disk.clone(), new_disk.clone())];
-        if self.fixture.tree.is_recovered && old_disk == new_disk && old_manifests != new_manifests
+        if self.fixture.tree.journal.readiness() == Readiness::Ready
+            && old_disk == new_disk
+            && old_manifests != new_manifests
         {
             pairs.extend(old_tracked.zip(new_tracked));
         }
@@ -163,7 +170,7 @@ impl Simulation {
     }
 
     /// Runs `function` with `fault` at the fault point `index`, and returns whether that point was reached.
-    pub fn inject(
+    pub(crate) fn inject(
         &mut self,
         index: usize,
         fault: Fault,
@@ -189,18 +196,25 @@ impl Simulation {
         fs::read(self.fixture.root.join(STATE_DIRECTORY).join(name)).unwrap_or_default()
     }
 
+    fn read_state_inode(&self, name: &str) -> u64 {
+        let path = self.fixture.root.join(STATE_DIRECTORY).join(name);
+        fs::metadata(path).unwrap().ino()
+    }
+
     fn mark_journals_synced(&self) {
-        let synced_journals = ["journal-0", "journal-1"]
-            .map(|name| (name, self.read_state_file(name)))
+        let synced_journals = JOURNAL_NAMES
+            .map(|name| (self.read_state_inode(name), self.read_state_file(name)))
             .into();
         FAULTS.with_borrow_mut(|faults| faults.synced_journals = synced_journals);
     }
 
-    pub fn cut_power(&mut self, random: &mut impl Rng) {
+    pub(crate) fn cut_power(&mut self, random: &mut impl Rng) {
         let write_state_file = |name: &str, content: &[u8]| {
             fs::write(self.fixture.root.join(STATE_DIRECTORY).join(name), content).unwrap();
         };
-        for (name, synced) in FAULTS.with_borrow(|faults| faults.synced_journals.clone()) {
+        for name in JOURNAL_NAMES {
+            let inode = self.read_state_inode(name);
+            let synced = FAULTS.with_borrow(|faults| faults.synced_journals[&inode].clone());
             let written = self.read_state_file(name);
             if written != synced {
                 write_state_file(
@@ -230,10 +244,11 @@ impl Simulation {
                     self.fixture.remove(path)
                 }
                 1 => self.fixture.put(path, versions.choose(random).unwrap()),
-                _ => self
-                    .mix_versions(random, versions)
-                    .into_iter()
-                    .for_each(|content| self.fixture.put(path, &content)),
+                _ => {
+                    if let Some(content) = self.mix_versions(random, versions) {
+                        self.fixture.put(path, &content);
+                    }
+                }
             }
         }
         self.mark_journals_synced();
@@ -279,7 +294,7 @@ impl Simulation {
         Some((*mode, content))
     }
 
-    pub fn observe(&mut self) -> (TreeState, Files, Vec<String>) {
+    pub(crate) fn observe(&mut self) -> (TreeState, Files, Vec<String>) {
         (
             self.fixture.get_state(),
             self.fixture.read_disk(),

@@ -7,9 +7,10 @@ use rand_chacha::ChaCha8Rng;
 use weir_format::{Id, Mode};
 use weir_history::MemoryRepository;
 
-use super::faults::Fault;
+use super::faults::{Fault, SimulatedSystem};
 use super::fixture::{Files, Fixture, assert_same_files, make_files};
 use super::simulation::Simulation;
+use crate::update::adopt_checkout;
 use crate::{Context, Result, StagedCheckout};
 
 fn make_tree_files() -> Files {
@@ -25,11 +26,13 @@ fn make_tree_files() -> Files {
 }
 
 fn stage(fixture: &mut Fixture, id: Id) -> Result<StagedCheckout> {
-    fixture.run(|tree, context| StagedCheckout::write(&tree.root_path, context, id))
+    fixture.run(|tree, context| {
+        StagedCheckout::write_on_system(&SimulatedSystem, &tree.disk.root_path, context, id)
+    })
 }
 
 fn adopt(fixture: &mut Fixture, staged: StagedCheckout) -> Result<Option<usize>> {
-    fixture.run(|tree, context| tree.adopt_checkout(context, staged))
+    fixture.run(|tree, context| adopt_checkout(tree, context, staged))
 }
 
 fn has_staging_directory(fixture: &Fixture) -> bool {
@@ -72,7 +75,10 @@ fn a_tree_that_has_a_file_or_lacks_the_manifest_adopts_nothing() {
         progress: None,
         timings: None,
     };
-    assert_eq!(fixture.tree.adopt_checkout(context, staged).unwrap(), None);
+    assert_eq!(
+        adopt_checkout(&mut fixture.tree, context, staged).unwrap(),
+        None
+    );
 
     let staged = stage(&mut fixture, id).unwrap();
     fixture.write("run", "the agent's");

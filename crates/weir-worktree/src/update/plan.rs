@@ -8,18 +8,17 @@ use weir_format::{FileState, Kind, Mode, Reference};
 use weir_history::{History, HistoryError};
 
 use crate::disk::{
-    DirectoryCursor, FileStat, Fingerprint, Lookup, Timestamp, hash_path, list_subtree, stat_at,
+    DirectoryCursor, Disk, FileStat, Fingerprint, Lookup, Timestamp, hash_path, list_subtree,
 };
 use crate::error::IoContext;
-use crate::open_tree::OpenTree;
-use crate::parallel::map_parallel;
-use crate::{Context, Error, Result};
+use crate::index::Index;
+use crate::{Error, Result};
 
 const STEPS_PER_THREAD: usize = 64;
 
 /// The uncommitted work that a step may destroy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Overwrite {
+pub(crate) enum Overwrite {
     Nothing,
     /// The file at the step's own path.
     File,
@@ -28,7 +27,7 @@ pub enum Overwrite {
 }
 
 /// A path and what it must hold.
-pub struct Step<'a> {
+pub(crate) struct Step<'a> {
     pub path: &'a [u8],
     pub new: Option<FileState>,
     pub overwrite: Overwrite,
@@ -36,7 +35,7 @@ pub struct Step<'a> {
 
 /// What is on disk at a path.
 #[derive(Clone, Copy)]
-pub enum PathState {
+pub(crate) enum PathState {
     Absent,
     /// The first `path_length` bytes of the path name something that is not a directory.
     Blocked {
@@ -51,7 +50,7 @@ pub enum PathState {
     },
 }
 
-pub struct Action<'a> {
+pub(crate) struct Action<'a> {
     pub path: Cow<'a, [u8]>,
     pub found: PathState,
     /// What undoing the action writes: the file that was found if the repository has it, or else the tracked one.
@@ -61,7 +60,7 @@ pub struct Action<'a> {
 
 impl PathState {
     /// Returns the regular file or symlink that was found.
-    pub fn get_file(&self) -> Option<FileState> {
+    pub(crate) fn get_file(&self) -> Option<FileState> {
         if let Self::File { file, .. } = self {
             *file
         } else {
@@ -72,7 +71,7 @@ impl PathState {
 
 impl Action<'_> {
     /// Whether the disk differs from [`Self::new`].
-    pub fn is_needed(&self) -> bool {
+    pub(crate) fn is_needed(&self) -> bool {
         match self.found {
             PathState::File { file, .. } => file.is_none() || file != self.new,
             _ => self.new.is_some(),
@@ -84,7 +83,7 @@ impl Action<'_> {
     /// Overwriting frees no blocks and no inode, which makes it 3 to 25 times faster than replacing
     /// (journal/checkout-writes.md). A running script or another hard link would see it, so those are replaced.
     /// So is content that the repository lacks, since recovery could not recognize its remains.
-    pub fn may_overwrite(&self) -> bool {
+    pub(crate) fn may_overwrite(&self) -> bool {
         let (
             PathState::File {
                 stat,
@@ -101,19 +100,19 @@ impl Action<'_> {
     }
 
     /// Whether the journal says that the file is overwritten in place, so that it must not be replaced.
-    pub fn must_overwrite(&self) -> bool {
+    pub(crate) fn must_overwrite(&self) -> bool {
         self.may_overwrite()
             && matches!(self.found, PathState::File { stat, .. } if stat.is_writable_as_owner())
     }
 }
 
-pub struct Plan<'a> {
+pub(crate) struct Plan<'a> {
     /// In path order.
     pub actions: Vec<Action<'a>>,
 }
 
 impl Plan<'_> {
-    pub fn count_changed_files(&self) -> usize {
+    pub(crate) fn count_changed_files(&self) -> usize {
         self.actions
             .iter()
             .filter(|action| action.is_needed())
@@ -121,7 +120,7 @@ impl Plan<'_> {
     }
 }
 
-pub fn check_is_stored(history: &History, content: Reference) -> Result<(), HistoryError> {
+pub(crate) fn check_is_stored(history: &History, content: Reference) -> Result<(), HistoryError> {
     let repository = history.repository();
     if content.kind == Kind::Blob {
         return repository
@@ -135,28 +134,38 @@ pub fn check_is_stored(history: &History, content: Reference) -> Result<(), Hist
         .try_for_each(|chunk| check_is_stored(history, chunk))
 }
 
-impl OpenTree {
+/// Compares the files with the index.
+pub(crate) struct Planner<'a> {
+    pub disk: &'a Disk,
+    pub index: &'a Index,
+    pub history: &'a History,
+    /// A reading of the file system's clock from before any file is read.
+    pub read_time: Timestamp,
+}
+
+impl Planner<'_> {
     /// Plans `steps`, which are in path order, or fails with every path at which uncommitted work is in the way.
     /// With `is_content_stored`, it also fails if the repository lacks any content that the plan writes.
     pub(super) fn plan_update<'a>(
         &self,
-        context: Context<'_>,
         steps: &[Step<'a>],
         is_content_stored: bool,
     ) -> Result<Plan<'a>> {
-        let read_time = self.read_clock()?;
-        let plan_step = |cursor: &mut _, step| {
-            let (action, is_allowed) = self.plan_step(context, cursor, step, read_time)?;
-            if let Some(file) = action
-                .new
-                .filter(|_| is_content_stored && is_allowed && action.is_needed())
+        let plan_step = |cursor: &mut DirectoryCursor<'_>, step| {
+            let (action, is_allowed) = self.plan_step(cursor, step)?;
+            if let Some(file) = action.new
+                && is_content_stored
+                && is_allowed
+                && action.is_needed()
             {
-                check_is_stored(context.history, file.content)
+                check_is_stored(self.history, file.content)
                     .map_err(|error| Error::from_content(&action.path, error))?;
             }
             Ok((action, is_allowed))
         };
-        let planned = map_parallel(steps, STEPS_PER_THREAD, || self.create_cursor(), plan_step)?;
+        let planned = self
+            .disk
+            .map_with_cursors(steps, STEPS_PER_THREAD, plan_step)?;
         let mut refused_paths: BTreeSet<Vec<u8>> = planned
             .iter()
             .filter(|(_, is_allowed)| !is_allowed)
@@ -172,11 +181,10 @@ impl OpenTree {
                 let may_delete =
                     step.overwrite == Overwrite::Anything && !is_reserved(split_path(&path).1);
                 if may_delete {
-                    &mut forced_paths
+                    forced_paths.insert(path);
                 } else {
-                    &mut refused_paths
+                    refused_paths.insert(path);
                 }
-                .insert(path);
             }
         }
         if !refused_paths.is_empty() {
@@ -185,9 +193,9 @@ impl OpenTree {
             ));
         }
         if !forced_paths.is_empty() {
-            let mut cursor = self.create_cursor();
+            let mut cursor = self.disk.create_cursor();
             for path in forced_paths {
-                let found = inspect_path(&mut cursor, &path, read_time, |_| None)?;
+                let found = inspect_path(&mut cursor, &path, self.read_time, |_| None)?;
                 plan.actions.push(Action {
                     path: path.into(),
                     found,
@@ -204,10 +212,8 @@ impl OpenTree {
     /// Returns the action, and whether it destroys only what the step may overwrite.
     fn plan_step<'a>(
         &self,
-        context: Context<'_>,
         cursor: &mut DirectoryCursor<'_>,
         step: &Step<'a>,
-        read_time: Timestamp,
     ) -> Result<(Action<'a>, bool)> {
         let entry = self.index.get(step.path);
         let tracked = entry.map(|entry| entry.file);
@@ -216,14 +222,14 @@ impl OpenTree {
                 .filter(|entry| entry.matches(stat))
                 .map(|entry| entry.file)
         };
-        let found = inspect_path(cursor, step.path, read_time, identify)?;
+        let found = inspect_path(cursor, step.path, self.read_time, identify)?;
         let (old, is_clean) = match found {
             PathState::File { file: None, .. } => (tracked, false),
             PathState::File {
                 file: Some(file), ..
             } => {
                 let is_clean = [tracked, step.new].contains(&Some(file));
-                let is_stored = is_clean || check_is_stored(context.history, file.content).is_ok();
+                let is_stored = is_clean || check_is_stored(self.history, file.content).is_ok();
                 (if is_stored { Some(file) } else { tracked }, is_clean)
             }
             // Writing a tracked file that was deleted would undo the deletion.
@@ -249,7 +255,7 @@ impl OpenTree {
                 vec![action.path[..path_length].to_vec()]
             }
             (Some(_), PathState::Directory) => {
-                list_subtree(&mut self.create_cursor(), &action.path)?.file_paths
+                list_subtree(&mut self.disk.create_cursor(), &action.path)?.file_paths
             }
             _ => Vec::new(),
         };
@@ -264,15 +270,16 @@ impl OpenTree {
 }
 
 /// Finds what `path` holds. The content is hashed unless `identify` knows it from the metadata.
-pub fn inspect_path(
+pub(crate) fn inspect_path(
     cursor: &mut DirectoryCursor<'_>,
     path: &[u8],
     read_time: Timestamp,
     identify: impl FnOnce(&FileStat) -> Option<FileState>,
 ) -> Result<PathState> {
+    let system = cursor.disk.system;
     let (prefix, name) = split_path(path);
     let stat = match cursor.look_up(prefix)? {
-        Lookup::Found(directory) => stat_at(directory, name).in_operation("stat", path)?,
+        Lookup::Found(directory) => system.stat_at(directory, name).in_operation("stat", path)?,
         Lookup::Absent => None,
         Lookup::Blocked { path_length } => return Ok(PathState::Blocked { path_length }),
     };

@@ -3,20 +3,23 @@
 //! Recovery is idempotent, and keeps every transition in the journal.
 
 use std::collections::BTreeMap;
-use std::os::fd::AsFd;
 
+use rustix::fs::{AtFlags, StatxFlags};
 use weir_format::FileState;
 
-use super::plan::{Action, PathState, Plan, inspect_path};
+use super::create_planner;
+use super::plan::{Action, PathState, Plan, Planner, inspect_path};
+use super::report::report_repairs;
 use super::torn::is_torn;
 use super::write::execute_plan;
-use crate::disk::{DirectoryCursor, Timestamp};
+use crate::disk::{DirectoryCursor, Disk};
 use crate::journal::{Phase, Transition};
 use crate::open_tree::OpenTree;
-use crate::parallel::map_parallel;
 use crate::{Context, Error, Result};
 
 const PATHS_PER_THREAD: usize = 32;
+/// `STATX_MNT_ID_UNIQUE` (Linux 6.8): a mount id that is never reused.
+const UNIQUE_MOUNT_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
 
 /// What the unsynced transitions did to one path.
 #[derive(Default)]
@@ -30,170 +33,153 @@ struct PathHistory {
     edit: Option<Option<FileState>>,
 }
 
-impl OpenTree {
-    /// Finishes the last transition or else undoes it, and repairs whatever a power loss damaged.
-    pub fn recover(&mut self, context: Context<'_>) -> Result<()> {
-        if self.is_recovered {
-            return Ok(());
-        }
-        let cache_epoch = self.read_cache_epoch();
-        let was_cache_lost =
-            self.journal.cache_epoch != cache_epoch && !self.journal.transitions.is_empty();
-        let needs_save = self.journal.phase != Phase::Finished || was_cache_lost;
-        if needs_save {
-            self.sync_opened_journal()?;
-        }
-        self.drop_unstored_transition(context)?;
-        if !self.journal.transitions.is_empty() {
-            self.unsynced_paths.invalidate();
-        }
-        let mut undo_cause = None;
-        let mut result = self.repair_files(context, was_cache_lost);
-        if matches!(self.journal.phase, Phase::Updating { .. }) && result.is_err() {
-            undo_cause = result.err();
-            self.begin_undo()?;
-            result = self.repair_files(context, was_cache_lost);
-        }
-        result.map_err(|error| Error::UpdateIncomplete(Box::new(error)))?;
-        (self.journal.phase, self.journal.cache_epoch) = (Phase::Finished, cache_epoch);
-        if needs_save {
-            self.save_journal()?;
-        }
-        self.catch_up_index(context)?;
-        self.is_recovered = true;
-        // A killed update never reported success. One whose end was lost with the power may have.
-        undo_cause
-            .filter(|_| was_cache_lost)
-            .map_or(Ok(()), |cause| Err(Error::UpdateUndone(Box::new(cause))))
+/// Finishes the last transition or else undoes it, and repairs whatever a power loss damaged.
+pub(crate) fn recover(tree: &mut OpenTree, context: Context<'_>) -> Result<()> {
+    let cache_epoch = read_cache_epoch(&tree.disk);
+    let was_cache_lost =
+        tree.journal.cache_epoch() != cache_epoch && !tree.journal.transitions().is_empty();
+    let needs_save = *tree.journal.phase() != Phase::Finished || was_cache_lost;
+    if needs_save {
+        tree.journal.begin_recovery()?;
     }
-
-    /// Durably replaces the unfinished update with its reverse.
-    pub(super) fn begin_undo(&mut self) -> Result<()> {
-        if let Phase::Updating { previous } =
-            std::mem::replace(&mut self.journal.phase, Phase::Undoing)
-        {
-            self.journal.state = previous;
-            self.journal
-                .transitions
-                .last_mut()
-                .into_iter()
-                .for_each(Transition::reverse);
-        }
-        self.save_journal_durably()
+    drop_unstored_transition(tree, context)?;
+    if !tree.journal.transitions().is_empty() {
+        tree.unsynced_files.invalidate();
     }
-
-    /// A manifest is stored before any file is written for it. So if it is not visible, nothing has happened.
-    fn drop_unstored_transition(&mut self, context: Context<'_>) -> Result<()> {
-        if let Phase::Committing { previous } | Phase::Updating { previous } = &self.journal.phase
-            && let Some(id) = self.journal.state.id
-        {
-            let is_visible = || {
-                context
-                    .history
-                    .repository()
-                    .get_graph_node(id)
-                    .map(|node| node.is_some())
-            };
-            // The manifest may still be on its way to the disk, if the command that wrote it timed out.
-            if !is_visible()? && !context.sink.flush().and_then(|()| is_visible())? {
-                self.journal.state = previous.clone();
-                self.journal.transitions.pop();
-                self.journal.phase = Phase::Finished;
-            }
-        }
-        Ok(())
+    let mut undo_cause = None;
+    let mut result = repair_files(tree, context, was_cache_lost);
+    if matches!(tree.journal.phase(), Phase::Updating { .. }) && result.is_err() {
+        undo_cause = result.err();
+        tree.journal.begin_undo()?;
+        result = repair_files(tree, context, was_cache_lost);
     }
+    result.map_err(|error| Error::UpdateIncomplete(Box::new(error)))?;
+    tree.catch_up_index(context.history)?;
+    tree.journal.finish_recovery(cache_epoch, needs_save)?;
+    // A killed update never reported success. One whose end was lost with the power may have.
+    undo_cause
+        .filter(|_| was_cache_lost)
+        .map_or(Ok(()), |cause| Err(Error::UpdateUndone(Box::new(cause))))
+}
 
-    fn repair_files(&mut self, context: Context<'_>, was_cache_lost: bool) -> Result<()> {
-        let transitions = match self.journal.phase {
-            _ if was_cache_lost => &self.journal.transitions[..],
-            Phase::Updating { .. } | Phase::Undoing => self
-                .journal
-                .transitions
-                .rchunks(1)
-                .next()
-                .unwrap_or_default(),
-            Phase::Finished | Phase::Committing { .. } => return Ok(()),
+/// Returns a number that changes whenever unsynced writes may have been lost: at each boot and each mount.
+fn read_cache_epoch(disk: &Disk) -> u64 {
+    let mask = StatxFlags::MNT_ID | UNIQUE_MOUNT_ID;
+    let mount_id = rustix::fs::statx(disk.root(), "", AtFlags::EMPTY_PATH, mask)
+        .map_or(0, |stat| stat.stx_mnt_id);
+    // Without a boot id, every process must assume a reboot.
+    let boot_id = disk
+        .system
+        .read_boot_id()
+        .unwrap_or_else(|_| format!("{:?}", std::time::SystemTime::now()).into_bytes());
+    xxhash_rust::xxh3::xxh3_64_with_seed(&boot_id, mount_id)
+}
+
+/// A manifest is stored before any file is written for it. So if it is not visible, nothing has happened.
+fn drop_unstored_transition(tree: &mut OpenTree, context: Context<'_>) -> Result<()> {
+    if let Phase::Committing { .. } | Phase::Updating { .. } = tree.journal.phase()
+        && let Some(id) = tree.journal.state().id
+    {
+        let is_visible = || {
+            context
+                .history
+                .repository()
+                .get_graph_node(id)
+                .map(|node| node.is_some())
         };
-        let conflict_records = transitions
-            .iter()
-            .flat_map(|transition| &transition.conflict_records);
-        let history = context.history.with_local_blobs(conflict_records);
-        let (plain_context, context) = (
-            context,
-            Context {
-                history: &history,
-                ..context
-            },
-        );
-        let histories: Vec<_> = collect_path_histories(context, transitions)?
-            .into_iter()
-            .collect();
-        let (plan, edited_paths) = self.plan_repairs(context, &histories)?;
-        // An edit after the kill may be based on the old version. On top of the new manifest it would revert others'
-        // changes, so the update is refused, as it would have been if the edit had come first.
-        if matches!(self.journal.phase, Phase::Updating { .. })
-            && !was_cache_lost
-            && !edited_paths.is_empty()
-        {
-            return Err(Error::UncommittedChanges(edited_paths));
+        // The manifest may still be on its way to the disk, if the command that wrote it timed out.
+        if !is_visible()? && !context.sink.flush().and_then(|()| is_visible())? {
+            tree.journal.drop_unfinished_transition();
         }
-        if plan.count_changed_files() > 0 {
-            self.begin_repairs(plain_context, &plan, was_cache_lost)?;
-        }
-        let outcomes = execute_plan(context, self.root.as_fd(), &plan, &[])?;
-        tracing::info!(
-            file_count = plan.count_changed_files(),
-            was_cache_lost,
-            "repaired the working tree"
-        );
-        self.catch_up_index(context)?;
-        for (action, outcome) in plan.actions.iter().zip(outcomes) {
-            action
-                .new
-                .into_iter()
-                .for_each(|file| self.index.confirm(&action.path, file, outcome.fingerprint));
-        }
-        Ok(())
     }
+    Ok(())
+}
 
-    /// Durably records that `plan` replaces its files. After a power loss it also reports them.
-    fn begin_repairs(
-        &mut self,
-        context: Context<'_>,
-        plan: &Plan<'_>,
-        was_cache_lost: bool,
-    ) -> Result<()> {
-        if was_cache_lost {
-            self.report_repairs(context, plan)?;
-        }
-        let paths = plan
-            .actions
-            .iter()
-            .filter(|action| action.is_needed())
-            .map(|action| &*action.path);
-        if let Some(transition) = self.journal.transitions.last_mut() {
-            transition.replaced_paths.extend(paths);
-        }
-        self.save_journal_durably()
+fn repair_files(tree: &mut OpenTree, context: Context<'_>, was_cache_lost: bool) -> Result<()> {
+    let transitions = match tree.journal.phase() {
+        _ if was_cache_lost => tree.journal.transitions(),
+        Phase::Updating { .. } | Phase::Undoing => tree
+            .journal
+            .transitions()
+            .rchunks(1)
+            .next()
+            .unwrap_or_default(),
+        Phase::Finished | Phase::Committing { .. } => return Ok(()),
+    };
+    let conflict_records = transitions
+        .iter()
+        .flat_map(|transition| &transition.conflict_records);
+    let history = context.history.with_local_blobs(conflict_records);
+    let (plain_context, context) = (
+        context,
+        Context {
+            history: &history,
+            ..context
+        },
+    );
+    let histories: Vec<_> = collect_path_histories(context, transitions)?
+        .into_iter()
+        .collect();
+    let (plan, edited_paths) = create_planner(tree, &history)?.plan_repairs(&histories)?;
+    // An edit after the kill may be based on the old version. On top of the new manifest it would revert others'
+    // changes, so the update is refused, as it would have been if the edit had come first.
+    if matches!(tree.journal.phase(), Phase::Updating { .. })
+        && !was_cache_lost
+        && !edited_paths.is_empty()
+    {
+        return Err(Error::UncommittedChanges(edited_paths));
     }
+    if plan.count_changed_files() > 0 {
+        begin_repairs(tree, plain_context, &plan, was_cache_lost)?;
+    }
+    let outcomes = execute_plan(context, &tree.disk, &plan, &[])?;
+    tracing::info!(
+        file_count = plan.count_changed_files(),
+        was_cache_lost,
+        "repaired the working tree"
+    );
+    tree.catch_up_index(context.history)?;
+    for (action, outcome) in plan.actions.iter().zip(outcomes) {
+        if let Some(file) = action.new {
+            tree.cache
+                .record_file(&action.path, file, outcome.fingerprint);
+        }
+    }
+    Ok(())
+}
 
+/// Durably records that `plan` replaces its files. After a power loss it also reports them.
+fn begin_repairs(
+    tree: &mut OpenTree,
+    context: Context<'_>,
+    plan: &Plan<'_>,
+    was_cache_lost: bool,
+) -> Result<()> {
+    let repaired_file_count = if was_cache_lost {
+        report_repairs(tree, context, plan)?
+    } else {
+        tree.journal.repaired_file_count()
+    };
+    let paths = plan
+        .actions
+        .iter()
+        .filter(|action| action.is_needed())
+        .map(|action| &*action.path);
+    tree.journal.begin_repairs(paths, repaired_file_count)
+}
+
+impl Planner<'_> {
     /// Returns the plan, and the paths that it leaves out because the agent's work is in the way.
     fn plan_repairs<'a>(
         &self,
-        context: Context<'_>,
         histories: &'a [(Vec<u8>, PathHistory)],
     ) -> Result<(Plan<'a>, Vec<Vec<u8>>)> {
-        let read_time = self.read_clock()?;
-        let plan_repair = |cursor: &mut _, (path, history): &'a (Vec<u8>, _)| {
-            self.plan_repair(context, cursor, path, history, read_time)
+        let plan_repair = |cursor: &mut DirectoryCursor<'_>, (path, history): &'a (Vec<u8>, _)| {
+            self.plan_repair(cursor, path, history)
         };
-        let actions = map_parallel(
-            histories,
-            PATHS_PER_THREAD,
-            || self.create_cursor(),
-            plan_repair,
-        )?;
+        let actions = self
+            .disk
+            .map_with_cursors(histories, PATHS_PER_THREAD, plan_repair)?;
         let edited = histories
             .iter()
             .zip(&actions)
@@ -217,14 +203,12 @@ impl OpenTree {
     /// Returns `None` if the agent has edited the file.
     fn plan_repair<'a>(
         &self,
-        context: Context<'_>,
         cursor: &mut DirectoryCursor<'_>,
         path: &'a [u8],
         history: &PathHistory,
-        read_time: Timestamp,
     ) -> Result<Option<Action<'a>>> {
         // An inode can reach the disk without its data, so no fingerprint is trusted.
-        let found = inspect_path(cursor, path, read_time, |_| None)?;
+        let found = inspect_path(cursor, path, self.read_time, |_| None)?;
         let is_repairable = match found {
             PathState::File { file: None, .. } => false,
             _ if found.get_file() == history.target => true,
@@ -239,7 +223,7 @@ impl OpenTree {
                         .index
                         .get(path)
                         .is_some_and(|entry| entry.matches(&stat))
-                    || is_torn(context.history, cursor, path, &history.versions)?
+                    || is_torn(self.history, cursor, path, &history.versions)?
             }
             _ => history.is_entry_changed,
         };
@@ -271,10 +255,9 @@ fn collect_path_histories(
             (history.target, history.edit) = (change.new, None);
         }
         for (path, file) in &transition.edits {
-            histories
-                .get_mut(path)
-                .into_iter()
-                .for_each(|history| history.edit = Some(*file));
+            if let Some(history) = histories.get_mut(path) {
+                history.edit = Some(*file);
+            }
         }
         for (path, file) in &transition.discarded {
             histories

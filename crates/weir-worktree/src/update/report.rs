@@ -19,40 +19,41 @@ use crate::{Context, Result};
 /// The list of repaired paths, relative to the root. Each line has a path, a tab and what was found there.
 pub const REPAIR_REPORT_PATH: &str = ".weir/repaired/paths";
 
-impl OpenTree {
-    /// Durably adds the files that `plan` changes to the report, and counts them in the unsaved journal.
-    pub(super) fn report_repairs(&mut self, context: Context<'_>, plan: &Plan<'_>) -> Result<()> {
-        let report_path = self.root_path.join(REPAIR_REPORT_PATH);
-        let directory = report_path.parent().expect("the path has a directory");
-        let path_bytes = REPAIR_REPORT_PATH.as_bytes();
-        fs::create_dir_all(directory).in_operation("create the directory of", path_bytes)?;
-        // The first line of a path stays: a later one may describe the remains of an interrupted repair.
-        let earlier_report = match self.journal.repaired_file_count {
-            0 => String::new(),
-            _ => fs::read_to_string(&report_path).unwrap_or_default(),
-        };
-        let mut lines = BTreeMap::new();
-        let mut cursor = self.create_cursor();
-        for action in plan.actions.iter().filter(|action| action.is_needed()) {
-            lines.insert(
-                escape_path(&action.path),
-                save_found_file(context, &mut cursor, action, directory)?,
-            );
-        }
-        let earlier_lines = earlier_report
-            .lines()
-            .filter_map(|line| line.rsplit_once('\t'));
-        lines.extend(earlier_lines.map(|(path, found)| (path.into(), found.to_owned())));
-        let report: String = lines
-            .iter()
-            .map(|(path, found)| format!("{path}\t{found}\n"))
-            .collect();
-        write_atomically(&report_path, |output| output.write_all(report.as_bytes()))
-            .and_then(|()| directory.ancestors().take(2).try_for_each(sync_directory))
-            .in_operation("write", path_bytes)?;
-        self.journal.repaired_file_count = lines.len();
-        Ok(())
+/// Durably adds the files that `plan` changes to the report, and returns how many it lists.
+pub(super) fn report_repairs(
+    tree: &OpenTree,
+    context: Context<'_>,
+    plan: &Plan<'_>,
+) -> Result<usize> {
+    let report_path = tree.disk.root_path.join(REPAIR_REPORT_PATH);
+    let directory = report_path.parent().expect("the path has a directory");
+    let path_bytes = REPAIR_REPORT_PATH.as_bytes();
+    fs::create_dir_all(directory).in_operation("create the directory of", path_bytes)?;
+    // The first line of a path stays: a later one may describe the remains of an interrupted repair.
+    let earlier_report = match tree.journal.repaired_file_count() {
+        0 => String::new(),
+        _ => fs::read_to_string(&report_path).unwrap_or_default(),
+    };
+    let mut lines = BTreeMap::new();
+    let mut cursor = tree.disk.create_cursor();
+    for action in plan.actions.iter().filter(|action| action.is_needed()) {
+        lines.insert(
+            escape_path(&action.path),
+            save_found_file(context, &mut cursor, action, directory)?,
+        );
     }
+    let earlier_lines = earlier_report
+        .lines()
+        .filter_map(|line| line.rsplit_once('\t'));
+    lines.extend(earlier_lines.map(|(path, found)| (path.into(), found.to_owned())));
+    let report: String = lines
+        .iter()
+        .map(|(path, found)| format!("{path}\t{found}\n"))
+        .collect();
+    write_atomically(&report_path, |output| output.write_all(report.as_bytes()))
+        .and_then(|()| directory.ancestors().take(2).try_for_each(sync_directory))
+        .in_operation("write", path_bytes)?;
+    Ok(lines.len())
 }
 
 /// Copies the file of `action` into `directory` unless it can be rebuilt, and returns its description in the report.

@@ -8,17 +8,19 @@ use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::RenameFlags;
 use weir_format::Id;
 use weir_format::path::is_reserved;
 use weir_history::HistoryError;
 
 use super::plan::{Action, PathState, Plan};
-use super::write::{execute_plan, reach_fault_point};
+use super::recover;
+use super::write::execute_plan;
+use crate::disk::Disk;
 use crate::error::IoContext;
-use crate::index::{Index, IndexEntry, IndexFile};
+use crate::index::{Index, IndexEntry};
 use crate::journal::{Phase, Transition, TreeState};
-use crate::open_tree::{OpenTree, STATE_DIRECTORY};
+use crate::open_tree::OpenTree;
+use crate::system::{Linux, System};
 use crate::{Context, Result};
 
 const STAGING_DIRECTORY: &str = ".weir/worktree/staging";
@@ -35,6 +37,15 @@ impl StagedCheckout {
     /// Writes the files of `id` for the working tree at `root`, about in path order. No presence check comes first,
     /// so the repository of `context` may block until an artifact arrives.
     pub fn write(root: &Path, context: Context<'_>, id: Id) -> Result<Self> {
+        Self::write_on_system(&Linux, root, context, id)
+    }
+
+    pub(crate) fn write_on_system(
+        system: &'static dyn System,
+        root: &Path,
+        context: Context<'_>,
+        id: Id,
+    ) -> Result<Self> {
         let directory = StagingDirectory::create(root)?;
         let branch = context.history.read_manifest(id)?.header().branch.clone();
         let changes = context.history.diff(None, Some(id))?;
@@ -46,7 +57,7 @@ impl StagedCheckout {
         });
         let outcomes = execute_plan(
             context,
-            directory.file.as_fd(),
+            &Disk::open(&directory.path, system)?,
             &Plan {
                 actions: actions.collect(),
             },
@@ -111,7 +122,7 @@ fn lock_directory(path: &Path) -> std::io::Result<File> {
 }
 
 /// Deletes what a killed process had staged for the working tree at `root`.
-pub fn remove_abandoned_staging_directory(root: &Path) {
+pub(crate) fn remove_abandoned_staging_directory(root: &Path) {
     let path = root.join(STAGING_DIRECTORY);
     drop(lock_directory(&path).map(|file| StagingDirectory { path, file }));
 }
@@ -126,60 +137,52 @@ fn list_names(directory_path: &Path) -> Result<Vec<Vec<u8>>> {
         .in_operation("list directory", directory_path.as_os_str().as_bytes())
 }
 
-impl OpenTree {
-    pub fn adopt_checkout(
-        &mut self,
-        context: Context<'_>,
-        staged: StagedCheckout,
-    ) -> Result<Option<usize>> {
-        let StagedCheckout {
-            directory,
-            state,
-            index,
-            paths,
-        } = staged;
-        let is_visible =
-            |id| Ok::<_, HistoryError>(context.history.repository().get_graph_node(id)?.is_some());
-        if self.state().id.is_some()
-            || self.state().merge.is_some()
-            || !list_names(&self.root_path)?
-                .iter()
-                .all(|name| is_reserved(name))
-            || !state.id.map_or(Ok(false), is_visible)?
-        {
-            return Ok(None);
-        }
-        let names = list_names(&directory.path)?;
-        let transition = Transition {
-            to: state.id,
-            ..Transition::default()
-        };
-        self.begin_transition(state, transition, |previous| Phase::Updating { previous })?;
-        self.sync_saved_journal()?;
-        let move_entry = |name: &Vec<u8>| {
-            reach_fault_point(name)?;
-            rustix::fs::renameat_with(
-                &directory.file,
-                &**name,
-                &*self.root,
-                &**name,
-                RenameFlags::NOREPLACE,
-            )
-            .in_operation("create", name)
-        };
-        if names.iter().try_for_each(move_entry).is_err() {
-            // Recovery writes the remaining files or undoes the update. Some file systems have no `NOREPLACE`.
-            drop(directory);
-            self.recover(context)?;
-            return Ok(self.state().id.map(|_| paths.len()));
-        }
-        self.unsynced_paths
-            .extend(paths.iter().map(|path| (path.as_slice(), true)));
-        (self.index, self.index_file) =
-            (index, IndexFile::new(&self.root_path.join(STATE_DIRECTORY)));
-        self.watcher.mark_dirty(b"");
-        self.finish_transition()?;
-        self.clean_time = self.read_clock().ok();
-        Ok(Some(paths.len()))
+pub(crate) fn adopt_checkout(
+    tree: &mut OpenTree,
+    context: Context<'_>,
+    staged: StagedCheckout,
+) -> Result<Option<usize>> {
+    let StagedCheckout {
+        directory,
+        state,
+        index,
+        paths,
+    } = staged;
+    let is_visible =
+        |id| Ok::<_, HistoryError>(context.history.repository().get_graph_node(id)?.is_some());
+    if tree.state().id.is_some()
+        || tree.state().merge.is_some()
+        || !list_names(&tree.disk.root_path)?
+            .iter()
+            .all(|name| is_reserved(name))
+        || !state.id.map_or(Ok(false), is_visible)?
+    {
+        return Ok(None);
     }
+    let names = list_names(&directory.path)?;
+    let transition = Transition {
+        to: state.id,
+        ..Transition::default()
+    };
+    tree.journal
+        .begin_transition(state, transition, |previous| Phase::Updating { previous })?;
+    let move_entry = |name: &Vec<u8>| {
+        tree.disk
+            .system
+            .move_entry(directory.file.as_fd(), tree.disk.root(), name)
+            .in_operation("create", name)
+    };
+    if names.iter().try_for_each(move_entry).is_err() {
+        // Recovery writes the remaining files or undoes the update. Some file systems have no `NOREPLACE`.
+        drop(directory);
+        recover(tree, context)?;
+        return Ok(tree.state().id.map(|_| paths.len()));
+    }
+    tree.unsynced_files
+        .extend(paths.iter().map(|path| (path.as_slice(), true)));
+    tree.cache.replace_index(index);
+    tree.detector.mark_dirty(b"");
+    tree.journal.finish_transition()?;
+    tree.unsynced_files.clean_time = tree.state_directory.read_clock().ok();
+    Ok(Some(paths.len()))
 }

@@ -16,7 +16,7 @@ use crate::{Error, Result};
 const SECTOR_BYTES: usize = 512;
 
 /// Returns whether the file at `path` is a mixture of `versions`, in bounded memory.
-pub fn is_torn(
+pub(crate) fn is_torn(
     history: &History,
     cursor: &mut DirectoryCursor<'_>,
     path: &[u8],

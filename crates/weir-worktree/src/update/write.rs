@@ -2,8 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::Write;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
@@ -14,26 +13,26 @@ use weir_format::path::{iterate_ancestors, split_path, to_prefix};
 use weir_format::{FileState, Kind, Mode};
 
 use super::plan::{Action, PathState, Plan};
-use crate::disk::{DirectoryCursor, FileStat, Fingerprint, list_subtree, stat_at};
+use crate::disk::{DirectoryCursor, Disk, FileStat, Fingerprint, list_subtree};
 use crate::error::IoContext;
-use crate::parallel::map_parallel;
+use crate::system::System;
 use crate::{Context, Error, Result};
 
 const FILES_PER_THREAD: usize = 8;
 const MAX_PREFETCH_BYTES: usize = 32 << 20;
 
 /// The blob that each action of a plan writes, if it was read ahead.
-pub type Prefetched = Vec<Option<Bytes>>;
+pub(crate) type Prefetched = Vec<Option<Bytes>>;
 
-/// Reads the blobs of `plan` until `should_stop`, in bounded memory.
-pub fn prefetch_content(
+/// Reads the blobs of `plan` in bounded memory.
+pub(crate) fn prefetch_content(
     context: Context<'_>,
+    disk: &Disk,
     plan: &Plan<'_>,
-    should_stop: impl Fn() -> bool + Sync,
 ) -> Result<Prefetched> {
     let byte_count = AtomicUsize::new(0);
-    let read_action_blob = |(): &mut (), action: &Action<'_>| {
-        if should_stop() || byte_count.load(Ordering::Relaxed) > MAX_PREFETCH_BYTES {
+    let read_action_blob = |_: &mut DirectoryCursor<'_>, action: &Action<'_>| {
+        if byte_count.load(Ordering::Relaxed) > MAX_PREFETCH_BYTES {
             return Ok(None);
         }
         let file = action
@@ -45,12 +44,12 @@ pub fn prefetch_content(
         byte_count.fetch_add(blob.as_ref().map_or(0, Bytes::len), Ordering::Relaxed);
         Ok(blob)
     };
-    map_parallel(&plan.actions, FILES_PER_THREAD, || (), read_action_blob)
+    disk.map_with_cursors(&plan.actions, FILES_PER_THREAD, read_action_blob)
 }
 
 /// What an action left on disk.
 #[derive(Default)]
-pub struct Outcome {
+pub(crate) struct Outcome {
     /// The file's fingerprint, if that proves its content.
     pub fingerprint: Option<Fingerprint>,
     /// Whether the file was written in place, so that its directory did not change.
@@ -67,37 +66,32 @@ impl Outcome {
 }
 
 /// Returns the outcome of each action.
-pub fn execute_plan(
+pub(crate) fn execute_plan(
     context: Context<'_>,
-    root: BorrowedFd<'_>,
+    disk: &Disk,
     plan: &Plan<'_>,
     prefetched: &[Option<Bytes>],
 ) -> Result<Vec<Outcome>> {
-    let create_cursor = || DirectoryCursor::new(root);
     let deletions: Vec<&Action<'_>> = plan
         .actions
         .iter()
         .filter(|action| action.new.is_none())
         .collect();
-    map_parallel(
-        &deletions,
-        FILES_PER_THREAD,
-        create_cursor,
-        |cursor, action| match (action.found, cursor.find(split_path(&action.path).0)?) {
+    disk.map_with_cursors(&deletions, FILES_PER_THREAD, |cursor, action| {
+        match (action.found, cursor.find(split_path(&action.path).0)?) {
             (PathState::File { stat, .. }, Some(directory)) => {
-                unlink_file(directory, &action.path, &stat)
+                unlink_file(disk.system, directory, &action.path, &stat)
             }
             _ => Ok(()),
-        },
-    )?;
-    remove_directories(&mut create_cursor(), plan)?;
+        }
+    })?;
+    remove_directories(&mut disk.create_cursor(), plan)?;
 
     let report_progress = context.start_progress(plan.actions.len());
     let indexed_actions: Vec<(usize, &Action<'_>)> = plan.actions.iter().enumerate().collect();
-    map_parallel(
+    disk.map_with_cursors(
         &indexed_actions,
         FILES_PER_THREAD,
-        create_cursor,
         |cursor, &(index, action)| {
             report_progress();
             match (action.new, action.found) {
@@ -119,6 +113,7 @@ pub fn execute_plan(
 
 /// Removes the directories that deletions left empty, and those that files replace.
 fn remove_directories(cursor: &mut DirectoryCursor<'_>, plan: &Plan<'_>) -> Result<()> {
+    let system = cursor.disk.system;
     let is_refilled = |path: &[u8]| {
         let prefix = to_prefix(path);
         let start = plan
@@ -145,9 +140,8 @@ fn remove_directories(cursor: &mut DirectoryCursor<'_>, plan: &Plan<'_>) -> Resu
     for path in paths.into_iter().rev() {
         let (prefix, name) = split_path(path);
         if let Some(parent) = cursor.find(prefix)? {
-            reach_fault_point(path)?;
             // A directory that is not empty stays. If it is in the way, creating the file reports that.
-            let _ = rustix::fs::unlinkat(parent, name, AtFlags::REMOVEDIR);
+            let _ = system.unlink(parent, name, AtFlags::REMOVEDIR);
         }
     }
     Ok(())
@@ -160,6 +154,7 @@ fn write_file(
     file: FileState,
     prefetched_blob: Option<Bytes>,
 ) -> Result<Outcome> {
+    let system = cursor.disk.system;
     let path: &[u8] = &action.path;
     let blob = match prefetched_blob {
         None if file.content.kind == Kind::Blob => Some(read_blob(context, path, file)?),
@@ -171,10 +166,11 @@ fn write_file(
     } = action.found
     {
         if let Some(blob) = blob.as_ref().filter(|_| action.may_overwrite()) {
-            match open_for_writing(directory, path, OFlags::NONBLOCK, 0) {
+            match open_for_writing(directory, path) {
                 Ok(output) => {
                     // A file without a fingerprint may have a writer, whose mapping stays valid.
-                    let fingerprint = fingerprint.and(overwrite_file(output, path, &stat, blob)?);
+                    let fingerprint =
+                        fingerprint.and(overwrite_file(system, output, path, &stat, blob)?);
                     return Ok(Outcome {
                         fingerprint,
                         was_overwritten: true,
@@ -189,36 +185,41 @@ fn write_file(
                 Err(_) => {}
             }
         }
-        unlink_file(directory, path, &stat)?;
+        unlink_file(system, directory, path, &stat)?;
     }
-    reach_fault_point(path)?;
     if let (Mode::Symlink, Some(target)) = (file.mode, &blob) {
-        return create_symlink(directory, path, target).map(Outcome::new);
+        return create_symlink(system, directory, path, target).map(Outcome::new);
     }
     let permissions = if file.mode == Mode::Executable {
         0o777
     } else {
         0o666
     };
-    let mut output =
-        match open_for_writing(directory, path, OFlags::CREATE | OFlags::EXCL, permissions) {
-            Err(Errno::EXIST) => return Err(Error::ConcurrentModification(path.to_vec())),
-            result => result.in_operation("create", path)?,
-        };
+    let output = match system.create_file(directory, split_path(path).1, permissions) {
+        Err(Errno::EXIST) => return Err(Error::ConcurrentModification(path.to_vec())),
+        result => result.in_operation("create", path)?,
+    };
     match blob {
-        Some(blob) => write_bytes(&mut output, path, &blob)?,
+        Some(blob) => system
+            .write_content(&output, &blob, 0)
+            .in_operation("write", path)?,
         None => {
             let to_error = |error| Error::from_content(path, error);
+            let mut offset = 0;
             for chunk in context
                 .history
                 .read_chunks(file.content)
                 .map_err(to_error)?
             {
-                write_bytes(&mut output, path, &chunk.map_err(to_error)?)?;
+                let chunk = chunk.map_err(to_error)?;
+                system
+                    .write_content(&output, &chunk, offset)
+                    .in_operation("write", path)?;
+                offset += chunk.len() as u64;
             }
         }
     }
-    finish_file(&output, path).map(Outcome::new)
+    finish_file(system, &output, path).map(Outcome::new)
 }
 
 fn read_blob(context: Context<'_>, path: &[u8], file: FileState) -> Result<Bytes> {
@@ -228,68 +229,56 @@ fn read_blob(context: Context<'_>, path: &[u8], file: FileState) -> Result<Bytes
         .map_err(|error| Error::from_content(path, error))
 }
 
-fn open_for_writing(
-    directory: BorrowedFd<'_>,
-    path: &[u8],
-    flags: OFlags,
-    permissions: u32,
-) -> rustix::io::Result<File> {
-    let flags = flags | OFlags::WRONLY | OFlags::NOFOLLOW | OFlags::NOCTTY | OFlags::CLOEXEC;
-    rustix::fs::openat(directory, split_path(path).1, flags, permissions.into()).map(File::from)
+fn open_for_writing(directory: BorrowedFd<'_>, path: &[u8]) -> rustix::io::Result<File> {
+    let flags =
+        OFlags::WRONLY | OFlags::NONBLOCK | OFlags::NOFOLLOW | OFlags::NOCTTY | OFlags::CLOEXEC;
+    rustix::fs::openat(directory, split_path(path).1, flags, 0.into()).map(File::from)
 }
 
 /// `O_TRUNC` is not used: on ext4 it frees the blocks and makes `close` start a writeback.
 fn overwrite_file(
-    mut output: File,
+    system: &dyn System,
+    output: File,
     path: &[u8],
     planned: &FileStat,
     content: &[u8],
 ) -> Result<Option<Fingerprint>> {
-    check_unmodified(
-        path,
-        planned,
-        &rustix::fs::fstat(&output)
-            .in_operation("stat", path)?
-            .into(),
-    )?;
-    write_bytes(&mut output, path, content)?;
+    let current = system.stat(output.as_fd()).in_operation("stat", path)?;
+    check_unmodified(path, planned, &current)?;
+    system
+        .write_content(&output, content, 0)
+        .in_operation("write", path)?;
     if planned.size > content.len() as u64 {
-        reach_fault_point(path)?;
-        output
-            .set_len(content.len() as u64)
+        system
+            .set_length(&output, content.len() as u64)
             .in_operation("truncate", path)?;
     }
-    finish_file(&output, path)
-}
-
-fn write_bytes(output: &mut File, path: &[u8], content: &[u8]) -> Result<()> {
-    #[cfg(test)]
-    let content =
-        crate::tests::faults::write_first_page(output, content).in_operation("write", path)?;
-    output.write_all(content).in_operation("write", path)
+    finish_file(system, &output, path)
 }
 
 /// Sets an explicit mtime, so that [`FileStat::get_fingerprint_after_write`] can trust the fingerprint at once.
-fn finish_file(output: &File, path: &[u8]) -> Result<Option<Fingerprint>> {
-    reach_fault_point(path)?;
+fn finish_file(system: &dyn System, output: &File, path: &[u8]) -> Result<Option<Fingerprint>> {
     // Only the owner may set the time. Without it, the next status hashes the file.
-    if rustix::fs::futimens(output, &get_precise_timestamps()).is_err() {
+    if system.set_times(output, &get_precise_timestamps()).is_err() {
         return Ok(None);
     }
-    Ok(
-        FileStat::from(rustix::fs::fstat(output).in_operation("stat", path)?)
-            .get_fingerprint_after_write(),
-    )
+    Ok(system
+        .stat(output.as_fd())
+        .in_operation("stat", path)?
+        .get_fingerprint_after_write())
 }
 
 fn create_symlink(
+    system: &dyn System,
     directory: BorrowedFd<'_>,
     path: &[u8],
     target: &[u8],
 ) -> Result<Option<Fingerprint>> {
     let name = split_path(path).1;
     weir_format::validate_symlink_target(path, target)?;
-    rustix::fs::symlinkat(target, directory, name).in_operation("create symlink", path)?;
+    system
+        .create_symlink(directory, name, target)
+        .in_operation("create symlink", path)?;
     if rustix::fs::utimensat(
         directory,
         name,
@@ -300,7 +289,8 @@ fn create_symlink(
     {
         return Ok(None);
     }
-    Ok(stat_at(directory, name)
+    Ok(system
+        .stat_at(directory, name)
         .in_operation("stat", path)?
         .and_then(|stat| stat.get_fingerprint_after_write()))
 }
@@ -316,14 +306,20 @@ fn get_precise_timestamps() -> Timestamps {
     }
 }
 
-fn unlink_file(directory: BorrowedFd<'_>, path: &[u8], planned: &FileStat) -> Result<()> {
-    reach_fault_point(path)?;
+fn unlink_file(
+    system: &dyn System,
+    directory: BorrowedFd<'_>,
+    path: &[u8],
+    planned: &FileStat,
+) -> Result<()> {
     let name = split_path(path).1;
-    let Some(current) = stat_at(directory, name).in_operation("stat", path)? else {
+    let Some(current) = system.stat_at(directory, name).in_operation("stat", path)? else {
         return Ok(());
     };
     check_unmodified(path, planned, &current)?;
-    rustix::fs::unlinkat(directory, name, AtFlags::empty()).in_operation("delete", path)
+    system
+        .unlink(directory, name, AtFlags::empty())
+        .in_operation("delete", path)
 }
 
 fn check_unmodified(path: &[u8], planned: &FileStat, current: &FileStat) -> Result<()> {
@@ -332,12 +328,4 @@ fn check_unmodified(path: &[u8], planned: &FileStat, current: &FileStat) -> Resu
     } else {
         Err(Error::ConcurrentModification(path.to_vec()))
     }
-}
-
-/// Marks a point at which tests inject a crash or an I/O error.
-#[cfg_attr(not(test), expect(unused_variables))]
-pub fn reach_fault_point(path: &[u8]) -> Result<()> {
-    #[cfg(test)]
-    crate::tests::faults::reach_fault_point().in_operation("write", path)?;
-    Ok(())
 }

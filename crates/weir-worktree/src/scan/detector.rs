@@ -1,0 +1,63 @@
+//! The ways to find the paths of a whole tree that may have changed.
+
+use std::any::Any;
+use std::time::Duration;
+
+use super::watcher::Watcher;
+use super::{ScanResult, Scanner, Scope};
+use crate::Result;
+use crate::system::System;
+
+/// Finds the candidates of the whole tree. Every implementation gives the answer of [`FullScan`].
+pub(crate) trait ChangeDetector: Any + Send + Sync {
+    fn scan(&mut self, scanner: Scanner<'_>) -> Result<ScanResult>;
+
+    /// Makes the next scan examine everything at and below `path`.
+    fn mark_dirty(&mut self, path: &[u8]);
+
+    /// Returns whether [`Self::refresh`] has anything to do.
+    fn get_backlog(&self) -> Backlog;
+
+    /// Makes the next scan cheaper, and returns some of its candidates.
+    /// Files that changed less than `min_age` ago may be left for a later refresh.
+    fn refresh(&mut self, scanner: Scanner<'_>, min_age: Duration) -> Result<ScanResult>;
+}
+
+/// The work that a [`ChangeDetector`] can do between commands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Backlog {
+    /// It keeps no state, so it will never have any.
+    Unsupported,
+    Empty,
+    Pending,
+}
+
+/// Examines every file for each command.
+pub(crate) struct FullScan;
+
+impl ChangeDetector for FullScan {
+    fn scan(&mut self, scanner: Scanner<'_>) -> Result<ScanResult> {
+        scanner.scan(&Scope::all())
+    }
+
+    fn mark_dirty(&mut self, _path: &[u8]) {}
+
+    fn get_backlog(&self) -> Backlog {
+        Backlog::Unsupported
+    }
+
+    fn refresh(&mut self, _scanner: Scanner<'_>, _min_age: Duration) -> Result<ScanResult> {
+        Ok(ScanResult::default())
+    }
+}
+
+pub(crate) fn create_change_detector(
+    should_watch: bool,
+    system: &'static dyn System,
+) -> Box<dyn ChangeDetector> {
+    if should_watch {
+        Box::new(Watcher::new(system))
+    } else {
+        Box::new(FullScan)
+    }
+}

@@ -1,0 +1,154 @@
+//! The calls to the operating system whose failures, crashes and timing the working tree must withstand.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::unix::fs::FileExt;
+
+use rustix::fs::inotify::{self, WatchFlags};
+use rustix::fs::{AtFlags, OFlags, RenameFlags, Timestamps};
+use rustix::io::{Errno, Result};
+use weir_format::limits::MAX_WORKING_TREE_THREAD_COUNT;
+use weir_os::threads::get_core_count;
+
+use crate::disk::FileStat;
+
+/// The operating system of a working tree. Tests simulate one that is killed, loses power or has a coarse clock.
+pub(crate) trait System: Sync {
+    fn stat(&self, file: BorrowedFd<'_>) -> Result<FileStat>;
+
+    /// Returns the metadata of `name` in `directory` without following a symlink, or `None` if it does not exist.
+    fn stat_at(&self, directory: BorrowedFd<'_>, name: &[u8]) -> Result<Option<FileStat>>;
+
+    /// Creates the regular file `name`, which must not exist, and opens it for writing.
+    fn create_file(&self, directory: BorrowedFd<'_>, name: &[u8], mode: u32) -> Result<File>;
+
+    fn create_symlink(&self, directory: BorrowedFd<'_>, name: &[u8], target: &[u8]) -> Result<()>;
+
+    fn write_content(&self, file: &File, bytes: &[u8], offset: u64) -> io::Result<()>;
+
+    fn set_length(&self, file: &File, length: u64) -> io::Result<()>;
+
+    fn set_times(&self, file: &File, times: &Timestamps) -> Result<()>;
+
+    fn unlink(&self, directory: BorrowedFd<'_>, name: &[u8], flags: AtFlags) -> Result<()>;
+
+    /// Moves `name` from the directory `source` to `target`, where it must not exist.
+    fn move_entry(&self, source: BorrowedFd<'_>, target: BorrowedFd<'_>, name: &[u8])
+    -> Result<()>;
+
+    /// Writes `bytes` at the start of a journal file.
+    fn write_journal(&self, file: &File, bytes: &[u8]) -> io::Result<()>;
+
+    fn sync_journal(&self, file: &File) -> io::Result<()>;
+
+    fn sync_file(&self, file: BorrowedFd<'_>) -> Result<()>;
+
+    fn sync_file_system(&self, file: BorrowedFd<'_>) -> Result<()>;
+
+    /// Returns bytes that differ after each boot.
+    fn read_boot_id(&self) -> io::Result<Vec<u8>>;
+
+    /// Watches the inode of the open file or directory `target`, and returns the watch descriptor.
+    fn add_watch(
+        &self,
+        inotify: BorrowedFd<'_>,
+        target: BorrowedFd<'_>,
+        flags: WatchFlags,
+    ) -> Result<i32>;
+
+    /// Opens the file that holds the user's limit of inotify watches.
+    fn open_watch_limit_file(&self) -> io::Result<File>;
+
+    /// Returns how many threads one command may use.
+    fn get_max_thread_count(&self) -> usize;
+}
+
+/// The real [`System`].
+pub(crate) struct Linux;
+
+impl System for Linux {
+    fn stat(&self, file: BorrowedFd<'_>) -> Result<FileStat> {
+        rustix::fs::fstat(file).map(FileStat::from)
+    }
+
+    fn stat_at(&self, directory: BorrowedFd<'_>, name: &[u8]) -> Result<Option<FileStat>> {
+        match rustix::fs::statat(directory, name, AtFlags::SYMLINK_NOFOLLOW) {
+            Ok(stat) => Ok(Some(stat.into())),
+            Err(Errno::NOENT) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn create_file(&self, directory: BorrowedFd<'_>, name: &[u8], mode: u32) -> Result<File> {
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+        rustix::fs::openat(directory, name, flags, mode.into()).map(File::from)
+    }
+
+    fn create_symlink(&self, directory: BorrowedFd<'_>, name: &[u8], target: &[u8]) -> Result<()> {
+        rustix::fs::symlinkat(target, directory, name)
+    }
+
+    fn write_content(&self, file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+        file.write_all_at(bytes, offset)
+    }
+
+    fn set_length(&self, file: &File, length: u64) -> io::Result<()> {
+        file.set_len(length)
+    }
+
+    fn set_times(&self, file: &File, times: &Timestamps) -> Result<()> {
+        rustix::fs::futimens(file, times)
+    }
+
+    fn unlink(&self, directory: BorrowedFd<'_>, name: &[u8], flags: AtFlags) -> Result<()> {
+        rustix::fs::unlinkat(directory, name, flags)
+    }
+
+    fn move_entry(
+        &self,
+        source: BorrowedFd<'_>,
+        target: BorrowedFd<'_>,
+        name: &[u8],
+    ) -> Result<()> {
+        rustix::fs::renameat_with(source, name, target, name, RenameFlags::NOREPLACE)
+    }
+
+    fn write_journal(&self, file: &File, bytes: &[u8]) -> io::Result<()> {
+        file.write_all_at(bytes, 0)
+    }
+
+    fn sync_journal(&self, file: &File) -> io::Result<()> {
+        file.sync_data()
+    }
+
+    fn sync_file(&self, file: BorrowedFd<'_>) -> Result<()> {
+        rustix::fs::fsync(file)
+    }
+
+    fn sync_file_system(&self, file: BorrowedFd<'_>) -> Result<()> {
+        rustix::fs::syncfs(file)
+    }
+
+    fn read_boot_id(&self) -> io::Result<Vec<u8>> {
+        std::fs::read("/proc/sys/kernel/random/boot_id")
+    }
+
+    fn add_watch(
+        &self,
+        inotify: BorrowedFd<'_>,
+        target: BorrowedFd<'_>,
+        flags: WatchFlags,
+    ) -> Result<i32> {
+        let path = format!("/proc/self/fd/{}", target.as_raw_fd());
+        inotify::add_watch(inotify, path, flags)
+    }
+
+    fn open_watch_limit_file(&self) -> io::Result<File> {
+        File::open("/proc/sys/fs/inotify/max_user_watches")
+    }
+
+    fn get_max_thread_count(&self) -> usize {
+        get_core_count().min(MAX_WORKING_TREE_THREAD_COUNT)
+    }
+}
