@@ -266,6 +266,7 @@ impl Cluster {
         }
         node.process_number += 1;
         node.process = None;
+        node.disk_faults.has_returned_error = false;
         self.push_observation(node_index, Observation::Stopped);
         for id in self.network.list_connections(node_index) {
             self.network
@@ -294,7 +295,7 @@ impl Cluster {
     pub fn handle_store_failure(&mut self, node_index: NodeIndex, reason: &str) -> CheckResult {
         let node = &self.nodes[node_index];
         self.trace(format_args!("{} fails: {reason}", node.name));
-        let has_cause = node.disk_faults.is_unreliable || node.disk_faults.is_full;
+        let has_cause = node.disk_faults.may_fail_reads() || node.disk_faults.is_full;
         require!(
             has_cause,
             Fault,
@@ -326,7 +327,9 @@ impl Cluster {
         node.disk
             .fail_next(choose(&mut self.scheduler.random, &operations));
         let result = run(self);
-        self.nodes[node_index].disk.clear_failures();
+        let node = &mut self.nodes[node_index];
+        node.disk_faults.has_returned_error |= !node.disk.has_pending_failure();
+        node.disk.clear_failures();
         result
     }
 

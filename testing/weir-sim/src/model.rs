@@ -108,6 +108,29 @@ impl Model {
         closed.map(|(owner, _)| owner.id).collect()
     }
 
+    /// Whether a scoped leaf holds `id` when it is a head of one of the leaf's branches.
+    pub fn is_followed_by_scopes(&self, id: Id) -> bool {
+        !self.get_manifest(id).header().closed
+    }
+
+    /// Returns `id`, and each manifest that descends from it without leaving its branch.
+    pub fn list_branch_descendants(&self, id: Id) -> BTreeSet<Id> {
+        let branch = &self.get_manifest(id).header().branch;
+        let mut descendants = BTreeSet::from([id]);
+        for candidate in self.list_manifests() {
+            let header = self.get_manifest(candidate).header();
+            if header.branch == *branch
+                && header
+                    .parents
+                    .iter()
+                    .any(|parent| descendants.contains(parent))
+            {
+                descendants.insert(candidate);
+            }
+        }
+        descendants
+    }
+
     /// Returns the members of `visible` that have no child in it on their own branch.
     pub fn compute_heads(&self, visible: &BTreeSet<Id>) -> BTreeSet<Id> {
         let mut heads = visible.clone();

@@ -47,14 +47,23 @@ pub struct DiskFaults {
     pub is_full: bool,
     /// Whether the scheduled crash in the middle of an operation also loses power.
     pub is_crash_power_loss: bool,
-    /// Whether this disk has ever returned an injected error or had a bit flipped.
-    pub is_unreliable: bool,
+    /// Whether an operation of the running process has returned an injected error.
+    pub has_returned_error: bool,
+    /// Whether a bit of this disk was ever flipped.
+    pub has_flipped_bit: bool,
     /// Whether both copies of a log frame were destroyed, which `verify` reports permanently.
     pub has_lost_frame: bool,
     /// The extensions of the files in which a bit was flipped.
     pub flipped_extensions: BTreeSet<String>,
     /// Every flip in a frame, including those before this disk was saved and restored.
     pub frame_flips: FrameFlips,
+}
+
+impl DiskFaults {
+    /// Whether a failed read has an injected cause.
+    pub fn may_fail_reads(&self) -> bool {
+        self.has_returned_error || self.has_flipped_bit
+    }
 }
 
 /// How far the log of a store has come.
@@ -84,6 +93,8 @@ pub struct Node {
     pub configured_hubs: Vec<HubAddress>,
     pub disk: MemoryDisk,
     pub disk_faults: DiskFaults,
+    /// Whether any disk of this machine has had errors or flipped bits.
+    pub has_had_disk_fault: bool,
     /// The file outside the data directory (I9), with the position at which it was written.
     pub recorded_position: Option<(Bytes, DurablePosition)>,
     pub process: Option<Process>,
@@ -115,6 +126,7 @@ impl Node {
             configured_hubs,
             disk: MemoryDisk::new(disk_seed),
             disk_faults: DiskFaults::default(),
+            has_had_disk_fault: false,
             recorded_position: None,
             process: None,
             process_number: 0,

@@ -18,6 +18,8 @@ pub enum Check {
     P4,
     /// All nodes agree within 60 seconds of healing.
     P5,
+    /// A pull brings all that the hub had in the leaf's scope.
+    Pull,
     /// The code panicked, looped, or failed without an injected cause.
     Fault,
 }
@@ -59,10 +61,9 @@ impl Statistics {
 
     /// Adds every count of `other`.
     pub fn merge(&mut self, other: &Self) {
-        other
-            .0
-            .iter()
-            .for_each(|(name, count)| *self.0.entry(name).or_default() += count);
+        for (name, count) in &other.0 {
+            *self.0.entry(name).or_default() += count;
+        }
     }
 }
 

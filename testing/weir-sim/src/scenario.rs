@@ -184,8 +184,8 @@ impl Scenario {
             }
         }
         if profile != ScenarioProfile::Scoped {
-            (scenario.may_lose_data, scenario.tuning.digest_interval) =
-                (true, Tuning::default().digest_interval);
+            scenario.may_lose_data = true;
+            scenario.tuning.digest_interval = Tuning::default().digest_interval;
         }
         scenario.fault_count = choose(
             random,
@@ -254,6 +254,8 @@ fn draw_scoped_leaf(random: &mut ChaCha8Rng) -> LeafKind {
             (&[][..], Some(1)),
             (&[], Some(3)),
             (&["main"], None),
+            (&["main"], Some(1)),
+            (&["main"], Some(1)),
             (&["topic-*"], Some(2)),
         ],
     );

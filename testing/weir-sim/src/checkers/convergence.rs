@@ -8,7 +8,7 @@ use weir_sync::{NodeState, Scope};
 
 use super::closure::check_visible_references;
 use super::missing::check_missing_reports;
-use super::{DurabilityChecker, VisibilityChecker};
+use super::{DurabilityChecker, VisibilityChecker, is_branch_in_scope};
 use crate::node::Node;
 use crate::report::{CheckResult, require};
 use crate::workload::Agents;
@@ -117,7 +117,7 @@ pub fn check_convergence(
         }
     }
     for &(node, store) in &stores {
-        if node.disk_faults.is_unreliable {
+        if node.has_had_disk_fault {
             // A read is what reports damage, so all are made before the first error is returned.
             let results: Vec<_> = cluster
                 .model
@@ -153,7 +153,7 @@ pub fn check_convergence(
     Ok(())
 }
 
-/// Checks that a scoped leaf has the heads of its branches, with their history to its depth.
+/// Checks that a scoped leaf has the open heads of its branches, with their history to its depth.
 fn check_scoped_convergence(
     cluster: &Cluster,
     node: &Node,
@@ -163,11 +163,7 @@ fn check_scoped_convergence(
 ) -> CheckResult {
     let is_in_scope = |id: &Id| {
         let branch = &cluster.model.get_manifest(*id).header().branch;
-        scope.branches.is_empty()
-            || scope
-                .branches
-                .iter()
-                .any(|glob| branch.starts_with(glob.trim_end_matches('*')))
+        is_branch_in_scope(scope, branch) && cluster.model.is_followed_by_scopes(*id)
     };
     let mut generation: BTreeSet<Id> = heads.iter().copied().filter(is_in_scope).collect();
     require_equal(

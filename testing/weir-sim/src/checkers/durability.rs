@@ -28,7 +28,7 @@ fn has_copy(node: &Node, store: &Store, reference: Reference, require_visible: b
     let is_durable = match store.get_presence(reference) {
         Ok(Presence::Durable) => true,
         Ok(Presence::Absent | Presence::Staged) => false,
-        Ok(Presence::Damaged) | Err(_) => node.disk_faults.is_unreliable,
+        Ok(Presence::Damaged) | Err(_) => node.disk_faults.may_fail_reads(),
     };
     is_durable
         && !(require_visible

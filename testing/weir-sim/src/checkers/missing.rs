@@ -61,7 +61,7 @@ pub fn check_missing_reports(cluster: &mut Cluster, node_index: NodeIndex) -> Ch
     // A node that has found damage reports the damaged artifact in place of what that lacks.
     let status = store.get_status();
     let is_damaged =
-        node.disk_faults.is_unreliable && (status.damaged_count > 0 || status.failure.is_some());
+        node.disk_faults.may_fail_reads() && (status.damaged_count > 0 || status.failure.is_some());
     require!(
         violation.is_none() || is_damaged,
         P4,

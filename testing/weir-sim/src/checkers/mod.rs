@@ -5,14 +5,17 @@ mod convergence;
 mod durability;
 mod missing;
 mod monotonicity;
+mod pull;
 
 use weir_store::StoreError;
+use weir_sync::Scope;
 
 pub use self::closure::check_announced;
 pub use self::convergence::{check_convergence, check_final_state};
 pub use self::durability::{DurabilityChecker, check_local_write};
 pub use self::missing::check_missing_reports;
 pub use self::monotonicity::VisibilityChecker;
+pub use self::pull::PullExpectation;
 use crate::cluster::{Cluster, Observation};
 use crate::node::{Node, NodeIndex};
 use crate::report::{CheckResult, require};
@@ -46,11 +49,20 @@ impl Checkers {
 fn accept_read<T>(node: &Node, result: Result<T, StoreError>) -> CheckResult<Option<T>> {
     if let Err(error) = &result {
         require!(
-            node.disk_faults.is_unreliable,
+            node.disk_faults.may_fail_reads(),
             P2,
             "a read failed on the sound disk of {}: {error}",
             node.name
         );
     }
     Ok(result.ok())
+}
+
+/// Whether `scope` follows `branch`. The workload's only glob is a trailing `*`.
+pub fn is_branch_in_scope(scope: &Scope, branch: &str) -> bool {
+    let is_match = |glob: &String| match glob.strip_suffix('*') {
+        Some(prefix) => branch.starts_with(prefix),
+        None => branch == glob,
+    };
+    scope.branches.is_empty() || scope.branches.iter().any(is_match)
 }

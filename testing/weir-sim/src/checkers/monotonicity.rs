@@ -22,6 +22,8 @@ struct NodeHistory {
 #[derive(Default)]
 pub struct VisibilityChecker {
     histories: BTreeMap<NodeIndex, NodeHistory>,
+    /// Every manifest that any hub has shown, even if it was lost since.
+    hub_visible_ids: BTreeSet<Id>,
 }
 
 impl VisibilityChecker {
@@ -31,6 +33,10 @@ impl VisibilityChecker {
         self.histories
             .get(&node_index)
             .map_or(&EMPTY, |history| &history.visible_ids)
+    }
+
+    pub fn was_shown_by_a_hub(&self, id: Id) -> bool {
+        self.hub_visible_ids.contains(&id)
     }
 
     pub(super) fn handle_observation(
@@ -108,7 +114,10 @@ impl VisibilityChecker {
         check_visible_references(cluster, node_index, &store, &ids)?;
         check_synced_visibility(cluster, node_index, &ids)?;
         history.checked_ordinal = Some(new_count);
-        history.visible_ids.extend(ids);
+        history.visible_ids.extend(&ids);
+        if cluster.nodes[node_index].is_hub() {
+            self.hub_visible_ids.extend(ids);
+        }
         if is_first_answer {
             check_missing_reports(cluster, node_index)?;
         }

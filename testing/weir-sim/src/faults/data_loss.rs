@@ -20,6 +20,7 @@ const FRAME_MAGIC: &[u8] = b"\xf5WF1";
 pub struct OldDisk {
     pub disk: MemoryDisk,
     pub position: DurablePosition,
+    pub has_flipped_bit: bool,
     pub has_lost_frame: bool,
     pub frame_flips: FrameFlips,
     pub recorded_position: Option<(Bytes, DurablePosition)>,
@@ -168,7 +169,8 @@ pub(super) fn destroy_frame(
     }
     // Without its index, the store finds the gap at once instead of at a read.
     let is_index_lost = random.random_bool(0.5);
-    node.disk_faults.is_unreliable = true;
+    node.disk_faults.has_flipped_bit = true;
+    node.has_had_disk_fault = true;
     node.disk_faults.has_lost_frame = true;
     node.is_degraded = true;
     if is_last || is_index_lost || random.random() {
@@ -237,7 +239,8 @@ pub(super) fn flip_bit(cluster: &mut Cluster, node_index: NodeIndex, downtime: D
             |extension| has_unrepaired_flip(node, &format!("{segment}.{extension}"), frame_index);
         node.disk_faults.has_lost_frame |= is_damaged("log") && is_damaged("summary");
     }
-    node.disk_faults.is_unreliable = true;
+    node.disk_faults.has_flipped_bit = true;
+    node.has_had_disk_fault = true;
     node.is_degraded = true;
     cluster.trace(format_args!(
         "flipped a bit of {name} at offset {offset} of {size}"
@@ -280,13 +283,11 @@ pub(super) fn replace_disk(
         node.recorded_position = None;
     }
 
-    node.disk_faults = DiskFaults {
-        is_unreliable: node.disk_faults.is_unreliable,
-        ..DiskFaults::default()
-    };
+    node.disk_faults = DiskFaults::default();
     if let Some(old) = old_disk.take()
         && kind != FaultKind::EmptyDisk
     {
+        node.disk_faults.has_flipped_bit = old.has_flipped_bit;
         node.disk_faults.has_lost_frame = old.has_lost_frame;
         node.disk_faults.frame_flips = old.frame_flips;
         if kind == FaultKind::OldMachine {

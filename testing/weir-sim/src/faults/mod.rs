@@ -195,6 +195,7 @@ impl FaultInjector {
                     *self.old_disks.entry(node_index).or_default() = Some(OldDisk {
                         position: DurablePosition::of_store(&node.recover_synced_store()?),
                         disk: node.disk.snapshot(cluster.scheduler.random.random()),
+                        has_flipped_bit: node.disk_faults.has_flipped_bit,
                         has_lost_frame: node.disk_faults.has_lost_frame,
                         frame_flips: node.disk_faults.frame_flips.clone(),
                         recorded_position: node.recorded_position.clone(),
@@ -316,7 +317,7 @@ impl FaultInjector {
             FaultKind::SlowDisk => node.disk_faults.slow_end_time = end_time,
             FaultKind::DiskErrors => {
                 node.disk_faults.error_end_time = end_time;
-                node.disk_faults.is_unreliable = true;
+                node.has_had_disk_fault = true;
             }
             FaultKind::FullDisk => {
                 let used_bytes = node.disk.get_used_bytes();

@@ -10,7 +10,9 @@ use weir_sync::{Request, Scope};
 
 use super::commit::{Commit, encode_record, make_commit, make_merge};
 use super::{Push, require_retryable};
-use crate::checkers::{Checkers, VisibilityChecker, check_announced, check_local_write};
+use crate::checkers::{
+    Checkers, PullExpectation, VisibilityChecker, check_announced, check_local_write,
+};
 use crate::cluster::{Cluster, Observation};
 use crate::node::{Node, NodeIndex, Role};
 use crate::report::CheckResult;
@@ -48,21 +50,6 @@ fn find_fork_point(cluster: &Cluster, store: &Store, head: Id) -> Id {
     }
 }
 
-/// Returns what a pull must bring from any hub, provided that none can lose it or join meanwhile.
-fn list_visible_on_every_hub(cluster: &Cluster, visibility: &VisibilityChecker) -> Vec<Id> {
-    let is_shown = |id: &Id| {
-        cluster
-            .nodes
-            .iter()
-            .all(|node| !node.is_hub() || visibility.get_visible_ids(node.index).contains(id))
-    };
-    cluster
-        .model
-        .list_manifests()
-        .filter(|id| !cluster.scenario.may_lose_data && is_shown(id))
-        .collect()
-}
-
 #[derive(Debug)]
 enum PendingRequest {
     Write(Push),
@@ -70,9 +57,10 @@ enum PendingRequest {
     Acknowledgement {
         write_count: usize,
     },
-    /// A pull or a wait, after which these manifests must be visible.
-    Query(Vec<Id>),
-    Widening(Scope),
+    Wait(Id),
+    /// A pull of the scopes that the leaf had.
+    Pull(Vec<Scope>, PullExpectation),
+    Widening(Scope, PullExpectation),
 }
 
 /// What the agents of one leaf remember.
@@ -117,6 +105,22 @@ impl Agents {
         node_index: NodeIndex,
         observation: &Observation,
     ) -> CheckResult {
+        if matches!(
+            observation,
+            Observation::DiskReplaced { .. } | Observation::LastFrameLost | Observation::Added
+        ) {
+            for request in self
+                .leaves
+                .values_mut()
+                .flat_map(|leaf| leaf.requests.values_mut())
+            {
+                if let PendingRequest::Pull(_, expectation)
+                | PendingRequest::Widening(_, expectation) = request
+                {
+                    expectation.retain_shown(cluster, &checkers.visibility);
+                }
+            }
+        }
         let Some(leaf) = self.leaves.get_mut(&node_index) else {
             return Ok(());
         };
@@ -140,9 +144,23 @@ impl Agents {
                                 .check_acknowledged_durability(cluster, &push, None)?;
                         }
                     }
-                    (PendingRequest::Widening(scope), Ok(_)) => leaf.widenings.push(scope),
-                    (PendingRequest::Query(ids), Ok(_)) => {
-                        check_announced(cluster, node_index, &ids)?
+                    (PendingRequest::Widening(scope, expectation), Ok(_)) => {
+                        leaf.widenings.push(scope.clone());
+                        expectation.check_leaf(
+                            cluster,
+                            &checkers.visibility,
+                            node_index,
+                            &[scope],
+                        )?;
+                    }
+                    (PendingRequest::Pull(scopes, expectation), Ok(_)) => expectation.check_leaf(
+                        cluster,
+                        &checkers.visibility,
+                        node_index,
+                        &scopes,
+                    )?,
+                    (PendingRequest::Wait(id), Ok(_)) => {
+                        check_announced(cluster, node_index, &[id])?
                     }
                     (request, Err(_)) => {
                         require_retryable(&cluster.nodes[node_index], &request, result)?
@@ -246,33 +264,27 @@ impl Agents {
         let Some((node_index, _)) = choose_leaf(cluster) else {
             return;
         };
-        let random = &mut cluster.scheduler.random;
-        let (request, ids) = match cluster.model.list_manifests().choose(random) {
-            _ if cluster.nodes[node_index].is_scoped() && random.random_bool(0.3) => {
-                cluster.statistics.count("scope widenings");
-                let depth = choose(random, &[Some(2), Some(5), None]);
-                let scope = Scope {
-                    depth,
-                    ..Scope::default()
-                };
-                self.send_request(
-                    cluster,
-                    node_index,
-                    Request::WidenScope {
-                        scope: scope.clone(),
-                    },
-                    PendingRequest::Widening(scope),
-                );
-                return;
-            }
-            Some(id) if random.random_bool(0.7) => (Request::WaitUntilVisible { id }, vec![id]),
-            _ if cluster.nodes[node_index].is_scoped() => (Request::Pull, Vec::new()),
-            _ => (
+        let expectation = PullExpectation::new(cluster, visibility);
+        let (node, random) = (&cluster.nodes[node_index], &mut cluster.scheduler.random);
+        let (request, pending) = if node.is_scoped() && random.random_bool(0.15) {
+            cluster.statistics.count("scope widenings");
+            let scope = Scope {
+                depth: choose(random, &[Some(2), Some(5), None]),
+                ..Scope::default()
+            };
+            let pending = PendingRequest::Widening(scope.clone(), expectation);
+            (Request::WidenScope { scope }, pending)
+        } else if random.random_bool(0.35)
+            && let Some(id) = cluster.model.list_manifests().choose(random)
+        {
+            (Request::WaitUntilVisible { id }, PendingRequest::Wait(id))
+        } else {
+            (
                 Request::Pull,
-                list_visible_on_every_hub(cluster, visibility),
-            ),
+                PendingRequest::Pull(self.list_scopes(node), expectation),
+            )
         };
-        self.send_request(cluster, node_index, request, PendingRequest::Query(ids));
+        self.send_request(cluster, node_index, request, pending);
     }
 
     /// Writes the manifest and the content that the leaf lacks. An agent whose leaf cannot read a

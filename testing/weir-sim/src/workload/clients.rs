@@ -148,7 +148,7 @@ impl Clients {
             .map(|&part| encode_record(&cluster.model, part, None))
             .collect();
         let verified = store.verify_records(&records);
-        let is_accepted = verified.is_ok() || node.disk_faults.is_unreliable;
+        let is_accepted = verified.is_ok() || node.disk_faults.may_fail_reads();
         require!(
             is_accepted,
             Fault,

@@ -72,6 +72,7 @@ pub fn make_commit(
         contents.push((content, base));
         tree.insert(path, content);
     }
+    header.closed = !header.parents.is_empty() && random.random_ratio(1, 8);
     header.message = format!("Change {}", model.list_artifacts().len());
     header.time_microseconds = random.random_range(0..1_000_000);
     Commit {

@@ -80,6 +80,7 @@ impl Workload {
                 WorkloadEvent::Commit { is_storm: false },
                 WorkloadEvent::ClientCommit,
                 WorkloadEvent::Query,
+                WorkloadEvent::Query,
             ] {
                 cluster
                     .scheduler
