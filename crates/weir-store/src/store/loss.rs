@@ -88,6 +88,11 @@ impl Store {
         !self.shared.loss.lock().ranges.is_empty()
     }
 
+    /// Whether frames have been found lost since the last [`crate::StoreWriter::mark_loss_resolved`].
+    pub fn has_unresolved_loss(&self) -> bool {
+        self.shared.loss.lock().has_unresolved_range
+    }
+
     /// Returns a superset of the stored artifacts that only `lost_batches`, or batches past a gap in their stream, carry.
     ///
     /// A batch in a lost frame has no list of its records. Each of its artifacts is still indexed in a lost frame, or

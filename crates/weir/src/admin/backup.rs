@@ -3,7 +3,8 @@
 //! A backup is a full leaf without a working tree. It follows the ordinary feed, so it needs only a read
 //! token, verifies every hash as it copies, and never stops a hub. Leaves and hubs have the same store format.
 
-use std::fs::{self, File};
+use std::fs;
+use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -12,14 +13,17 @@ use serde_json::json;
 use weir_api::{ApiError, ApiResult, ErrorCode, VisibleSummary};
 use weir_http::HubClient;
 use weir_node::{
-    ClientConfig, Connectivity, HubConfig, IoContext, LEAF_CONFIG_FILE, LEAF_STORE_DIRECTORY,
-    LeafHandle, NodeError, ScopeConfig, lock_directory, write_private_file,
+    ClientConfig, Connectivity, IoContext, LEAF_CONFIG_FILE, LEAF_STORE_DIRECTORY, LeafHandle,
+    NodeError, ScopeConfig, lock_directory, write_private_file,
 };
 use weir_store::disk::FileDisk;
+use weir_store::{VerifyReport, verify_log};
 use weir_sync::{HubAddress, NodeState, Request};
 
+use super::directory::is_present;
 use super::hub::HubArguments;
 use super::status::{PROBE_TIMEOUT, map_hubs};
+use super::store_copy::{StoreCopy, create_not_empty_error, list_files};
 use crate::context::Context;
 use crate::output::{escape_local_path, format_count};
 use crate::progress::Progress;
@@ -31,7 +35,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 // The subcommands of `backup`.
 #[derive(Debug, Subcommand)]
 pub enum BackupCommand {
-    /// Copy the repository from a running cluster, or update an earlier backup with what is new
+    /// Copy the repository from a running cluster, or update an earlier backup; verify and repair it
     Create {
         /// The cluster's client.toml; a read token is enough
         #[arg(value_name = "CLIENT_TOML")]
@@ -40,7 +44,7 @@ pub enum BackupCommand {
         #[arg(value_name = "DIR")]
         backup_directory: PathBuf,
     },
-    /// Copy a backup into the empty data directory of a stopped hub, and verify it
+    /// Copy a backup into the empty data directory of a stopped hub, and verify it; a repeat continues
     Restore {
         /// The backup's directory
         #[arg(value_name = "DIR")]
@@ -62,11 +66,7 @@ pub(super) fn run_backup_command(command: BackupCommand, context: &Context) -> A
         BackupCommand::Restore {
             backup_directory,
             hub,
-        } => restore_backup(
-            &context.resolve_path(&backup_directory),
-            &hub.load_config(context)?,
-            context,
-        ),
+        } => restore_backup(&context.resolve_path(&backup_directory), &hub, context),
     }
 }
 
@@ -77,10 +77,15 @@ fn create_backup(mut config: ClientConfig, directory: &Path, context: &Context) 
     let mut hub_names = find_serving_hubs(&config, &config.hubs)?;
     let mut asked_hubs = config.hubs.clone();
     let _lock = lock_directory(directory, context.get_timeout())?;
-    if directory.join(LEAF_CONFIG_FILE).exists() {
+    if is_present(&directory.join(LEAF_CONFIG_FILE))? {
         check_repository(directory, &config.repository)?;
     } else {
-        check_empty(directory)?;
+        // An interrupted attempt may have left the configuration's temporary file.
+        let is_leftover =
+            |name: &String| name.starts_with(LEAF_CONFIG_FILE) && name.ends_with(".tmp");
+        if !list_files(directory)?.keys().all(is_leftover) {
+            return Err(create_not_empty_error(directory));
+        }
     }
     config = ClientConfig {
         relay: None,
@@ -111,6 +116,12 @@ fn create_backup(mut config: ClientConfig, directory: &Path, context: &Context) 
         asked_hubs.retain(|asked| new_hubs.iter().all(|hub| hub.address != asked.address));
         asked_hubs.extend(new_hubs);
     }
+    verify_and_repair(
+        directory,
+        &config.token,
+        store_status.visible_count,
+        context,
+    )?;
     let mut document = json!(VisibleSummary::from(&store_status));
     document["log_bytes"] = json!(store_status.log_bytes);
     document["hubs"] = json!(hub_names);
@@ -174,8 +185,85 @@ fn pull_while_progressing(leaf: &LeafHandle, context: &Context) -> ApiResult<()>
     }
 }
 
-fn restore_backup(directory: &Path, config: &HubConfig, context: &Context) -> ApiResult<()> {
-    if !directory.join(SUMMARY_FILE).exists() {
+/// Checks the backup as a restore does, and fetches again whatever is damaged.
+fn verify_and_repair(
+    directory: &Path,
+    token: &str,
+    expected_count: u64,
+    context: &Context,
+) -> ApiResult<()> {
+    let disk = FileDisk::open(directory.join(LEAF_STORE_DIRECTORY))?;
+    let mut previous_count = usize::MAX;
+    loop {
+        let report = verify_log(&disk)?;
+        let Err(error) = check_report(&report, expected_count) else {
+            return Ok(());
+        };
+        if report.violations.len() >= previous_count {
+            return Err(
+                error.with_hint("the hubs did not repair it; create a backup in a new directory")
+            );
+        }
+        previous_count = report.violations.len();
+        report.request_repair(&disk)?;
+        let leaf = LeafHandle::open(directory, Connectivity::Client, Some(token))?;
+        wait_for_repairs(&leaf, context);
+        pull_while_progressing(&leaf, context)?;
+        leaf.begin_request(Request::Flush)
+            .wait(context.get_timeout())?;
+    }
+}
+
+/// Returns once nothing is listed as damaged or lost, or the repairs have stalled.
+fn wait_for_repairs(leaf: &LeafHandle, context: &Context) {
+    let store = leaf.store();
+    let mut least_count = u64::MAX;
+    let mut deadline = Instant::now() + context.get_timeout();
+    while least_count > 0 && Instant::now() < deadline {
+        std::thread::sleep(PROGRESS_INTERVAL);
+        let count = store.get_status().damaged_count
+            + store.list_lost_batches(usize::MAX).len() as u64
+            + u64::from(store.has_unresolved_loss());
+        if count < least_count {
+            least_count = count;
+            deadline = Instant::now() + context.get_timeout();
+        }
+    }
+}
+
+/// Fails unless `report` is that of a sound backup with at least `expected_count` manifests.
+fn check_report(report: &VerifyReport, expected_count: u64) -> ApiResult<()> {
+    let violation = match report.violations.first() {
+        Some(violation) => violation.clone(),
+        None if report.visible_count < expected_count => {
+            format!(
+                "its log has {} manifests, and should have {expected_count}",
+                report.visible_count
+            )
+        }
+        None => return Ok(()),
+    };
+    Err(ApiError::new(
+        ErrorCode::VerificationFailed,
+        format!("the backup is damaged: {violation}"),
+    ))
+}
+
+fn read_expected_count(directory: &Path) -> ApiResult<u64> {
+    let path = directory.join(SUMMARY_FILE);
+    let content = fs::read(&path).with_operation(|| format!("read {}", path.display()))?;
+    let summary: serde_json::Value = serde_json::from_slice(&content).unwrap_or_default();
+    summary["visible_count"].as_u64().ok_or_else(|| {
+        ApiError::new(
+            ErrorCode::VerificationFailed,
+            format!("the backup is damaged: {SUMMARY_FILE} has no visible_count"),
+        )
+    })
+}
+
+fn restore_backup(directory: &Path, hub: &HubArguments, context: &Context) -> ApiResult<()> {
+    let config = hub.load_config(context)?;
+    if !is_present(&directory.join(SUMMARY_FILE))? {
         let message = format!(
             "{} is not a finished backup: it has no {SUMMARY_FILE}",
             directory.display()
@@ -187,13 +275,17 @@ fn restore_backup(directory: &Path, config: &HubConfig, context: &Context) -> Ap
     let _backup_lock = lock_directory(directory, context.get_timeout())?;
     let _destination_lock = lock_directory(destination, Duration::ZERO)
         .map_err(|error| ApiError::from(error).with_hint("stop the hub first"))?;
-    check_empty(destination)?;
-    let files = list_files(&directory.join(LEAF_STORE_DIRECTORY))?;
-    let report = copy_and_verify(&files, directory, destination, context).inspect_err(|_| {
-        files
-            .iter()
-            .for_each(|file| drop(fs::remove_file(destination.join(file))));
-    })?;
+    let expected_count = read_expected_count(directory)?;
+    give_to_hub_user(destination, &hub.get_config_path(context))
+        .with_operation(|| format!("change the owner of {}", destination.display()))?;
+    let copy = StoreCopy::begin(&directory.join(LEAF_STORE_DIRECTORY), destination)?;
+    copy.copy_files(&Progress::start(context, "Copying files"))?;
+    let report = verify_log(copy.get_disk())?;
+    if let Err(error) = check_report(&report, expected_count) {
+        copy.discard()?;
+        return Err(error);
+    }
+    copy.finish()?;
     let document = json!({
         "data_directory": escape_local_path(destination),
         "visible_count": report.visible_count,
@@ -208,46 +300,20 @@ fn restore_backup(directory: &Path, config: &HubConfig, context: &Context) -> Ap
     })
 }
 
-fn copy_and_verify(
-    files: &[PathBuf],
-    backup_directory: &Path,
-    destination: &Path,
-    context: &Context,
-) -> ApiResult<weir_store::VerifyReport> {
-    let progress = Progress::start(context, "Copying files");
-    for (index, file) in files.iter().enumerate() {
-        progress.update(index as u64, files.len() as u64);
-        let (source, target) = (
-            backup_directory.join(LEAF_STORE_DIRECTORY).join(file),
-            destination.join(file),
-        );
-        let copy = || {
-            let mut target_file = File::create_new(&target)?;
-            std::io::copy(&mut File::open(&source)?, &mut target_file)?;
-            target_file.sync_all()
-        };
-        copy().with_operation(|| format!("copy {} to {}", source.display(), target.display()))?;
+/// If root owns `directory`, gives it to the owner of the hub's configuration, which only the hub's user can read.
+fn give_to_hub_user(directory: &Path, config_path: &Path) -> std::io::Result<()> {
+    let config_metadata = fs::metadata(config_path)?;
+    if rustix::process::geteuid().is_root()
+        && config_metadata.uid() != 0
+        && fs::metadata(directory)?.uid() == 0
+    {
+        chown(
+            directory,
+            Some(config_metadata.uid()),
+            Some(config_metadata.gid()),
+        )?;
     }
-    weir_os::files::sync_directory(destination)?;
-    let report = weir_store::verify_log(&FileDisk::open(destination)?)?;
-    let summary: serde_json::Value =
-        serde_json::from_slice(&fs::read(backup_directory.join(SUMMARY_FILE))?).unwrap_or_default();
-    let expected_count = summary["visible_count"].as_u64().unwrap_or(u64::MAX);
-    let violation = report.violations.first().cloned().or_else(|| {
-        (report.visible_count < expected_count).then(|| {
-            format!(
-                "its log has {} manifests, fewer than {SUMMARY_FILE} states",
-                report.visible_count
-            )
-        })
-    });
-    match violation {
-        Some(violation) => Err(ApiError::new(
-            ErrorCode::VerificationFailed,
-            format!("the backup is damaged: {violation}"),
-        )),
-        None => Ok(report),
-    }
+    Ok(())
 }
 
 fn check_repository(directory: &Path, expected_repository: &str) -> ApiResult<()> {
@@ -260,28 +326,4 @@ fn check_repository(directory: &Path, expected_repository: &str) -> ApiResult<()
         return Err(ApiError::new(ErrorCode::Incompatible, message));
     }
     Ok(())
-}
-
-fn check_empty(directory: &Path) -> ApiResult<()> {
-    if list_files(directory)?.is_empty() {
-        return Ok(());
-    }
-    Err(ApiError::new(
-        ErrorCode::AlreadyExists,
-        format!("{} is not empty", directory.display()),
-    )
-    .with_hint("move its content away, or choose another directory"))
-}
-
-/// Returns the names in `directory`, without the `lost+found` of a mount point.
-fn list_files(directory: &Path) -> ApiResult<Vec<PathBuf>> {
-    let list = || {
-        fs::read_dir(directory)?
-            .map(|entry| Ok(entry?.file_name().into()))
-            .collect::<std::io::Result<_>>()
-    };
-    let mut names: Vec<PathBuf> =
-        list().with_operation(|| format!("list {}", directory.display()))?;
-    names.retain(|name| name != Path::new("lost+found"));
-    Ok(names)
 }

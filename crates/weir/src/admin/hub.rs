@@ -30,8 +30,12 @@ pub struct HubArguments {
 }
 
 impl HubArguments {
+    pub(super) fn get_config_path(&self, context: &Context) -> PathBuf {
+        context.resolve_path(&self.config)
+    }
+
     pub(super) fn load_config(&self, context: &Context) -> ApiResult<HubConfig> {
-        let mut config = HubConfig::load(&context.resolve_path(&self.config))?;
+        let mut config = HubConfig::load(&self.get_config_path(context))?;
         if let Some(data_directory) = &self.data_directory {
             config.data_directory = context.resolve_path(data_directory);
         }

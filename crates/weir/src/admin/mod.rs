@@ -8,6 +8,7 @@ mod membership;
 mod process;
 mod reconfigure;
 mod status;
+mod store_copy;
 mod token;
 
 use clap::Subcommand;

@@ -129,7 +129,9 @@ pub(super) fn run_token_command(command: TokenCommand, context: &Context) -> Api
 fn create_token(arguments: CreateArguments, context: &Context) -> ApiResult<()> {
     let cluster = ClusterDirectory::open_locked(&arguments.directory.resolve(context), context)?;
     let output_path = arguments.output.map(|path| context.resolve_path(&path));
-    if let Some(path) = output_path.as_ref().filter(|path| path.exists()) {
+    if let Some(path) = &output_path
+        && super::directory::is_present(path)?
+    {
         return Err(ApiError::new(
             ErrorCode::AlreadyExists,
             format!("{} exists", path.display()),

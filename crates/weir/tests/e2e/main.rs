@@ -24,6 +24,7 @@ mod shared_leaf;
 mod snapshots;
 mod stale_membership;
 mod stalls;
+mod stores;
 mod support;
 mod tls;
 mod usage;

@@ -1,0 +1,132 @@
+//! Damaged and partly restored stores, and hub processes in unusual states.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::process::Command;
+
+use crate::support::hubs::{damage_stored_blob, generate_bytes};
+use crate::support::{Cluster, CommandExt, Outcome, Signal, build_command, get_string};
+
+const CREATE_BACKUP: &str = "backup create cluster/client.toml backup";
+const RESTORE_BACKUP: &str = "backup restore backup --config cluster/hub-1.toml";
+
+fn run_in_root(cluster: &Cluster, command_line: &str) -> Outcome {
+    build_command(["--json"])
+        .args(command_line.split(' '))
+        .current_dir(cluster.get_root())
+        .run()
+}
+
+/// Runs `script` in the cluster's root, with the binary as `$0`.
+fn run_script(cluster: &Cluster, script: &str) -> Outcome {
+    Command::new("sh")
+        .args(["-c", script, env!("CARGO_BIN_EXE_weir")])
+        .current_dir(cluster.get_root())
+        .run()
+}
+
+/// Says that the test is skipped, if this user cannot create namespaces.
+fn can_create_namespaces(cluster: &Cluster) -> bool {
+    let probe = run_script(cluster, "unshare -rmpf --mount-proc true");
+    if probe.exit_status != Some(0) {
+        eprintln!(
+            "skipped, since this user cannot create namespaces: {}",
+            probe.stderr
+        );
+    }
+    probe.exit_status == Some(0)
+}
+
+fn flip_bit(bytes: &mut [u8]) {
+    bytes[0] ^= 1;
+}
+
+#[test]
+fn updating_a_backup_repairs_a_damaged_blob_and_a_lost_frame() {
+    let cluster = Cluster::start(2);
+    let mut check_ins = Vec::new();
+    for seed in ["first", "second", "third"] {
+        check_ins.push(cluster.push_check_in("hub-1", seed));
+        run_in_root(&cluster, CREATE_BACKUP).expect_success();
+    }
+    let store = cluster.get_root().join("backup/store");
+    for (index, content) in [&check_ins[0].files[0].1[..], &check_ins[1].id.0]
+        .into_iter()
+        .enumerate()
+    {
+        damage_stored_blob(&store, content, flip_bit);
+        assert_eq!(
+            run_in_root(&cluster, CREATE_BACKUP).expect_json()["visible_count"],
+            3
+        );
+        let command_line = format!("{RESTORE_BACKUP} --data-directory restored-{index}");
+        assert_eq!(
+            run_in_root(&cluster, &command_line).expect_json()["visible_count"],
+            3
+        );
+    }
+}
+
+#[test]
+fn an_interrupted_restore_is_not_served_and_continues_from_an_updated_backup() {
+    let cluster = Cluster::start(3);
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.write_file("large", generate_bytes("large", 3 << 20));
+    agent.commit_and_push("Add a large file");
+    run_in_root(&cluster, CREATE_BACKUP).expect_success();
+    cluster.kill_hub("hub-1");
+    let data_directory = cluster.get_hub("hub-1").data_directory;
+    fs::remove_dir_all(&data_directory).unwrap();
+
+    let outcome = run_script(
+        &cluster,
+        &format!("ulimit -f 1000 && exec \"$0\" {RESTORE_BACKUP}"),
+    );
+    assert_ne!(outcome.exit_status, Some(0));
+    let outcome = run_in_root(&cluster, "hub --config cluster/hub-1.toml");
+    assert!(
+        get_string(&outcome.parse_json()["error"], "message").contains("part of a backup"),
+        "{outcome:?}"
+    );
+
+    let check_in = cluster.push_check_in("hub-2", "later");
+    run_in_root(&cluster, CREATE_BACKUP).expect_success();
+    assert_eq!(
+        run_in_root(&cluster, RESTORE_BACKUP).expect_json()["visible_count"],
+        2
+    );
+    let segment = fs::File::open(data_directory.join("0000000001.log")).unwrap();
+    run_in_root(&cluster, RESTORE_BACKUP).expect_success();
+    assert_eq!(
+        segment.metadata().unwrap().nlink(),
+        1,
+        "a repeat does not copy a finished file again"
+    );
+    cluster.restart();
+    cluster.assert_converged(&cluster.list_hub_names(), &[check_in]);
+}
+
+#[test]
+fn cluster_up_restarts_a_hub_that_dies_after_its_start() {
+    let cluster = Cluster::start(2);
+    cluster.signal_hub("hub-1", Signal::STOP);
+    cluster.kill_hub("hub-2");
+    std::thread::scope(|scope| {
+        scope.spawn(|| cluster.restart());
+        // The command has by now found that the first hub has a process.
+        cluster.wait_for_state("hub-2", weir_sync::NodeState::Recovering);
+        cluster.signal_hub("hub-1", Signal::KILL);
+    });
+}
+
+#[test]
+fn cluster_down_fails_for_hubs_in_another_pid_namespace() {
+    let cluster = Cluster::start(2);
+    if can_create_namespaces(&cluster) {
+        run_script(
+            &cluster,
+            "unshare -rmpf --mount-proc \"$0\" --json cluster down --directory cluster",
+        )
+        .expect_error(1, "invalid_state");
+    }
+}
