@@ -5,8 +5,9 @@ info:
   license: { name: MIT, identifier: MIT }
   description: |
     Every hub serves this API over HTTPS. client.toml has the hubs' addresses, the `token` and the `ca_certificate`.
-    Writes return once two hubs hold the data durably, and are idempotent. Unknown query parameters and JSON
-    fields are refused. docs/http-api.md has examples.
+    Writes return once two hubs hold the data durably, and are idempotent. Unknown JSON fields are refused, and
+    so are unknown query parameters below /v1. A request that cannot be parsed as HTTP, or whose target or headers are
+    too long, gets 400, 414 or 431 without a body. docs/http-api.md has examples.
 servers:
   - url: https://{address}
     variables:
@@ -37,8 +38,11 @@ paths:
     get:
       operationId: getBlob
       summary: Read a blob, or the whole file that a chunk list stands for.
+      parameters:
+        - $ref: "#/components/parameters/Range"
       responses:
         "200": { $ref: "#/components/responses/Bytes" }
+        "206": { $ref: "#/components/responses/Bytes" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/manifests:
@@ -166,8 +170,10 @@ paths:
           description: Percent-encoded. Slashes may be encoded or not.
           schema: { $ref: "#/components/schemas/Path" }
         - $ref: "#/components/parameters/WaitSeconds"
+        - $ref: "#/components/parameters/Range"
       responses:
         "200": { $ref: "#/components/responses/Bytes" }
+        "206": { $ref: "#/components/responses/Bytes" }
         "409": { $ref: "#/components/responses/Deferred" }
         default: { $ref: "#/components/responses/Error" }
 
@@ -402,8 +408,13 @@ components:
     Limit:
       name: limit
       in: query
-      description: The most records, up to 100,000. A page may be shorter, or empty, although more follow.
-      schema: { type: integer, minimum: 1, default: 1000 }
+      description: The most records. A page may be shorter, or empty, although more follow.
+      schema: { type: integer, minimum: 1, maximum: 100000, default: 1000 }
+    Range:
+      name: Range
+      in: header
+      description: One range of bytes, which gets 206, or 416 if it is outside the file. Any other value is ignored.
+      schema: { type: string }
     Cursor:
       name: cursor
       in: query

@@ -38,7 +38,7 @@ pub const MAX_BASELINE_CHAIN_LENGTH: usize = 64;
 pub const MAX_DELTA_CHAIN_LENGTH: usize = 4;
 /// The number of records in a page of a list, unless the request sets `limit`.
 pub const DEFAULT_PAGE_SIZE: usize = 1000;
-/// The most records in a page of a list. A larger `limit` means this one.
+/// The most records in a page of a list. A hub refuses a larger `limit`.
 pub const MAX_PAGE_SIZE: usize = 100_000;
 
 /// The largest frame body: one manifest of the largest size, with room for other records.
@@ -77,7 +77,9 @@ pub const MAX_PAGE_BYTES: usize = 16 << 20;
 pub const MIN_ID_PREFIX_LENGTH: usize = 4;
 /// The largest JSON request body: about a million manifest entries.
 pub const MAX_JSON_BODY_BYTES: usize = 128 << 20;
-/// The most bytes of request bodies that one hub buffers. Further uploads wait, then are refused as retryable.
+/// The most objects and arrays in a JSON request body. Each takes far more memory than its text.
+pub const MAX_JSON_CONTAINER_COUNT: usize = 1_400_000;
+/// The memory of one hub for request bodies, beside one more body. Further uploads wait, then are refused as retryable.
 pub const MAX_BUFFERED_BODY_BYTES: usize = 1 << 30;
 /// The largest `wait_seconds` of an HTTP request.
 pub const MAX_WAIT_SECONDS: u64 = 600;

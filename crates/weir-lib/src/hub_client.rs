@@ -94,7 +94,12 @@ impl HubClient {
         self.get_json(&format!(
             "{path}?{}&{}",
             encode_parameters(query),
-            encode_parameters(page)
+            encode_parameters(&PageRequest {
+                limit: page
+                    .limit
+                    .map(|limit| limit.min(weir_format::limits::MAX_PAGE_SIZE)),
+                cursor: page.cursor.clone()
+            })
         ))
     }
 

@@ -27,6 +27,7 @@ pub use config::{
     AdminConfig, ClientConfig, HubConfig, ScopeConfig, keep_known_addresses,
     update_configured_hubs, validate_hubs,
 };
+pub use driver::frame_memory;
 pub use driver::{PendingRequest, StopReason, get_unix_time};
 pub use error::{IoContext, NodeError};
 pub use files::write_private_file;

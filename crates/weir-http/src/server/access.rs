@@ -93,6 +93,25 @@ pub async fn require_caught_up(
     Ok(next.run(request).await)
 }
 
+/// As [`require_caught_up`], for reads by id. A hub cannot catch up while its disk is full, but what it holds under an
+/// id is right whatever it lacks. So it then answers those reads that succeed.
+pub async fn require_caught_up_or_found(
+    State(context): State<Context>,
+    request: Request,
+    next: Next,
+) -> HttpResult {
+    let Err(error) = context.check_caught_up() else {
+        return Ok(next.run(request).await);
+    };
+    if error.code == ErrorCode::Recovering && context.hub().store().get_status().is_disk_full {
+        let response = next.run(request).await;
+        if response.status().is_success() {
+            return Ok(response);
+        }
+    }
+    Err(error.into())
+}
+
 fn get_credentials<'a>(headers: &'a HeaderMap, expected_scheme: &str) -> Option<&'a str> {
     let (scheme, credentials) = headers
         .get(header::AUTHORIZATION)?

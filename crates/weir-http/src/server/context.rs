@@ -4,21 +4,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 use tokio::task::JoinError;
 use weir_api::{ApiError, ApiResult, ErrorCode, HubStatus, LocalQueries};
 use weir_format::limits::{MAX_BUFFERED_BODY_BYTES, MAX_WAIT_SECONDS};
 use weir_format::{Id, Record};
 use weir_history::History;
+use weir_node::frame_memory::FrameMemory;
 use weir_node::{HubHandle, NodeError};
 use weir_sync::{NodeState, Token};
 
+use super::content::LayoutCache;
 use super::request::create_input_error;
 use super::response::{HttpResult, create_json_response};
 
 /// How many threads of the runtime's blocking pool HTTP requests may occupy. The hub's own jobs need the rest.
 const BLOCKING_THREAD_COUNT: usize = 64;
-/// How long a group of records may wait for its acknowledgement, and a request for body memory.
+/// How long a group of records may wait for its acknowledgement.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The state of every request. Cloning is cheap.
@@ -29,7 +31,8 @@ struct ContextInner {
     hub: HubHandle,
     queries: LocalQueries,
     blocking_threads: Arc<Semaphore>,
-    body_bytes: Arc<Semaphore>,
+    body_memory: FrameMemory,
+    chunk_layouts: LayoutCache,
 }
 
 impl Context {
@@ -39,7 +42,8 @@ impl Context {
             queries: LocalQueries::new(hub.store().clone(), history, hub.shared().clone()),
             hub,
             blocking_threads: Arc::new(Semaphore::new(BLOCKING_THREAD_COUNT)),
-            body_bytes: Arc::new(Semaphore::new(MAX_BUFFERED_BODY_BYTES)),
+            body_memory: FrameMemory::new(MAX_BUFFERED_BODY_BYTES),
+            chunk_layouts: LayoutCache::default(),
         }))
     }
 
@@ -77,24 +81,16 @@ impl Context {
             .await?)
     }
 
-    /// Waits until `byte_count` more bytes of request bodies may be buffered.
-    pub async fn reserve_body_bytes(&self, byte_count: usize) -> ApiResult<OwnedSemaphorePermit> {
-        let reservation = self
-            .0
-            .body_bytes
-            .clone()
-            .acquire_many_owned(byte_count as u32);
-        tokio::time::timeout(WRITE_TIMEOUT, reservation)
-            .await
-            .ok()
-            .and_then(Result::ok)
-            .ok_or_else(|| {
-                let message = format!(
-                    "other uploads hold this hub's {MAX_BUFFERED_BODY_BYTES} bytes of buffers"
-                );
-                ApiError::new(ErrorCode::Unavailable, message)
-                    .with_hint("retry, here or at another hub")
-            })
+    pub fn history(&self) -> &History {
+        self.0.queries.history()
+    }
+
+    pub fn body_memory(&self) -> &FrameMemory {
+        &self.0.body_memory
+    }
+
+    pub fn chunk_layouts(&self) -> &LayoutCache {
+        &self.0.chunk_layouts
     }
 
     /// Returns the valid token `secret`.

@@ -2,6 +2,8 @@
 
 mod access;
 mod archive;
+mod body;
+mod content;
 mod context;
 mod events;
 mod monitoring;
@@ -18,7 +20,7 @@ use axum::Router;
 use axum::http::{HeaderValue, Method, Uri, header};
 use axum::middleware::{from_fn_with_state, map_request, map_response};
 use axum::response::Response;
-use axum::routing::{get, post};
+use axum::routing::{get, post, put};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -29,6 +31,7 @@ use weir_node::tls::ServerStream;
 use weir_node::{HttpHandler, HubHandle};
 
 use self::context::Context;
+use self::request::{NoParameters, Parameters};
 use self::response::{HttpError, create_response};
 
 /// The OpenAPI 3.1 description of the API, as YAML.
@@ -57,14 +60,20 @@ pub fn create_handler() -> HttpHandler {
 }
 
 fn create_router(context: Context) -> Router {
-    let repository_routes = Router::new()
-        .route("/v1/blobs", post(writes::post_blob))
-        .route("/v1/blobs/{id}", get(reads::get_blob).put(writes::put_blob))
-        .route("/v1/manifests", post(writes::post_manifest))
+    let immutable_routes = Router::new()
+        .route("/v1/blobs/{id}", get(reads::get_blob))
         .route("/v1/manifests/{id}", get(reads::get_manifest))
         .route("/v1/manifests/{id}/files", get(reads::list_files))
         .route("/v1/manifests/{id}/files/{*path}", get(reads::get_file))
         .route("/v1/manifests/{id}/archive", get(reads::get_archive))
+        .route_layer(from_fn_with_state(
+            context.clone(),
+            access::require_caught_up_or_found,
+        ));
+    let repository_routes = Router::new()
+        .route("/v1/blobs", post(writes::post_blob))
+        .route("/v1/blobs/{id}", put(writes::put_blob))
+        .route("/v1/manifests", post(writes::post_manifest))
         .route("/v1/push", post(writes::post_push))
         .route("/v1/revision", get(reads::resolve_revision))
         .route("/v1/timeline", get(reads::list_timeline))
@@ -77,12 +86,15 @@ fn create_router(context: Context) -> Router {
             access::require_caught_up,
         ));
     let token_routes = repository_routes
+        .merge(immutable_routes)
         .route("/v1/status", get(monitoring::get_status))
         .route("/v1/membership", get(monitoring::get_membership))
         .route("/metrics", get(monitoring::get_metrics))
         .route(
             "/v1/openapi.yaml",
-            get(async || create_response("application/yaml", OPENAPI_DOCUMENT)),
+            get(async |_: Parameters<NoParameters>| {
+                create_response("application/yaml", OPENAPI_DOCUMENT)
+            }),
         )
         .route_layer(from_fn_with_state(context.clone(), access::require_token));
     let browser_routes = Router::new()

@@ -8,10 +8,11 @@ use weir_sync::NodeState;
 
 use super::access::Caller;
 use super::context::Context;
+use super::request::{NoParameters, Parameters};
 use super::response::{HttpResult, create_json_response, create_response};
 
 /// `GET /v1/status`
-pub async fn get_status(State(context): State<Context>) -> HttpResult {
+pub async fn get_status(State(context): State<Context>, _: Parameters<NoParameters>) -> HttpResult {
     Ok(create_json_response(&context.get_status().await?))
 }
 
@@ -19,6 +20,7 @@ pub async fn get_status(State(context): State<Context>) -> HttpResult {
 pub async fn get_membership(
     State(context): State<Context>,
     Extension(caller): Extension<Caller>,
+    _: Parameters<NoParameters>,
 ) -> HttpResult {
     caller.check_write_access()?;
     Ok(create_json_response(

@@ -1,7 +1,7 @@
 //! The routes that read manifests, files, blobs and lists.
 
 use axum::extract::State;
-use axum::http::Uri;
+use axum::http::{HeaderMap, Uri};
 use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
 use weir_api::{
@@ -9,13 +9,13 @@ use weir_api::{
 };
 use weir_format::{Id, Reference, unescape_path, validate_path};
 use weir_history::HistoryError;
+use weir_store::Presence;
 
 use super::archive::Archive;
+use super::content::create_content_response;
 use super::context::Context;
-use super::request::{NoParameters, Parameters, PathId, deserialize_flag};
+use super::request::{NoParameters, Parameters, PathId, deserialize_flag, deserialize_limit};
 use super::response::{HttpResult, create_stream_response};
-
-const BINARY_CONTENT_TYPE: &str = "application/octet-stream";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,6 +27,7 @@ pub struct WaitParameters {
 #[serde(deny_unknown_fields)]
 pub struct FilesParameters {
     wait_seconds: Option<f64>,
+    #[serde(default, deserialize_with = "deserialize_limit")]
     limit: Option<usize>,
     cursor: Option<String>,
 }
@@ -36,6 +37,7 @@ pub struct FilesParameters {
 pub struct TimelineParameters {
     start: Option<Id>,
     path: Option<String>,
+    #[serde(default, deserialize_with = "deserialize_limit")]
     limit: Option<usize>,
     cursor: Option<String>,
 }
@@ -46,6 +48,7 @@ pub struct LeavesParameters {
     branch: Option<String>,
     #[serde(default, deserialize_with = "deserialize_flag")]
     open: bool,
+    #[serde(default, deserialize_with = "deserialize_limit")]
     limit: Option<usize>,
     cursor: Option<String>,
 }
@@ -54,6 +57,7 @@ pub struct LeavesParameters {
 #[serde(deny_unknown_fields)]
 pub struct DeferredParameters {
     id: Option<String>,
+    #[serde(default, deserialize_with = "deserialize_limit")]
     limit: Option<usize>,
     cursor: Option<String>,
 }
@@ -110,17 +114,14 @@ pub async fn get_file(
     PathId(id): PathId,
     Parameters(WaitParameters { wait_seconds }): Parameters<WaitParameters>,
     uri: Uri,
+    headers: HeaderMap,
 ) -> HttpResult {
     let path = parse_file_path(&uri)?;
     context.wait_until_visible(id, wait_seconds).await?;
-    let chunks = context
-        .run_blocking(move |queries| {
-            Ok(queries
-                .history()
-                .read_chunks(queries.find_file(id, &path)?.content)?)
-        })
+    let content = context
+        .run_blocking(move |queries| Ok(queries.find_file(id, &path)?.content))
         .await?;
-    create_stream_response(context, BINARY_CONTENT_TYPE, chunks.map(|chunk| Ok(chunk?))).await
+    create_content_response(context, content, &headers).await
 }
 
 /// `GET /v1/manifests/{id}/archive`
@@ -141,8 +142,9 @@ pub async fn get_blob(
     State(context): State<Context>,
     PathId(id): PathId,
     _: Parameters<NoParameters>,
+    headers: HeaderMap,
 ) -> HttpResult {
-    let chunks = context
+    let content = context
         .run_blocking(move |queries| {
             let history = queries.history();
             let content = match history
@@ -153,7 +155,7 @@ pub async fn get_blob(
                 result => {
                     // An absent chunk must be an error response, not a truncated body.
                     for chunk in result?.references() {
-                        if !history.repository().contains_artifact(chunk)? {
+                        if queries.store().get_presence(chunk)? == Presence::Absent {
                             return Err(ApiError::from_unknown(chunk)
                                 .with_context(Reference::chunk_list(id)));
                         }
@@ -161,10 +163,10 @@ pub async fn get_blob(
                     Reference::chunk_list(id)
                 }
             };
-            Ok(history.read_chunks(content)?)
+            Ok(content)
         })
         .await?;
-    create_stream_response(context, BINARY_CONTENT_TYPE, chunks.map(|chunk| Ok(chunk?))).await
+    create_content_response(context, content, &headers).await
 }
 
 /// `GET /v1/revision`

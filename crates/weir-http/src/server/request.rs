@@ -1,26 +1,15 @@
 //! The parts of a request: parameters, the id in the path, and the body.
 
-use std::error::Error;
-use std::io;
-use std::time::Duration;
-
-use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequestParts, Request};
 use axum::http::header;
 use axum::http::request::Parts;
-use bytes::Bytes;
-use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
-use tokio::sync::OwnedSemaphorePermit;
 use weir_api::{ApiError, ApiResult, ErrorCode};
-use weir_format::{FormatError, Id, normalize_encoding};
+use weir_format::limits::MAX_PAGE_SIZE;
+use weir_format::{Id, normalize_encoding};
 
-use super::context::Context;
 use super::response::HttpError;
-
-/// The longest pause within a request body.
-const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The query string. `T` refuses unknown names, so that a misspelt `dry_run` stores nothing.
 pub struct Parameters<T>(pub T);
@@ -46,6 +35,18 @@ pub fn deserialize_flag<'de, D: Deserializer<'de>>(deserializer: D) -> Result<bo
         "false" | "0" => Ok(false),
         text => Err(serde::de::Error::custom(format!(
             "expected true or false, and found {text:?}"
+        ))),
+    }
+}
+
+/// Deserializes the `limit` of a page.
+pub fn deserialize_limit<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<usize>, D::Error> {
+    match usize::deserialize(deserializer)? {
+        limit @ 1..=MAX_PAGE_SIZE => Ok(Some(limit)),
+        limit => Err(serde::de::Error::custom(format!(
+            "expected 1 to {MAX_PAGE_SIZE}, and found {limit}"
         ))),
     }
 }
@@ -115,57 +116,4 @@ pub fn parse_json<T: DeserializeOwned>(body: &[u8]) -> ApiResult<T> {
             .map_or_else(|| error.to_string(), |error| error.to_string());
         create_input_error(format!("invalid JSON body: {reason:.500}"))
     })
-}
-
-/// Returns the next piece of `body`, or `None` at its end. A truncated body is an error.
-pub async fn read_body_piece(body: &mut Body) -> ApiResult<Option<Bytes>> {
-    let frame = tokio::time::timeout(BODY_IDLE_TIMEOUT, body.frame())
-        .await
-        .map_err(|_| {
-            ApiError::new(
-                ErrorCode::Timeout,
-                format!("the request body stalled for {BODY_IDLE_TIMEOUT:?}"),
-            )
-        })?;
-    Ok(frame
-        .transpose()
-        .map_err(convert_body_error)?
-        .map(|frame| frame.into_data().unwrap_or_default()))
-}
-
-/// Malformed chunk framing is the client's error. A connection that ends within the body is retryable.
-fn convert_body_error(error: axum::Error) -> ApiError {
-    let mut causes = std::iter::successors(error.source(), |&cause| cause.source());
-    match causes
-        .find_map(|cause| cause.downcast_ref::<io::Error>())
-        .map(io::Error::kind)
-    {
-        Some(io::ErrorKind::InvalidInput | io::ErrorKind::InvalidData) => {
-            create_input_error(format!("invalid request body: {error}"))
-        }
-        _ => ApiError::new(
-            ErrorCode::Unavailable,
-            format!("the request body was cut off: {error}"),
-        )
-        .with_hint("send the same request again, here or at another hub"),
-    }
-}
-
-/// Reads a body of at most `limit` bytes. Hold the permit until the bytes and what is made of them are dropped.
-pub async fn read_body(
-    context: &Context,
-    mut body: Body,
-    limit: usize,
-) -> ApiResult<(Bytes, OwnedSemaphorePermit)> {
-    let check_size = |size| FormatError::check_limit("request body size", size, limit);
-    let declared_size = body.size_hint().exact().map(check_size).transpose()?;
-    let permit = context
-        .reserve_body_bytes(declared_size.unwrap_or(limit))
-        .await?;
-    let mut content = Vec::with_capacity(declared_size.unwrap_or(0));
-    while let Some(piece) = read_body_piece(&mut body).await? {
-        check_size((content.len() + piece.len()) as u64)?;
-        content.extend_from_slice(&piece);
-    }
-    Ok((content.into(), permit))
 }

@@ -7,7 +7,7 @@
 
 mod connection;
 mod dialer;
-mod frame_memory;
+pub mod frame_memory;
 mod handle;
 mod jobs;
 mod receive;

@@ -124,7 +124,7 @@ impl<R: AsyncRead + Unpin> Receiver<'_, R> {
     async fn receive_frames(&mut self, max_body_bytes: usize) -> Result<(), FrameError> {
         let body_length = self.frames.read_header(max_body_bytes).await?;
         let is_charged = self.is_client && body_length > MAX_INLINE_FRAME_BYTES;
-        let mut client_memory = is_charged.then(FrameReservation::new);
+        let mut client_memory = is_charged.then(FrameReservation::default);
         let frame = ParsedFrame::parse(self.read_body(body_length, &mut client_memory).await?);
         let is_grouped = !self.is_client && frame.is_delta_batch();
         let mut group = FrameGroup::default();

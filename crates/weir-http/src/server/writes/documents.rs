@@ -8,6 +8,7 @@ use base64::engine::general_purpose::STANDARD;
 use jiff::Timestamp;
 use serde::Deserialize;
 use weir_api::{ApiResult, LocalQueries};
+use weir_format::limits::MAX_JSON_BODY_BYTES;
 use weir_format::{
     Artifact, Entry, FileState, FormatError, Id, Kind, Manifest, ManifestHeader, Mode, Record,
     Reference, unescape_path, validate_symlink_target,
@@ -109,6 +110,7 @@ pub struct EncodedPush {
     /// One for each element of `manifests`.
     pub manifest_records: Vec<Record>,
     manifests: Vec<Manifest>,
+    manifest_bytes: u64,
 }
 
 impl EncodedPush {
@@ -187,8 +189,15 @@ impl EncodedPush {
                     .build_manifest(header, first_parent, entries)?
             }
         };
-        self.manifest_records
-            .push(Record::from_artifact(&Artifact::Manifest(manifest.clone())));
+        let record = Record::from_artifact(&Artifact::Manifest(manifest.clone()));
+        // With an automatic baseline, a short document can become a manifest of the whole tree.
+        self.manifest_bytes += u64::from(record.content_length);
+        FormatError::check_limit(
+            "total size of the manifests",
+            self.manifest_bytes,
+            MAX_JSON_BODY_BYTES,
+        )?;
+        self.manifest_records.push(record);
         self.manifests.push(manifest);
         Ok(())
     }

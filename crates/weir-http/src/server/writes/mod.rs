@@ -4,20 +4,17 @@ mod documents;
 mod encoder;
 mod writer;
 
-use axum::body::{Body, HttpBody};
 use serde::{Deserialize, Serialize};
-use serde_json::json;
 use weir_api::{ApiResult, ErrorCode};
-use weir_format::limits::{MAX_BLOB_BYTES, MAX_JSON_BODY_BYTES};
-use weir_format::{FormatError, Kind, Record, Reference};
+use weir_format::limits::MAX_BLOB_BYTES;
+use weir_format::{FormatError, Id, Kind, Record, Reference};
 
 use self::documents::EncodedPush;
 use self::encoder::{FileEncoder, encode_chunks};
-use self::writer::{HubNames, ManifestResult, Writer};
+use self::writer::{HubNames, Writer};
+use super::body::RequestBody;
 use super::context::convert_join_error;
-use super::request::{
-    NoParameters, Parameters, PathId, deserialize_flag, parse_json, read_body, read_body_piece,
-};
+use super::request::{NoParameters, Parameters, PathId, deserialize_flag, parse_json};
 use super::response::{HttpResult, create_json_response};
 
 /// An upload is split into chunks whenever this much of it is buffered.
@@ -39,20 +36,30 @@ struct Acknowledged<T> {
     acknowledged_by: HubNames,
 }
 
+#[derive(Serialize)]
+struct PushResult<T> {
+    blobs: Vec<Reference>,
+    manifests: Vec<T>,
+}
+
+#[derive(Serialize)]
+struct DryRunResult {
+    id: Id,
+}
+
 /// `POST /v1/blobs`: streams a file of any size.
-pub async fn post_blob(writer: Writer, _: Parameters<NoParameters>, mut body: Body) -> HttpResult {
+pub async fn post_blob(
+    writer: Writer,
+    _: Parameters<NoParameters>,
+    mut body: RequestBody,
+) -> HttpResult {
     let context = &writer.context;
     let max_buffered_bytes = (PIPELINE_DEPTH + 1) * UPLOAD_WINDOW_BYTES;
-    let declared_bytes = body.size_hint().exact().unwrap_or(u64::MAX);
-    let _permit = context
-        .reserve_body_bytes(declared_bytes.min(max_buffered_bytes as u64) as usize)
-        .await?;
-
     let mut encoder = FileEncoder::default();
     let mut acknowledged_by = HubNames::new();
     // Dropping the set, as an error does, cancels its tasks.
     let mut windows = tokio::task::JoinSet::new();
-    while let Some(piece) = read_body_piece(&mut body).await? {
+    while let Some(piece) = body.read_piece(max_buffered_bytes).await? {
         if encoder.append(&piece) < UPLOAD_WINDOW_BYTES {
             continue;
         }
@@ -84,9 +91,10 @@ pub async fn put_blob(
     writer: Writer,
     PathId(id): PathId,
     _: Parameters<NoParameters>,
-    body: Body,
+    mut body: RequestBody,
 ) -> HttpResult {
-    let (content, _permit) = read_body(&writer.context, body, MAX_BLOB_BYTES)
+    let content = body
+        .read_all(MAX_BLOB_BYTES)
         .await
         .map_err(|error| match error.code {
             ErrorCode::LimitExceeded => error.with_hint("send a larger file with POST /v1/blobs"),
@@ -114,17 +122,17 @@ pub async fn put_blob(
 pub async fn post_manifest(
     writer: Writer,
     Parameters(PushParameters { dry_run }): Parameters<PushParameters>,
-    body: Body,
+    mut body: RequestBody,
 ) -> HttpResult {
-    let (body, _permit) = read_body(&writer.context, body, MAX_JSON_BODY_BYTES).await?;
+    let content = body.read_json().await?;
     let push = writer
         .context
-        .run_blocking(move |queries| EncodedPush::from_manifest(parse_json(&body)?, queries))
+        .run_blocking(move |queries| EncodedPush::from_manifest(parse_json(&content)?, queries))
         .await?;
     if dry_run {
-        return Ok(create_json_response(
-            &json!({"id": push.manifest_records[0].id}),
-        ));
+        return Ok(create_json_response(&DryRunResult {
+            id: push.manifest_records[0].id,
+        }));
     }
     let (results, acknowledged_by) = writer.store_push(push).await?;
     Ok(create_json_response(&Acknowledged {
@@ -137,28 +145,21 @@ pub async fn post_manifest(
 pub async fn post_push(
     writer: Writer,
     Parameters(PushParameters { dry_run }): Parameters<PushParameters>,
-    body: Body,
+    mut body: RequestBody,
 ) -> HttpResult {
-    let (body, _permit) = read_body(&writer.context, body, MAX_JSON_BODY_BYTES).await?;
+    let content = body.read_json().await?;
     let mut push = writer
         .context
-        .run_blocking(move |queries| EncodedPush::from_document(parse_json(&body)?, queries))
+        .run_blocking(move |queries| EncodedPush::from_document(parse_json(&content)?, queries))
         .await?;
     let blobs = std::mem::take(&mut push.blob_references);
     if dry_run {
         let manifests: Vec<_> = push
             .manifest_records
             .iter()
-            .map(|record| json!({"id": record.id}))
+            .map(|record| DryRunResult { id: record.id })
             .collect();
-        return Ok(create_json_response(
-            &json!({"blobs": blobs, "manifests": manifests}),
-        ));
-    }
-    #[derive(Serialize)]
-    struct PushResult {
-        blobs: Vec<Reference>,
-        manifests: Vec<ManifestResult>,
+        return Ok(create_json_response(&PushResult { blobs, manifests }));
     }
     let (manifests, acknowledged_by) = writer.store_push(push).await?;
     Ok(create_json_response(&Acknowledged {

@@ -311,6 +311,16 @@ fn invalid_queries_are_refused() {
     let id = api.push_manifest(&build_manifest(&[], "Empty", json!([])));
     for (target, code, text) in [
         ("/v1/timeline?limit=0".to_owned(), "invalid_input", "limit"),
+        (
+            "/v1/timeline?limit=100001".to_owned(),
+            "invalid_input",
+            "limit",
+        ),
+        (
+            "/v1/status?unknown=1".to_owned(),
+            "invalid_input",
+            "unknown",
+        ),
         ("/v1/timeline?limit=-1".to_owned(), "invalid_input", "limit"),
         ("/v1/timeline?path=../a".to_owned(), "invalid_path", "../a"),
         (
@@ -366,7 +376,7 @@ fn invalid_queries_are_refused() {
     api.get(&format!("/v1/timeline?cursor={}-0", u64::MAX))
         .expect_error(503, "unavailable");
     assert_eq!(
-        api.list_records(&format!("/v1/timeline?limit={}", u64::MAX), "manifests")[0]["id"],
+        api.list_records("/v1/timeline?limit=100000", "manifests")[0]["id"],
         id
     );
 }

@@ -7,6 +7,7 @@ mod invalid_input;
 mod openapi;
 mod repository;
 mod status_page;
+mod transfers;
 
 use serde_json::{Value, json};
 use weir_format::{Id, Kind};
