@@ -157,6 +157,15 @@ impl Hub {
             }
             Message::List { request_id, query } => self.handle_listing_query(id, request_id, query),
             Message::Branch(_) => {}
+            Message::FindAbsent {
+                request_id,
+                references,
+            } => crate::replica::absence::answer_find_absent(
+                &mut self.replica,
+                id,
+                request_id,
+                references,
+            ),
             _ if !is_peer => self.replica.refuse_message(id),
             Message::Ordering(_) => {}
             Message::Synchronize(state) => self.handle_synchronize(&name, state),

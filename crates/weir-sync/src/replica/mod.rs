@@ -2,6 +2,7 @@
 //!
 //! A [`Replica`] handles the inputs that it can, and queues the rest as [`Event`]s for the hub or leaf that owns it.
 
+pub(crate) mod absence;
 mod batch_hashes;
 mod batch_repair;
 mod bulk_rate;
