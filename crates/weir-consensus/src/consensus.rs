@@ -449,9 +449,8 @@ impl Consensus {
         if replica.node.get_bound() == BoundState::Reached {
             self.reports
                 .remove_older(expiry_time.max(replica.configuration_time));
-            if self.environment.is_member()
-                && let Some(state) =
-                    replace_other_voter(&replica.node, &self.reports, &self.environment.membership)
+            if let Some(state) =
+                replace_other_voter(&replica.node, &self.reports, &self.environment.membership)
             {
                 self.start_leader(replica.node.get_epoch(), state);
             }

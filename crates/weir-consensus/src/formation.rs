@@ -163,10 +163,10 @@ pub(crate) fn find_abandonment_reason(
         own_log.is_established || reports.list_logs().any(|log| log.is_established);
     let mut peers = membership.list_peers();
     let has_all_reports = peers.all(|peer| peer == name || reports.get(peer).is_some());
-    let mut voters = own_log.required_reporters.iter();
-    let is_incomplete = own_log.last_position.index == 0
-        || voters
-            .any(|(&id, voter)| reports.is_lost(id, voter) || membership.revoked.contains(voter));
-    (!is_established && has_all_reports && is_incomplete)
-        .then(|| "a founding voter stopped before the group committed an entry".to_owned())
+    let mut logs = reports.list_logs().chain([own_log]);
+    let founding_log = logs.find(|log| log.epoch == own_log.epoch && log.last_position.index > 0);
+    let can_elect = founding_log
+        .is_some_and(|log| !reports.is_majority_lost(&log.required_reporters, membership));
+    (!is_established && has_all_reports && !can_elect)
+        .then(|| "its founding voters stopped before the group committed an entry".to_owned())
 }

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::Time;
 use crate::message::{LogSummary, Report};
-use crate::state::{LogPosition, RaftId};
+use crate::state::{LogPosition, Nodes, RaftId};
+use crate::{Membership, Time};
 
 /// The answers to the probes with one nonce.
 #[derive(Debug)]
@@ -52,6 +52,14 @@ impl Reports {
         self.by_name
             .values()
             .filter_map(|report| report.log.as_ref())
+    }
+
+    /// Whether so many of `voters` are lost or revoked that the others are no majority.
+    pub(crate) fn is_majority_lost(&self, voters: &Nodes, membership: &Membership) -> bool {
+        let lost_voters = voters
+            .iter()
+            .filter(|&(&id, name)| self.is_lost(id, name) || membership.revoked.contains(name));
+        !voters.is_empty() && 2 * lost_voters.count() >= voters.len()
     }
 
     /// Returns the hubs whose logs reach `position`.

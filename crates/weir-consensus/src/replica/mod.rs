@@ -51,12 +51,8 @@ pub(crate) struct Environment {
 }
 
 impl Environment {
-    pub(crate) fn is_member(&self) -> bool {
-        self.membership.members.contains(&self.options.name)
-    }
-
     fn can_lead(&self) -> bool {
-        self.is_serving && self.can_flush && self.is_member()
+        self.is_serving && self.can_flush && self.membership.members.contains(&self.options.name)
     }
 }
 
@@ -495,10 +491,8 @@ impl Replica {
             Role::Learner
         };
         let leader = self.get_leader(environment);
-        let lost_voters = configuration.voters.iter().filter(|&(&id, name)| {
-            reports.is_lost(id, name) || environment.membership.revoked.contains(name)
-        });
-        let has_lost_majority = 2 * lost_voters.count() >= configuration.voters.len().max(1);
+        let has_lost_majority =
+            reports.is_majority_lost(&configuration.voters, &environment.membership);
         ConsensusStatus {
             epoch: summary.epoch,
             term: summary.term,

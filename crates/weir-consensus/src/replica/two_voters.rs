@@ -34,12 +34,13 @@ pub(crate) fn replace_other_voter(
         .voters
         .iter()
         .find(|&(&id, _)| id != node.get_id())?;
-    let is_revoked = membership.revoked.contains(old_name);
+    let needs_other_hub = membership.revoked.contains(old_name)
+        || (membership.draining.contains(old_name) && reports.is_lost(old_id, old_name));
     let (new_name, report) = reports.iter().find(|&(name, report)| {
         let is_joining = report.log.is_none() && report.raft_id != old_id;
         let is_learner = configuration.learners.contains_key(&report.raft_id);
         membership.members.contains(name)
-            && (is_revoked || name == old_name)
+            && (needs_other_hub || name == old_name)
             && (is_joining || is_learner)
     })?;
 
