@@ -19,6 +19,7 @@ pub struct Membership {
     removed_hubs: BTreeMap<String, Removal>,
     tokens: BTreeMap<Id, Token>,
     revoked_tokens: BTreeSet<Id>,
+    min_epoch: u64,
 }
 
 impl Membership {
@@ -55,6 +56,9 @@ impl Membership {
                     .or_insert_with(|| token.clone());
                 *entry = token.min(entry.clone());
             }
+            AdminChange::RebuildGroup { min_epoch } => {
+                self.min_epoch = self.min_epoch.max(min_epoch)
+            }
             AdminChange::RevokeToken { hash } => {
                 self.revoked_tokens.insert(hash);
             }
@@ -76,6 +80,7 @@ impl Membership {
             self.apply_change(AdminChange::AddToken(token.clone()));
         }
         self.revoked_tokens.extend(&other.revoked_tokens);
+        self.min_epoch = self.min_epoch.max(other.min_epoch);
     }
 
     /// Whether `name` is a hub that has not been removed.
@@ -141,6 +146,11 @@ impl Membership {
             removal,
         });
         additions.chain(removals).collect()
+    }
+
+    /// Returns the lowest epoch that a consensus group may have, which each rebuild raises.
+    pub fn get_min_epoch(&self) -> u64 {
+        self.min_epoch
     }
 
     /// Returns the greatest removal of `name`, if there is one.

@@ -62,6 +62,8 @@ pub enum AdminChange {
     AddToken(Token),
     /// Revokes the token with `hash` permanently.
     RevokeToken { hash: Id },
+    /// Makes the hubs abandon a consensus group whose epoch is below `min_epoch`, and form one from their stored tips.
+    RebuildGroup { min_epoch: u64 },
 }
 
 /// How far a hub has been removed. Each variant overrides those before it.
@@ -168,6 +170,10 @@ impl AdminChange {
                 output.extend_from_slice(&token.hash.0);
                 write_varint(output, token.expiry_time.map_or(0, |time| time.max(1)));
             }
+            Self::RebuildGroup { min_epoch } => {
+                output.push(7);
+                write_varint(output, *min_epoch);
+            }
             Self::RevokeToken { hash } => {
                 output.push(4);
                 output.extend_from_slice(&hash.0);
@@ -212,6 +218,9 @@ impl AdminChange {
             6 => Self::RemoveHub {
                 name: read_name(reader, "hub name")?,
                 removal: Removal::Revoked,
+            },
+            7 => Self::RebuildGroup {
+                min_epoch: reader.read_varint("minimum epoch")?,
             },
             tag => {
                 return Err(FormatError::malformed(
