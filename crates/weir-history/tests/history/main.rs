@@ -3,9 +3,13 @@
 mod ancestry;
 mod content;
 mod git_merge;
+mod line_merges;
 mod mainline;
 mod merge;
+mod merge_paths;
 mod patch;
+mod renames;
+mod replay;
 mod storm;
 mod support;
 mod tree;

@@ -1,7 +1,7 @@
 //! Each kind of conflict, renames, criss-cross histories, determinism and reverts.
 
 use weir_format::{FileState, Id, Mode};
-use weir_history::{ConflictKind, HistoryError, Merge, MergeRequest};
+use weir_history::{ConflictKind, HistoryError, Merge, MergeRequest, RecordSink};
 
 use crate::support::{Files, Fixture};
 
@@ -434,4 +434,28 @@ fn revert_undoes_one_check_in_or_what_a_merge_brought_in() {
         revert(joined, joined),
         Err(HistoryError::AmbiguousRevert(_))
     ));
+}
+
+#[test]
+fn a_merge_does_not_take_the_time_of_a_parent_from_the_future() {
+    let fixture = Fixture::new();
+    let root = fixture.commit(&[], &[]);
+    let ours = fixture.commit(&[root], &[]);
+    let mut header = fixture.make_header("main", &[root]);
+    header.time_microseconds = weir_format::limits::MAX_TIME_MICROSECONDS;
+    let theirs = fixture
+        .history
+        .build_manifest(header, Some(root), [])
+        .unwrap();
+    fixture.repository.write_manifest(&theirs).unwrap();
+    let merged = fixture.commit_merge(&fixture.merge(ours, &[theirs.id()]), "main");
+    let get_time = |id| {
+        fixture
+            .history
+            .read_manifest(id)
+            .unwrap()
+            .header()
+            .time_microseconds
+    };
+    assert_eq!(get_time(merged), get_time(ours));
 }

@@ -10,7 +10,10 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use weir_format::{Entry, FileState, Id, ManifestHeader, Mode};
-use weir_history::{Change, History, MemoryRepository, Merge, MergeRequest, RecordSink};
+use weir_history::{
+    Change, ConflictKind, History, MemoryRepository, Merge, MergeCache, MergeRequest,
+    PathMergeRequest, RecordSink,
+};
 
 pub type Files = BTreeMap<Vec<u8>, FileState>;
 
@@ -191,4 +194,61 @@ pub fn run_git(directory: &Path, arguments: &[&str], input: &[u8]) -> Vec<u8> {
         String::from_utf8_lossy(&output.stderr)
     );
     output.stdout
+}
+
+/// The text of each path.
+pub type TextFiles = BTreeMap<String, String>;
+
+/// Merges two trees, and returns the files and the conflicts. It checks that the reverse merge and the merge of a
+/// landing agree.
+pub fn merge_texts(
+    base: &TextFiles,
+    ours: &TextFiles,
+    theirs: &TextFiles,
+) -> (TextFiles, BTreeMap<String, ConflictKind>) {
+    let fixture = Fixture::new();
+    let commit = |parents: &[Id], texts: &TextFiles| {
+        let files = texts
+            .iter()
+            .map(|(path, text)| (path.clone().into(), fixture.write_file(Mode::File, text)));
+        fixture.commit_files(parents, &files.collect())
+    };
+    let base = commit(&[], base);
+    let [ours, theirs] = [ours, theirs].map(|texts| commit(&[base], texts));
+    let [(files, conflicts), (reverse_files, reverse_conflicts)] = [[ours, theirs], [theirs, ours]]
+        .map(|heads| {
+            let merge = fixture.merge(heads[0], &heads[1..]).tree;
+            let [tip, source] = &heads.map(|id| fixture.history.load_tree(id).unwrap());
+            let request = PathMergeRequest {
+                bases: &[base],
+                tip,
+                source,
+            };
+            assert_eq!(
+                fixture
+                    .history
+                    .merge_paths(request, &mut MergeCache::default())
+                    .unwrap()
+                    .tree,
+                merge
+            );
+            (
+                fixture.apply_changes(heads[0], &merge.changes),
+                merge.conflicts,
+            )
+        });
+    assert_eq!(conflicts, reverse_conflicts);
+    assert!(files.keys().eq(reverse_files.keys()));
+    assert!(!conflicts.is_empty() || files == reverse_files);
+    let to_text = |path| String::from_utf8(path).unwrap();
+    (
+        files
+            .into_iter()
+            .map(|(path, file)| (to_text(path), fixture.read_text(file)))
+            .collect(),
+        conflicts
+            .into_iter()
+            .map(|conflict| (to_text(conflict.path), conflict.kind))
+            .collect(),
+    )
 }

@@ -16,6 +16,8 @@ use crate::merge::tree::{Path, TreeDiff};
 const MAX_ROUND_COUNT: usize = 16;
 /// How many of a file's candidates, by content and by path, have their own other candidates examined.
 const EXAMINED_CANDIDATE_COUNT: usize = 4;
+/// The search goes from a source to its targets, their other sources, and the other targets of those.
+const MAX_EXAMINED_DISTANCE: usize = 3;
 
 /// Returns the targets of the renames in `diff`, by source. It has at least those whose source `is_relevant`.
 pub(in crate::merge) fn find_renames(
@@ -116,12 +118,17 @@ impl<'a> Pairing<'a> {
         contents: &mut ContentMerger<'_>,
     ) -> Result<Option<Candidates>> {
         let mut candidates = Candidates::default();
-        let mut queue: BTreeSet<usize> = sources
+        // Each file to examine, after its distance from a relevant source.
+        let mut queue: BTreeSet<(usize, usize)> = sources
             .iter()
             .copied()
             .filter(|&index| self.files[index].is_relevant)
+            .map(|index| (0, index))
             .collect();
-        while let Some(index) = queue.pop_first() {
+        while let Some((distance, index)) = queue.pop_first() {
+            if distance > MAX_EXAMINED_DISTANCE || !candidates.examined_indexes.insert(index) {
+                continue;
+            }
             let file = &self.files[index];
             let mut scores = Vec::new();
             for &other_index in if file.is_source { targets } else { sources } {
@@ -145,7 +152,6 @@ impl<'a> Pairing<'a> {
                     scores.push((other_index, score));
                 }
             }
-            candidates.examined_indexes.insert(index);
             scores.sort_by_key(|(_, score)| {
                 (
                     score.has_same_name,
@@ -158,7 +164,7 @@ impl<'a> Pairing<'a> {
                     .iter()
                     .rev()
                     .take(EXAMINED_CANDIDATE_COUNT)
-                    .map(|(index, _)| index),
+                    .map(|&(index, _)| (distance + 1, index)),
             );
             scores.sort_by_key(|(_, score)| score.content_similarity);
             queue.extend(
@@ -166,7 +172,7 @@ impl<'a> Pairing<'a> {
                     .iter()
                     .rev()
                     .take(EXAMINED_CANDIDATE_COUNT)
-                    .map(|(index, _)| index),
+                    .map(|&(index, _)| (distance + 1, index)),
             );
         }
         Ok(Some(candidates))
