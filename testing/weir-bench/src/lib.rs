@@ -8,6 +8,7 @@ pub mod feed_replay;
 pub mod handoff;
 pub mod history;
 pub mod http;
+pub mod landing_loop;
 pub mod process;
 pub mod small_push;
 pub mod statistics;

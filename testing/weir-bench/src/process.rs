@@ -6,6 +6,7 @@ use std::process::{Command, Stdio};
 use std::sync::OnceLock;
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
 use rustix::thread::{CpuSet, sched_setaffinity};
 use serde_json::Value;
 
@@ -118,6 +119,17 @@ impl LocalCluster {
     /// Returns the path of the cluster's `client.toml`.
     pub fn get_client_config(&self) -> PathBuf {
         self.directory.join("client.toml")
+    }
+
+    /// Sends SIGKILL to the hub that leads the consensus group.
+    pub fn kill_leader(&self) -> Result<()> {
+        let status = self.run_command(&["status"])?;
+        let pid_path = self
+            .directory
+            .join(format!("{}.pid", get_text(&status, "leader")?));
+        let pid = Pid::from_raw(std::fs::read_to_string(&pid_path)?.trim().parse()?);
+        let pid = pid.with_context(|| format!("{} has no process id", pid_path.display()))?;
+        Ok(kill_process(pid, Signal::KILL)?)
     }
 
     /// Runs `weir cluster ARGUMENTS --directory DIRECTORY`.
