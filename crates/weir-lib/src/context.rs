@@ -18,7 +18,13 @@ pub trait Caller: Send + Sync {
     /// Sends `bytes` of the operation's output stream.
     fn write_output(&self, bytes: &[u8]) -> io::Result<()>;
     /// Opens a file in the caller's own process. The `path` `-` is the caller's stdin.
-    fn open_input(self: Arc<Self>, path: &Path) -> ApiResult<Box<dyn Read + Send>>;
+    fn open_input(&self, path: &Path) -> ApiResult<Box<dyn Read + Send>>;
+    /// Fails unless the caller itself could do to the working tree at `root` what the operation may:
+    /// read it for a query, and otherwise write it. Returns the mount points in the tree, relative to
+    /// `root`, for which that does not hold.
+    fn check_tree_access(&self, root: &Path) -> ApiResult<Vec<PathBuf>>;
+    /// Fails unless the caller itself could create the absolute path `directory`, or files in it.
+    fn check_new_directory(&self, directory: &Path) -> ApiResult<()>;
     /// Sends a remark that is neither a result nor an error.
     fn report_notice(&self, message: &str);
     /// Sends the progress of a stage, or `None` when that stage has ended.
@@ -99,7 +105,7 @@ impl Context {
 
     /// Has the caller open `path`, which the operation's `list_input_paths` must return.
     pub fn open_input(&self, path: &Path) -> ApiResult<Box<dyn Read + Send>> {
-        self.caller.clone().open_input(path)
+        self.caller.open_input(path)
     }
 
     /// Returns the caller.

@@ -5,6 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use weir_node::LEAF_DIRECTORY;
+use weir_os::files::allow_absence;
 
 use crate::error::PathContext;
 use crate::{ApiError, ApiResult, ErrorCode};
@@ -33,19 +34,37 @@ impl Location {
 
     /// Finds the innermost working tree that contains the canonical path `directory`.
     pub fn find(directory: &Path) -> ApiResult<Self> {
-        let Some(tree_root) = directory
-            .ancestors()
-            .find(|root| root.join(LEAF_DIRECTORY).is_dir())
-        else {
-            let message = format!("{} is not inside a weir working tree", directory.display());
-            return Err(ApiError::new(ErrorCode::NotARepository, message)
-                .with_hint("pass `-C DIR`, or run `weir clone CLIENT_TOML DIR` to create one"));
-        };
-        let mut location = Location::from_clone_root(tree_root.to_owned());
-        if let Ok(leaf_directory) = fs::read_link(location.leaf_directory.join(LEAF_LINK)) {
-            location.leaf_directory = leaf_directory;
+        for root in directory.ancestors() {
+            if let Some(location) = Location::read(root)? {
+                return Ok(location);
+            }
         }
-        Ok(location)
+        let message = format!("{} is not inside a weir working tree", directory.display());
+        Err(ApiError::new(ErrorCode::NotARepository, message)
+            .with_hint("pass `-C DIR`, or run `weir clone CLIENT_TOML DIR` to create one"))
+    }
+
+    /// Returns the working tree whose root is the canonical path `root`, if there is one.
+    pub fn read(root: &Path) -> ApiResult<Option<Self>> {
+        let path = root.join(LEAF_DIRECTORY);
+        if !is_directory(&path)? {
+            return Ok(None);
+        }
+        // Anyone can create `.weir` in a shared directory such as /tmp, and would receive the commits
+        // of whoever works below it.
+        let owner = path.symlink_metadata().with_path(&path)?.uid();
+        if !is_trusted_user(owner) && owner != root.metadata().with_path(root)?.uid() {
+            let message = format!(
+                "{} belongs to another user (uid {owner}) than its parent",
+                path.display()
+            );
+            return Err(ApiError::new(ErrorCode::Forbidden, message)
+                .with_hint("if it is your working tree, change its owner with `chown`"));
+        }
+        Ok(Some(Location {
+            tree_root: root.to_owned(),
+            leaf_directory: find_leaf_directory(path)?,
+        }))
     }
 
     /// Returns the root of the tree that `clone` created.
@@ -69,6 +88,23 @@ impl Location {
     }
 }
 
+/// Returns the leaf that the tree with `metadata_directory` uses.
+fn find_leaf_directory(metadata_directory: PathBuf) -> ApiResult<PathBuf> {
+    let link_path = metadata_directory.join(LEAF_LINK);
+    let target = allow_absence(fs::read_link(&link_path)).with_path(&link_path)?;
+    Ok(target.unwrap_or(metadata_directory))
+}
+
+fn is_directory(path: &Path) -> ApiResult<bool> {
+    let metadata = allow_absence(path.metadata()).with_path(path)?;
+    Ok(metadata.is_some_and(|metadata| metadata.is_dir()))
+}
+
+/// Returns whether `uid` is this process's user or root, who can read its secrets anyway.
+pub fn is_trusted_user(uid: u32) -> bool {
+    uid == 0 || uid == rustix::process::geteuid().as_raw()
+}
+
 /// Exclusive ownership of a leaf's store and working trees. The kernel releases it when the process ends.
 pub struct LeafLock {
     _file: File,
@@ -80,7 +116,7 @@ impl LeafLock {
     /// Takes the lock, or returns `None` if another process holds it.
     pub fn try_acquire(leaf_directory: &Path) -> ApiResult<Option<Self>> {
         let path = leaf_directory.join(LOCK_FILE);
-        if !leaf_directory.is_dir() {
+        if !is_directory(leaf_directory)? {
             let message = format!(
                 "the leaf {} of this working tree does not exist",
                 leaf_directory.display()

@@ -4,6 +4,8 @@ use std::fs;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
+use weir_os::files::allow_absence;
+
 use crate::error::PathContext;
 use crate::location::Location;
 use crate::{ApiError, ApiResult, ErrorCode};
@@ -26,7 +28,7 @@ pub fn check_secret_path(path: &Path) -> ApiResult<()> {
         ));
     };
     let directory = directory.canonicalize().with_path(directory)?;
-    let tool = if is_committed_by_weir(&directory) {
+    let tool = if is_committed_by_weir(&directory)? {
         "weir"
     } else if is_committed_by_git(&directory, Path::new(file_name)) {
         "git"
@@ -43,18 +45,22 @@ pub fn check_secret_path(path: &Path) -> ApiResult<()> {
 }
 
 /// Only a directory that ignores itself is safe: any other ignore rule is tracked, so a checkout can remove it.
-fn is_committed_by_weir(directory: &Path) -> bool {
-    let ignores_itself = |directory: &Path| {
-        fs::read_to_string(directory.join(IGNORE_FILE))
-            .is_ok_and(|rules| rules.trim() == IGNORE_ALL_RULE.trim())
-            && !directory.join(".weirignore").exists()
-    };
-    Location::find(directory).is_ok_and(|location| {
-        !directory
-            .ancestors()
-            .take_while(|ancestor| ancestor.starts_with(&location.tree_root))
-            .any(ignores_itself)
-    })
+fn is_committed_by_weir(directory: &Path) -> ApiResult<bool> {
+    for ancestor in directory.ancestors() {
+        let read_file = |name: &str| {
+            let path = ancestor.join(name);
+            allow_absence(fs::read(&path)).with_path(&path)
+        };
+        let ignores_all = read_file(IGNORE_FILE)?
+            .is_some_and(|rules| rules.trim_ascii() == IGNORE_ALL_RULE.trim().as_bytes());
+        if ignores_all && read_file(".weirignore")?.is_none() {
+            return Ok(false);
+        }
+        if Location::read(ancestor)?.is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn is_committed_by_git(directory: &Path, file_name: &Path) -> bool {

@@ -107,6 +107,7 @@ impl<'a> LeafClient<'a> {
             directory: Some(environment.working_directory.clone().into()),
             author: Some(environment.author.clone()),
             token: environment.token.clone(),
+            token_hash: None,
             timeout_seconds: has_timeout.then(|| self.context.get_timeout().as_secs_f64()),
             progress: environment.shows_progress,
             caller: Some(environment.tree_caller.clone()),

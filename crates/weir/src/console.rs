@@ -3,7 +3,6 @@
 use std::fs::File;
 use std::io::{self, IsTerminal, Read, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use weir_lib::progress::ProgressUpdate;
 use weir_lib::text::escape_stream;
@@ -28,12 +27,19 @@ pub fn write_stdout(bytes: &[u8]) -> io::Result<()> {
     }
 }
 
+/// Returns the device and inode numbers of stdout, if it is a regular file.
+pub fn identify_stdout_file() -> Option<(u64, u64)> {
+    let status = rustix::fs::fstat(io::stdout()).ok()?;
+    let is_file = rustix::fs::FileType::from_raw_mode(status.st_mode).is_file();
+    is_file.then_some((status.st_dev, status.st_ino))
+}
+
 /// Writes `text` to stderr. A closed stderr does not fail the command.
 pub fn write_stderr(text: &str) {
     let _ = io::stderr().write_all(text.as_bytes());
 }
 
-/// This process as the caller of an operation.
+/// This process as the caller of an operation. The kernel checks its access to directories.
 pub struct ProcessCaller {
     /// The directory that relative paths start from.
     pub working_directory: PathBuf,
@@ -45,7 +51,7 @@ impl Caller for ProcessCaller {
     }
 
     /// Opens only stdin and regular files, since a FIFO could block without a bound.
-    fn open_input(self: Arc<Self>, path: &Path) -> ApiResult<Box<dyn Read + Send>> {
+    fn open_input(&self, path: &Path) -> ApiResult<Box<dyn Read + Send>> {
         if ["-", "/dev/stdin", "/dev/fd/0"]
             .map(Path::new)
             .contains(&path)
@@ -66,6 +72,14 @@ impl Caller for ProcessCaller {
                 .with_hint("name a file, or pass `-` to read stdin"));
         }
         Ok(Box::new(File::open(&absolute_path).with_path(path)?))
+    }
+
+    fn check_tree_access(&self, _root: &Path) -> ApiResult<Vec<PathBuf>> {
+        Ok(Vec::new())
+    }
+
+    fn check_new_directory(&self, _directory: &Path) -> ApiResult<()> {
+        Ok(())
     }
 
     fn report_notice(&self, message: &str) {

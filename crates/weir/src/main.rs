@@ -30,6 +30,7 @@ use crate::context::{Context, capture_environment};
 use crate::output::{ErrorFormat, report_error};
 
 fn main() -> ExitCode {
+    process::initialize_signals();
     let command_line: Vec<OsString> = std::env::args_os().collect();
     let Arguments { global, command } = match Arguments::try_parse_from(&command_line) {
         Ok(arguments) => arguments,
@@ -42,6 +43,7 @@ fn main() -> ExitCode {
         }
         Err(error) => report_error(&error, ErrorFormat::from_command_line(&command_line)),
     };
+    logging::flush_log();
     exit_status.into()
 }
 

@@ -29,6 +29,17 @@ pub fn build_detached_command() -> io::Result<Command> {
     Ok(command)
 }
 
+/// Sets the signal dispositions that every command relies on, whatever its parent's were.
+pub fn initialize_signals() {
+    // SAFETY: neither disposition is a handler.
+    unsafe {
+        // A write past RLIMIT_FSIZE then fails with an error, instead of ending the process.
+        libc::signal(libc::SIGXFSZ, libc::SIG_IGN);
+        // While SIGCHLD is ignored, `wait` cannot return a child's exit status.
+        libc::signal(libc::SIGCHLD, libc::SIG_DFL);
+    }
+}
+
 /// Clears this thread's signal mask. A parent that uses `sigwait` or `signalfd` passes on a mask
 /// that blocks SIGTERM.
 pub fn unblock_signals() {

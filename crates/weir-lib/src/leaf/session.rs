@@ -48,6 +48,34 @@ impl<'a> Session<'a> {
         progress_label: &'static str,
         operation: impl FnOnce(&WorkingTree, weir_worktree::Context<'_>) -> weir_worktree::Result<T>,
     ) -> ApiResult<T> {
+        let foreign_mounts = context.get_caller().check_tree_access(self.tree_root)?;
+        self.run_on_tree(context, progress_label, |tree, tree_context| {
+            if let Some(path) = foreign_mounts.first() {
+                return Err(build_foreign_mount_error(&self.tree_root.join(path)));
+            }
+            Ok(operation(tree, tree_context)?)
+        })
+    }
+
+    /// Fails unless the caller itself could delete the whole working tree.
+    pub fn check_removal_access(&self, context: &Context) -> ApiResult<()> {
+        match context
+            .get_caller()
+            .check_tree_access(self.tree_root)?
+            .first()
+        {
+            Some(path) => Err(build_foreign_mount_error(&self.tree_root.join(path))),
+            None => Ok(()),
+        }
+    }
+
+    /// Does not check the caller's access, so `operation` must not use the tree's files for it.
+    fn run_on_tree<T>(
+        &self,
+        context: &Context,
+        progress_label: &'static str,
+        operation: impl FnOnce(&WorkingTree, weir_worktree::Context<'_>) -> ApiResult<T>,
+    ) -> ApiResult<T> {
         let tree = self.leaf.trees.open_tree(self.tree_root)?;
         let progress = Progress::start(context, progress_label);
         let update_progress = |done_count, total_count| progress.update(done_count, total_count);
@@ -68,7 +96,7 @@ impl<'a> Session<'a> {
                 self.tree_root.join(REPAIR_REPORT_PATH).display(),
             ));
         }
-        Ok(result?)
+        result
     }
 
     /// Returns how many files were rewritten after a power loss, since the last commit before this command.
@@ -90,10 +118,10 @@ impl<'a> Session<'a> {
 
     /// Returns what is checked out, without scanning the files.
     pub fn get_tree_state(&self, context: &Context) -> ApiResult<TreeState> {
-        self.use_tree(
+        self.run_on_tree(
             context,
             "Finishing an interrupted update",
-            |tree, tree_context| tree.get_state(tree_context),
+            |tree, tree_context| Ok(tree.get_state(tree_context)?),
         )
     }
 
@@ -160,6 +188,13 @@ impl<'a> Session<'a> {
     }
 }
 
+fn build_foreign_mount_error(path: &Path) -> ApiError {
+    let path = path.display();
+    let message = format!("{path} is mounted differently for this command and for the daemon");
+    ApiError::new(ErrorCode::Forbidden, message)
+        .with_hint("add it to .weirignore, or give the sandbox a leaf of its own")
+}
+
 /// Returns the absolute `path` relative to `tree_root`. Symlinks are followed only on the way to the root: inside
 /// the tree they are files, and the path need not exist.
 fn to_tree_path(tree_root: &Path, path: &Path) -> ApiResult<Vec<u8>> {
@@ -167,7 +202,9 @@ fn to_tree_path(tree_root: &Path, path: &Path) -> ApiResult<Vec<u8>> {
     for component in path.components() {
         let is_in_tree = resolved.starts_with(tree_root);
         match component {
-            Component::ParentDir => drop(resolved.pop()),
+            Component::ParentDir => {
+                resolved.pop();
+            }
             component => resolved.push(component),
         }
         if !is_in_tree && !tree_root.starts_with(&resolved) {

@@ -1,7 +1,10 @@
 //! `diff`.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ffi::OsStr;
 use std::io::{BufWriter, Read, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -44,16 +47,25 @@ impl Diff {
     fn to_working_tree(
         old_id: Option<Id>,
         paths: &[Vec<u8>],
+        output_file: Option<(u64, u64)>,
         session: &Session,
         context: &Context,
     ) -> ApiResult<Self> {
-        let (current_id, uncommitted_changes) =
+        let (current_id, mut uncommitted_changes) =
             session.use_tree(context, "Reading files", |tree, tree_context| {
                 Ok((
                     tree.get_state(tree_context)?.id,
                     tree.list_changes(tree_context, paths)?,
                 ))
             })?;
+        if let Some(identity) = output_file {
+            uncommitted_changes.retain(|change| {
+                let path = session.tree_root.join(OsStr::from_bytes(&change.path));
+                !path
+                    .symlink_metadata()
+                    .is_ok_and(|metadata| (metadata.dev(), metadata.ino()) == identity)
+            });
+        }
         let committed_changes = session
             .leaf
             .queries
@@ -106,6 +118,8 @@ pub struct DiffRequest {
     /// Whether the bytes go to the caller's output stream, instead of into the result.
     #[serde(default)]
     pub stream: bool,
+    /// The device and inode numbers of the file that receives the difference, which is left out of it.
+    pub output_file: Option<(u64, u64)>,
 }
 
 /// A difference. It has no field if it was streamed.
@@ -173,7 +187,9 @@ impl Operation for DiffRequest {
                 Diff::between_manifests(session.get_current_id(context)?, new_id, &paths, session)?
             }
             (old_id, Some(new_id)) => Diff::between_manifests(old_id, new_id, &paths, session)?,
-            (old_id, None) => Diff::to_working_tree(old_id, &paths, session, context)?,
+            (old_id, None) => {
+                Diff::to_working_tree(old_id, &paths, self.output_file, session, context)?
+            }
         };
         describe_diff(&diff, &paths, self.name_only, self.stream, session, context)
     }

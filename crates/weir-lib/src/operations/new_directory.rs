@@ -1,19 +1,21 @@
 //! Claiming the directory of a new working tree, so that one of several concurrent commands creates it and
 //! none leaves it half made.
 
-use std::fs::{self, DirBuilder, File};
-use std::io::ErrorKind;
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use weir_node::LEAF_DIRECTORY;
+use weir_os::files::allow_absence;
+use weir_worktree::Caller;
 
 use crate::error::PathContext;
 use crate::secrets::exclude_from_commits;
 use crate::{ApiError, ApiResult, ErrorCode};
 
-/// Exists in the metadata directory, and is locked, while a command is creating the tree. If it exists and is
-/// not locked, that command was killed.
+/// Exists in the metadata directory while a command is creating the tree, and names its purpose. That
+/// command locks the root, so a marker in a root that is not locked is that of a killed command.
 const MARKER_FILE: &str = "incomplete";
 
 /// Exclusive ownership of a directory that is becoming a working tree.
@@ -21,7 +23,7 @@ pub struct NewDirectory {
     /// The canonical path.
     pub root: PathBuf,
     origin: Origin,
-    _marker: File,
+    _locked_root: File,
 }
 
 #[derive(PartialEq)]
@@ -34,57 +36,59 @@ enum Origin {
 impl NewDirectory {
     /// Claims `directory`, which is absent, is empty, or was left by a killed command with the same `purpose`.
     pub fn claim(directory: &Path, purpose: &[u8]) -> ApiResult<Self> {
-        let build_error = || {
-            ApiError::new(
-                ErrorCode::AlreadyExists,
-                format!("{} exists and is not empty", directory.display()),
-            )
-            .with_hint("name a new or empty directory")
+        Self::claim_for_caller(directory, purpose, &Caller::default())
+    }
+
+    /// Claims `directory` as [`NewDirectory::claim`] does, with the umask of `caller`.
+    pub fn claim_for_caller(directory: &Path, purpose: &[u8], caller: &Caller) -> ApiResult<Self> {
+        let build_error = |state: &str| {
+            let message = format!("{} {state}", directory.display());
+            ApiError::new(ErrorCode::AlreadyExists, message)
+                .with_hint("name a new or empty directory")
         };
-        if directory.is_file() {
-            let message = format!("{} is a file", directory.display());
-            return Err(ApiError {
-                message,
-                ..build_error()
-            });
+        let metadata = allow_absence(fs::metadata(directory)).with_path(directory)?;
+        if metadata.as_ref().is_some_and(|metadata| !metadata.is_dir()) {
+            return Err(build_error("is a file"));
         }
-        let was_absent = !directory.exists();
-        fs::create_dir_all(directory).with_path(directory)?;
+        caller.create_directory(directory).with_path(directory)?;
         let root = directory.canonicalize().with_path(directory)?;
-        let metadata_directory = root.join(LEAF_DIRECTORY);
-        let marker_path = metadata_directory.join(MARKER_FILE);
-        let origin = if fs::read(&marker_path).is_ok_and(|content| content == purpose) {
-            Origin::Interrupted
-        } else if fs::read_dir(&root).with_path(&root)?.next().is_some() {
-            return Err(build_error());
-        } else {
-            // The directory holds the token, and the socket that runs commands as this user.
-            match DirBuilder::new().mode(0o700).create(&metadata_directory) {
-                Err(error) if error.kind() == ErrorKind::AlreadyExists => return Err(build_error()),
-                result => result.with_path(&metadata_directory)?,
-            }
-            if was_absent {
-                Origin::Created
-            } else {
-                Origin::Empty
-            }
+        let locked_root = File::open(&root).with_path(&root)?;
+        let origin = match locked_root.try_lock() {
+            Ok(()) => find_origin(&root, purpose).with_path(&root)?,
+            Err(TryLockError::WouldBlock) => None,
+            Err(TryLockError::Error(error)) => return Err(error).with_path(&root),
         };
-        let marker = File::options()
-            .append(true)
-            .create(origin != Origin::Interrupted)
-            .open(&marker_path);
-        let marker = marker.map_err(|_| build_error())?;
-        // The owner deletes the marker before it unlocks it, and writes the purpose only after it has locked it.
-        if marker.try_lock().is_err() || !marker_path.exists() {
-            return Err(build_error());
-        }
-        fs::write(&marker_path, purpose).with_path(&marker_path)?;
-        exclude_from_commits(&metadata_directory)?;
-        Ok(NewDirectory {
+        let origin = match origin {
+            None => return Err(build_error("exists and is not empty")),
+            Some(Origin::Empty) if metadata.is_none() => Origin::Created,
+            Some(origin) => origin,
+        };
+        let claim = NewDirectory {
             root,
             origin,
-            _marker: marker,
-        })
+            _locked_root: locked_root,
+        };
+        match claim.write_metadata(purpose) {
+            Ok(()) => Ok(claim),
+            Err(error) => {
+                claim.discard();
+                Err(error)
+            }
+        }
+    }
+
+    fn write_metadata(&self, purpose: &[u8]) -> ApiResult<()> {
+        let directory = self.root.join(LEAF_DIRECTORY);
+        if self.origin != Origin::Interrupted {
+            // The directory holds the token, and the socket that runs commands as this user.
+            DirBuilder::new()
+                .mode(0o700)
+                .create(&directory)
+                .with_path(&directory)?;
+            let marker_path = directory.join(MARKER_FILE);
+            fs::write(&marker_path, purpose).with_path(&marker_path)?;
+        }
+        exclude_from_commits(&directory)
     }
 
     /// Declares the working tree complete.
@@ -96,19 +100,66 @@ impl NewDirectory {
     /// Returns the directory to its state before the claim, as far as possible. One that an earlier command left
     /// is kept, since someone may have worked in it.
     pub fn discard(self) {
-        let Ok(entries) = fs::read_dir(&self.root) else {
-            return;
-        };
         if self.origin == Origin::Interrupted {
             return;
         }
-        for path in entries.flatten().map(|entry| entry.path()) {
-            let _ = fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path));
-        }
-        if self.origin == Origin::Created {
+        if let Err(error) = clear_directory(&self.root) {
+            tracing::warn!(%error, root = %self.root.display(), "cannot delete an incomplete tree");
+        } else if self.origin == Origin::Created {
             let _ = fs::remove_dir(&self.root);
         }
     }
+}
+
+/// Returns `None` if the locked directory `root` holds anything but a claim for `purpose`.
+fn find_origin(root: &Path, purpose: &[u8]) -> io::Result<Option<Origin>> {
+    let metadata_directory = root.join(LEAF_DIRECTORY);
+    let marker_path = metadata_directory.join(MARKER_FILE);
+    let marker = allow_absence(fs::read(&marker_path))?.unwrap_or_default();
+    if marker == purpose {
+        return Ok(Some(Origin::Interrupted));
+    }
+    let entries = list_entries(root)?;
+    if entries.is_empty() {
+        return Ok(Some(Origin::Empty));
+    }
+    // A command that ended before it had written its marker has left nothing else.
+    let is_partial_claim = entries.iter().all(|path| *path == metadata_directory)
+        && metadata_directory.symlink_metadata()?.is_dir()
+        && list_entries(&metadata_directory)?
+            .iter()
+            .all(|path| *path == marker_path)
+        && purpose.starts_with(&marker);
+    if !is_partial_claim {
+        return Ok(None);
+    }
+    fs::remove_dir_all(&metadata_directory)?;
+    Ok(Some(Origin::Empty))
+}
+
+/// Empties `root`. The marker goes last, so that what a failure leaves can be claimed again.
+fn clear_directory(root: &Path) -> io::Result<()> {
+    let metadata_directory = root.join(LEAF_DIRECTORY);
+    let marker_path = metadata_directory.join(MARKER_FILE);
+    // The tree's state goes first, since it would describe files that are deleted.
+    let mut paths = allow_absence(list_entries(&metadata_directory))?.unwrap_or_default();
+    paths.extend(list_entries(root)?);
+    paths.retain(|path| *path != metadata_directory && *path != marker_path);
+    for path in paths {
+        if path.symlink_metadata()?.is_dir() {
+            fs::remove_dir_all(path)?;
+        } else {
+            fs::remove_file(path)?;
+        }
+    }
+    allow_absence(fs::remove_dir_all(metadata_directory))?;
+    Ok(())
+}
+
+fn list_entries(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    fs::read_dir(directory)?
+        .map(|entry| Ok(entry?.path()))
+        .collect()
 }
 
 /// Returns whether the command that creates the working tree at `root` has not finished.
@@ -119,6 +170,21 @@ pub fn is_incomplete(root: &Path) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn claim_that_ended_before_its_marker_was_whole_is_repeated() {
+        for marker in [None, Some(""), Some("pur")] {
+            let root = tempfile::tempdir().unwrap();
+            fs::create_dir(root.path().join(LEAF_DIRECTORY)).unwrap();
+            if let Some(marker) = marker {
+                fs::write(root.path().join(LEAF_DIRECTORY).join(MARKER_FILE), marker).unwrap();
+            }
+            NewDirectory::claim(root.path(), b"purpose")
+                .unwrap()
+                .discard();
+            assert!(list_entries(root.path()).unwrap().is_empty());
+        }
+    }
 
     #[test]
     fn only_an_abandoned_claim_with_the_same_purpose_is_resumed() {

@@ -155,7 +155,12 @@ fn add_worktree(
             .find_branch_head(DEFAULT_BRANCH)?
             .map(|head| head.id),
     };
-    let directory = NewDirectory::claim(directory, leaf.directory.as_os_str().as_bytes())?;
+    context.get_caller().check_new_directory(directory)?;
+    let directory = NewDirectory::claim_for_caller(
+        directory,
+        leaf.directory.as_os_str().as_bytes(),
+        &context.environment.tree_caller,
+    )?;
     let root = directory.root.clone();
     let file_count = match populate_worktree(&root, id, leaf, context) {
         Ok(file_count) => directory.finish().map(|()| file_count)?,
@@ -278,6 +283,7 @@ fn remove_worktree(
             ApiError::new(ErrorCode::NotFound, message).with_hint("run `weir worktree list`")
         );
     }
+    Session::new(leaf, &root).check_removal_access(context)?;
     if let Some(inner) = find_roots(leaf)
         .iter()
         .find(|other| **other != root && other.starts_with(&root))

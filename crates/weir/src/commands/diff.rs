@@ -28,6 +28,7 @@ pub fn run_diff(arguments: DiffArguments, client: &LeafClient, context: &Context
         paths: unescape_arguments(&arguments.options.paths),
         name_only: arguments.options.name_only,
         stream: !context.json,
+        output_file: crate::console::identify_stdout_file(),
     };
     context.print_output(&client.run(&request)?, |_| String::new())
 }

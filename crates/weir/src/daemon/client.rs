@@ -7,14 +7,15 @@ use std::time::{Duration, Instant};
 use rustix::process::Pid;
 use serde::de::DeserializeOwned;
 use weir_format::Id;
-use weir_lib::location::{LeafLock, Location};
+use weir_lib::location::{LeafLock, Location, is_trusted_user};
 use weir_lib::{ApiError, ApiResult, Context, ErrorCode, LocalPath, PathContext};
 use weir_node::connect_unix_socket;
 
 use super::callbacks::CallbackHandler;
 use super::peer::PeerCredentials;
 use super::protocol::{
-    CallbackResult, HEARTBEAT_INTERVAL, Reply, Request, encode_message, read_message, read_payload,
+    CallbackResult, HEARTBEAT_INTERVAL, Reply, Request, encode_message, hash_token, read_message,
+    read_payload,
 };
 
 /// The least silence after which a daemon counts as paused, however small `--timeout` is.
@@ -38,7 +39,7 @@ pub struct DaemonClient<'a> {
     location: &'a Location,
     context: &'a Context,
     connection: Option<BufReader<UnixStream>>,
-    daemon_pid: Option<Pid>,
+    daemon: Option<PeerCredentials>,
 }
 
 /// The outcome of one attempt to send a request.
@@ -66,13 +67,13 @@ impl<'a> DaemonClient<'a> {
             location,
             context,
             connection: None,
-            daemon_pid: None,
+            daemon: None,
         }
     }
 
     /// Returns the process that accepted the last connection, if it is in this PID namespace.
     pub fn get_daemon_pid(&self) -> Option<Pid> {
-        self.daemon_pid
+        self.daemon?.pid
     }
 
     /// Runs `request` in the daemon, or takes the leaf's lock if there is no daemon.
@@ -130,7 +131,7 @@ impl<'a> DaemonClient<'a> {
             Some(connection) => connection,
             None => match connect_unix_socket(&socket_path) {
                 Ok(stream) => {
-                    self.daemon_pid = PeerCredentials::read(&stream)?.pid;
+                    self.daemon = Some(PeerCredentials::read(&stream)?);
                     BufReader::new(stream)
                 }
                 Err(error) if is_daemon_absent(&error) => return Ok(Delivery::NotStarted),
@@ -139,7 +140,7 @@ impl<'a> DaemonClient<'a> {
             },
         };
         let mut state = RequestState::default();
-        let callbacks = CallbackHandler::new(self.context, input_paths);
+        let callbacks = CallbackHandler::new(self.context, &self.location.tree_root, input_paths);
         let error = match self.exchange_messages(&mut connection, request, callbacks, &mut state) {
             Ok(None) => return Ok(Delivery::NotStarted),
             Ok(Some(result)) => {
@@ -170,7 +171,7 @@ impl<'a> DaemonClient<'a> {
         connection.get_ref().set_read_timeout(silence_timeout)?;
         match connection
             .get_mut()
-            .write_all(&encode_message(request, &[]))
+            .write_all(&self.encode_request(request))
         {
             // The daemon may have sent its reason before it closed the connection.
             Err(error) if is_daemon_absent(&error) => {}
@@ -200,6 +201,19 @@ impl<'a> DaemonClient<'a> {
                 Reply::Closed {} => return Ok(None),
             }
         }
+    }
+
+    /// Keeps the token from a daemon of another user.
+    fn encode_request(&self, request: &Request) -> Vec<u8> {
+        if self
+            .daemon
+            .is_some_and(|daemon| is_trusted_user(daemon.uid))
+        {
+            return encode_message(request, &[]);
+        }
+        let mut request = request.clone();
+        request.token_hash = request.token.take().as_deref().map(hash_token);
+        encode_message(&request, &[])
     }
 
     fn describe_failure(&self, error: io::Error) -> ApiError {

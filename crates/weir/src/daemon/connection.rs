@@ -3,21 +3,18 @@
 use std::io::{self, BufReader, Read, Write};
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
-use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{SendFlags, send};
 use serde::Serialize;
-use weir_format::Id;
 use weir_format::limits::MAX_COMMAND_FRAME_BYTES;
-use weir_lib::progress::ProgressUpdate;
-use weir_lib::{ApiResult, Caller};
+use weir_lib::ApiResult;
 
+use super::peer::PeerCredentials;
 use super::protocol::{
-    Callback, CallbackResult, MAX_PAYLOAD_BYTES, Reply, Request, build_malformed_error,
-    encode_message, read_message, read_payload,
+    Callback, CallbackResult, Reply, Request, encode_message, read_message, read_payload,
 };
 
 /// Carries one client's requests, one at a time.
@@ -138,43 +135,22 @@ impl Connection {
         error.map_or(Ok(payload), Err)
     }
 
-    /// Blocks while the client is not reading.
-    fn send_reply(&self, reply: &Reply, payload: &[u8]) -> io::Result<()> {
+    /// Returns the client's process and user.
+    pub fn read_peer(&self) -> io::Result<PeerCredentials> {
+        PeerCredentials::read(&self.stream)
+    }
+
+    /// Returns whether the client has closed the connection.
+    pub fn is_disconnected(&self) -> bool {
+        let mut descriptors = [PollFd::new(&self.stream, PollFlags::empty())];
+        poll(&mut descriptors, Some(&Timespec::default())).is_ok_and(|ready_count| ready_count > 0)
+    }
+
+    /// Sends `reply` and then `payload`, and blocks while the client is not reading.
+    pub fn send_reply(&self, reply: &Reply, payload: &[u8]) -> io::Result<()> {
         let bytes = encode_message(reply, payload);
         let _guard = self.write_lock.lock();
         (&*self.stream).write_all(&bytes)
-    }
-}
-
-impl Caller for Connection {
-    fn write_output(&self, bytes: &[u8]) -> io::Result<()> {
-        for chunk in bytes.chunks(MAX_PAYLOAD_BYTES) {
-            let byte_count = chunk.len();
-            self.send_reply(&Reply::Output { byte_count }, chunk)?;
-        }
-        Ok(())
-    }
-
-    fn open_input(self: Arc<Self>, path: &Path) -> ApiResult<Box<dyn Read + Send>> {
-        self.run_callback(Callback::OpenInput { path: path.into() })?;
-        Ok(Box::new(ClientInput(self)))
-    }
-
-    fn report_notice(&self, message: &str) {
-        let _ = self.send_reply(&Reply::Notice(message.to_owned()), &[]);
-    }
-
-    fn report_progress(&self, update: Option<&ProgressUpdate>) {
-        let _ = self.send_reply(&Reply::Progress(update.cloned()), &[]);
-    }
-
-    fn announce_commit(&self, id: Id) {
-        let _ = self.send_reply(&Reply::Committed(id), &[]);
-    }
-
-    fn is_disconnected(&self) -> bool {
-        let mut descriptors = [PollFd::new(&self.stream, PollFlags::empty())];
-        poll(&mut descriptors, Some(&Timespec::default())).is_ok_and(|ready_count| ready_count > 0)
     }
 }
 
@@ -184,23 +160,5 @@ struct SharedStream(Arc<UnixStream>);
 impl Read for SharedStream {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         (&*self.0).read(buffer)
-    }
-}
-
-/// The file that the client has opened last.
-struct ClientInput(Arc<Connection>);
-
-impl Read for ClientInput {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let max_byte_count = buffer.len().min(MAX_PAYLOAD_BYTES);
-        let bytes = self
-            .0
-            .run_callback(Callback::ReadInput { max_byte_count })
-            .map_err(io::Error::other)?;
-        if bytes.len() > max_byte_count {
-            return Err(build_malformed_error("byte_count exceeds max_byte_count"));
-        }
-        buffer[..bytes.len()].copy_from_slice(&bytes);
-        Ok(bytes.len())
     }
 }

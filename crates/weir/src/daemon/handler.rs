@@ -9,15 +9,20 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
+use weir_lib::location::{FileIdentity, Location, is_trusted_user};
 use weir_lib::operations::{
     Access, OPERATION_NAMES, Operation, OperationVisitor, run_operation, visit_operation,
 };
 use weir_lib::{ApiError, ApiResult, Context, Environment, ErrorCode, Leaf, PathContext, Session};
 
+use super::access::AccessChecker;
 use super::base_cache::BaseCacheSizer;
 use super::connection::Connection;
 use super::ownership::LeafOwnership;
-use super::protocol::{DaemonStatus, Request, STATUS_OPERATION, STOP_OPERATION, VERSION};
+use super::protocol::{
+    DaemonStatus, Request, STATUS_OPERATION, STOP_OPERATION, VERSION, hash_token,
+};
+use super::remote_caller::RemoteCaller;
 use crate::arguments::convert_seconds;
 
 /// What the connections of one opening of the leaf share.
@@ -33,6 +38,14 @@ pub struct RequestHandler {
 impl RequestHandler {
     /// Answers requests until the connection is closed.
     pub fn serve_connection(&self, connection: &Arc<Connection>) -> io::Result<()> {
+        // The socket's mode allows no other user, but someone may have changed it.
+        let uid = connection.read_peer()?.uid;
+        if !is_trusted_user(uid) {
+            let message = format!("the daemon serves only its own user and root, not uid {uid}");
+            let error = ApiError::new(ErrorCode::Forbidden, message)
+                .with_hint("give each user a leaf of its own");
+            return connection.finish_request(Err::<(), _>(error));
+        }
         loop {
             let request = match connection.read_request() {
                 Ok(request) => request,
@@ -115,15 +128,19 @@ impl OperationVisitor for OperationCall<'_> {
             let message = format!("invalid parameters of `{}`: {error}", R::NAME);
             ApiError::new(ErrorCode::Usage, message)
         })?;
-        if operation.get_access() != Access::Query {
+        // A query uses no token, or asks a hub with the caller's own if the daemon has been given it.
+        if operation.get_access() != Access::Query || self.request.token_hash.is_some() {
             self.check_token()?;
         }
         let Some(tree) = self.request.tree.as_ref().filter(|path| path.is_absolute()) else {
             let message = "`tree` must be the absolute path of a working tree";
             return Err(ApiError::new(ErrorCode::Usage, message));
         };
-        let tree_root = tree.canonicalize().with_path(tree)?;
-        let context = self.build_context(&tree_root)?;
+        let needs_write = operation.get_access() != Access::Query;
+        let access = AccessChecker::new(self.connection.clone(), needs_write)?;
+        let tree_root = access.resolve_directory(tree)?;
+        self.check_leaf(&tree_root)?;
+        let context = self.build_context(&tree_root, access)?;
         let session = Session::new(self.leaf, &tree_root);
         Ok(encode_result(&run_operation(
             &operation, &session, &context,
@@ -132,7 +149,23 @@ impl OperationVisitor for OperationCall<'_> {
 }
 
 impl OperationCall<'_> {
-    fn build_context(&self, tree_root: &Path) -> ApiResult<Context> {
+    /// Fails unless `tree_root` is a working tree of this daemon's leaf.
+    fn check_leaf(&self, tree_root: &Path) -> ApiResult<()> {
+        let identify = |path: &Path| path.metadata().map(FileIdentity::from).with_path(path);
+        if let Some(location) = Location::read(tree_root)?
+            && (location.leaf_directory == self.leaf.directory
+                || identify(&location.leaf_directory)? == identify(&self.leaf.directory)?)
+        {
+            return Ok(());
+        }
+        let message = format!(
+            "{} is not the root of a working tree of this daemon's leaf",
+            tree_root.display()
+        );
+        Err(ApiError::new(ErrorCode::NotARepository, message).with_hint("run `weir worktree list`"))
+    }
+
+    fn build_context(&self, tree_root: &Path, access: AccessChecker) -> ApiResult<Context> {
         let request = self.request;
         let timeout = request
             .timeout_seconds
@@ -155,12 +188,17 @@ impl OperationCall<'_> {
             tree_caller: request.caller.clone().unwrap_or_default(),
             shows_progress: request.progress,
         };
-        Ok(Context::new(environment, timeout, self.connection.clone()))
+        let connection = self.connection.clone();
+        let caller = Arc::new(RemoteCaller { connection, access });
+        Ok(Context::new(environment, timeout, caller))
     }
 
     fn check_token(&self) -> ApiResult<()> {
-        match &self.request.token {
-            Some(token) if *token != self.leaf.node.get_config().token => Err(build_token_error()),
+        let token_hash = self.request.token.as_deref().map(hash_token);
+        match token_hash.or(self.request.token_hash) {
+            Some(hash) if hash != hash_token(&self.leaf.node.get_config().token) => {
+                Err(build_token_error())
+            }
             _ => Ok(()),
         }
     }

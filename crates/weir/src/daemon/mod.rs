@@ -1,13 +1,16 @@
 //! The leaf daemon, its thin client, and the `daemon` command.
 
+mod access;
 mod base_cache;
 mod callbacks;
 pub mod client;
 mod connection;
 mod handler;
+mod mounts;
 mod ownership;
 mod peer;
 pub mod protocol;
+mod remote_caller;
 mod server;
 
 use std::fs::File;

@@ -11,6 +11,7 @@ use rustix::process::Pid;
 pub struct PeerCredentials {
     /// `None` if the process is outside this PID namespace.
     pub pid: Option<Pid>,
+    pub uid: u32,
 }
 
 impl PeerCredentials {
@@ -36,6 +37,7 @@ impl PeerCredentials {
             return Err(io::Error::last_os_error());
         }
         Ok(PeerCredentials {
+            uid: credentials.uid,
             pid: Pid::from_raw(credentials.pid),
         })
     }

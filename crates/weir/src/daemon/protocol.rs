@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use weir_format::Id;
+use weir_format::{Id, Kind};
 use weir_lib::progress::ProgressUpdate;
 use weir_lib::{ApiError, LocalPath};
 
@@ -18,14 +18,14 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// The version of the program, which the command line and its daemon must share.
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");
 /// The most raw bytes after one message, which bounds the memory of `cat` and `git import`.
-pub const MAX_PAYLOAD_BYTES: usize = 256 << 10;
+pub const MAX_PAYLOAD_BYTES: usize = 1 << 20;
 /// The operation that returns a [`DaemonStatus`].
 pub const STATUS_OPERATION: &str = "daemon_status";
 /// The operation that makes the daemon exit.
 pub const STOP_OPERATION: &str = "stop_daemon";
 
 /// An operation to run, and its caller.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Request {
     pub operation: String,
@@ -41,6 +41,9 @@ pub struct Request {
     pub author: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub token: Option<String>,
+    /// The [`hash_token`] of a token that the daemon may learn only if it has it already.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub token_hash: Option<Id>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub timeout_seconds: Option<f64>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -84,6 +87,12 @@ pub enum Callback {
     OpenInput { path: LocalPath },
     /// Return the input's next bytes, or none at its end.
     ReadInput { max_byte_count: usize },
+    /// Return the content of the file `path`.
+    ReadFile { path: LocalPath },
+    /// Create the empty file `path`, which the daemon then deletes.
+    CreateFile { path: LocalPath },
+    /// Create the empty directory `path`, which the daemon then deletes.
+    CreateDirectory { path: LocalPath },
 }
 
 /// The client's answer to a [`Callback`].
@@ -100,6 +109,11 @@ pub struct CallbackResult {
 pub struct DaemonStatus {
     pub pid: u32,
     pub version: String,
+}
+
+/// Returns a digest of `token` that no hub accepts or stores.
+pub fn hash_token(token: &str) -> Id {
+    Id::compute(Kind::Blob, format!("weir daemon token\0{token}").as_bytes())
 }
 
 /// Returns the line of `message`, followed by `payload`.

@@ -67,6 +67,7 @@ pub fn run_daemon(location: &Location, lock: LeafLock, context: &Context) -> Api
                 if !server.close_leaf(&handler) {
                     // The lock must outlast every thread that writes, so only the end of the
                     // process may release it.
+                    crate::logging::flush_log();
                     std::process::exit(0);
                 }
                 return Ok(());

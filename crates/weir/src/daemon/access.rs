@@ -1,0 +1,273 @@
+//! Checks that a client could itself read or write the directories that the daemon uses for it.
+//!
+//! The mount tables show whether a path is the same file for both. Restrictions that the daemon
+//! cannot inspect, such as Landlock's, are tested: the client must create an entry with a random
+//! name, or read a file with random content. journal/socket-api.md has the alternatives.
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Component, Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rustix::process::Pid;
+use weir_lib::location::FileIdentity;
+use weir_lib::{ApiError, ApiResult, ErrorCode, PathContext};
+use weir_node::LEAF_DIRECTORY;
+use weir_os::files::allow_absence;
+
+use super::connection::Connection;
+use super::mounts::MountTable;
+use super::protocol::{Callback, MAX_PAYLOAD_BYTES};
+
+/// The start of the name of each entry that a client creates as a proof.
+pub const PROOF_PREFIX: &str = ".weir-access-";
+/// The file in a tree's metadata directory whose content a client returns as a proof.
+pub const KEY_FILE: &str = "access-key";
+/// The mount table of the process that reads it.
+pub const OWN_MOUNT_TABLE: &str = "/proc/self/mountinfo";
+
+/// The checks for one request.
+pub struct AccessChecker {
+    connection: Arc<Connection>,
+    needs_write: bool,
+    /// `None` if the client has the daemon's mount namespace and root directory.
+    mount_tables: Option<MountTables>,
+    /// The foreign mounts of each tree that has passed the check.
+    checked_trees: Mutex<HashMap<PathBuf, Vec<PathBuf>>>,
+}
+
+struct MountTables {
+    daemon: MountTable,
+    client: MountTable,
+}
+
+impl AccessChecker {
+    /// Starts the checks for an operation that reads working trees, and writes them if
+    /// `needs_write`.
+    pub fn new(connection: Arc<Connection>, needs_write: bool) -> ApiResult<Self> {
+        let process_directory = connection.read_peer()?.pid.and_then(find_process_directory);
+        let mount_tables = match process_directory {
+            Some(directory) if has_own_view(&directory) => None,
+            directory => read_mount_tables(directory.as_deref(), &connection)?,
+        };
+        Ok(AccessChecker {
+            connection,
+            needs_write,
+            mount_tables,
+            checked_trees: Mutex::default(),
+        })
+    }
+
+    /// Returns the canonical form of the client's absolute `path`, if it is the same directory for
+    /// the daemon.
+    pub fn resolve_directory(&self, path: &Path) -> ApiResult<PathBuf> {
+        self.check_view(path)?;
+        let canonical_path = path.canonicalize().with_path(path)?;
+        // A symlink on the way may lead elsewhere for the client.
+        if self.mount_tables.is_some() && canonical_path != path {
+            return Err(build_view_error(path));
+        }
+        Ok(canonical_path)
+    }
+
+    /// Implements [`weir_lib::Caller::check_tree_access`].
+    pub fn check_tree(&self, root: &Path) -> ApiResult<Vec<PathBuf>> {
+        let mut checked_trees = self.checked_trees.lock();
+        if let Some(foreign_mounts) = checked_trees.get(root) {
+            return Ok(foreign_mounts.clone());
+        }
+        self.check_view(root)?;
+        let metadata_directory = root.join(LEAF_DIRECTORY);
+        if self.needs_write {
+            let path = build_proof_path(&metadata_directory);
+            let answer = self.connection.run_callback(Callback::CreateFile {
+                path: path.clone().into(),
+            });
+            check_creation(root, answer, fs::remove_file(&path))?;
+        } else {
+            let path = metadata_directory.join(KEY_FILE);
+            let key = read_or_create_key(&metadata_directory).with_path(&path)?;
+            let answer = self
+                .connection
+                .run_callback(Callback::ReadFile { path: path.into() });
+            if answer.map_err(|error| build_denied_error("read", root, error))? != key {
+                return Err(build_view_error(root));
+            }
+        }
+        let foreign_mounts = match &self.mount_tables {
+            Some(tables) => {
+                tables
+                    .daemon
+                    .list_foreign_mounts(&tables.client, root, self.needs_write)
+            }
+            None => Vec::new(),
+        };
+        checked_trees.insert(root.to_owned(), foreign_mounts.clone());
+        Ok(foreign_mounts)
+    }
+
+    /// Implements [`weir_lib::Caller::check_new_directory`]. The proof is an empty directory, which
+    /// no commit takes if it appears in a working tree.
+    pub fn check_new_directory(&self, directory: &Path) -> ApiResult<()> {
+        let mut ancestor = directory.components();
+        while allow_absence(ancestor.as_path().metadata())
+            .with_path(directory)?
+            .is_none_or(|metadata| !metadata.is_dir())
+        {
+            if !matches!(ancestor.next_back(), Some(Component::Normal(_))) {
+                let message = format!(
+                    "{} has `..` after a directory that does not exist",
+                    directory.display()
+                );
+                return Err(ApiError::new(ErrorCode::InvalidPath, message));
+            }
+        }
+        let path = build_proof_path(ancestor.as_path());
+        let answer = self.connection.run_callback(Callback::CreateDirectory {
+            path: path.clone().into(),
+        });
+        check_creation(ancestor.as_path(), answer, fs::remove_dir(&path))
+    }
+
+    fn check_view(&self, path: &Path) -> ApiResult<()> {
+        match &self.mount_tables {
+            Some(tables) if !tables.daemon.is_shared(&tables.client, path, false) => {
+                Err(build_view_error(path))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Returns the directory of the process `pid`, unless /proc shows another PID namespace.
+fn find_process_directory(pid: Pid) -> Option<PathBuf> {
+    let own_pid = std::process::id().to_string();
+    let is_own_namespace =
+        fs::read_link("/proc/self").is_ok_and(|target| target == Path::new(&own_pid));
+    is_own_namespace.then(|| format!("/proc/{}", pid.as_raw_nonzero()).into())
+}
+
+/// Returns whether a process is known to have this one's mount namespace and root directory.
+fn has_own_view(process_directory: &Path) -> bool {
+    ["ns/mnt", "root"].iter().all(|name| {
+        let identify =
+            |directory: &Path| fs::metadata(directory.join(name)).map(FileIdentity::from);
+        match (
+            identify(process_directory),
+            identify(Path::new("/proc/self")),
+        ) {
+            (Ok(client), Ok(daemon)) => client == daemon,
+            _ => false,
+        }
+    })
+}
+
+/// Returns `None` if the tables are equal.
+fn read_mount_tables(
+    process_directory: Option<&Path>,
+    connection: &Connection,
+) -> ApiResult<Option<MountTables>> {
+    let client_text = match process_directory.map(|directory| fs::read(directory.join("mountinfo")))
+    {
+        Some(Ok(text)) => text,
+        // The client is in a sibling container, or /proc hides it.
+        _ => connection.run_callback(Callback::ReadFile {
+            path: OWN_MOUNT_TABLE.into(),
+        })?,
+    };
+    let daemon_text = fs::read(OWN_MOUNT_TABLE).with_path(Path::new(OWN_MOUNT_TABLE))?;
+    if client_text == daemon_text {
+        return Ok(None);
+    }
+    match (
+        MountTable::parse(&daemon_text),
+        MountTable::parse(&client_text),
+    ) {
+        (Some(daemon), Some(client)) => Ok(Some(MountTables { daemon, client })),
+        _ => Err(ApiError::new(
+            ErrorCode::InvalidInput,
+            format!("cannot parse {OWN_MOUNT_TABLE}"),
+        )),
+    }
+}
+
+/// Reads a file for [`Callback::ReadFile`]. Whoever else can write its directory must not be able
+/// to redirect the read with a symlink, or block it with a FIFO.
+pub fn read_proof_file(path: &Path) -> io::Result<Vec<u8>> {
+    let file = File::options()
+        .read(true)
+        .custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK)
+        .open(path)?;
+    let mut bytes = Vec::new();
+    file.take(MAX_PAYLOAD_BYTES as u64 + 1)
+        .read_to_end(&mut bytes)?;
+    if bytes.len() > MAX_PAYLOAD_BYTES {
+        return Err(io::ErrorKind::FileTooLarge.into());
+    }
+    Ok(bytes)
+}
+
+fn read_or_create_key(metadata_directory: &Path) -> io::Result<Vec<u8>> {
+    let path = metadata_directory.join(KEY_FILE);
+    if let Some(key) = allow_absence(read_proof_file(&path))?
+        && !key.is_empty()
+    {
+        return Ok(key);
+    }
+    static CREATION_LOCK: Mutex<()> = Mutex::new(());
+    let _guard = CREATION_LOCK.lock();
+    let mut file = File::options()
+        .append(true)
+        .create(true)
+        .mode(0o600)
+        .custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK)
+        .open(&path)?;
+    if file.metadata()?.len() == 0 {
+        match file.write_all(generate_random_text().as_bytes()) {
+            // `status` must work on a full disk. The client still has to open the empty file.
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
+                ) => {}
+            result => result?,
+        }
+    }
+    read_proof_file(&path)
+}
+
+fn generate_random_text() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}
+
+fn build_proof_path(directory: &Path) -> PathBuf {
+    directory.join(format!("{PROOF_PREFIX}{}", generate_random_text()))
+}
+
+/// Judges the client's `answer` to the creation of a proof, and the daemon's `removal` of it.
+fn check_creation(
+    directory: &Path,
+    answer: ApiResult<Vec<u8>>,
+    removal: io::Result<()>,
+) -> ApiResult<()> {
+    answer.map_err(|error| build_denied_error("write", directory, error))?;
+    allow_absence(removal)
+        .with_path(directory)?
+        .ok_or_else(|| build_view_error(directory))
+}
+
+fn build_denied_error(verb: &str, directory: &Path, cause: ApiError) -> ApiError {
+    cause.with_context(format!("the caller cannot {verb} {}", directory.display()))
+}
+
+fn build_view_error(path: &Path) -> ApiError {
+    let message = format!(
+        "{} is not the same directory for this command and for the daemon",
+        path.display()
+    );
+    ApiError::new(ErrorCode::Forbidden, message)
+        .with_hint("mount it at the same path for both, or give the sandbox a leaf of its own")
+}

@@ -1,0 +1,186 @@
+//! Compares what paths mean in two mount namespaces, by their tables in proc_pid_mountinfo(5).
+
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
+
+/// The mounts that one process sees.
+pub struct MountTable(Vec<Mount>);
+
+struct Mount {
+    id: u64,
+    parent_id: u64,
+    device: Vec<u8>,
+    /// The mounted path, from the root of its file system.
+    source_path: PathBuf,
+    mount_point: PathBuf,
+    is_read_only: bool,
+}
+
+/// The file that a path leads to.
+struct MountedFile<'a> {
+    device: &'a [u8],
+    source_path: PathBuf,
+    is_read_only: bool,
+}
+
+impl MountTable {
+    /// Returns `None` if a line is malformed.
+    pub fn parse(text: &[u8]) -> Option<Self> {
+        let lines = text
+            .split(|&byte| byte == b'\n')
+            .filter(|line| !line.is_empty());
+        lines
+            .map(parse_mount)
+            .collect::<Option<_>>()
+            .map(MountTable)
+    }
+
+    /// Returns whether the canonical `path` is the same file here and for `caller`, and one that
+    /// `caller` has mounted for writing if `needs_write`.
+    pub fn is_shared(&self, caller: &MountTable, path: &Path, needs_write: bool) -> bool {
+        let (Some(own), Some(other)) = (self.resolve_path(path), caller.resolve_path(path)) else {
+            return false;
+        };
+        own.device == other.device
+            && own.source_path == other.source_path
+            && !(needs_write && other.is_read_only && !own.is_read_only)
+    }
+
+    /// Returns the mount points below `root`, in either table, that are not shared. They are
+    /// relative to `root`.
+    pub fn list_foreign_mounts(
+        &self,
+        caller: &MountTable,
+        root: &Path,
+        needs_write: bool,
+    ) -> Vec<PathBuf> {
+        let mut paths = BTreeSet::new();
+        for mount in self.0.iter().chain(&caller.0) {
+            if let Ok(path) = mount.mount_point.strip_prefix(root)
+                && !self.is_shared(caller, &mount.mount_point, needs_write)
+            {
+                paths.insert(path.to_owned());
+            }
+        }
+        paths.into_iter().collect()
+    }
+
+    /// Follows `path` through the mounts as the kernel does. Among the children of one mount, the
+    /// one nearest to the root hides the others.
+    fn resolve_path(&self, path: &Path) -> Option<MountedFile<'_>> {
+        let mut candidates: Vec<&Mount> = self
+            .0
+            .iter()
+            .filter(|mount| path.starts_with(&mount.mount_point))
+            .collect();
+        candidates.sort_by_key(|mount| mount.mount_point.as_os_str().len());
+        let is_child =
+            |child: &Mount, parent: &Mount| child.parent_id == parent.id && child.id != parent.id;
+        let mut index = candidates
+            .iter()
+            .position(|mount| !candidates.iter().any(|other| is_child(mount, other)))?;
+        loop {
+            let mount = candidates.remove(index);
+            match candidates.iter().position(|other| is_child(other, mount)) {
+                Some(child_index) => index = child_index,
+                None => {
+                    return Some(MountedFile {
+                        device: &mount.device,
+                        source_path: mount
+                            .source_path
+                            .join(path.strip_prefix(&mount.mount_point).ok()?),
+                        is_read_only: mount.is_read_only,
+                    });
+                }
+            }
+        }
+    }
+}
+
+fn parse_mount(line: &[u8]) -> Option<Mount> {
+    let mut fields = line.split(|&byte| byte == b' ');
+    let parse_id = |field: &[u8]| str::from_utf8(field).ok()?.parse().ok();
+    Some(Mount {
+        id: parse_id(fields.next()?)?,
+        parent_id: parse_id(fields.next()?)?,
+        device: fields.next()?.to_vec(),
+        source_path: parse_path(fields.next()?)?,
+        mount_point: parse_path(fields.next()?)?,
+        is_read_only: fields.next()?.starts_with(b"ro"),
+    })
+}
+
+/// Decodes the three-digit octal escapes of spaces, tabs, newlines and backslashes.
+fn parse_path(field: &[u8]) -> Option<PathBuf> {
+    let mut parts = field.split(|&byte| byte == b'\\');
+    let mut bytes = parts.next()?.to_vec();
+    for part in parts {
+        let (digits, rest) = part.split_at_checked(3)?;
+        bytes.push(u8::from_str_radix(str::from_utf8(digits).ok()?, 8).ok()?);
+        bytes.extend(rest);
+    }
+    Some(OsString::from_vec(bytes).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ROOT: &str = "/work/my tree";
+
+    fn parse_table(extra_lines: &str) -> MountTable {
+        let text = format!("{extra_lines}\n2 1 8:1 / / rw - ext4 /dev/sda1 rw\n");
+        MountTable::parse(text.as_bytes()).unwrap()
+    }
+
+    #[test]
+    fn path_is_shared_only_if_it_leads_to_the_same_file() {
+        let hidden = "3 2 0:9 / /work rw\n";
+        let bound = r"8:1 /work/my\040tree /work/my\040tree";
+        for (lines, is_readable, is_writable) in [
+            (String::new(), true, true),
+            (hidden.to_owned(), false, false),
+            (format!("{hidden}4 3 {bound} rw"), true, true),
+            (format!("{hidden}4 3 {bound} ro,nosuid"), true, false),
+            (format!("4 2 {bound} rw\n{hidden}"), false, false),
+            (format!("{hidden}4 3 8:1 /work /work rw"), true, true),
+            (
+                r"3 2 8:1 /work/other /work/my\040tree rw".to_owned(),
+                false,
+                false,
+            ),
+            ("3 2 0:9 / /work/my rw".to_owned(), true, true),
+        ] {
+            let is_shared = |needs_write| {
+                parse_table("").is_shared(&parse_table(&lines), Path::new(ROOT), needs_write)
+            };
+            assert_eq!(
+                [is_shared(false), is_shared(true)],
+                [is_readable, is_writable],
+                "{lines}"
+            );
+        }
+    }
+
+    #[test]
+    fn foreign_mounts_of_both_tables_are_listed() {
+        let own = parse_table(r"3 2 0:9 / /work/my\040tree/cache rw");
+        let caller = parse_table(concat!(
+            "3 2 0:5 /null /work/my\\040tree/.env rw\n",
+            "4 2 8:1 /work/my\\040tree/ci /work/my\\040tree/ci ro",
+        ));
+        let list_mounts =
+            |needs_write| own.list_foreign_mounts(&caller, Path::new(ROOT), needs_write);
+        assert_eq!(list_mounts(false), [".env", "cache"].map(Path::new));
+        assert_eq!(list_mounts(true), [".env", "cache", "ci"].map(Path::new));
+    }
+
+    #[test]
+    fn malformed_line_is_refused() {
+        for text in ["2 1 8:1 /", "x 1 8:1 / / rw", r"2 1 8:1 / /a\4 rw"] {
+            assert!(MountTable::parse(text.as_bytes()).is_none(), "{text}");
+        }
+    }
+}
