@@ -39,6 +39,8 @@ pub struct Consensus {
     raft_id: RaftId,
     /// What the hub keeps of the last group that it abandoned.
     abandoned: Consent,
+    /// Whether the hub's store was restored from a backup, and it has not been in an established group since.
+    is_restored: bool,
     /// The nonce of the coordinator to which the hub last consented.
     coordinator_nonce: Option<u64>,
     reports: Reports,
@@ -70,6 +72,7 @@ impl Consensus {
             replica: None,
             raft_id: random.random_range(1..=RaftId::MAX),
             abandoned: Consent::default(),
+            is_restored: false,
             coordinator_nonce: None,
             reports: Reports::new(random.random()),
             random,
@@ -83,6 +86,7 @@ impl Consensus {
         };
         match loaded_log {
             LoadedLog::Absent => {}
+            LoadedLog::Restored => consensus.is_restored = true,
             LoadedLog::Invalid(error) => consensus.outputs.push(Output::make_warning(format!(
                 "{LOG_FILE_NAME} is unusable, so this hub joins under a new Raft id: {error}"
             ))),
@@ -332,6 +336,7 @@ impl Consensus {
             .take()
             .expect("only a hub with a log abandons it");
         let epoch = replica.node.get_epoch();
+        self.is_restored &= !replica.node.summarize_log().is_established;
         self.abandoned = Consent {
             abandoned_epoch: epoch,
             records: replica.node.get_state().list_records(),
@@ -365,6 +370,7 @@ impl Consensus {
         let records = host.list_stored_records();
         let mut report = Report {
             raft_id: self.raft_id,
+            is_restored: self.is_restored && self.replica.is_none(),
             stored_position: records
                 .iter()
                 .map(|record| record.position)

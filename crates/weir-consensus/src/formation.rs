@@ -98,7 +98,9 @@ pub(crate) fn find_blocker(
         position.epoch >= membership.min_epoch && position.index > FOUNDING_INDEX
     };
     let is_lost = knows_epoch(own_report) || reports.iter().any(|(_, report)| knows_epoch(report));
-    is_lost.then_some(Blocker::LostEntries)
+    let is_restored =
+        own_report.is_restored || reports.iter().any(|(_, report)| report.is_restored);
+    (is_lost && !is_restored).then_some(Blocker::LostEntries)
 }
 
 impl GroupPlan {

@@ -1,6 +1,6 @@
 //! The first group, and rebuilt ones.
 
-use weir_consensus::{BranchChange, MessageKind, Role};
+use weir_consensus::{BranchChange, MessageKind, Role, mark_restored};
 use weir_protocol::BranchState;
 
 use crate::cluster::{Cluster, Packet, TICK};
@@ -85,16 +85,22 @@ fn test_rebuild_after_a_lost_majority_keeps_the_newest_surviving_tip() {
 }
 
 #[test]
-fn test_stored_tips_without_any_log_need_a_rebuild() {
+fn test_stored_tips_without_any_log_need_a_rebuild_or_a_restore() {
     let backup = Cluster::form_group("ab", 0).get_hub('a').store.clone();
     let mut epochs = Vec::new();
-    for seed in [1, 2] {
+    for (seed, is_restored) in [(1, false), (2, true)] {
         let mut cluster = Cluster::start_hubs("ab", seed);
         cluster.get_hub('b').store = backup.clone();
         cluster.assert_no_leader("ab");
         assert!(cluster.get_status('a').needs_rebuild);
         let record = backup.record.as_ref().unwrap();
-        cluster.update_membership(|membership| membership.min_epoch = record.position.epoch + 1);
+        if is_restored {
+            mark_restored(&cluster.get_hub('b').disk).unwrap();
+            cluster.restart_hub('b');
+        } else {
+            cluster
+                .update_membership(|membership| membership.min_epoch = record.position.epoch + 1);
+        }
         cluster.wait_for_leader("ab");
         assert_eq!(cluster.get_tip('a'), record.get_tip());
         epochs.push(cluster.get_status('a').epoch);
