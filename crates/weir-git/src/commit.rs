@@ -12,22 +12,22 @@ use weir_history::{History, HistoryError};
 use crate::Result;
 
 /// The commit's header lines after `tree` and `parent`, verbatim.
-const HEADERS_EXTENSION: &str = "git-headers";
+const HEADERS_EXTENSION: &str = weir_format::GIT_HEADERS_EXTENSION;
 /// The commit's message, if it is not the manifest's.
 const MESSAGE_EXTENSION: &str = "git-message";
 /// Every submodule of the tree, as `COMMIT PATH` and a NUL byte.
 const SUBMODULES_EXTENSION: &str = "git-submodules";
 /// The commit's id in hexadecimal, if it was read from a repository.
-pub const ID_EXTENSION: &str = "git-commit";
+pub(crate) const ID_EXTENSION: &str = "git-commit";
 /// Marks a manifest that only gives a branch a head, or closes one. In git it is its parent.
-pub const REF_EXTENSION: &str = "git-ref";
+pub(crate) const REF_EXTENSION: &str = "git-ref";
 
 /// The commit id of each submodule, by path.
-pub type Submodules = BTreeMap<Vec<u8>, String>;
+pub(crate) type Submodules = BTreeMap<Vec<u8>, String>;
 
 /// A git commit without its tree and parents.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct CommitText {
+pub(crate) struct CommitText {
     /// Header lines from `author` on, each ending in a line feed. A continuation line starts with a space.
     pub headers: Vec<u8>,
     pub message: Vec<u8>,
@@ -35,7 +35,7 @@ pub struct CommitText {
 
 impl CommitText {
     /// Splits a commit object.
-    pub fn parse_object(object: &[u8]) -> Self {
+    pub(crate) fn parse_object(object: &[u8]) -> Self {
         let (headers, message) = object.find(b"\n\n").map_or((object, &[][..]), |end| {
             (&object[..=end], &object[end + 2..])
         });
@@ -54,7 +54,7 @@ impl CommitText {
     }
 
     /// Returns what the manifest was imported from, or else what it is exported as.
-    pub fn from_header(header: &ManifestHeader) -> Self {
+    pub(crate) fn from_header(header: &ManifestHeader) -> Self {
         let mut message = header
             .extensions
             .get(MESSAGE_EXTENSION)
@@ -79,7 +79,7 @@ impl CommitText {
     }
 
     /// Returns a manifest header that holds this commit, without parents or a branch.
-    pub fn to_header(&self, submodules: &Submodules) -> ManifestHeader {
+    pub(crate) fn to_header(&self, submodules: &Submodules) -> ManifestHeader {
         let author = self.find_header("author").unwrap_or_default();
         let author = &author[..author.rfind_byte(b'>').map_or(author.len(), |end| end + 1)];
         let message = decode_text(&self.message, MAX_MESSAGE_BYTES);
@@ -110,7 +110,7 @@ impl CommitText {
     }
 
     /// Returns the committer's time, within a manifest's range.
-    pub fn get_time_microseconds(&self) -> i64 {
+    pub(crate) fn get_time_microseconds(&self) -> i64 {
         let seconds = self
             .find_header("committer")
             .and_then(parse_identity_time)
@@ -122,21 +122,21 @@ impl CommitText {
     }
 
     /// Returns the first line of the value of the header `name`.
-    pub fn find_header(&self, name: &str) -> Option<&[u8]> {
+    pub(crate) fn find_header(&self, name: &str) -> Option<&[u8]> {
         self.headers
             .split_str("\n")
             .find_map(|line| line.strip_prefix(name.as_bytes())?.strip_prefix(b" "))
     }
 
     /// Appends a header whose value may have several lines.
-    pub fn append_header(&mut self, name: &str, value: &[u8]) {
+    pub(crate) fn append_header(&mut self, name: &str, value: &[u8]) {
         self.headers
             .extend([name.as_bytes(), b" ", &value.replace("\n", "\n "), b"\n"].concat());
     }
 }
 
 /// Returns the tree of a commit object.
-pub fn get_tree_id(object: &[u8]) -> String {
+pub(crate) fn get_tree_id(object: &[u8]) -> String {
     object
         .lines()
         .next()
@@ -146,8 +146,24 @@ pub fn get_tree_id(object: &[u8]) -> String {
         .into()
 }
 
+/// Returns the distinct parents of a commit object.
+pub(crate) fn list_parent_ids(object: &[u8]) -> Vec<String> {
+    let mut parent_ids = Vec::new();
+    for id in object
+        .lines()
+        .skip(1)
+        .map_while(|line| line.strip_prefix(b"parent "))
+    {
+        let id = id.to_str_lossy().into_owned();
+        if !parent_ids.contains(&id) {
+            parent_ids.push(id);
+        }
+    }
+    parent_ids
+}
+
 /// Returns the seconds of `NAME <EMAIL> SECONDS ZONE`, if `identity` has exactly the form that fast-import takes.
-pub fn parse_identity_time(identity: &[u8]) -> Option<u64> {
+pub(crate) fn parse_identity_time(identity: &[u8]) -> Option<u64> {
     let (name, rest) = identity.split_once_str(" <")?;
     let (email, date) = rest.split_once_str("> ")?;
     let (seconds, zone) = date.split_once_str(" ")?;
@@ -163,7 +179,7 @@ pub fn parse_identity_time(identity: &[u8]) -> Option<u64> {
 }
 
 /// Returns a git identity for a weir author, which is `NAME <EMAIL>` or any other text.
-pub fn format_identity(author: &str, time_microseconds: i64) -> String {
+pub(crate) fn format_identity(author: &str, time_microseconds: i64) -> String {
     let (name, email) = author
         .strip_suffix('>')
         .and_then(|text| text.rsplit_once('<'))
@@ -181,8 +197,8 @@ pub fn format_identity(author: &str, time_microseconds: i64) -> String {
     )
 }
 
-/// Returns the submodules of an imported manifest. Any other has those of its first parent in git.
-pub fn find_submodules(header: &ManifestHeader) -> Option<Submodules> {
+/// Returns the submodules of an imported manifest. Any other inherits them from its parents.
+pub(crate) fn find_submodules(header: &ManifestHeader) -> Option<Submodules> {
     let entries = header
         .extensions
         .get(SUBMODULES_EXTENSION)
@@ -199,17 +215,17 @@ pub fn find_submodules(header: &ManifestHeader) -> Option<Submodules> {
     })
 }
 
-pub fn is_imported(header: &ManifestHeader) -> bool {
+pub(crate) fn is_imported(header: &ManifestHeader) -> bool {
     header.extensions.contains_key(HEADERS_EXTENSION)
 }
 
 /// Returns whether `text` is a SHA-1 or SHA-256 object id.
-pub fn is_git_id(text: &[u8]) -> bool {
+pub(crate) fn is_git_id(text: &[u8]) -> bool {
     matches!(text.len(), 40 | 64) && text.iter().all(u8::is_ascii_hexdigit)
 }
 
 /// Returns the manifest that is `id` in git: `id` itself, unless that only stands for a ref.
-pub fn skip_ref_manifests(history: &History, mut id: Id) -> Result<Id> {
+pub(crate) fn skip_ref_manifests(history: &History, mut id: Id) -> Result<Id> {
     loop {
         let manifest = history.read_manifest(id).map_err(|error| match error {
             HistoryError::NotVisible(id) => HistoryError::HistoryMissing { missing: vec![id] },
@@ -228,19 +244,16 @@ pub fn skip_ref_manifests(history: &History, mut id: Id) -> Result<Id> {
     }
 }
 
-/// Returns the parents of `header` in git. Those of a weir merge are sorted by id, so its own branch is put first.
-pub fn list_git_parents(history: &History, header: &ManifestHeader) -> Result<Vec<Id>> {
+/// Returns the parents of `header` in git, with the mainline first.
+pub(crate) fn list_git_parents(history: &History, header: &ManifestHeader) -> Result<Vec<Id>> {
     let mut parents = Vec::new();
-    for &parent in &header.parents {
+    for parent in history.order_parents(header)? {
         let git_parent = skip_ref_manifests(history, parent)?;
-        let is_foreign =
-            !is_imported(header) && history.read_manifest(parent)?.header().branch != header.branch;
-        if parents.iter().all(|&(_, other)| other != git_parent) {
-            parents.push((is_foreign, git_parent));
+        if !parents.contains(&git_parent) {
+            parents.push(git_parent);
         }
     }
-    parents.sort_by_key(|&(is_foreign, _)| is_foreign);
-    Ok(parents.into_iter().map(|(_, parent)| parent).collect())
+    Ok(parents)
 }
 
 /// Decodes UTF-8, or else Latin-1, and cuts the text to `max_bytes`. The exact bytes are kept elsewhere.

@@ -12,16 +12,31 @@ pub type Result<T, E = GitError> = std::result::Result<T, E>;
 pub enum GitError {
     /// The stream is malformed, is cut off, or holds something that weir cannot store.
     #[error("line {line_number} of the fast-import stream: {reason}")]
-    Stream { line_number: u64, reason: String },
+    Stream {
+        /// The line of the stream, from 1.
+        line_number: u64,
+        /// What is wrong there.
+        reason: String,
+    },
     /// A commit of a git repository holds something that weir cannot store.
     #[error("git commit {git_id}: {reason}")]
-    Commit { git_id: String, reason: String },
+    Commit {
+        /// The commit's id.
+        git_id: String,
+        /// What is wrong with it.
+        reason: String,
+    },
     /// An option names a branch that does not exist.
     #[error("there is no branch {0:?}")]
     UnknownBranch(String),
     /// git could not be started, or it failed.
     #[error("`git {subcommand}` failed: {reason}")]
-    Process { subcommand: String, reason: String },
+    Process {
+        /// The name of the git command.
+        subcommand: String,
+        /// Its message and exit status.
+        reason: String,
+    },
     /// git was killed, or its refs changed meanwhile. The same call may succeed.
     #[error("{0}")]
     Interrupted(String),

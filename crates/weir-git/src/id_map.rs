@@ -4,10 +4,8 @@
 //! to the same commit, so an entry never becomes wrong, and a lost or torn one costs only time.
 
 use std::collections::HashMap;
-use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
-use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 
 use bstr::ByteSlice;
@@ -20,7 +18,7 @@ use crate::process::GitRepository;
 const FILE_NAME: &str = "weir-commits";
 
 /// Returns the recorded git ids. git may have pruned some of those commits since.
-pub fn read_id_map(repository: &GitRepository<'_>) -> Result<HashMap<Id, String>> {
+pub(crate) fn read_id_map(repository: &GitRepository<'_>) -> Result<HashMap<Id, String>> {
     let content = match fs::read(find_file(repository)?) {
         Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
         result => result?,
@@ -34,7 +32,7 @@ pub fn read_id_map(repository: &GitRepository<'_>) -> Result<HashMap<Id, String>
 }
 
 /// Records `entries`, each a manifest id and its git id.
-pub fn append_to_id_map<'a>(
+pub(crate) fn append_to_id_map<'a>(
     repository: &GitRepository<'_>,
     entries: impl Iterator<Item = (Id, &'a str)>,
 ) -> Result<()> {
@@ -49,11 +47,5 @@ pub fn append_to_id_map<'a>(
 }
 
 fn find_file(repository: &GitRepository<'_>) -> Result<PathBuf> {
-    let output = repository.run(&["rev-parse", "--git-common-dir"], b"")?;
-    Ok(repository
-        .0
-        .join(OsStr::from_bytes(
-            output.trim_end_with(|character| character == '\n'),
-        ))
-        .join(FILE_NAME))
+    Ok(repository.find_git_directory()?.join(FILE_NAME))
 }

@@ -1,8 +1,10 @@
 //! Running git on one repository.
 
+use std::ffi::OsStr;
 use std::io::{BufRead, BufReader, BufWriter, Read, Write};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::ExitStatusExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{ChildStdin, ChildStdout, Command, Stdio};
 
 use bstr::ByteSlice;
@@ -13,11 +15,11 @@ const PIPE_BUFFER_BYTES: usize = 256 << 10;
 const SIGPIPE: i32 = 13;
 
 /// The git repository at a path: a working tree's root, its `.git` directory, or a bare repository.
-pub struct GitRepository<'a>(pub &'a Path);
+pub(crate) struct GitRepository<'a>(pub &'a Path);
 
 impl GitRepository<'_> {
     /// Runs `git ARGUMENTS` with `input`, and returns its output.
-    pub fn run(&self, arguments: &[&str], input: &[u8]) -> Result<Vec<u8>> {
+    pub(crate) fn run(&self, arguments: &[&str], input: &[u8]) -> Result<Vec<u8>> {
         self.read_output(arguments, input, |stdout| {
             let mut output = Vec::new();
             stdout.read_to_end(&mut output)?;
@@ -25,8 +27,21 @@ impl GitRepository<'_> {
         })
     }
 
+    /// Runs `git ARGUMENTS`, which prints one path.
+    pub(crate) fn read_path(&self, arguments: &[&str]) -> Result<PathBuf> {
+        let output = self.run(arguments, b"")?;
+        Ok(OsStr::from_bytes(output.strip_suffix(b"\n").unwrap_or(&output)).into())
+    }
+
+    /// Returns the directory that has the objects and the branches.
+    pub(crate) fn find_git_directory(&self) -> Result<PathBuf> {
+        Ok(self
+            .0
+            .join(self.read_path(&["rev-parse", "--git-common-dir"])?))
+    }
+
     /// Runs `git ARGUMENTS` with `input`, while `read` consumes its output.
-    pub fn read_output<T>(
+    pub(crate) fn read_output<T>(
         &self,
         arguments: &[&str],
         input: &[u8],
@@ -44,7 +59,7 @@ impl GitRepository<'_> {
     }
 
     /// Runs `git ARGUMENTS` while `exchange` uses its pipes. If git fails by itself, its message is the error.
-    pub fn interact<T>(
+    pub(crate) fn interact<T>(
         &self,
         arguments: &[&str],
         exchange: impl FnOnce(BufWriter<ChildStdin>, BufReader<ChildStdout>) -> Result<T>,
@@ -54,7 +69,7 @@ impl GitRepository<'_> {
             reason,
         };
         let mut command = Command::new("git");
-        // A daemon's environment must not redirect git, and git must not find a repository above the path.
+        // The environment must not redirect git, and git must not find a repository above the path.
         for name in [
             "GIT_DIR",
             "GIT_WORK_TREE",
@@ -70,8 +85,11 @@ impl GitRepository<'_> {
             .canonicalize()
             .map_err(|error| make_error(format!("cannot open {:?}: {error}", self.0)))?;
         command.env("GIT_CEILING_DIRECTORIES", path.parent().unwrap_or(&path));
+        // Grafts and replacements would hide history, and `core.ignorecase` would join paths that differ by case.
         command
-            .arg("--no-replace-objects")
+            .env("GIT_GRAFT_FILE", "/dev/null/absent")
+            .env("GIT_REF_PARANOIA", "1")
+            .args(["--no-replace-objects", "-c", "core.ignorecase=false"])
             .args(arguments)
             .current_dir(&path);
         let mut child = (command
@@ -117,7 +135,7 @@ impl GitRepository<'_> {
     }
 
     /// Passes each object of `ids`, one per line, to `visit` with its id.
-    pub fn read_objects(
+    pub(crate) fn read_objects(
         &self,
         ids: &[u8],
         mut visit: impl FnMut(&str, Vec<u8>) -> Result<()>,

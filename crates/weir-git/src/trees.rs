@@ -4,7 +4,6 @@
 //! the id of its commit and of every descendant, so the commit keeps the object, and those of the directories above it.
 
 use std::collections::{BTreeSet, HashMap};
-use std::fmt::Write;
 
 use bstr::ByteSlice;
 use weir_format::codec::{Reader, write_bytes};
@@ -14,15 +13,15 @@ use crate::Result;
 use crate::process::GitRepository;
 
 /// The commit's irregular tree objects, each after its length. The root is the first.
-pub const TREES_EXTENSION: &str = "git-trees";
+pub(crate) const TREES_EXTENSION: &str = "git-trees";
 
 /// The tree objects that are irregular or contain an irregular one, by id.
 #[derive(Default)]
-pub struct IrregularTrees(HashMap<String, Vec<u8>>);
+pub(crate) struct IrregularTrees(HashMap<String, Vec<u8>>);
 
 impl IrregularTrees {
     /// Reads the trees of `revisions`, once more for each directory level above an irregular one.
-    pub fn find(repository: &GitRepository<'_>, revisions: &[u8]) -> Result<Self> {
+    pub(crate) fn find(repository: &GitRepository<'_>, revisions: &[u8]) -> Result<Self> {
         let arguments = [
             "rev-list",
             "--objects",
@@ -52,13 +51,15 @@ impl IrregularTrees {
     }
 
     /// Returns the value of [`TREES_EXTENSION`] for a commit of the tree `root_id`, if it needs one and it fits.
-    pub fn encode_extension(&self, root_id: &str) -> Option<Vec<u8>> {
+    pub(crate) fn encode_extension(&self, root_id: &str) -> Option<Vec<u8>> {
         // An empty root needs none, but an empty directory does.
         self.0.get(root_id).filter(|root| !root.is_empty())?;
         let (mut value, mut seen_ids, mut stack) =
             (Vec::new(), BTreeSet::new(), vec![root_id.to_owned()]);
         while let Some(id) = stack.pop() {
-            if let Some(object) = self.0.get(&id).filter(|_| seen_ids.insert(id.clone())) {
+            if let Some(object) = self.0.get(&id)
+                && seen_ids.insert(id.clone())
+            {
                 write_bytes(&mut value, object);
                 stack.extend(list_subtrees(object, &id));
             }
@@ -68,7 +69,7 @@ impl IrregularTrees {
 }
 
 /// Writes the objects of a [`TREES_EXTENSION`], and returns the root's id if it has the files of the tree `regular_id`.
-pub fn restore_tree(
+pub(crate) fn restore_tree(
     repository: &GitRepository<'_>,
     extension: &[u8],
     regular_id: &str,
@@ -109,12 +110,7 @@ fn iterate_entries(mut object: &[u8], id_length: usize) -> impl Iterator<Item = 
 fn list_subtrees<'a>(object: &'a [u8], object_id: &str) -> impl Iterator<Item = String> + use<'a> {
     let subtrees =
         iterate_entries(object, object_id.len() / 2).filter(|[mode, ..]| mode.ends_with(b"40000"));
-    subtrees.map(|[.., id]| {
-        id.iter().fold(String::new(), |mut text, byte| {
-            let _ = write!(text, "{byte:02x}");
-            text
-        })
-    })
+    subtrees.map(|[.., id]| hex::encode(id))
 }
 
 fn is_regular(object: &[u8], id_length: usize) -> bool {

@@ -39,8 +39,8 @@ pub use graph::Log;
 pub use history::History;
 pub use memory::MemoryRepository;
 pub use merge::{
-    Conflict, ConflictKind, Merge, MergeCache, MergeRequest, PathMerge, PathMergeRequest, Rename,
-    TreeMerge,
+    Conflict, ConflictKind, GitAttributes, Merge, MergeCache, MergeRequest, PathMerge,
+    PathMergeRequest, Rename, TreeMerge,
 };
 pub use patch::{get_git_mode, quote_path, write_patch};
 pub use repository::{GraphNode, RecordSink, Repository};

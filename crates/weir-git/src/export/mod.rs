@@ -6,12 +6,14 @@ mod repository;
 mod update_refs;
 mod writer;
 
+use std::collections::BTreeSet;
 use std::io::Write;
 
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
 
 use self::plan::ExportPlan;
+pub(crate) use self::refs::list_branch_heads;
 use self::writer::StreamWriter;
 use crate::{Bridge, Result, Warning};
 
@@ -20,15 +22,19 @@ use crate::{Bridge, Result, Warning};
 pub struct ExportReport {
     /// The commits that were written: all of them in a stream, and those that a repository lacked.
     pub commit_count: usize,
+    /// Every ref that the export set, or found up to date.
     pub refs: Vec<ExportedRef>,
+    /// What was left out or changed.
     pub warnings: Vec<Warning>,
 }
 
 /// A git ref, and the manifest whose commit it names.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExportedRef {
+    /// The full name of the ref.
     #[serde(rename = "ref")]
     pub ref_name: String,
+    /// The manifest.
     pub id: Id,
 }
 
@@ -40,9 +46,11 @@ impl Bridge<'_> {
         branches: &[String],
         output: &mut dyn Write,
     ) -> Result<ExportReport> {
-        let (refs, mut warnings) = refs::choose_refs(self, branches)?;
+        let (refs, mut warnings) =
+            refs::choose_refs(self, &list_branch_heads(self, branches)?, BTreeSet::new())?;
         let plan = ExportPlan::build(self.history, &refs, |_| None)?;
-        let commits = StreamWriter::new(self, &plan, output).write_stream(&refs)?;
+        let commits =
+            StreamWriter::new(self, &plan, None, output).write_stream(&refs, &mut warnings)?;
         warnings.extend(commits.iter().filter_map(|commit| commit.loss.clone()));
         Ok(ExportReport {
             commit_count: commits.len(),

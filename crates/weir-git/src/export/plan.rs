@@ -11,7 +11,7 @@ use crate::commit::list_git_parents;
 
 /// The history of some refs, down to the commits that the destination has.
 #[derive(Default)]
-pub struct ExportPlan {
+pub(super) struct ExportPlan {
     /// Each commit to write with its parents in git, after those parents.
     pub new_commits: Vec<(Id, Vec<Id>)>,
     /// The git id of each other commit that a ref or a new commit names.
@@ -20,7 +20,7 @@ pub struct ExportPlan {
 
 impl ExportPlan {
     /// Fails if history is missing. `find_existing` returns the git id of a commit that the destination has.
-    pub fn build(
+    pub(super) fn build(
         history: &History,
         refs: &[ExportedRef],
         find_existing: impl Fn(&Manifest) -> Option<String>,

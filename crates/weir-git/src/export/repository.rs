@@ -1,7 +1,7 @@
 //! Export into a git repository. `git fast-import` writes the trees; each commit that it cannot write exactly is
 //! then written as an object, so signed commits and their descendants keep their ids.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs;
 use std::io::{BufRead, Write};
 use std::path::Path;
@@ -10,41 +10,34 @@ use bstr::ByteSlice;
 use weir_format::Id;
 
 use super::plan::ExportPlan;
-use super::update_refs::update_refs;
+use super::update_refs::GitRefs;
 use super::writer::{StreamWriter, WrittenCommit};
 use super::{ExportReport, ExportedRef, refs};
 use crate::commit::{CommitText, ID_EXTENSION, get_tree_id, list_git_parents};
 use crate::id_map::{append_to_id_map, read_id_map};
+use crate::lfs::LfsStore;
 use crate::process::GitRepository;
 use crate::trees::{TREES_EXTENSION, restore_tree};
 use crate::{Bridge, GitError, Result, Warning, WarningKind};
 
+const SHA256_ID_LENGTH: usize = 64;
+
 impl Bridge<'_> {
     /// Exports as [`Bridge::export_stream`] does, into the git repository at `path`. An absent or empty directory
-    /// becomes a bare repository. Only the commits that it lacks are written. A git branch moves only forward; if
-    /// one cannot, the export fails.
+    /// becomes a bare repository. Only the commits that it lacks are written. The export fails if a git branch has a
+    /// commit that this leaf lacks.
     pub fn export_repository(&self, branches: &[String], path: &Path) -> Result<ExportReport> {
-        let (refs, mut warnings) = refs::choose_refs(self, branches)?;
+        let branch_heads = refs::list_branch_heads(self, branches)?;
         let repository = GitRepository(path);
         fs::create_dir_all(path)?;
         if fs::read_dir(path)?.next().is_none() {
-            let names = refs
-                .iter()
-                .filter_map(|exported| exported.ref_name.strip_prefix("refs/heads/"));
-            let default_branch = names
-                .min_by_key(|name| (*name != "main", *name != "master"))
-                .unwrap_or("main");
-            repository.run(
-                &[
-                    "init",
-                    "--quiet",
-                    "--bare",
-                    &format!("--initial-branch={default_branch}"),
-                ],
-                b"",
-            )?;
+            self.create_repository(&repository, &branch_heads)?;
         }
+        let git_refs = GitRefs::read(&repository)?;
+        let (mut refs, mut warnings) =
+            refs::choose_refs(self, &branch_heads, git_refs.list_names())?;
         let plan = self.plan_export(&repository, &refs)?;
+        let lfs_store = LfsStore::open(&repository)?;
         let scratch_directory = tempfile::tempdir()?;
         let marks_path = scratch_directory.path().join("marks");
         let arguments = [
@@ -53,7 +46,8 @@ impl Bridge<'_> {
             &format!("--export-marks={}", marks_path.display()),
         ];
         let commits = repository.interact(&arguments, |mut input, _output| {
-            StreamWriter::new(self, &plan, &mut input).write_stream(&[])
+            StreamWriter::new(self, &plan, Some(&lfs_store), &mut input)
+                .write_stream(&[], &mut warnings)
         })?;
 
         let marks = fs::read_to_string(&marks_path)?;
@@ -71,16 +65,47 @@ impl Bridge<'_> {
                 .iter()
                 .map(|commit| (commit.id, &*git_ids[&commit.id])),
         )?;
-        update_refs(
-            &repository,
-            refs.iter()
-                .map(|exported| (&*exported.ref_name, &*git_ids[&exported.id])),
-        )?;
+        git_refs.update(self, &mut refs, &git_ids, &mut warnings)?;
         Ok(ExportReport {
             commit_count: commits.len(),
             refs,
             warnings,
         })
+    }
+
+    /// Creates a bare repository, with the hash function of the one that the history was imported from.
+    fn create_repository(
+        &self,
+        repository: &GitRepository<'_>,
+        branch_heads: &refs::BranchHeads,
+    ) -> Result<()> {
+        let (refs, _) = refs::choose_refs(self, branch_heads, BTreeSet::new())?;
+        let names = refs
+            .iter()
+            .filter_map(|exported| exported.ref_name.strip_prefix("refs/heads/"));
+        let default_branch = names
+            .min_by_key(|name| (*name != "main", *name != "master"))
+            .unwrap_or("main");
+        let branch_option = format!("--initial-branch={default_branch}");
+        let mut arguments = vec!["init", "--quiet", "--bare", &branch_option];
+        for (id, _) in ExportPlan::build(self.history, &refs, |_| None)?.new_commits {
+            if let Some(git_id) = self
+                .history
+                .read_manifest(id)?
+                .header()
+                .extensions
+                .get(ID_EXTENSION)
+            {
+                arguments.push(if git_id.len() == SHA256_ID_LENGTH {
+                    "--object-format=sha256"
+                } else {
+                    "--object-format=sha1"
+                });
+                break;
+            }
+        }
+        repository.run(&arguments, b"")?;
+        Ok(())
     }
 
     /// A commit counts as present only if a ref reaches it, since git may have pruned the objects of any other.

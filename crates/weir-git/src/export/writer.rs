@@ -1,15 +1,18 @@
 //! Writing history as a fast-import stream.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::Write;
 
 use bstr::ByteSlice;
-use weir_format::{Id, Kind, Manifest, Reference};
-use weir_history::{get_git_mode, quote_path};
+use gix_validate::path::component;
+use weir_format::path::iterate_ancestors;
+use weir_format::{FileState, Id, Kind, ManifestHeader, Mode, Reference, escape_path};
+use weir_history::{GitAttributes, Tree, get_git_mode, quote_path};
 
 use super::ExportedRef;
 use super::plan::ExportPlan;
-use crate::commit::{CommitText, ID_EXTENSION, format_identity, parse_identity_time};
+use crate::commit::{CommitText, ID_EXTENSION, format_identity, is_imported, parse_identity_time};
+use crate::lfs::{LfsStore, is_pointer, read_lfs_changes};
 use crate::submodules::SubmoduleCache;
 use crate::trees::TREES_EXTENSION;
 use crate::{Bridge, Result, Warning, WarningKind};
@@ -18,41 +21,60 @@ use crate::{Bridge, Result, Warning, WarningKind};
 const TEMPORARY_REF: &str = "refs/weir/export";
 
 /// A commit of the stream.
-pub struct WrittenCommit {
+pub(super) struct WrittenCommit {
     pub id: Id,
     pub mark: usize,
     /// What the stream cannot say about it.
     pub loss: Option<Warning>,
 }
 
-pub struct StreamWriter<'a> {
+pub(super) struct StreamWriter<'a> {
     bridge: &'a Bridge<'a>,
     plan: &'a ExportPlan,
     output: &'a mut dyn Write,
     marks: HashMap<Reference, usize>,
+    /// The mark of each content's Git LFS pointer.
+    pointer_marks: HashMap<Reference, usize>,
+    /// Without one, the stream has the content of LFS files.
+    lfs_store: Option<&'a LfsStore>,
+    attributes: GitAttributes,
     submodules: SubmoduleCache,
+    warnings: BTreeSet<Warning>,
 }
 
 impl<'a> StreamWriter<'a> {
-    pub fn new(bridge: &'a Bridge<'a>, plan: &'a ExportPlan, output: &'a mut dyn Write) -> Self {
+    pub(super) fn new(
+        bridge: &'a Bridge<'a>,
+        plan: &'a ExportPlan,
+        lfs_store: Option<&'a LfsStore>,
+        output: &'a mut dyn Write,
+    ) -> Self {
         Self {
             bridge,
             plan,
             output,
             marks: HashMap::new(),
+            pointer_marks: HashMap::new(),
+            lfs_store,
+            attributes: GitAttributes::default(),
             submodules: SubmoduleCache::default(),
+            warnings: BTreeSet::new(),
         }
     }
 
     /// Writes the plan's new commits, and then sets `refs`. Returns the commits, parents first.
-    pub fn write_stream(mut self, refs: &[ExportedRef]) -> Result<Vec<WrittenCommit>> {
+    pub(super) fn write_stream(
+        mut self,
+        refs: &[ExportedRef],
+        warnings: &mut Vec<Warning>,
+    ) -> Result<Vec<WrittenCommit>> {
         writeln!(
             self.output,
             "feature done\nfeature date-format=raw-permissive"
         )?;
         let mut commits = Vec::new();
         for (id, parents) in &self.plan.new_commits {
-            commits.push(self.write_commit(&self.bridge.history.read_manifest(*id)?, parents)?);
+            commits.push(self.write_commit(*id, parents)?);
             (self.bridge.report_progress)(commits.len() as u64)?;
         }
         writeln!(self.output, "reset {TEMPORARY_REF}\n")?;
@@ -65,6 +87,7 @@ impl<'a> StreamWriter<'a> {
         }
         writeln!(self.output, "done")?;
         self.output.flush()?;
+        warnings.extend(self.warnings);
         Ok(commits)
     }
 
@@ -74,16 +97,10 @@ impl<'a> StreamWriter<'a> {
         git_id.unwrap_or_else(|| format!(":{}", self.marks[&Reference::manifest(id)]))
     }
 
-    fn write_commit(&mut self, manifest: &Manifest, parents: &[Id]) -> Result<WrittenCommit> {
-        let (id, header) = (manifest.id(), manifest.header());
-        let changes = self
-            .bridge
-            .history
-            .diff(parents.first().copied(), Some(id))?;
-        changes
-            .iter()
-            .filter_map(|change| change.new)
-            .try_for_each(|file| self.write_blob(file.content))?;
+    fn write_commit(&mut self, id: Id, parents: &[Id]) -> Result<WrittenCommit> {
+        let manifest = self.bridge.history.read_manifest(id)?;
+        let header = manifest.header();
+        let file_commands = self.write_changed_blobs(id, header, parents.first().copied())?;
 
         let text = CommitText::from_header(header);
         let mut carried = CommitText::default();
@@ -119,78 +136,209 @@ impl<'a> StreamWriter<'a> {
                 self.format_commit_name(*parent)
             )?;
         }
+        writeln!(self.output, "{file_commands}")?;
 
-        // Deletions come first, because `D` also removes a directory that has taken a file's place.
-        let mut load_submodules = |&id| self.submodules.load(self.bridge.history, id);
-        let old_submodules = parents
-            .first()
-            .map(&mut load_submodules)
-            .transpose()?
-            .unwrap_or_default();
-        let submodules = load_submodules(&id)?;
-        let deleted_files = changes
-            .iter()
-            .filter(|change| change.new.is_none())
-            .map(|change| &change.path);
-        for path in deleted_files.chain(
-            old_submodules
-                .keys()
-                .filter(|path| !submodules.contains_key(*path)),
-        ) {
-            writeln!(self.output, "D {}", quote_path(path))?;
-        }
-        for (path, commit) in submodules
-            .iter()
-            .filter(|&(path, commit)| old_submodules.get(path) != Some(commit))
-        {
-            writeln!(self.output, "M 160000 {commit} {}", quote_path(path))?;
-        }
-        for (path, file) in changes
-            .iter()
-            .filter_map(|change| Some((&change.path, change.new?)))
-        {
-            writeln!(
-                self.output,
-                "M {} :{} {}",
-                get_git_mode(file.mode),
-                self.marks[&file.content],
-                quote_path(path)
-            )?;
-        }
-        writeln!(self.output)?;
-
-        let loss = (carried.headers != text.headers || header.extensions.contains_key(TREES_EXTENSION)).then(|| {
-            let name = header.extensions.get(ID_EXTENSION).map_or(id.to_string(), |git_id| git_id.to_str_lossy().into());
-            let message = "a stream cannot carry it exactly, so its id and its descendants' change; export to a repository";
-            let is_signed = ["gpgsig", "gpgsig-sha256", "mergetag"].iter().any(|name| text.find_header(name).is_some());
-            Warning::new(if is_signed { WarningKind::Signature } else { WarningKind::Commit }, name, message)
-        });
+        let is_exact = carried.headers == text.headers
+            && !header.extensions.contains_key(TREES_EXTENSION)
+            && read_lfs_changes(header).is_empty();
+        let loss = (!is_exact).then(|| describe_loss(id, header, &text));
         Ok(WrittenCommit { id, mark, loss })
     }
 
-    fn write_blob(&mut self, content: Reference) -> Result<()> {
-        if self.marks.contains_key(&content) {
-            return Ok(());
+    /// Writes the blobs that the manifest `id` adds to `parent`, and returns the file commands of its commit.
+    fn write_changed_blobs(
+        &mut self,
+        id: Id,
+        header: &ManifestHeader,
+        parent: Option<Id>,
+    ) -> Result<String> {
+        let history = self.bridge.history;
+        let tree = history.load_tree(id)?;
+        let changes = history.load_tree(parent)?.diff(&tree);
+        let lfs_changes = read_lfs_changes(header);
+        let mut files: BTreeMap<&Vec<u8>, FileState> = changes
+            .iter()
+            .filter_map(|change| Some((&change.path, change.new?)))
+            .collect();
+        files.extend(
+            lfs_changes
+                .keys()
+                .filter_map(|path| Some((path, tree.find_file(path)?))),
+        );
+
+        // Deletions come first, because `D` also removes a directory that has replaced a file.
+        let mut commands = String::new();
+        for change in changes.iter().filter(|change| change.new.is_none()) {
+            commands += &format!("D {}\n", quote_path(&change.path));
         }
-        let (history, mark) = (self.bridge.history, self.assign_mark(content));
-        let blob = (content.kind == Kind::Blob)
-            .then(|| history.read_blob(content.id))
-            .transpose()?;
-        let length = blob.as_ref().map_or_else(
-            || history.compute_content_length(content),
-            |blob| Ok(blob.len() as u64),
+        commands += &self.format_submodule_commands(id, &tree, parent)?;
+        for (path, file) in files {
+            if !can_git_check_out(path, file.mode) {
+                let message =
+                    "git refuses to check out a commit that has this path; rename or delete it";
+                self.warnings
+                    .insert(Warning::new(WarningKind::Path, escape_path(path), message));
+            }
+            let uses_lfs = if is_imported(header) {
+                lfs_changes.get(path) == Some(&true)
+            } else {
+                self.needs_lfs_pointer(&tree, path, file)?
+            };
+            let mark = match self.lfs_store {
+                Some(lfs_store) if uses_lfs => self.write_lfs_pointer(file.content, lfs_store)?,
+                _ => self.write_blob(file.content)?,
+            };
+            commands += &format!(
+                "M {} :{mark} {}\n",
+                get_git_mode(file.mode),
+                quote_path(path)
+            );
+        }
+        Ok(commands)
+    }
+
+    fn format_submodule_commands(
+        &mut self,
+        id: Id,
+        tree: &Tree,
+        parent: Option<Id>,
+    ) -> Result<String> {
+        let history = self.bridge.history;
+        let submodules = self.submodules.load_submodules(history, id)?;
+        let old_submodules = match parent {
+            Some(parent) => self.submodules.load_submodules(history, parent)?,
+            None => Default::default(),
+        };
+        for path in self.submodules.iterate_conflicted_paths(id) {
+            let message = format!(
+                "both sides of the merge {id:.12} changed it, and the first parent's commit is kept"
+            );
+            self.warnings.insert(Warning::new(
+                WarningKind::Submodule,
+                escape_path(path),
+                message,
+            ));
+        }
+        // Files that were committed in weir at a submodule's path have replaced it.
+        let mut commands = String::new();
+        for path in old_submodules.keys() {
+            if !submodules.contains_key(path) && !is_occupied(&history.load_tree(parent)?, path) {
+                commands += &format!("D {}\n", quote_path(path));
+            }
+        }
+        for (path, commit) in submodules.iter() {
+            if old_submodules.get(path) != Some(commit) && !is_occupied(tree, path) {
+                commands += &format!("M 160000 {commit} {}\n", quote_path(path));
+            }
+        }
+        Ok(commands)
+    }
+
+    /// Returns whether `git add` with Git LFS would replace `file` with a pointer.
+    fn needs_lfs_pointer(&mut self, tree: &Tree, path: &[u8], file: FileState) -> Result<bool> {
+        let history = self.bridge.history;
+        if file.mode == Mode::Symlink || !self.attributes.uses_lfs(history, tree, path)? {
+            return Ok(false);
+        }
+        if file.content.kind != Kind::Blob {
+            return Ok(true);
+        }
+        let content = history.read_blob(file.content.id)?;
+        Ok(!content.is_empty() && !is_pointer(&content))
+    }
+
+    fn write_lfs_pointer(&mut self, content: Reference, lfs_store: &LfsStore) -> Result<usize> {
+        if let Some(&mark) = self.pointer_marks.get(&content) {
+            return Ok(mark);
+        }
+        let pointer = lfs_store
+            .export_object(content, self.bridge.history)?
+            .to_string();
+        let mark = self.get_next_mark();
+        self.pointer_marks.insert(content, mark);
+        writeln!(
+            self.output,
+            "blob\nmark :{mark}\ndata {}\n{pointer}",
+            pointer.len()
         )?;
-        writeln!(self.output, "blob\nmark :{mark}\ndata {length}")?;
-        match blob {
-            Some(blob) => self.output.write_all(&blob)?,
-            None => drop(history.copy_content(content, self.output)?),
+        Ok(mark)
+    }
+
+    fn write_blob(&mut self, content: Reference) -> Result<usize> {
+        if let Some(&mark) = self.marks.get(&content) {
+            return Ok(mark);
         }
-        Ok(writeln!(self.output)?)
+        let history = self.bridge.history;
+        let mark = self.assign_mark(content);
+        writeln!(self.output, "blob\nmark :{mark}")?;
+        if content.kind == Kind::Blob {
+            let blob = history.read_blob(content.id)?;
+            writeln!(self.output, "data {}", blob.len())?;
+            self.output.write_all(&blob)?;
+        } else {
+            writeln!(
+                self.output,
+                "data {}",
+                history.compute_content_length(content)?
+            )?;
+            history.copy_content(content, self.output)?;
+        }
+        writeln!(self.output)?;
+        Ok(mark)
     }
 
     fn assign_mark(&mut self, reference: Reference) -> usize {
-        let mark = self.marks.len() + 1;
+        let mark = self.get_next_mark();
         self.marks.insert(reference, mark);
         mark
     }
+
+    fn get_next_mark(&self) -> usize {
+        self.marks.len() + self.pointer_marks.len() + 1
+    }
+}
+
+fn describe_loss(id: Id, header: &ManifestHeader, text: &CommitText) -> Warning {
+    let name = match header.extensions.get(ID_EXTENSION) {
+        Some(git_id) => git_id.to_str_lossy().into(),
+        None => id.to_string(),
+    };
+    let is_signed = ["gpgsig", "gpgsig-sha256", "mergetag"]
+        .iter()
+        .any(|name| text.find_header(name).is_some());
+    let kind = if is_signed {
+        WarningKind::Signature
+    } else {
+        WarningKind::Commit
+    };
+    Warning::new(
+        kind,
+        name,
+        "a stream cannot carry it exactly, so its id and its descendants' change; export to a repository",
+    )
+}
+
+/// Returns whether `tree` has a file at, above or below `path`.
+fn is_occupied(tree: &Tree, path: &[u8]) -> bool {
+    iterate_ancestors(path)
+        .chain([path])
+        .any(|path| tree.find_file(path).is_some())
+        || tree.iterate_directory(path).next().is_some()
+}
+
+/// git refuses the names that mean `.git` on NTFS and HFS+, and a symlink named `.gitmodules`.
+fn can_git_check_out(path: &[u8], mode: Mode) -> bool {
+    let options = component::Options {
+        protect_windows: false,
+        protect_hfs: true,
+        protect_ntfs: true,
+    };
+    let mut names = path.rsplit(|byte| b"/\\".contains(byte)).enumerate();
+    !names.any(|(index, name)| {
+        let mode = (index == 0 && mode == Mode::Symlink).then_some(component::Mode::Symlink);
+        matches!(
+            component(name.as_bstr(), mode, options),
+            Err(component::Error::DotGitDir | component::Error::SymlinkedGitModules)
+        )
+    })
 }

@@ -2,7 +2,7 @@
 //!
 //! A stream gives a blob before the commit that gives its path, so a blob waits in memory until then.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io::Read;
 
 use bytes::Bytes;
@@ -12,13 +12,14 @@ use weir_format::{Artifact, Id, Kind, Record, Reference};
 use weir_history::{History, RecordSink};
 
 use crate::Result;
+use crate::lfs::{LfsStore, Pointer, is_pointer};
 
 /// Past this, the oldest waiting blob is stored whole.
 const MAX_WAITING_BYTES: usize = 256 << 20;
 /// Past this, the least recently changed path forgets its content, and its next version is stored whole.
 const MAX_BASE_BYTES: usize = 256 << 20;
 
-pub struct BlobWriter<'a> {
+pub(super) struct BlobWriter<'a> {
     history: &'a History,
     sink: &'a dyn RecordSink,
     waiting_blobs: LruCache<Id, Bytes>,
@@ -27,30 +28,53 @@ pub struct BlobWriter<'a> {
     bases: LruCache<Vec<u8>, (Id, Bytes)>,
     base_bytes: usize,
     written_ids: HashSet<Id>,
+    lfs_store: Option<&'a LfsStore>,
+    /// The object of each blob that is a Git LFS pointer.
+    lfs_objects: HashMap<Id, LfsObject>,
+}
+
+/// The content that a Git LFS pointer names.
+#[derive(Clone, Copy)]
+pub(super) enum LfsObject {
+    Stored(Reference),
+    Absent,
 }
 
 impl<'a> BlobWriter<'a> {
-    pub fn new(history: &'a History, sink: &'a dyn RecordSink) -> Self {
-        let (waiting_blobs, bases) = (LruCache::unbounded(), LruCache::unbounded());
+    pub(super) fn new(
+        history: &'a History,
+        sink: &'a dyn RecordSink,
+        lfs_store: Option<&'a LfsStore>,
+    ) -> Self {
         Self {
             history,
             sink,
-            waiting_blobs,
+            waiting_blobs: LruCache::unbounded(),
             waiting_bytes: 0,
-            bases,
+            bases: LruCache::unbounded(),
             base_bytes: 0,
             written_ids: HashSet::new(),
+            lfs_store,
+            lfs_objects: HashMap::new(),
         }
     }
 
     /// Reads a file of `length` bytes. It is stored at the latest when [`BlobWriter::assign_path`] names it.
-    pub fn read_file(&mut self, source: &mut dyn Read, length: u64) -> Result<Reference> {
+    pub(super) fn read_file(&mut self, source: &mut dyn Read, length: u64) -> Result<Reference> {
         if length > MAX_BLOB_BYTES as u64 {
             return Ok(self.history.write_file(source, None, self.sink)?);
         }
         let mut content = vec![0; length as usize];
         source.read_exact(&mut content)?;
         let id = Id::compute(Kind::Blob, &content);
+        if is_pointer(&content) && !self.lfs_objects.contains_key(&id) {
+            let object = match self.lfs_store.zip(Pointer::parse(&content)) {
+                Some((store, pointer)) => store.import_object(&pointer, self.history, self.sink)?,
+                None => None,
+            };
+            self.lfs_objects
+                .insert(id, object.map_or(LfsObject::Absent, LfsObject::Stored));
+        }
         if self.waiting_blobs.put(id, content.into()).is_none() {
             self.waiting_bytes += length as usize;
         }
@@ -62,7 +86,12 @@ impl<'a> BlobWriter<'a> {
         Ok(Reference::blob(id))
     }
 
-    pub fn assign_path(&mut self, content: Reference, path: &[u8]) -> Result<()> {
+    /// Returns the object of `content`, if that is a Git LFS pointer.
+    pub(super) fn find_lfs_object(&self, content: Reference) -> Option<LfsObject> {
+        self.lfs_objects.get(&content.id).copied()
+    }
+
+    pub(super) fn assign_path(&mut self, content: Reference, path: &[u8]) -> Result<()> {
         let Some(bytes) = self.waiting_blobs.pop(&content.id) else {
             return Ok(());
         };

@@ -13,14 +13,14 @@ use crate::{Bridge, GitError, Result, Warning, WarningKind};
 /// These branches claim their commits first, in this order.
 const MAINLINE_BRANCHES: [&str; 3] = ["main", "master", "trunk"];
 
-pub struct BranchPlan {
+pub(super) struct BranchPlan {
     /// The branch of each parsed commit.
     pub commit_branches: Vec<String>,
     pub tips: BTreeMap<String, Revision>,
 }
 
 /// Returns the name of the branch `ref_name`, unless it is another kind of ref.
-pub fn find_branch_name(ref_name: &str) -> Option<&str> {
+pub(super) fn find_branch_name(ref_name: &str) -> Option<&str> {
     ref_name
         .strip_prefix("refs/heads/")
         .or((!ref_name.starts_with("refs/")).then_some(ref_name))
@@ -28,7 +28,10 @@ pub fn find_branch_name(ref_name: &str) -> Option<&str> {
 
 /// Each branch claims the unclaimed first-parent chain of its tip. Any other commit takes the branch of its newest
 /// child, so that it is no head, or else the name of the ref that the stream made it on.
-pub fn assign_branches(stream: &mut ParsedStream, options: &ImportOptions) -> Result<BranchPlan> {
+pub(super) fn assign_branches(
+    stream: &mut ParsedStream,
+    options: &ImportOptions,
+) -> Result<BranchPlan> {
     let ParsedStream {
         commits,
         refs,
@@ -107,8 +110,8 @@ pub fn assign_branches(stream: &mut ParsedStream, options: &ImportOptions) -> Re
 }
 
 /// Gives each branch a head at its visible tip, and closes its older heads that the tip descends from. A head that
-/// the tip does not descend from stays open: it is work that git lacks.
-pub fn update_heads(
+/// the tip does not descend from stays open: it is work that git lacks. So does a protected branch's tip.
+pub(super) fn update_heads(
     bridge: &Bridge<'_>,
     tips: BTreeMap<String, Id>,
     sink: &dyn RecordSink,
@@ -130,11 +133,16 @@ pub fn update_heads(
             ..ManifestHeader::default()
         };
         let manifest: Manifest = history.build_manifest(header, Some(parent), [])?;
-        if !bridge.store.is_visible(manifest.id())? {
+        if !bridge.is_visible(manifest.id())? {
             sink.write_manifest(&manifest)?;
         }
         Ok(manifest.id())
     };
+    let records = bridge.store.list_branch_records()?;
+    let protected_tips: Vec<Id> = records
+        .iter()
+        .filter_map(|record| record.get_tip())
+        .collect();
     let mut branches = Vec::new();
     for (branch, tip) in tips {
         let is_on_branch = history.read_manifest(tip)?.header().branch == branch;
@@ -144,15 +152,13 @@ pub fn update_heads(
             write_ref_manifest(tip, &branch, false)?
         };
         for head in bridge
+            .store
             .list_heads(Some(&branch), true)?
             .into_iter()
-            .filter(|head| head.id != id)
+            .filter(|head| head.id != id && !protected_tips.contains(&head.id))
         {
             let commit = skip_ref_manifests(history, head.id)?;
-            if history
-                .find_merge_bases(commit, tip)
-                .is_ok_and(|bases| bases == [commit])
-            {
+            if history.find_independent_heads(&[commit, tip])? == [tip] {
                 write_ref_manifest(head.id, &branch, true)?;
             }
         }

@@ -5,16 +5,17 @@ use std::collections::BTreeSet;
 use weir_format::{Id, Manifest, ManifestHeader, escape_path};
 use weir_history::{HistoryError, Tree};
 
-use super::existing::ExistingCommits;
 use super::tree_builder::{Snapshot, TreeBuilder};
-use super::{Commit, ParsedStream, Revision};
-use crate::commit::{ID_EXTENSION, find_submodules, list_git_parents};
+use super::{Commit, Item, Operation, ParsedStream, Revision};
+use crate::commit::{ID_EXTENSION, list_git_parents};
+use crate::existing::ExistingCommits;
+use crate::lfs::{LfsChanges, write_lfs_changes};
 use crate::submodules::SubmoduleCache;
 use crate::trees::TREES_EXTENSION;
 use crate::{Bridge, GitError, Result, Warning, WarningKind};
 
 #[derive(Default)]
-pub struct BuiltManifests {
+pub(super) struct BuiltManifests {
     /// The manifest of each parsed commit.
     pub ids: Vec<Id>,
     /// Those that are not stored yet, parents first.
@@ -22,7 +23,7 @@ pub struct BuiltManifests {
 }
 
 /// Consumes the commits of `stream`, whose branches are `branches`.
-pub fn build_manifests(
+pub(super) fn build_manifests(
     bridge: &Bridge<'_>,
     stream: &mut ParsedStream,
     branches: &[String],
@@ -91,6 +92,7 @@ impl Builder<'_> {
             }
         }
         let base = parent_snapshots.first().cloned().unwrap_or_default();
+        let lfs_changes = list_lfs_changes(&commit, &base.tree);
         let mut tree_builder = TreeBuilder::new(base.clone());
         for (line_number, operation) in commit.operations {
             tree_builder
@@ -113,10 +115,15 @@ impl Builder<'_> {
         for &id in self.existing.find_by_text(&commit.text) {
             let stored_tree = self.bridge.history.load_tree(id)?;
             let header = stored_tree.layers()[0].header();
-            if list_git_parents(self.bridge.history, header).is_ok_and(|stored| stored == parents)
-                && *find_submodules(header).as_ref().unwrap_or(&base.submodules) == *submodules
+            let stored_parents = match list_git_parents(self.bridge.history, header) {
+                // The commit's own parents are visible, or are built in this import with the ids that they had.
+                Err(GitError::History(HistoryError::HistoryMissing { .. })) => continue,
+                result => result?,
+            };
+            if stored_parents == parents
                 && header.extensions.get(TREES_EXTENSION) == commit.irregular_trees.as_ref()
                 && stored_tree.diff(&tree).is_empty()
+                && self.submodules.load_submodules(self.bridge.history, id)? == submodules
             {
                 self.built.ids.push(id);
                 self.snapshots.push(Snapshot {
@@ -142,6 +149,7 @@ impl Builder<'_> {
                 .irregular_trees
                 .map(|trees| (TREES_EXTENSION.to_owned(), trees)),
         );
+        write_lfs_changes(&mut header, &lfs_changes);
         let parent_trees: Vec<Tree> = parent_snapshots
             .into_iter()
             .map(|snapshot| snapshot.tree)
@@ -166,7 +174,24 @@ impl Builder<'_> {
         let history = self.bridge.history;
         Ok(Snapshot {
             tree: history.load_tree(id)?,
-            submodules: self.submodules.load(history, id)?,
+            submodules: self.submodules.load_submodules(history, id)?,
         })
     }
+}
+
+fn list_lfs_changes(commit: &Commit, parent_tree: &Tree) -> LfsChanges {
+    let mut changes = LfsChanges::new();
+    // git lists only the files that changed, so one that equals the parent's was a pointer there.
+    let is_diff = commit.git_id.is_some()
+        && !matches!(commit.operations.first(), Some((_, Operation::DeleteAll)));
+    for (_, operation) in &commit.operations {
+        if is_diff
+            && let Operation::Set(path, Item::File(file)) = operation
+            && parent_tree.find_file(path) == Some(*file)
+        {
+            changes.insert(path.clone(), false);
+        }
+    }
+    changes.extend(commit.lfs_paths.iter().map(|path| (path.clone(), true)));
+    changes
 }

@@ -3,7 +3,7 @@
 
 mod blobs;
 mod branches;
-mod existing;
+mod commit_graph;
 mod manifests;
 mod parser;
 mod repository;
@@ -16,9 +16,9 @@ use serde::{Deserialize, Serialize};
 use weir_format::{FileState, Id};
 use weir_history::RecordSink;
 
-use self::existing::ExistingCommits;
-use self::parser::Parser;
+use self::parser::{Parser, StreamSource};
 use crate::commit::CommitText;
+use crate::existing::ExistingCommits;
 use crate::{Bridge, Result, Warning, WarningKind};
 
 /// The settings of an import.
@@ -35,14 +35,18 @@ pub struct ImportReport {
     pub imported_count: usize,
     /// The commits that the repository already had.
     pub existing_count: usize,
+    /// Each git branch, whether or not it has new commits.
     pub branches: Vec<ImportedBranch>,
+    /// What was left out or changed.
     pub warnings: Vec<Warning>,
 }
 
 /// A git branch, and the manifest that stands for its tip.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ImportedBranch {
+    /// Its name in weir.
     pub branch: String,
+    /// A manifest on `branch`.
     pub id: Id,
 }
 
@@ -66,6 +70,8 @@ struct Commit {
     parents: Vec<Revision>,
     /// Each with its line number. They apply to the tree of the first parent.
     operations: Vec<(u64, Operation)>,
+    /// The paths at which `operations` have the content of a Git LFS pointer.
+    lfs_paths: Vec<Vec<u8>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,7 +107,7 @@ impl Bridge<'_> {
         options: &ImportOptions,
         sink: &dyn RecordSink,
     ) -> Result<ImportReport> {
-        let stream = Parser::new(*self, input, sink, None).parse_stream()?;
+        let stream = Parser::new(*self, input, sink, StreamSource::User).parse_stream()?;
         let existing =
             ExistingCommits::load_matching(self, stream.commits.iter().map(|commit| &commit.text))?;
         self.store_stream(stream, &existing, options, sink)
@@ -116,10 +122,9 @@ impl Bridge<'_> {
     ) -> Result<ImportReport> {
         let plan = branches::assign_branches(&mut stream, options)?;
         let built = manifests::build_manifests(self, &mut stream, &plan.commit_branches, existing)?;
-        built
-            .new_manifests
-            .iter()
-            .try_for_each(|manifest| sink.write_manifest(manifest))?;
+        for manifest in &built.new_manifests {
+            sink.write_manifest(manifest)?;
+        }
         sink.flush()?;
 
         let get_id = |revision| match revision {

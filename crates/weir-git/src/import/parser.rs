@@ -5,15 +5,17 @@ use std::io::BufRead;
 
 use bstr::ByteSlice;
 use weir_format::limits::MAX_EXTENSION_VALUE_BYTES;
-use weir_format::{FileState, Reference, validate_path};
+use weir_format::{FileState, Mode, Reference, escape_path, validate_path};
 use weir_history::RecordSink;
 
-use super::blobs::BlobWriter;
-use super::existing::ExistingCommits;
+use super::blobs::{BlobWriter, LfsObject};
 use super::{Commit, Item, Operation, ParsedStream, Revision};
 use crate::commit::{CommitText, is_git_id, parse_identity_time, skip_ref_manifests};
+use crate::existing::ExistingCommits;
+use crate::export::list_branch_heads;
+use crate::lfs::LfsStore;
 use crate::stream::{EntryMode, StreamReader, parse_mark, parse_mode, parse_path, parse_path_pair};
-use crate::{Bridge, GitError, Result};
+use crate::{Bridge, GitError, Result, Warning, WarningKind};
 
 /// What a mark names.
 #[derive(Clone, Copy)]
@@ -24,41 +26,63 @@ enum Object {
     Skipped,
 }
 
-pub struct Parser<'a> {
+/// The optional `from` line of a commit or a reset.
+enum FromLine {
+    Absent,
+    /// The null id, which deletes the ref.
+    Null,
+    Object(Object),
+}
+
+/// Who wrote a stream.
+#[derive(Clone, Copy)]
+pub(super) enum StreamSource<'a> {
+    User,
+    /// git wrote it for this import, so its line numbers mean nothing to the user.
+    Repository {
+        /// The commits that the stream leaves out.
+        existing: &'a ExistingCommits,
+        lfs_store: &'a LfsStore,
+    },
+}
+
+pub(super) struct Parser<'a> {
     bridge: Bridge<'a>,
     reader: StreamReader<'a>,
     blobs: BlobWriter<'a>,
     marks: HashMap<u64, Object>,
-    /// Given by the caller, or loaded when the stream first names a commit by its git id.
+    /// Loaded when a user's stream first names a commit by its git id.
     existing: Option<ExistingCommits>,
     stream: ParsedStream,
-    /// The `original-oid` of the commit that is being parsed, in an internal stream.
+    /// The `original-oid` of the commit that is being parsed, in a repository's stream.
     current_git_id: Option<String>,
-    /// Whether git wrote the stream for this import, so that its line numbers mean nothing to the user.
-    is_internal: bool,
+    source: StreamSource<'a>,
 }
 
 impl<'a> Parser<'a> {
-    /// `existing` is given for the stream of a repository, and has the commits that the stream leaves out.
-    pub fn new(
+    pub(super) fn new(
         bridge: Bridge<'a>,
         input: &'a mut dyn BufRead,
         sink: &'a dyn RecordSink,
-        existing: Option<ExistingCommits>,
+        source: StreamSource<'a>,
     ) -> Self {
+        let lfs_store = match source {
+            StreamSource::User => None,
+            StreamSource::Repository { lfs_store, .. } => Some(lfs_store),
+        };
         Self {
             bridge,
             reader: StreamReader::new(input),
-            blobs: BlobWriter::new(bridge.history, sink),
+            blobs: BlobWriter::new(bridge.history, sink, lfs_store),
             marks: HashMap::new(),
-            is_internal: existing.is_some(),
-            existing,
+            source,
+            existing: None,
             stream: ParsedStream::default(),
             current_git_id: None,
         }
     }
 
-    pub fn parse_stream(mut self) -> Result<ParsedStream> {
+    pub(super) fn parse_stream(mut self) -> Result<ParsedStream> {
         match (self.parse_commands(), self.current_git_id) {
             (Ok(()), _) => Ok(self.stream),
             (Err(GitError::Stream { reason, .. }), Some(git_id)) => {
@@ -66,6 +90,10 @@ impl<'a> Parser<'a> {
             }
             (Err(error), _) => Err(error),
         }
+    }
+
+    fn reads_repository(&self) -> bool {
+        matches!(self.source, StreamSource::Repository { .. })
     }
 
     fn parse_commands(&mut self) -> Result<()> {
@@ -123,7 +151,8 @@ impl<'a> Parser<'a> {
     fn parse_tag(&mut self, name: &str) -> Result<()> {
         let mark = self.parse_optional_mark()?;
         let target = self.reader.read_required("from ")?;
-        let target = if self.is_internal && parse_mark(&target).is_none_or(|mark| mark == 0) {
+        let target = if self.reads_repository() && parse_mark(&target).is_none_or(|mark| mark == 0)
+        {
             Object::Skipped
         } else {
             self.resolve_object(&target)?
@@ -141,8 +170,8 @@ impl<'a> Parser<'a> {
 
     fn parse_reset(&mut self, ref_name: String) -> Result<()> {
         match self.parse_from()? {
-            Some(Some(object)) => self.stream.refs.insert(ref_name, object.to_revision()),
-            _ => self.stream.refs.remove(&ref_name),
+            FromLine::Object(object) => self.stream.refs.insert(ref_name, object.to_revision()),
+            FromLine::Absent | FromLine::Null => self.stream.refs.remove(&ref_name),
         };
         Ok(())
     }
@@ -151,13 +180,15 @@ impl<'a> Parser<'a> {
         let line_number = self.reader.get_line_number();
         let mark = self.parse_optional_mark()?;
         let claimed_id = self.reader.read_prefixed("original-oid ")?;
-        self.current_git_id = claimed_id
-            .filter(|_| self.is_internal)
-            .map(|id| id.to_str_lossy().into());
+        self.current_git_id = match self.source {
+            StreamSource::User => None,
+            StreamSource::Repository { .. } => claimed_id.map(|id| id.to_str_lossy().into()),
+        };
         let text = self.parse_commit_text()?;
         let first_parent = match self.parse_from()? {
-            Some(object) => object,
-            None => self
+            FromLine::Object(object) => Some(object),
+            FromLine::Null => None,
+            FromLine::Absent => self
                 .stream
                 .refs
                 .get(&ref_name)
@@ -176,6 +207,7 @@ impl<'a> Parser<'a> {
                 .then_some((line_number, Operation::DeleteAll)),
         );
         while self.parse_operation(&mut operations)? {}
+        let lfs_paths = self.replace_lfs_pointers(&mut operations);
 
         let object = if ref_name.starts_with("refs/notes/") {
             Object::Skipped
@@ -195,6 +227,7 @@ impl<'a> Parser<'a> {
                 text,
                 parents,
                 operations,
+                lfs_paths,
             });
             Object::Commit(Revision::Parsed(self.stream.commits.len() - 1))
         };
@@ -203,6 +236,35 @@ impl<'a> Parser<'a> {
         self.stream.refs.insert(ref_name, object.to_revision());
         (self.bridge.report_progress)(self.stream.commits.len() as u64)?;
         Ok(())
+    }
+
+    /// Replaces each Git LFS pointer whose object is present with that object, and returns their paths.
+    fn replace_lfs_pointers(&mut self, operations: &mut [(u64, Operation)]) -> Vec<Vec<u8>> {
+        let mut paths = Vec::new();
+        for (_, operation) in operations {
+            let Operation::Set(path, Item::File(file)) = operation else {
+                continue;
+            };
+            if file.mode == Mode::Symlink {
+                continue;
+            }
+            match self.blobs.find_lfs_object(file.content) {
+                Some(LfsObject::Stored(content)) => {
+                    file.content = content;
+                    paths.push(path.clone());
+                }
+                Some(LfsObject::Absent) => {
+                    let message = "a version is stored as its Git LFS pointer, because the source lacks its content";
+                    self.stream.warnings.insert(Warning::new(
+                        WarningKind::Lfs,
+                        escape_path(path),
+                        message,
+                    ));
+                }
+                None => {}
+            }
+        }
+        paths
     }
 
     fn parse_commit_text(&mut self) -> Result<CommitText> {
@@ -242,7 +304,7 @@ impl<'a> Parser<'a> {
         if identity.starts_with(b"<") {
             identity.insert(0, b' ');
         }
-        if self.is_internal || parse_identity_time(&identity).is_some() {
+        if self.reads_repository() || parse_identity_time(&identity).is_some() {
             return Ok(identity);
         }
         Err(self.reader.make_error(format!(
@@ -332,17 +394,14 @@ impl<'a> Parser<'a> {
             .ok_or_else(|| self.reader.make_error("expected `mark :NUMBER`"))
     }
 
-    /// Parses an optional `from` line. The null id gives `Some(None)`.
-    fn parse_from(&mut self) -> Result<Option<Option<Object>>> {
-        let Some(name) = self.reader.read_prefixed("from ")? else {
-            return Ok(None);
-        };
-        let is_null = is_git_id(&name) && name.iter().all(|&digit| digit == b'0');
-        Ok(Some(if is_null {
-            None
-        } else {
-            Some(self.resolve_object(&name)?)
-        }))
+    fn parse_from(&mut self) -> Result<FromLine> {
+        Ok(match self.reader.read_prefixed("from ")? {
+            None => FromLine::Absent,
+            Some(name) if is_git_id(&name) && name.iter().all(|&digit| digit == b'0') => {
+                FromLine::Null
+            }
+            Some(name) => FromLine::Object(self.resolve_object(&name)?),
+        })
     }
 
     /// Resolves a mark, a ref of the stream, the id of a commit imported earlier, or a branch of the repository.
@@ -353,22 +412,22 @@ impl<'a> Parser<'a> {
         } else if let Some(target) = self.stream.refs.get(&text) {
             Some(target.map_or(Object::Skipped, Object::Commit))
         } else if is_git_id(name) {
-            if self.existing.is_none() {
-                self.existing = Some(ExistingCommits::load_all(&self.bridge)?);
-            }
-            let id = self
-                .existing
-                .as_ref()
-                .and_then(|existing| existing.find_by_git_id(&text));
+            let existing = match (self.source, &mut self.existing) {
+                (StreamSource::Repository { existing, .. }, _) => existing,
+                (StreamSource::User, Some(existing)) => existing,
+                (StreamSource::User, existing) => {
+                    existing.insert(ExistingCommits::load_all(&self.bridge)?)
+                }
+            };
+            let id = existing.find_by_git_id(&text);
             id.map(|id| Object::Commit(Revision::Existing(id)))
         } else if let Some(branch) = text.trim_end_matches("^0").strip_prefix("refs/heads/") {
-            let head = self
-                .bridge
-                .list_heads(Some(branch), true)?
-                .into_iter()
-                .next();
+            let head = match list_branch_heads(&self.bridge, &[branch.to_owned()]) {
+                Err(GitError::UnknownBranch(_)) => None,
+                result => result?.get(branch).map(|heads| heads[0]),
+            };
             let id = head
-                .map(|head| skip_ref_manifests(self.bridge.history, head.id))
+                .map(|head| skip_ref_manifests(self.bridge.history, head))
                 .transpose()?;
             id.map(|id| Object::Commit(Revision::Existing(id)))
         } else {
@@ -397,7 +456,7 @@ impl Object {
 }
 
 /// Returns a ref name as text. A byte that is not UTF-8 becomes `%XX`, so distinct names stay distinct.
-pub fn decode_ref_name(name: &[u8]) -> String {
+pub(super) fn decode_ref_name(name: &[u8]) -> String {
     let mut text = String::new();
     for chunk in <[u8]>::utf8_chunks(name) {
         text += chunk.valid();

@@ -13,14 +13,14 @@ use crate::commit::Submodules;
 
 /// A git tree: weir's files, and the submodules.
 #[derive(Clone, Default)]
-pub struct Snapshot {
+pub(super) struct Snapshot {
     pub tree: Tree,
     pub submodules: Rc<Submodules>,
 }
 
 /// A snapshot with changes. Every removal is explicit in `files`.
 #[derive(Default)]
-pub struct TreeBuilder {
+pub(super) struct TreeBuilder {
     base: Snapshot,
     /// The submodules before any change. Those of `base` change with the tree builder.
     old_submodules: Rc<Submodules>,
@@ -28,7 +28,7 @@ pub struct TreeBuilder {
 }
 
 impl TreeBuilder {
-    pub fn new(base: Snapshot) -> Self {
+    pub(super) fn new(base: Snapshot) -> Self {
         Self {
             old_submodules: base.submodules.clone(),
             base,
@@ -36,7 +36,7 @@ impl TreeBuilder {
         }
     }
 
-    pub fn apply_operation(&mut self, operation: Operation) -> Result<(), String> {
+    pub(super) fn apply_operation(&mut self, operation: Operation) -> Result<(), String> {
         match operation {
             Operation::Set(path, item) => self.set_item(path, item),
             // Where a file becomes a directory, `git fast-export` writes `M a/b` and then `D a`. It means the file,
@@ -77,7 +77,7 @@ impl TreeBuilder {
         Ok(())
     }
 
-    pub fn finish(self) -> Result<Snapshot, HistoryError> {
+    pub(super) fn finish(self) -> Result<Snapshot, HistoryError> {
         let entries = self.files.iter().map(|(path, &file)| Entry { path, file });
         Ok(Snapshot {
             tree: self.base.tree.apply_changes(entries)?,
@@ -135,8 +135,12 @@ impl TreeBuilder {
     fn remove_items(&mut self, path: &[u8]) {
         for (path, item) in self.list_items(path) {
             match item {
-                Item::File(_) => drop(self.files.insert(path, None)),
-                Item::Submodule(_) => drop(Rc::make_mut(&mut self.base.submodules).remove(&path)),
+                Item::File(_) => {
+                    self.files.insert(path, None);
+                }
+                Item::Submodule(_) => {
+                    Rc::make_mut(&mut self.base.submodules).remove(&path);
+                }
             }
         }
     }
@@ -150,9 +154,11 @@ impl TreeBuilder {
             self.remove_items(ancestor.unwrap_or(&path));
         }
         match item {
-            Item::File(file) => drop(self.files.insert(path, Some(file))),
+            Item::File(file) => {
+                self.files.insert(path, Some(file));
+            }
             Item::Submodule(commit) => {
-                drop(Rc::make_mut(&mut self.base.submodules).insert(path, commit))
+                Rc::make_mut(&mut self.base.submodules).insert(path, commit);
             }
         }
     }

@@ -7,7 +7,7 @@ use weir_format::limits::{MAX_BLOB_BYTES, MAX_GIT_STREAM_LINE_BYTES};
 
 use crate::{GitError, Result};
 
-pub struct StreamReader<'a> {
+pub(crate) struct StreamReader<'a> {
     input: &'a mut dyn BufRead,
     /// The line feeds that were consumed, those in data included.
     line_feed_count: u64,
@@ -18,7 +18,7 @@ pub struct StreamReader<'a> {
 }
 
 impl<'a> StreamReader<'a> {
-    pub fn new(input: &'a mut dyn BufRead) -> Self {
+    pub(crate) fn new(input: &'a mut dyn BufRead) -> Self {
         Self {
             input,
             line_feed_count: 0,
@@ -27,22 +27,22 @@ impl<'a> StreamReader<'a> {
         }
     }
 
-    pub fn get_line_number(&self) -> u64 {
+    pub(crate) fn get_line_number(&self) -> u64 {
         self.line_number
     }
 
     /// Returns an error at the line that was returned last.
-    pub fn make_error(&self, reason: impl ToString) -> GitError {
+    pub(crate) fn make_error(&self, reason: impl ToString) -> GitError {
         GitError::at_line(self.line_number, reason)
     }
 
     /// Returns the next line that is not a comment, without its line feed.
-    pub fn read_line(&mut self) -> Result<Option<Vec<u8>>> {
+    pub(crate) fn read_line(&mut self) -> Result<Option<Vec<u8>>> {
         self.read_prefixed("")
     }
 
     /// Consumes the next line if it starts with `prefix`, and returns the rest of it.
-    pub fn read_prefixed(&mut self, prefix: &str) -> Result<Option<Vec<u8>>> {
+    pub(crate) fn read_prefixed(&mut self, prefix: &str) -> Result<Option<Vec<u8>>> {
         while self.next_line.is_none() {
             let Some(line) = self.read_raw_line(MAX_GIT_STREAM_LINE_BYTES)? else {
                 return Ok(None);
@@ -60,7 +60,7 @@ impl<'a> StreamReader<'a> {
     }
 
     /// As [`StreamReader::read_prefixed`], for a line that must be there.
-    pub fn read_required(&mut self, prefix: &str) -> Result<Vec<u8>> {
+    pub(crate) fn read_required(&mut self, prefix: &str) -> Result<Vec<u8>> {
         self.read_prefixed(prefix)?
             .ok_or_else(|| match &self.next_line {
                 Some((line, number)) => {
@@ -77,7 +77,7 @@ impl<'a> StreamReader<'a> {
     }
 
     /// Reads a `data` command of at most `max_bytes`.
-    pub fn read_data(&mut self, max_bytes: usize) -> Result<Vec<u8>> {
+    pub(crate) fn read_data(&mut self, max_bytes: usize) -> Result<Vec<u8>> {
         self.stream_data(|reader, length| match usize::try_from(length) {
             Ok(length) if length <= max_bytes => {
                 let mut data = vec![0; length];
@@ -92,7 +92,7 @@ impl<'a> StreamReader<'a> {
     }
 
     /// Passes the content and the length of a `data` command to `consume`, which must read all of it.
-    pub fn stream_data<T>(
+    pub(crate) fn stream_data<T>(
         &mut self,
         consume: impl FnOnce(&mut dyn Read, u64) -> Result<T>,
     ) -> Result<T> {

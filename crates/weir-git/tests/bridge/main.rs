@@ -1,7 +1,11 @@
 //! Tests of import and export against stock git.
 
 mod bad_streams;
+mod exported_refs;
+mod incomplete_sources;
+mod lfs;
 mod real_merges;
 mod repositories;
 mod round_trip;
+mod submodules;
 mod support;

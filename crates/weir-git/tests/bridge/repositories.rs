@@ -1,46 +1,8 @@
 //! Incremental imports, signatures, refs, and weir's own manifests in git.
 
-use weir_format::{Entry, FileState, Id, ManifestHeader, Mode};
-use weir_git::{GitError, ImportOptions, Warning, WarningKind};
-use weir_history::RecordSink;
+use weir_git::{GitError, ImportOptions, WarningKind};
 
-use crate::support::{Git, Leaf, format_commit};
-
-fn list_names(warnings: &[Warning]) -> Vec<(WarningKind, &str)> {
-    warnings
-        .iter()
-        .map(|warning| (warning.kind, warning.name.as_str()))
-        .collect()
-}
-
-fn commit_file(leaf: &Leaf, branch: &str, parents: &[Id], path: &str) -> Id {
-    let content = leaf
-        .history
-        .write_file(path.as_bytes(), None, &leaf.sink)
-        .unwrap();
-    let header = ManifestHeader {
-        parents: parents.to_vec(),
-        branch: branch.to_owned(),
-        author: "agent <7>\n".to_owned(),
-        time_microseconds: 1_700_000_000_123_456,
-        message: format!("Add {path}"),
-        ..ManifestHeader::default()
-    };
-    let entry = Entry {
-        path: path.as_bytes(),
-        file: Some(FileState {
-            mode: Mode::File,
-            content,
-        }),
-    };
-    let manifest = leaf
-        .history
-        .build_manifest(header, parents.first().copied(), [entry])
-        .unwrap();
-    leaf.sink.write_manifest(&manifest).unwrap();
-    leaf.sink.flush().unwrap();
-    manifest.id()
-}
+use crate::support::{Git, Leaf, commit_file, format_commit, list_names};
 
 #[test]
 fn signed_and_malformed_commits_keep_their_ids_in_a_repository() {
@@ -338,4 +300,40 @@ fn a_checked_out_branch_moves_with_its_files_and_keeps_uncommitted_work() {
     export().unwrap();
     assert_eq!(std::fs::read_to_string(&path).unwrap(), "second");
     assert_eq!(git.run(&["status", "--porcelain"], ""), "");
+}
+
+#[test]
+fn paths_that_differ_by_case_survive_and_paths_that_git_refuses_are_named() {
+    let (leaf, git) = (Leaf::new(), Git::from_stream(""));
+    git.run(&["config", "core.ignorecase", "true"], "");
+    let paths = ["Makefile", "a/.git.", "git~1", "makefile"];
+    let mut parents = Vec::new();
+    for path in paths {
+        parents = vec![commit_file(&leaf, "main", &parents, path)];
+    }
+    let report = leaf
+        .get_bridge()
+        .export_repository(&[], git.0.path())
+        .unwrap();
+    assert_eq!(
+        git.run(&["ls-tree", "-r", "--name-only", "main"], ""),
+        paths.join("\n")
+    );
+    assert_eq!(
+        list_names(&report.warnings),
+        [(WarningKind::Path, "a/.git."), (WarningKind::Path, "git~1")]
+    );
+}
+
+#[test]
+fn a_sha256_repository_keeps_its_ids_in_a_new_repository() {
+    let (leaf, git) = (Leaf::new(), Git(tempfile::tempdir().unwrap()));
+    git.run(&["init", "--quiet", "--bare", "--object-format=sha256"], "");
+    git.import_stream(format_commit("main", 1, "") + &format_commit("main", 2, ""));
+    leaf.import_repository(&git);
+    let (exported, report) = leaf.export_repository();
+    assert_eq!(
+        (exported.list_branches(), report.warnings),
+        (git.list_branches(), vec![])
+    );
 }

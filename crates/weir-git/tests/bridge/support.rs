@@ -5,8 +5,9 @@ use std::process::{Command, Stdio};
 use std::sync::Arc;
 
 use tempfile::TempDir;
-use weir_git::{Bridge, ExportReport, ImportOptions, ImportReport, Result};
-use weir_history::{History, StoreSink};
+use weir_format::{Entry, FileState, Id, ManifestHeader, Mode};
+use weir_git::{Bridge, ExportReport, ImportOptions, ImportReport, Result, Warning, WarningKind};
+use weir_history::{History, RecordSink, StoreSink};
 use weir_store::disk::MemoryDisk;
 use weir_store::{HeadQuery, Store, StoreOptions, StoreWriter};
 
@@ -140,4 +141,40 @@ pub fn format_commit(branch: &str, number: usize, parents: &str) -> String {
          {parents}M 644 inline file{}\ndata 16\n{number:015}\n\n",
         number % 7
     )
+}
+
+pub fn list_names(warnings: &[Warning]) -> Vec<(WarningKind, &str)> {
+    warnings
+        .iter()
+        .map(|warning| (warning.kind, warning.name.as_str()))
+        .collect()
+}
+
+pub fn commit_file(leaf: &Leaf, branch: &str, parents: &[Id], path: &str) -> Id {
+    let content = leaf
+        .history
+        .write_file(path.as_bytes(), None, &leaf.sink)
+        .unwrap();
+    let header = ManifestHeader {
+        parents: parents.to_vec(),
+        branch: branch.to_owned(),
+        author: "agent <7>\n".to_owned(),
+        time_microseconds: 1_700_000_000_123_456,
+        message: format!("Add {path}"),
+        ..ManifestHeader::default()
+    };
+    let entry = Entry {
+        path: path.as_bytes(),
+        file: Some(FileState {
+            mode: Mode::File,
+            content,
+        }),
+    };
+    let manifest = leaf
+        .history
+        .build_manifest(header, parents.first().copied(), [entry])
+        .unwrap();
+    leaf.sink.write_manifest(&manifest).unwrap();
+    leaf.sink.flush().unwrap();
+    manifest.id()
 }

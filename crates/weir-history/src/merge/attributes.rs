@@ -1,6 +1,7 @@
-//! The `merge` attribute of `.gitattributes` files. It is looked up only for a file that both sides changed.
+//! `.gitattributes` files. A merge looks up the attribute `merge` only for a file that both sides changed.
 
 use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
 use std::path::PathBuf;
 
 use bytes::Bytes;
@@ -9,12 +10,13 @@ use gix_attributes::search::{Attributes, MetadataCollection, Outcome};
 use gix_attributes::{Search, StateRef};
 use gix_glob::pattern::Case;
 use gix_glob::search::pattern::List;
+use weir_format::limits::MAX_TEXT_MERGE_BYTES;
 use weir_format::path::{iterate_ancestors, split_path, to_prefix};
 use weir_format::{Mode, Reference};
 
 use super::content::ContentMerger;
 use super::tree::Path;
-use crate::{Result, Tree};
+use crate::{History, Result, Tree};
 
 /// How the content of a file is merged, from the most permissive to the strictest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,11 +56,12 @@ impl AttributeRules {
             search.add_pattern_list(list, &mut collection, is_root);
         }
         let mut outcome = Outcome::default();
-        outcome.initialize_with_selection(&collection, ["merge"]);
+        outcome.initialize_with_selection(&collection, ["merge", "filter"]);
         Ok(Self { search, outcome })
     }
 
-    fn find_driver(&mut self, path: &[u8]) -> MergeDriver {
+    /// Returns the states of the attributes `merge` and `filter`.
+    fn find_states(&mut self, path: &[u8]) -> [StateRef<'_>; 2] {
         self.outcome.reset();
         self.search.pattern_matching_relative_path(
             path.into(),
@@ -66,17 +69,45 @@ impl AttributeRules {
             Some(false),
             &mut self.outcome,
         );
-        match self
+        let mut states = self
             .outcome
             .iter_selected()
-            .next()
-            .map(|found| found.assignment.state)
-        {
-            Some(StateRef::Unset) => MergeDriver::Binary,
-            Some(StateRef::Value(name)) if name.as_bstr() == "binary" => MergeDriver::Binary,
-            Some(StateRef::Value(name)) if name.as_bstr() == "union" => MergeDriver::Union,
+            .map(|found| found.assignment.state);
+        std::array::from_fn(|_| states.next().unwrap_or(StateRef::Unspecified))
+    }
+
+    fn find_driver(&mut self, path: &[u8]) -> MergeDriver {
+        let [merge, _] = self.find_states(path);
+        match merge {
+            StateRef::Unset => MergeDriver::Binary,
+            StateRef::Value(name) if name.as_bstr() == "binary" => MergeDriver::Binary,
+            StateRef::Value(name) if name.as_bstr() == "union" => MergeDriver::Union,
             _ => MergeDriver::Text,
         }
+    }
+}
+
+/// Looks up attributes in the `.gitattributes` files of any number of trees, and keeps the parsed files.
+#[derive(Default)]
+pub struct GitAttributes(HashMap<AttributeFiles, AttributeRules>);
+
+impl GitAttributes {
+    /// Returns whether `path` has the attribute `filter=lfs` in `tree`.
+    pub fn uses_lfs(&mut self, history: &History, tree: &Tree, path: &[u8]) -> Result<bool> {
+        let rules = match self.0.entry(list_attribute_files(tree, path)) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let read_content = |content| {
+                    Ok(history
+                        .read_content(content, MAX_TEXT_MERGE_BYTES)?
+                        .unwrap_or_default())
+                };
+                let rules = AttributeRules::parse(entry.key(), read_content)?;
+                entry.insert(rules)
+            }
+        };
+        let [_, filter] = rules.find_states(path);
+        Ok(matches!(filter, StateRef::Value(name) if name.as_bstr() == "lfs"))
     }
 }
 

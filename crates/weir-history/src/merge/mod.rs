@@ -19,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use weir_format::{Id, Manifest};
 
+pub use self::attributes::GitAttributes;
 pub use self::conflict::{Conflict, ConflictKind};
 use self::content::ContentAccess;
 pub use self::content::MergeCache;

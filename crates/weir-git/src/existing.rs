@@ -13,8 +13,8 @@ use crate::{Bridge, Result};
 
 const PAGE_SIZE: usize = 4096;
 
-#[derive(Clone, Default)]
-pub struct ExistingCommits {
+#[derive(Default)]
+pub(crate) struct ExistingCommits {
     ids_by_git_id: HashMap<Vec<u8>, Id>,
     /// Sorted, so that the choice among them does not depend on the order of arrival.
     ids_by_text: HashMap<CommitText, Vec<Id>>,
@@ -23,12 +23,12 @@ pub struct ExistingCommits {
 
 impl ExistingCommits {
     /// Reads every visible manifest.
-    pub fn load_all(bridge: &Bridge<'_>) -> Result<Self> {
+    pub(crate) fn load_all(bridge: &Bridge<'_>) -> Result<Self> {
         Self::load(bridge, |_| true)
     }
 
     /// Reads the visible manifests that were made in the same second as one of `texts`.
-    pub fn load_matching<'a>(
+    pub(crate) fn load_matching<'a>(
         bridge: &Bridge<'_>,
         texts: impl Iterator<Item = &'a CommitText>,
     ) -> Result<Self> {
@@ -71,21 +71,23 @@ impl ExistingCommits {
     }
 
     /// Records that the manifest `id` was exported as the commit `git_id`, unless that commit's `text` disproves it.
-    pub fn insert_exported(&mut self, id: Id, git_id: &str, text: &CommitText) {
+    pub(crate) fn insert_exported(&mut self, id: Id, git_id: &str, text: &CommitText) {
         if self.find_by_text(text).binary_search(&id).is_ok() {
-            self.ids_by_git_id
-                .entry(git_id.into())
-                .and_modify(|known_id| *known_id = id.min(*known_id))
-                .or_insert(id);
+            self.insert_git_id(id, git_id);
         }
     }
 
-    pub fn find_by_git_id(&self, git_id: &str) -> Option<Id> {
+    pub(crate) fn insert_git_id(&mut self, id: Id, git_id: &str) {
+        let known_id = self.ids_by_git_id.entry(git_id.into()).or_insert(id);
+        *known_id = id.min(*known_id);
+    }
+
+    pub(crate) fn find_by_git_id(&self, git_id: &str) -> Option<Id> {
         self.ids_by_git_id.get(git_id.as_bytes()).copied()
     }
 
     /// Returns the manifests with the author, committer, other headers and message of `text`.
-    pub fn find_by_text(&self, text: &CommitText) -> &[Id] {
+    pub(crate) fn find_by_text(&self, text: &CommitText) -> &[Id] {
         self.ids_by_text.get(text).map_or(&[], Vec::as_slice)
     }
 }

@@ -1,0 +1,192 @@
+//! Git LFS. A manifest holds a file's content, and git holds a pointer to it (journal/git-lfs.md).
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::path::PathBuf;
+
+use bstr::ByteSlice;
+use sha2::{Digest, Sha256};
+use weir_format::{ManifestHeader, Reference};
+use weir_history::{History, RecordSink};
+use weir_os::files::allow_absence;
+
+use crate::Result;
+use crate::process::GitRepository;
+
+/// The [`LfsChanges`] of an imported commit: for each, `+` or `-`, the path and a NUL byte.
+const LFS_EXTENSION: &str = "git-lfs";
+const POINTER_PREFIX: &str = "version https://git-lfs.github.com/spec/v1\n";
+/// The limit of the pointer format.
+const MAX_POINTER_BYTES: usize = 1024;
+
+/// Whether git has a pointer in place of a path's content. It has each path at which a commit sets a pointer, and each
+/// at which it only replaces a pointer with the content.
+pub(crate) type LfsChanges = BTreeMap<Vec<u8>, bool>;
+
+pub(crate) fn read_lfs_changes(header: &ManifestHeader) -> LfsChanges {
+    let value = header
+        .extensions
+        .get(LFS_EXTENSION)
+        .map_or(&[][..], Vec::as_slice);
+    let entries = value.split_str("\0").filter_map(<[u8]>::split_first);
+    entries
+        .map(|(&sign, path)| (path.to_vec(), sign == b'+'))
+        .collect()
+}
+
+pub(crate) fn write_lfs_changes(header: &mut ManifestHeader, changes: &LfsChanges) {
+    for (path, &is_pointer) in changes {
+        let value = header
+            .extensions
+            .entry(LFS_EXTENSION.to_owned())
+            .or_default();
+        value.push(if is_pointer { b'+' } else { b'-' });
+        value.extend_from_slice(path);
+        value.push(0);
+    }
+}
+
+/// Returns whether `content` is a pointer of any form.
+pub(crate) fn is_pointer(content: &[u8]) -> bool {
+    content.len() < MAX_POINTER_BYTES && content.starts_with(POINTER_PREFIX.as_bytes())
+}
+
+/// A pointer in the one form that follows from the content.
+#[derive(PartialEq, Eq)]
+pub(crate) struct Pointer {
+    hash: [u8; 32],
+    length: u64,
+}
+
+impl Pointer {
+    pub(crate) fn parse(content: &[u8]) -> Option<Self> {
+        let fields = content
+            .to_str()
+            .ok()?
+            .strip_prefix(POINTER_PREFIX)?
+            .strip_prefix("oid sha256:")?;
+        let (hash, length) = fields.trim_end().split_once("\nsize ")?;
+        let pointer = Self {
+            hash: hex::FromHex::from_hex(hash).ok()?,
+            length: length.parse().ok()?,
+        };
+        (pointer.to_string().as_bytes() == content).then_some(pointer)
+    }
+}
+
+impl fmt::Display for Pointer {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(
+            formatter,
+            "{POINTER_PREFIX}oid sha256:{}\nsize {}",
+            hex::encode(self.hash),
+            self.length
+        )
+    }
+}
+
+/// The LFS objects of a git repository.
+pub(crate) struct LfsStore {
+    directory: PathBuf,
+}
+
+impl LfsStore {
+    pub(crate) fn open(repository: &GitRepository<'_>) -> Result<Self> {
+        let storage = repository.read_path(&[
+            "config",
+            "--type=path",
+            "--default=lfs",
+            "--get",
+            "lfs.storage",
+        ])?;
+        Ok(Self {
+            directory: repository.find_git_directory()?.join(storage),
+        })
+    }
+
+    /// Sends the object of `pointer` to `sink`, if it is present.
+    pub(crate) fn import_object(
+        &self,
+        pointer: &Pointer,
+        history: &History,
+        sink: &dyn RecordSink,
+    ) -> Result<Option<Reference>> {
+        let path = self.get_object_path(pointer);
+        let Some(file) = allow_absence(File::open(&path))? else {
+            return Ok(None);
+        };
+        let mut reader = HashingReader {
+            file,
+            hasher: PointerHasher::default(),
+        };
+        let content = history.write_file(&mut reader, None, sink)?;
+        if reader.hasher.finish() != *pointer {
+            let message = format!(
+                "the Git LFS object {path:?} is damaged: its hash or size is not its pointer's"
+            );
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message).into());
+        }
+        Ok(Some(content))
+    }
+
+    /// Stores `content` as an object, and returns its pointer.
+    pub(crate) fn export_object(&self, content: Reference, history: &History) -> Result<Pointer> {
+        let temporary_directory = self.directory.join("tmp");
+        fs::create_dir_all(&temporary_directory)?;
+        let mut file =
+            tempfile::Builder::new().make_in(temporary_directory, |path| File::create_new(path))?;
+        let mut hasher = PointerHasher::default();
+        for chunk in history.read_chunks(content)? {
+            let chunk = chunk?;
+            hasher.update(&chunk);
+            file.write_all(&chunk)?;
+        }
+        file.as_file().sync_all()?;
+        let pointer = hasher.finish();
+        let path = self.get_object_path(&pointer);
+        fs::create_dir_all(path.with_file_name(""))?;
+        file.persist(path).map_err(io::Error::from)?;
+        Ok(pointer)
+    }
+
+    fn get_object_path(&self, pointer: &Pointer) -> PathBuf {
+        let name = hex::encode(pointer.hash);
+        self.directory
+            .join(format!("objects/{}/{}/{name}", &name[..2], &name[2..4]))
+    }
+}
+
+#[derive(Default)]
+struct PointerHasher {
+    hasher: Sha256,
+    length: u64,
+}
+
+impl PointerHasher {
+    fn update(&mut self, bytes: &[u8]) {
+        self.hasher.update(bytes);
+        self.length += bytes.len() as u64;
+    }
+
+    fn finish(self) -> Pointer {
+        Pointer {
+            hash: self.hasher.finalize().into(),
+            length: self.length,
+        }
+    }
+}
+
+struct HashingReader {
+    file: File,
+    hasher: PointerHasher,
+}
+
+impl Read for HashingReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = self.file.read(buffer)?;
+        self.hasher.update(&buffer[..length]);
+        Ok(length)
+    }
+}

@@ -1,0 +1,165 @@
+//! Which head becomes a git branch, and how later exports move it.
+
+use weir_format::{Id, LandingTerm, ManifestHeader};
+use weir_git::{Bridge, Catalog, ExportedRef, Result};
+use weir_history::RecordSink;
+use weir_protocol::{BranchRecord, BranchState, TipPosition};
+use weir_store::{Head, ManifestInfo, Store};
+
+use crate::support::{Git, Leaf, commit_file, format_commit};
+
+/// A store on which `main` is protected.
+struct ProtectedMain<'a> {
+    store: &'a Store,
+    tip: Id,
+}
+
+impl Catalog for ProtectedMain<'_> {
+    fn list_heads(&self, branch: Option<&str>, open_only: bool) -> Result<Vec<Head>> {
+        Catalog::list_heads(self.store, branch, open_only)
+    }
+
+    fn list_timeline_after(&self, ordinal: u64, limit: usize) -> Result<Vec<ManifestInfo>> {
+        Catalog::list_timeline_after(self.store, ordinal, limit)
+    }
+
+    fn list_branch_records(&self) -> Result<Vec<BranchRecord>> {
+        let position = TipPosition { epoch: 1, index: 1 };
+        Ok(vec![BranchRecord {
+            branch: "main".into(),
+            position,
+            state: BranchState::Tip(self.tip),
+        }])
+    }
+}
+
+fn commit_header(
+    leaf: &Leaf,
+    branch: &str,
+    parents: &[Id],
+    edit_header: impl Fn(&mut ManifestHeader),
+) -> Id {
+    let mut header = ManifestHeader {
+        parents: parents.to_vec(),
+        branch: branch.into(),
+        ..ManifestHeader::default()
+    };
+    edit_header(&mut header);
+    let manifest = leaf
+        .history
+        .build_manifest(header, Some(parents[0]), [])
+        .unwrap();
+    leaf.sink.write_manifest(&manifest).unwrap();
+    leaf.sink.flush().unwrap();
+    manifest.id()
+}
+
+fn make_ref(ref_name: impl Into<String>, id: Id) -> ExportedRef {
+    ExportedRef {
+        ref_name: ref_name.into(),
+        id,
+    }
+}
+
+#[test]
+fn a_protected_branch_is_its_tip_and_proposals_and_closed_heads_are_skipped() {
+    let (leaf, git) = (Leaf::new(), Git::from_stream(""));
+    let root = commit_file(&leaf, "main", &[], "root");
+    let source = commit_file(&leaf, "task", &[root], "task");
+    let mark_landing =
+        |header: &mut ManifestHeader| header.mark_landing(LandingTerm { epoch: 1, term: 1 });
+    let tip = commit_header(&leaf, "main", &[root, source], mark_landing);
+    commit_header(&leaf, "main", &[tip], mark_landing);
+    commit_header(&leaf, "task", &[source], |header| {
+        header.closed = true;
+        header.mark_source_landed();
+    });
+    let fork = commit_file(&leaf, "main", &[root], "fork");
+    let bridge = Bridge {
+        store: &ProtectedMain {
+            store: &leaf.store,
+            tip,
+        },
+        ..leaf.get_bridge()
+    };
+
+    let report = bridge.export_repository(&[], git.0.path()).unwrap();
+    assert_eq!(
+        report.refs,
+        [
+            make_ref("refs/heads/main", tip),
+            make_ref(format!("refs/weir/heads/{fork}"), fork)
+        ]
+    );
+    let report = bridge
+        .export_repository(&["task".into()], git.0.path())
+        .unwrap();
+    assert_eq!(report.refs, [make_ref("refs/heads/task", source)]);
+    assert_eq!(
+        git.run(&["rev-parse", "main^2"], ""),
+        git.run(&["rev-parse", "task"], "")
+    );
+}
+
+#[test]
+fn a_reused_name_replaces_its_git_branch_and_keeps_the_old_commit() {
+    let leaf = Leaf::new();
+    let root = commit_file(&leaf, "main", &[], "root");
+    let old_head = commit_file(&leaf, "task/a", &[root], "old");
+    let (git, _) = leaf.export_repository();
+    let old_git_id = git.run(&["rev-parse", "task/a"], "");
+    commit_header(&leaf, "task/a", &[old_head], |header| header.closed = true);
+    commit_file(&leaf, "task/a", &[root], "new");
+    let prefix_head = commit_file(&leaf, "task", &[root], "prefix");
+
+    assert_eq!(
+        leaf.get_bridge()
+            .export_repository(&[], git.0.path())
+            .unwrap()
+            .warnings
+            .len(),
+        2
+    );
+    assert_eq!(git.run(&["show", "task/a:new"], ""), "new");
+    assert_eq!(
+        git.run(
+            &["show", &format!("refs/weir/replaced/{old_git_id}:old")],
+            ""
+        ),
+        "old"
+    );
+    assert_eq!(
+        git.run(
+            &["show", &format!("refs/weir/heads/{prefix_head}:prefix")],
+            ""
+        ),
+        "prefix"
+    );
+}
+
+#[test]
+fn a_git_branch_with_imported_commits_that_have_not_landed_stays() {
+    let (leaf, git) = (Leaf::new(), Git::from_stream(format_commit("main", 1, "")));
+    let tip = commit_file(
+        &leaf,
+        "main",
+        &[leaf.import_repository(&git).branches[0].id],
+        "landed",
+    );
+    git.import_stream(format_commit("main", 2, "from refs/heads/main^0\n"));
+    leaf.import_repository(&git);
+    let branches = git.list_branches();
+    let bridge = Bridge {
+        store: &ProtectedMain {
+            store: &leaf.store,
+            tip,
+        },
+        ..leaf.get_bridge()
+    };
+    let report = bridge.export_repository(&[], git.0.path()).unwrap();
+    assert_eq!(
+        report.refs[0],
+        make_ref(format!("refs/weir/heads/{tip}"), tip)
+    );
+    assert_eq!(git.list_branches(), branches);
+}

@@ -1,0 +1,128 @@
+//! Imports of repositories that hide or lack part of their history.
+
+use std::fs;
+
+use weir_git::{ImportOptions, WarningKind};
+
+use crate::support::{Git, Leaf, format_commit, list_names};
+
+fn create_repository(commit_count: usize) -> Git {
+    Git::from_stream(String::from_iter(
+        (1..=commit_count).map(|number| format_commit("main", number, "")),
+    ))
+}
+
+fn clone_shallowly(git: &Git, depth: &str) -> Git {
+    let clone = Git(tempfile::tempdir().unwrap());
+    clone.run(
+        &[
+            "clone",
+            "--quiet",
+            "--bare",
+            "--branch=main",
+            "--depth",
+            depth,
+            &format!("file://{}", git.0.path().display()),
+            ".",
+        ],
+        "",
+    );
+    clone
+}
+
+#[test]
+fn a_deeper_import_adds_the_history_behind_a_shallow_one() {
+    let (leaf, git) = (Leaf::new(), create_repository(10));
+    let report = leaf.import_repository(&clone_shallowly(&git, "2"));
+    assert_eq!(
+        (report.imported_count, report.warnings[0].kind),
+        (2, WarningKind::Commit)
+    );
+    assert_eq!(
+        leaf.import_repository(&clone_shallowly(&git, "5"))
+            .imported_count,
+        3
+    );
+    git.import_stream(
+        format_commit("main", 11, "from refs/heads/main^0\n")
+            + &format_commit("old", 12, "from refs/heads/main~8\n"),
+    );
+    for expected_counts in [(7, 5), (0, 12)] {
+        let report = leaf.import_repository(&git);
+        assert_eq!(
+            (report.imported_count, report.existing_count),
+            expected_counts
+        );
+    }
+    assert_eq!(leaf.list_open_branches().len(), 4);
+}
+
+#[test]
+fn a_shallow_clone_continues_history_that_was_imported_before() {
+    let (leaf, git) = (Leaf::new(), create_repository(3));
+    leaf.import_repository(&git);
+    git.import_stream(format_commit(
+        "main",
+        4,
+        "from refs/heads/main^0\nD file1\n",
+    ));
+    assert_eq!(
+        leaf.import_repository(&clone_shallowly(&git, "1")).warnings,
+        []
+    );
+    assert_eq!(
+        leaf.export_repository().0.list_branches(),
+        git.list_branches()
+    );
+}
+
+#[test]
+fn grafts_hide_no_history() {
+    let (leaf, git) = (Leaf::new(), create_repository(5));
+    fs::create_dir_all(git.0.path().join("info")).unwrap();
+    fs::write(
+        git.0.path().join("info/grafts"),
+        git.run(&["rev-parse", "main^"], "") + "\n",
+    )
+    .unwrap();
+    assert_eq!(git.run(&["rev-list", "--count", "main"], ""), "2");
+    assert_eq!(leaf.import_repository(&git).imported_count, 5);
+}
+
+#[test]
+fn a_branch_that_git_cannot_read_fails_the_import_by_name() {
+    for ref_content in [String::new(), format!("{:040}\n", 1)] {
+        let (leaf, git) = (Leaf::new(), create_repository(1));
+        fs::write(git.0.path().join("refs/heads/damaged"), ref_content).unwrap();
+        let error = leaf
+            .get_bridge()
+            .import_repository(git.0.path(), &ImportOptions::default(), &leaf.sink)
+            .unwrap_err();
+        assert!(error.to_string().contains("damaged"), "{error}");
+    }
+}
+
+#[test]
+fn a_commit_that_only_a_detached_head_reaches_is_reported() {
+    let git = create_repository(2);
+    git.run(&["update-ref", "--no-deref", "HEAD", "main"], "");
+    git.run(&["update-ref", "refs/heads/main", "main^"], "");
+    assert_eq!(
+        list_names(&Leaf::new().import_repository(&git).warnings),
+        [(WarningKind::Ref, "HEAD")]
+    );
+}
+
+#[test]
+fn a_branch_may_start_at_a_commit_that_came_from_a_stream() {
+    let (leaf, git) = (Leaf::new(), create_repository(3));
+    leaf.import_stream(git.run(&["fast-export", "--all"], "") + "\n")
+        .unwrap();
+    for (branch, number, parent) in [
+        ("main", 4, "from refs/heads/main^0\n"),
+        ("old", 5, "from refs/heads/main~2\n"),
+    ] {
+        git.import_stream(format_commit(branch, number, parent));
+        assert_eq!(leaf.import_repository(&git).imported_count, 1);
+    }
+}

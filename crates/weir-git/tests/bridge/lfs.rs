@@ -1,0 +1,99 @@
+//! Git LFS: content in weir, and pointers in git.
+
+use std::fs;
+use std::path::PathBuf;
+
+use sha2::{Digest, Sha256};
+use weir_git::{ImportOptions, WarningKind};
+
+use crate::support::{Git, Leaf, commit_file, format_commit, list_names};
+
+fn format_pointer(content: &str) -> String {
+    let hash = hex::encode(Sha256::digest(content));
+    format!(
+        "version https://git-lfs.github.com/spec/v1\noid sha256:{hash}\nsize {}\n",
+        content.len()
+    )
+}
+
+fn get_object_path(git: &Git, content: &str) -> PathBuf {
+    let hash = hex::encode(Sha256::digest(content));
+    git.0
+        .path()
+        .join(format!("lfs/objects/{}/{}/{hash}", &hash[..2], &hash[2..4]))
+}
+
+/// `a.bin` is plain, then in LFS, then plain and then in LFS again. The object of `b.bin` is absent.
+fn create_repository() -> Git {
+    let files = [
+        (".gitattributes", "*.bin filter=lfs\n".to_owned()),
+        ("b.bin", format_pointer("absent")),
+        ("a.bin", "present".to_owned()),
+        ("a.bin", format_pointer("present")),
+        ("a.bin", "present".to_owned()),
+        ("a.bin", format_pointer("present")),
+    ];
+    let mut stream = String::new();
+    for (number, (path, text)) in (1..).zip(files) {
+        stream += &format_commit(
+            "main",
+            number,
+            &format!("M 644 inline {path}\ndata {}\n{text}\n", text.len()),
+        );
+    }
+    let git = Git::from_stream(stream);
+    let path = get_object_path(&git, "present");
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    fs::write(path, "present").unwrap();
+    git
+}
+
+#[test]
+fn content_is_imported_and_goes_back_to_git_as_pointers_and_objects() {
+    let (leaf, git) = (Leaf::new(), create_repository());
+    let report = leaf.import_repository(&git);
+    assert_eq!(list_names(&report.warnings), [(WarningKind::Lfs, "b.bin")]);
+    let tip = report.branches[0].id;
+    let file = leaf
+        .history
+        .load_tree(tip)
+        .unwrap()
+        .find_file(b"a.bin")
+        .unwrap();
+    assert_eq!(leaf.history.read_blob(file.content.id).unwrap(), "present");
+
+    commit_file(&leaf, "main", &[tip], "new.bin");
+    let (exported, report) = leaf.export_repository();
+    assert_eq!(report.warnings, []);
+    assert_eq!(
+        exported.run(&["rev-parse", "main^"], ""),
+        git.run(&["rev-parse", "main"], "")
+    );
+    assert_eq!(
+        exported.run(&["show", "main:new.bin"], "") + "\n",
+        format_pointer("new.bin")
+    );
+    for content in ["present", "new.bin"] {
+        assert_eq!(
+            fs::read_to_string(get_object_path(&exported, content)).unwrap(),
+            content
+        );
+    }
+    fs::remove_file(exported.0.path().join("weir-commits")).unwrap();
+    assert_eq!(leaf.import_repository(&exported).imported_count, 0);
+
+    let (exported, report) = leaf.export_stream();
+    assert_eq!(exported.run(&["show", "main:a.bin"], ""), "present");
+    assert_eq!(report.warnings.len(), 3);
+}
+
+#[test]
+fn a_damaged_object_fails_the_import() {
+    let (leaf, git) = (Leaf::new(), create_repository());
+    fs::write(get_object_path(&git, "present"), "damaged").unwrap();
+    let result =
+        leaf.get_bridge()
+            .import_repository(git.0.path(), &ImportOptions::default(), &leaf.sink);
+    assert!(result.unwrap_err().to_string().contains("is damaged"));
+    assert!(leaf.list_open_branches().is_empty());
+}
