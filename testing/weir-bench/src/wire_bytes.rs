@@ -113,7 +113,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     [&writer, &reader]
         .iter()
         .try_for_each(|root| weir.run(root, &["pull"]).map(drop))?;
-    traffic.iter().for_each(|traffic| _ = traffic.take_totals());
+    for traffic in &traffic {
+        traffic.take_totals();
+    }
 
     let (mut random, mut last_id) = (make_random(arguments.seed, 1), String::new());
     for _ in 0..arguments.commits {

@@ -50,7 +50,7 @@ pub struct LeafOptions {
     #[arg(long, default_value_t = 0)]
     pub machine_index: u64,
     /// The number of machines that run leaves
-    #[arg(long, default_value_t = 1)]
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=10_000))]
     pub machine_count: u64,
     /// The number of leaves on each machine
     #[arg(long, default_value_t = 5)]
@@ -119,6 +119,10 @@ impl LeafMachine {
         options: LeafOptions,
         log_directory: &Path,
     ) -> Result<Self> {
+        session.recorder.record_event(Event::LeafMachine {
+            index: options.machine_index,
+            count: options.machine_count,
+        });
         let hubs = load_hubs(client_config)?;
         let root = Writer::new(session, &hubs, "root")
             .push_root()

@@ -232,7 +232,9 @@ impl<'a> Observer<'a> {
                 },
             );
         }
-        new_manifests.into_iter().for_each(handle_manifest);
+        for manifest in new_manifests {
+            handle_manifest(manifest);
+        }
         Ok(())
     }
 

@@ -151,6 +151,8 @@ pub enum Expectation {
 pub enum Event {
     /// An observer of `node` starts with an empty set of known manifests.
     Observer { node: String, role: Role },
+    /// One of `count` machines with leaves starts.
+    LeafMachine { index: u64, count: u64 },
     /// A hub listed this header.
     Manifest(Manifest),
     /// A timeline, as its difference from the ids that the observer already knew. Only a complete listing

@@ -34,21 +34,21 @@ pub fn check_content(history: &History, report: &mut Report) {
     report.add_count("manifests_with_compared_tree", compared.len());
     for (name, node) in &history.nodes {
         for id in history.withheld.keys() {
-            let Some(&visible_ids) = node.first_shown.get(id) else {
+            let Some(&shown_time) = node.first_shown.get(id) else {
                 continue;
             };
             let is_early = |id| {
                 history
                     .supply_starts
                     .get(id)
-                    .is_none_or(|&start| history.is_before(visible_ids, start))
+                    .is_none_or(|&start| history.is_before(shown_time, start))
             };
             if let Some(missing) = history.withheld[id]
                 .iter()
                 .find(|missing| is_early(&missing.id))
             {
                 let description = format!(
-                    "{name} showed {id} at {visible_ids}, before {} was sent",
+                    "{name} showed {id} at {shown_time}, before {} was sent",
                     missing.id
                 );
                 report.add_violation("P2.visible_while_incomplete", description);

@@ -22,7 +22,9 @@ pub fn check_deferral(history: &History, report: &mut Report) {
             Event::Supplying {
                 id,
                 blob: Some(blob),
-            } => drop(parent_blobs.insert(id, blob)),
+            } => {
+                parent_blobs.insert(id, blob);
+            }
             Event::MissingList { node, id, missing } => {
                 report.add_count("missing_lists", 1);
                 let holds = |id| {

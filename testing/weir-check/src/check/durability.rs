@@ -69,16 +69,16 @@ pub fn check_durability(history: &History, report: &mut Report) {
         .iter()
         .flat_map(|(hub, disks)| disks.iter().map(move |disk| (*hub, disk)))
     {
-        for (id, &visible_ids) in history
+        for (id, &shown_time) in history
             .nodes
             .get(hub)
             .into_iter()
             .flat_map(|node| &node.first_shown)
         {
-            let is_required = history.is_before(visible_ids, disk.time) && !disk.whole.contains(id);
+            let is_required = history.is_before(shown_time, disk.time) && !disk.whole.contains(id);
             if is_required && !history.is_lost_with_disk(hub, *id, disk.time) {
                 let description = format!(
-                    "{hub} showed {id} at {visible_ids}, but its disk lacked it at {}",
+                    "{hub} showed {id} at {shown_time}, but its disk lacked it at {}",
                     disk.time
                 );
                 report.add_violation("P3.not_on_disk", description);
@@ -97,7 +97,9 @@ fn collect_disks(history: &History) -> HashMap<&String, Vec<Disk>> {
             Event::Damaged { node, manifests } => {
                 overwritten.entry(node).or_default().extend(manifests)
             }
-            Event::Verified { node } => drop(overwritten.remove(node)),
+            Event::Verified { node } => {
+                overwritten.remove(node);
+            }
             _ => {}
         }
         let Event::Disk {

@@ -2,11 +2,50 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use super::Report;
 use super::history::History;
+use super::{CONVERGENCE_LIMIT, Report};
 use crate::record::{Event, Fault, Time};
 
+/// The retryable failures of one node that a busy machine explains, in one period without faults.
+const MAX_UNEXPLAINED_FAILURE_COUNT: usize = 10;
+
+/// Requires that retryable failures stop within P5's limit of the last fault. A fault lasts until the next fault record
+/// if that is a heal or a recovery, and otherwise ends at once.
+fn check_failures_end(history: &History, report: &mut Report) {
+    let mut last_fault_time = history.records.first().map_or(0, |record| record.end);
+    let mut failure_counts: BTreeMap<(Time, &String), usize> = BTreeMap::new();
+    for record in &history.records {
+        match &record.event {
+            Event::Fault { kind, .. } => {
+                if matches!(kind, Fault::Heal | Fault::Recovery) {
+                    failure_counts.retain(|&(time, _), _| time != last_fault_time);
+                }
+                last_fault_time = record.end;
+            }
+            Event::Failure {
+                node,
+                is_retryable: true,
+                ..
+            } if record.start > last_fault_time + CONVERGENCE_LIMIT
+                && history.nodes.get(node).is_none_or(|node| !node.is_removed) =>
+            {
+                *failure_counts.entry((last_fault_time, node)).or_default() += 1;
+            }
+            _ => {}
+        }
+    }
+    for ((time, node), count) in failure_counts {
+        if count > MAX_UNEXPLAINED_FAILURE_COUNT {
+            let description = format!(
+                "{node} failed {count} requests over {CONVERGENCE_LIMIT} ms after the last fault, at {time}"
+            );
+            report.add_violation("interface.endless_retries", description);
+        }
+    }
+}
+
 pub fn check_failures(history: &History, report: &mut Report) {
+    check_failures_end(history, report);
     // The time of each node's damage, until `weir verify` passes.
     let mut unrepaired = BTreeMap::new();
     let mut damaged_nodes = HashSet::new();

@@ -124,7 +124,9 @@ impl History {
                 Event::Observer { node, role } => {
                     nodes.entry(node.clone()).or_default().role = Some(*role)
                 }
-                Event::Manifest(manifest) => drop(manifests.insert(manifest.id, manifest.clone())),
+                Event::Manifest(manifest) => {
+                    manifests.insert(manifest.id, manifest.clone());
+                }
                 Event::Listing {
                     node,
                     added,
@@ -153,12 +155,20 @@ impl History {
                     first_acknowledged.entry(*id).or_insert(record.end);
                     // With more than two names, the response does not say which two have the manifest.
                     if *is_visible && hubs.len() == 2 {
-                        hubs.iter().for_each(|hub| add_shown(hub, &[*id]));
+                        for hub in hubs {
+                            add_shown(hub, &[*id]);
+                        }
                     }
                 }
-                Event::Withheld { id, missing } => drop(withheld.insert(*id, missing.clone())),
-                Event::Supplying { id, .. } => drop(supply_starts.insert(*id, record.start)),
-                Event::Supplied { id, .. } => drop(supplied.insert(*id)),
+                Event::Withheld { id, missing } => {
+                    withheld.insert(*id, missing.clone());
+                }
+                Event::Supplying { id, .. } => {
+                    supply_starts.insert(*id, record.start);
+                }
+                Event::Supplied { id, .. } => {
+                    supplied.insert(*id);
+                }
                 Event::Fault {
                     kind: Fault::EmptyDisk | Fault::OldDisk,
                     node: Some(node),
@@ -236,7 +246,7 @@ impl History {
                 && node_history
                     .first_shown
                     .get(&id)
-                    .is_some_and(|&visible_ids| !self.is_before(loss, visible_ids))
+                    .is_some_and(|&shown_time| !self.is_before(loss, shown_time))
                 && first_copy.is_none_or(|&copy| copy > loss)
         })
     }

@@ -3,6 +3,7 @@
 mod backup;
 mod content;
 mod convergence;
+mod coverage;
 mod deferral;
 mod durability;
 mod failure;
@@ -73,6 +74,7 @@ pub fn check_records(records: Vec<Record>, clock_error: Time) -> Report {
     token::check_tokens(&history, &mut report);
     backup::check_backups(&history, &mut report);
     count_operations(&history, &mut report);
+    coverage::check_coverage(&history, &mut report);
     report
 }
 

@@ -36,7 +36,7 @@ pub fn check_pulls(history: &History, report: &mut Report) {
             timeline
         });
         let end_index = timeline
-            .partition_point(|&(visible_ids, _)| history.is_before(visible_ids, record.start));
+            .partition_point(|&(shown_time, _)| history.is_before(shown_time, record.start));
         let start_index = checked_counts
             .insert((node, hub, glob), end_index)
             .unwrap_or(0)
@@ -52,9 +52,9 @@ pub fn check_pulls(history: &History, report: &mut Report) {
                     .is_some_and(|manifest| matches_glob(glob, &manifest.branch))
                 && !history.is_lost_with_disk(hub, *id, record.end)
         });
-        if let Some((visible_ids, id)) = absent {
+        if let Some((shown_time, id)) = absent {
             let description = format!(
-                "{node} pulled {glob} at {}, without {id}, which {hub} showed at {visible_ids}",
+                "{node} pulled {glob} at {}, without {id}, which {hub} showed at {shown_time}",
                 record.start
             );
             report.add_violation("interface.incomplete_pull", description);

@@ -199,6 +199,70 @@ fn empty_history_fails() {
 }
 
 #[test]
+fn history_must_cover_each_node_and_machine_and_a_tree_and_a_disk() {
+    let omissions: [fn(&Event) -> bool; 4] = [
+        |event| {
+            !matches!(
+                event,
+                Event::Acknowledged {
+                    is_visible: false,
+                    ..
+                }
+            )
+        },
+        |event| matches!(event, Event::Tree { .. }),
+        |event| matches!(event, Event::Disk { .. }),
+        |event| matches!(event, Event::Listing { node, .. } if node == "leaf"),
+    ];
+    for is_omitted in omissions {
+        let events = build_history()
+            .into_iter()
+            .filter(|(_, event)| !is_omitted(event));
+        let records = events.map(|(time, event)| Record {
+            start: time,
+            end: time,
+            event,
+        });
+        assert!(
+            check_records(records.collect(), 0)
+                .violations
+                .contains_key("history.incomplete")
+        );
+    }
+    let build_machine = |index| (0, Event::LeafMachine { index, count: 2 });
+    assert_violations([build_machine(0), build_machine(1)], &[]);
+    assert_violations([build_machine(0)], &["history.incomplete"]);
+}
+
+#[test]
+fn retryable_failures_must_end_after_the_last_fault() {
+    let build_failures = |start: Time| {
+        (start..start + 11).map(|time| {
+            (
+                time,
+                Event::Failure {
+                    node: "leaf".into(),
+                    request: "push".into(),
+                    code: "timeout".into(),
+                    message: String::new(),
+                    is_retryable: true,
+                },
+            )
+        })
+    };
+    assert_violations(build_failures(1000), &[]);
+    assert_violations(build_failures(61_000), &["interface.endless_retries"]);
+    let heal = (
+        62_000,
+        Event::Fault {
+            kind: Fault::Heal,
+            node: None,
+        },
+    );
+    assert_violations(build_failures(61_000).chain([heal]), &[]);
+}
+
+#[test]
 fn p1_requires_two_distinct_hubs() {
     assert_violations(
         [(50, build_acknowledgement(CHILD, &["hub-1", "hub-1"], true))],
@@ -250,7 +314,7 @@ fn p2_requires_the_committed_content() {
     );
     assert_violations(
         [(50, build_manifest(CHILD, &[ROOT], "main", "unknown"))],
-        &["P2.never_committed"],
+        &["P2.never_committed", "history.incomplete"],
     );
     assert_violations(
         [(50, build_manifest(CHILD, &[ROOT], "main", "root"))],
@@ -454,7 +518,7 @@ fn p5_requires_every_nodes_heads() {
         node: "silent".into(),
         role: Role::ShallowLeaf,
     };
-    assert_violations([(0, observer)], &["P5.no_answer"]);
+    assert_violations([(0, observer)], &["P5.no_answer", "history.incomplete"]);
 }
 
 #[test]

@@ -48,7 +48,9 @@ pub fn check_tokens(history: &History, report: &mut Report) {
             Event::Fault {
                 kind: Fault::RemoveHub,
                 node: Some(node),
-            } => drop(removed_hubs.insert(node)),
+            } => {
+                removed_hubs.insert(node);
+            }
             Event::TokenUsed {
                 node,
                 name,

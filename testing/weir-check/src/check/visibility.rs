@@ -27,7 +27,7 @@ pub fn check_visibility(history: &History, report: &mut Report) {
     for record in &history.records {
         match &record.event {
             Event::Observer { node, .. } => {
-                drop(replays.insert(node, Replay::new(&history.nodes[node])))
+                replays.insert(node, Replay::new(&history.nodes[node]));
             }
             Event::Listing {
                 node,
@@ -48,13 +48,15 @@ pub fn check_visibility(history: &History, report: &mut Report) {
                 }
                 report.add_count("complete_listings", 1);
                 let mut disappeared = absent.clone();
-                absent.iter().for_each(|id| _ = listed.remove(id));
-                unconfirmed.retain(|id, visible_ids| {
+                for id in absent {
+                    listed.remove(id);
+                }
+                unconfirmed.retain(|id, shown_time| {
                     if listed.contains(id) {
                         check_references(history, node, *id, listed, report);
                         return false;
                     }
-                    let is_due = history.is_before(*visible_ids, record.start);
+                    let is_due = history.is_before(*shown_time, record.start);
                     disappeared.extend((is_due && !absent.contains(id)).then_some(*id));
                     !is_due
                 });
@@ -62,29 +64,29 @@ pub fn check_visibility(history: &History, report: &mut Report) {
                     .into_iter()
                     .filter(|&id| !history.is_lost_with_disk(node, id, record.end))
                 {
-                    let visible_ids = node_history
+                    let shown_time = node_history
                         .first_shown
                         .get(&id)
                         .copied()
                         .unwrap_or_default();
                     let description = format!(
-                        "{node} showed {id} at {visible_ids}, but not at {}",
+                        "{node} showed {id} at {shown_time}, but not at {}",
                         record.start
                     );
                     report.add_violation("P3.disappeared", description);
                 }
             }
             Event::NotShown { node, id } => {
-                let visible_ids = history
+                let shown_time = history
                     .nodes
                     .get(node)
                     .and_then(|node| node.first_shown.get(id));
-                if let Some(&visible_ids) = visible_ids
-                    && history.is_before(visible_ids, record.start)
+                if let Some(&shown_time) = shown_time
+                    && history.is_before(shown_time, record.start)
                     && !history.is_lost_with_disk(node, *id, record.end)
                 {
                     let description = format!(
-                        "{node} showed {id} at {visible_ids}, but refused it at {}",
+                        "{node} showed {id} at {shown_time}, but refused it at {}",
                         record.start
                     );
                     report.add_violation("P3.refused", description);

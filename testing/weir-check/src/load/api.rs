@@ -106,7 +106,7 @@ impl<'a> Writer<'a> {
     pub fn push_root(&mut self) -> Option<String> {
         let tree = Tree::build_root();
         let entries = tree.0.keys().map(|path| build_entry(&tree, path)).collect();
-        let manifest = build_manifest(None, "main", "root", entries);
+        let manifest = build_manifest(None, "root", "root", entries);
         self.record_intent(&manifest, &tree);
         Some(self.push_manifest(&manifest)?.0)
     }

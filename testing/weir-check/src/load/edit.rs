@@ -41,17 +41,21 @@ pub fn edit_tree(previous: &Tree, random: &mut ChaCha8Rng, large_file_interval: 
     match random.random_range(0..12) {
         0 => tree.set_file(path, generate_text(random, 20)),
         1 => tree.set_file(path, String::new()),
-        2 => drop(tree.0.insert(
-            path,
-            (Mode::Executable, generate_text(random, 2).into_bytes()),
-        )),
-        3 => drop(tree.0.insert(path, (Mode::Symlink, b"../src".to_vec()))),
-        4 => drop(tree.0.remove(&path)),
-        5 => drop(
-            tree.0
-                .remove(&path)
-                .and_then(|file| tree.0.insert(other_path, file)),
-        ),
+        2 => {
+            let script = generate_text(random, 2).into_bytes();
+            tree.0.insert(path, (Mode::Executable, script));
+        }
+        3 => {
+            tree.0.insert(path, (Mode::Symlink, b"../src".to_vec()));
+        }
+        4 => {
+            tree.0.remove(&path);
+        }
+        5 => {
+            if let Some(file) = tree.0.remove(&path) {
+                tree.0.insert(other_path, file);
+            }
+        }
         _ => {}
     }
     if random.random_ratio(1, large_file_interval) {

@@ -63,7 +63,9 @@ impl<'a> Tokens<'a> {
                     .map(|()| active.pop_front().expect("a token is active"))
             };
             match (change, hubs.choose(&mut random)) {
-                (Ok(token), Some(hub)) => drop(self.use_token(hub, &token, false)),
+                (Ok(token), Some(hub)) => {
+                    self.use_token(hub, &token, false);
+                }
                 (Ok(_), None) => {}
                 (Err(failure), _) => failure.record_as(recorder, start, &operator.node, "token"),
             }

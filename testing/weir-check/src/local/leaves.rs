@@ -48,10 +48,9 @@ impl LocalLeaves {
     pub fn stop(&mut self) -> Result<()> {
         self.session.set_phase(Phase::Finished);
         let outcome = self.thread.take().map_or(Ok(Ok(())), JoinHandle::join);
-        self.machine
-            .leaves
-            .iter()
-            .for_each(|leaf| *leaf.daemon.lock() = None);
+        for leaf in &self.machine.leaves {
+            *leaf.daemon.lock() = None;
+        }
         outcome.map_err(|_| anyhow!("a client panicked"))?
     }
 

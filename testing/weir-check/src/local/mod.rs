@@ -95,9 +95,8 @@ pub fn run_local(options: LocalOptions) -> Result<Report> {
         let outcome = (0..options.round_count)
             .try_for_each(|_| injector.run_round())
             .and_then(|()| {
-                [session, &leaves.session]
-                    .iter()
-                    .for_each(|session| session.set_phase(Phase::Settling));
+                session.set_phase(Phase::Settling);
+                leaves.session.set_phase(Phase::Settling);
                 wait_for_convergence(session, &records_directory)
             });
         session.set_phase(Phase::Finished);
