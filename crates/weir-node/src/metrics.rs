@@ -32,10 +32,12 @@ pub(crate) enum Stage {
     Send,
     /// A checkpoint, index merge, scrub step or other job.
     BackgroundJob,
+    /// One flush of a hub's tip log.
+    TipLogFlush,
 }
 
 /// The label of each [`Stage`], in its order.
-const STAGE_NAMES: [&str; 7] = [
+const STAGE_NAMES: [&str; 8] = [
     "handshake",
     "verify",
     "queue",
@@ -43,6 +45,7 @@ const STAGE_NAMES: [&str; 7] = [
     "flush",
     "send",
     "background_job",
+    "tip_log_flush",
 ];
 
 /// What the driver measures itself. Clones share their values.

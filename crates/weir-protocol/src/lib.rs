@@ -7,6 +7,7 @@ mod error;
 mod handshake;
 mod listing;
 mod message;
+mod ordering;
 
 pub use admin::{
     Access, AdminChange, AdminKey, HubAddress, Membership, Removal, Token, hash_token,
@@ -22,3 +23,4 @@ pub use listing::{BranchRule, Listing, ListingQuery, find_depth};
 pub use message::{
     BatchHash, BatchIdentity, Condition, Digest, Message, NodeState, PeerState, Progress,
 };
+pub use ordering::OrderingMessage;

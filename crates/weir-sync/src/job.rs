@@ -7,15 +7,26 @@ use bytes::Bytes;
 use weir_format::{Batch, Lane, Origin};
 use weir_store::{FlushResult, JobResult, StoreError, VerifiedRecords};
 
-use crate::hub::{AdmittedPush, LostBatchRecoveryStep};
+use crate::hub::{AdmittedPush, BranchJobOutput, LostBatchRecoveryStep};
 use crate::inbound::{PreparedPush, WirePush};
 use crate::replica::{AbsentReferences, FetchRequest, FetchTarget};
 use crate::{ConnectionId, Listing, Message};
 
 /// Work that blocks on the disk.
 pub struct Job {
-    is_flush: bool,
+    kind: JobKind,
     work: Box<dyn FnOnce() -> Output + Send>,
+}
+
+/// Decides the thread of a [`Job`]. A flush must never queue behind a job of another kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JobKind {
+    /// The store's group commit.
+    StoreFlush,
+    /// A flush of a hub's tip log.
+    TipLogFlush,
+    /// Any other job.
+    Background,
 }
 
 /// The result of a [`Job`].
@@ -26,6 +37,7 @@ pub struct JobOutput(pub(crate) Output);
 pub(crate) enum Output {
     Flushed(FlushResult),
     Maintained(JobResult),
+    Branch(BranchJobOutput),
     /// A waiting batch was verified again, after its delta base arrived.
     BatchVerified {
         origin: Origin,
@@ -95,15 +107,29 @@ pub(crate) enum Output {
 
 impl Job {
     pub(crate) fn new(is_flush: bool, work: impl FnOnce() -> Output + Send + 'static) -> Self {
+        let kind = if is_flush {
+            JobKind::StoreFlush
+        } else {
+            JobKind::Background
+        };
+        Self::with_kind(kind, work)
+    }
+
+    pub(crate) fn with_kind(kind: JobKind, work: impl FnOnce() -> Output + Send + 'static) -> Self {
         Self {
-            is_flush,
+            kind,
             work: Box::new(work),
         }
     }
 
-    /// Whether this is the group commit, whose latency matters most.
+    /// The kind of the job.
+    pub fn kind(&self) -> JobKind {
+        self.kind
+    }
+
+    /// Whether this is a flush, whose latency matters most.
     pub fn is_flush(&self) -> bool {
-        self.is_flush
+        self.kind != JobKind::Background
     }
 
     /// Does the work.
@@ -116,7 +142,7 @@ impl fmt::Debug for Job {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter
             .debug_struct("Job")
-            .field("is_flush", &self.is_flush)
+            .field("kind", &self.kind)
             .finish_non_exhaustive()
     }
 }

@@ -18,7 +18,7 @@ pub use driver::{
 };
 pub use hub::Hub;
 pub use inbound::{Inbound, ParsedFrame};
-pub use job::{Job, JobOutput};
+pub use job::{Job, JobKind, JobOutput};
 pub use leaf::{Leaf, load_membership};
 pub use options::{HubOptions, LeafOptions, Scope, Tuning};
 pub use status::{Counters, FetchAttempts, PeerStatus, SharedState, Status};

@@ -104,6 +104,8 @@ pub struct Tuning {
     pub scrub_interval: Duration,
     /// The interval between comparisons of the visible set with another node's.
     pub digest_interval: Duration,
+    /// The timeouts and sizes of a hub's tip log.
+    pub consensus: weir_consensus::Tuning,
 }
 
 impl Default for Tuning {
@@ -127,6 +129,7 @@ impl Default for Tuning {
             max_deferred_count_per_token: weir_format::limits::MAX_DEFERRED_COUNT_PER_TOKEN,
             scrub_interval: Duration::from_secs(2),
             digest_interval: Duration::from_secs(5),
+            consensus: weir_consensus::Tuning::default(),
         }
     }
 }

@@ -2,9 +2,12 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, PoisonError, RwLock};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use weir_consensus::ConsensusStatus;
 use weir_format::Reference;
+use weir_protocol::LandingOutcome;
 
 use crate::{Membership, NodeState, Scope};
 
@@ -36,6 +39,8 @@ pub struct Status {
     pub backlog_batch_count: u64,
     /// Whether another node has the same vector and a different visible set. A reconciliation is then running.
     pub digest_alarm: bool,
+    /// A hub's part in the group that orders landings.
+    pub consensus: Option<ConsensusStatus>,
     pub counters: Counters,
 }
 
@@ -64,6 +69,14 @@ pub struct Counters {
     /// Acknowledgements by latency: entry `i` counts those under `2^i` times 250 microseconds that no earlier
     /// entry counts, and the last one counts the rest.
     pub acknowledgement_histogram: [u64; 16],
+    /// The landings that this hub's clients requested, by outcome.
+    pub successful_landing_count: u64,
+    pub conflicted_landing_count: u64,
+    pub refused_landing_count: u64,
+    /// The sum of the times from the request of each of those landings to its outcome.
+    pub landing_microseconds: u64,
+    /// Those landings by latency, in the buckets of `acknowledgement_histogram`.
+    pub landing_histogram: [u64; 16],
     pub refused_connection_count: u64,
     pub received_batch_count: u64,
     pub duplicate_batch_count: u64,
@@ -80,15 +93,28 @@ pub struct Counters {
 }
 
 impl Counters {
-    pub(crate) fn record_acknowledgement(&mut self, latency: std::time::Duration) {
-        let microseconds = latency.as_micros() as u64;
-        let bucket = (microseconds / 250)
-            .checked_ilog2()
-            .map_or(0, |exponent| exponent as usize + 1);
+    pub(crate) fn record_acknowledgement(&mut self, latency: Duration) {
         self.acknowledged_push_count += 1;
-        self.acknowledgement_microseconds += microseconds;
-        self.acknowledgement_histogram[bucket.min(self.acknowledgement_histogram.len() - 1)] += 1;
+        self.acknowledgement_microseconds += latency.as_micros() as u64;
+        add_to_histogram(&mut self.acknowledgement_histogram, latency);
     }
+
+    pub(crate) fn record_landing(&mut self, outcome: &LandingOutcome, latency: Duration) {
+        match outcome {
+            LandingOutcome::Landed { .. } => self.successful_landing_count += 1,
+            LandingOutcome::Conflicted { .. } => self.conflicted_landing_count += 1,
+            LandingOutcome::Refused { .. } => self.refused_landing_count += 1,
+        }
+        self.landing_microseconds += latency.as_micros() as u64;
+        add_to_histogram(&mut self.landing_histogram, latency);
+    }
+}
+
+fn add_to_histogram(histogram: &mut [u64], latency: Duration) {
+    let bucket = (latency.as_micros() / 250)
+        .checked_ilog2()
+        .map_or(0, |exponent| exponent as usize + 1);
+    histogram[bucket.min(histogram.len() - 1)] += 1;
 }
 
 /// The requests that a node has made for what one deferred artifact lacks (I8).

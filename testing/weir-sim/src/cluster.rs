@@ -226,7 +226,9 @@ impl Cluster {
                     unix_time,
                     tuning,
                 };
-                Box::new(Hub::new(Time::ZERO, options, writer, &recovery)?)
+                // The tip log shares the store's disk, so that each fault hits both.
+                let disk = Arc::new(node.disk.clone());
+                Box::new(Hub::new(Time::ZERO, options, writer, &recovery, disk)?)
             }
             Role::Leaf(kind) => {
                 let options = LeafOptions {

@@ -137,6 +137,10 @@ impl Scenario {
                 min_bulk_rate: if seed.is_multiple_of(2) { 10e3 } else { 8e6 },
                 scrub_interval: Duration::from_millis(choose(random, &[300, 2000])),
                 digest_interval: Duration::from_secs(digest_seconds),
+                consensus: weir_consensus::Tuning {
+                    log_file_bytes: 2 << 10,
+                    ..weir_consensus::Tuning::default()
+                },
                 ..Tuning::default()
             },
         }
@@ -253,9 +257,9 @@ fn draw_scoped_leaf(random: &mut ChaCha8Rng) -> LeafKind {
         &[
             (&[][..], Some(1)),
             (&[], Some(3)),
-            (&["main"], None),
-            (&["main"], Some(1)),
-            (&["main"], Some(1)),
+            (&["trunk"], None),
+            (&["trunk"], Some(1)),
+            (&["trunk"], Some(1)),
             (&["topic-*"], Some(2)),
         ],
     );

@@ -4,51 +4,57 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc;
 use std::time::Instant;
 
-use weir_sync::{Input, Job};
+use weir_sync::{Input, Job, JobKind};
 
 use super::{DriverHandle, Event, StopReason};
 use crate::error::{IoContext, NodeError};
 use crate::metrics::Stage;
 
-/// Runs flushes on a thread of their own, so that none queues behind another job, and the other jobs on
+/// Runs each kind of flush on a thread of its own, so that none queues behind another job, and the other jobs on
 /// tokio's blocking pool, whose threads exit when idle.
 pub(super) struct JobRunner {
     handle: DriverHandle,
-    flushes: mpsc::Sender<Job>,
+    store_flushes: mpsc::Sender<Job>,
+    /// Only a hub has a tip log.
+    tip_log_flushes: Option<mpsc::Sender<Job>>,
     running_count: usize,
 }
 
 impl JobRunner {
-    pub fn start(handle: DriverHandle) -> Result<Self, NodeError> {
-        let (flushes, receiver) = mpsc::channel();
-        let thread_handle = handle.clone();
-        std::thread::Builder::new()
-            .name("weir-flush".into())
-            .spawn(move || {
-                for job in receiver {
-                    thread_handle.flush_timer().begin_step(Instant::now());
-                    run_job(&thread_handle, job, Stage::Flush);
-                    thread_handle.flush_timer().end_step();
-                }
-            })
-            .with_operation(|| "start the flush thread".into())?;
+    pub fn start(handle: DriverHandle, is_hub: bool) -> Result<Self, NodeError> {
+        let store_flushes = start_flush_thread("weir-flush", handle.clone(), |handle, job| {
+            handle.flush_timer().begin_step(Instant::now());
+            run_job(handle, job, Stage::Flush);
+            handle.flush_timer().end_step();
+        })?;
+        let tip_log_flushes = if is_hub {
+            let run = |handle: &DriverHandle, job| run_job(handle, job, Stage::TipLogFlush);
+            Some(start_flush_thread("weir-tip-log", handle.clone(), run)?)
+        } else {
+            None
+        };
         Ok(Self {
             handle,
-            flushes,
+            store_flushes,
+            tip_log_flushes,
             running_count: 0,
         })
     }
 
     pub fn start_job(&mut self, job: Job) {
         self.running_count += 1;
-        if job.is_flush() {
-            self.flushes
-                .send(job)
-                .expect("the flush thread runs until its sender is dropped");
-        } else {
-            let handle = self.handle.clone();
-            tokio::task::spawn_blocking(move || run_job(&handle, job, Stage::BackgroundJob));
-        }
+        let flushes = match job.kind() {
+            JobKind::StoreFlush => &self.store_flushes,
+            JobKind::TipLogFlush => self.tip_log_flushes.as_ref().expect("the node is a hub"),
+            JobKind::Background => {
+                let handle = self.handle.clone();
+                tokio::task::spawn_blocking(move || run_job(&handle, job, Stage::BackgroundJob));
+                return;
+            }
+        };
+        flushes
+            .send(job)
+            .expect("a flush thread runs until its sender is dropped");
     }
 
     pub fn count_finished_job(&mut self) {
@@ -58,6 +64,23 @@ impl JobRunner {
     pub fn is_idle(&self) -> bool {
         self.running_count == 0
     }
+}
+
+fn start_flush_thread(
+    name: &str,
+    handle: DriverHandle,
+    run: fn(&DriverHandle, Job),
+) -> Result<mpsc::Sender<Job>, NodeError> {
+    let (sender, receiver) = mpsc::channel();
+    std::thread::Builder::new()
+        .name(name.into())
+        .spawn(move || {
+            for job in receiver {
+                run(&handle, job);
+            }
+        })
+        .with_operation(|| format!("start the thread {name}"))?;
+    Ok(sender)
 }
 
 fn run_job(handle: &DriverHandle, job: Job, stage: Stage) {

@@ -93,7 +93,7 @@ pub(crate) fn start_driver(
         machine,
         start_time,
         unix_time: 0,
-        jobs: JobRunner::start(handle.clone())?,
+        jobs: JobRunner::start(handle.clone(), recorded_position.is_some())?,
         handle: handle.clone(),
         dialer: Arc::new(dialer),
         recorded_position,

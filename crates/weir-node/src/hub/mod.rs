@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use weir_format::Id;
+use weir_store::disk::FileDisk;
 use weir_store::{Store, StoreError, StoreOptions, VerifiedRecords};
 use weir_sync::{
     ErrorCode, Hub, HubOptions, Request, Response, SharedState, Status, SyncError, Token, Tuning,
@@ -20,12 +21,14 @@ pub use recent::RecentPushes;
 
 use crate::config::HubConfig;
 use crate::driver::{Dialer, DriverHandle, StopReason, get_unix_time, start_driver};
-use crate::error::NodeError;
+use crate::error::{IoContext, NodeError};
 use crate::metrics::render_metrics;
 use crate::storage::{RELEASE_TIMEOUT, lock_directory, open_store};
 use crate::tls::{ServerStream, WIRE_PROTOCOL, build_client_config, build_server_config};
 use recent::CounterHistory;
 
+/// The subdirectory of the data directory that holds the tip log.
+const TIP_LOG_DIRECTORY: &str = "consensus";
 /// The first and the longest pause before a failed store is opened again.
 const REOPEN_DELAYS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(30));
 
@@ -158,7 +161,17 @@ fn recover_state_machine(config: HubConfig) -> Result<(std::fs::File, Hub), Node
         unix_time: get_unix_time(),
         tuning: Tuning::default(),
     };
-    Ok((lock, Hub::new(Duration::ZERO, options, writer, &recovery)?))
+    let directory = config.data_directory.join(TIP_LOG_DIRECTORY);
+    let tip_log_disk =
+        FileDisk::open(&directory).with_operation(|| format!("open {}", directory.display()))?;
+    let hub = Hub::new(
+        Duration::ZERO,
+        options,
+        writer,
+        &recovery,
+        Arc::new(tip_log_disk),
+    )?;
+    Ok((lock, hub))
 }
 
 /// A cloneable handle to a running hub.

@@ -92,6 +92,9 @@ impl Hub {
             format!("{}/{}", token.name, hello.name).into(),
             &hello,
         );
+        if hello.lane == Lane::Small {
+            self.branches.attach_connection(&mut self.replica, id);
+        }
         if hello.lane == Lane::Small && self.is_answering_clients() {
             self.send_hub_changes(id);
             self.replica.restart_missing_fetches(id);

@@ -72,6 +72,8 @@ impl Hub {
         self.replica
             .shared
             .set_membership(self.administration.membership.clone());
+        self.branches
+            .set_membership(&self.administration.membership);
         self.update_peers();
         self.disconnect_invalid_clients();
         if self.administration.membership.list_hub_changes() != previous_changes {

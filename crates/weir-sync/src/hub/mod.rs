@@ -1,5 +1,6 @@
 //! The hub: it accepts pushes, replicates every stream with its peers, and serves the feed.
 
+mod branches;
 mod clients;
 mod conditions;
 mod lag;
@@ -17,8 +18,10 @@ use std::time::Duration;
 
 use rand::Rng;
 use weir_format::{Lane, Origin};
+use weir_store::disk::Disk;
 use weir_store::{Published, RecoveryReport, Store, StoreError, StoreWriter};
 
+pub(crate) use self::branches::BranchJobOutput;
 pub(crate) use self::lost_batch_recovery::LostBatchRecoveryStep;
 use self::peers::Peer;
 pub(crate) use self::pushes::AdmittedPush;
@@ -41,18 +44,20 @@ pub struct Hub {
     /// The conditions of this hub's pushes and of its peers' that do not hold here yet.
     conditions: conditions::Conditions,
     listings: listings::Listings,
+    branches: branches::Branches,
     quotas: clients::Quotas,
     recovery: recovery::Recovery,
     lost_batch_recovery: lost_batch_recovery::LostBatchRecovery,
 }
 
 impl Hub {
-    /// Starts a hub on the two results of [`StoreWriter::open`].
+    /// Starts a hub on the two results of [`StoreWriter::open`], with its tip log on `tip_log_disk`.
     pub fn new(
         now: Time,
         options: HubOptions,
         writer: StoreWriter,
         report: &RecoveryReport,
+        tip_log_disk: Arc<dyn Disk>,
     ) -> Result<Self, StoreError> {
         let administration = membership::Administration::new(&options);
         let mut replica = Replica::new(
@@ -70,6 +75,7 @@ impl Hub {
         let mut hub = Self {
             recovery: recovery::Recovery::new(&replica),
             lost_batch_recovery: lost_batch_recovery::LostBatchRecovery::load(&replica),
+            branches: branches::Branches::open(&mut replica, tip_log_disk)?,
             replica,
             origins,
             peers: BTreeMap::new(),
@@ -94,6 +100,7 @@ impl Hub {
                 Event::Closed(id, reason) => {
                     self.remove_connection_pushes(id);
                     self.remove_listings(id);
+                    self.branches.handle_closed(&self.replica, id);
                     self.handle_peer_closed(id, &reason);
                 }
                 Event::Published(published) => self.handle_published(&published),
@@ -117,6 +124,9 @@ impl Hub {
                     sequence,
                     result,
                 }) => self.finish_batch_hash(origin, sequence, result),
+                Event::JobFinished(Output::Branch(output)) => {
+                    self.branches.finish_job(&mut self.replica, output)
+                }
                 Event::JobFinished(Output::QuotasCounted(tokens)) => {
                     self.quotas.finish_count(tokens)
                 }
@@ -129,7 +139,10 @@ impl Hub {
                     unreachable!("only a leaf causes {event:?}")
                 }
                 Event::Request(request_id, request) => self.handle_request(request_id, request),
-                Event::RequestCancelled(request_id) => self.cancel_local_push(request_id),
+                Event::RequestCancelled(request_id) => {
+                    self.cancel_local_push(request_id);
+                    self.branches.cancel_local_request(request_id);
+                }
             }
         }
     }
@@ -156,7 +169,10 @@ impl Hub {
                     .send(id, &Message::Position { request_id, vector });
             }
             Message::List { request_id, query } => self.handle_listing_query(id, request_id, query),
-            Message::Branch(_) => {}
+            Message::Branch(message) => {
+                self.branches
+                    .handle_branch_message(&mut self.replica, id, message)
+            }
             Message::FindAbsent {
                 request_id,
                 references,
@@ -167,7 +183,10 @@ impl Hub {
                 references,
             ),
             _ if !is_peer => self.replica.refuse_message(id),
-            Message::Ordering(_) => {}
+            Message::Ordering(body) => {
+                self.branches
+                    .handle_ordering_message(&mut self.replica, id, &body)
+            }
             Message::Synchronize(state) => self.handle_synchronize(&name, state),
             Message::Progress(progress) => self.handle_peer_progress(id, &name, &progress),
             Message::SubscribeOrigin { origin, after } => {
@@ -212,6 +231,10 @@ impl Hub {
             } => {
                 self.handle_local_push(request_id, records, require_visible, &sender);
             }
+            Request::Branch(request) => {
+                self.branches
+                    .handle_local_request(&mut self.replica, request_id, request)
+            }
             Request::WaitUntilVisible { id } => {
                 self.replica.wait_until_visible(request_id, id);
             }
@@ -228,6 +251,8 @@ impl Hub {
         self.wake_conditions(published);
         self.announce_durable_batches(&published.batches);
         if !published.visible.is_empty() {
+            self.branches
+                .handle_visible(&mut self.replica, &published.visible);
             self.wake_listings();
         }
     }
@@ -332,6 +357,8 @@ impl StateMachine for Hub {
         }
         self.update_sources(is_tick);
         self.append_pushes();
+        self.branches
+            .poll(&mut self.replica, self.recovery.is_stopping);
         self.replica.begin_output(true);
         self.send_confirmations();
         self.send_announcements();
@@ -358,6 +385,7 @@ impl StateMachine for Hub {
                 .map(|peer| peer.get_status(&self.replica, now))
                 .collect(),
             unacknowledged_count: self.pushes.count_pending() as u64,
+            consensus: Some(self.branches.get_status()),
             backlog_batch_count: self.count_backlog(),
             ..self.replica.get_status(now)
         }

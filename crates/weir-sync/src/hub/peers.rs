@@ -151,6 +151,7 @@ impl Hub {
             .filter(|&replaced_id| replaced_id != id);
         peer.failure_count = 0;
         if lane == Lane::Small {
+            self.branches.attach_connection(&mut self.replica, id);
             (peer.state, peer.probe) = (None, None);
             peer.synchronize_count += 1;
             peer.remembered = peer.get_announced();

@@ -216,7 +216,8 @@ impl Replica {
         }
     }
 
-    pub(super) fn send_frames(&mut self, id: ConnectionId, frames: Bytes) {
+    /// Sends encoded messages.
+    pub fn send_frames(&mut self, id: ConnectionId, frames: Bytes) {
         match self.bulk_sender.get_partial_frame(id) {
             Some(parts) => parts.push_back(frames),
             None => self.write_frames(id, frames),

@@ -75,6 +75,10 @@ impl Storage {
         self.writer.get_staged_bytes()
     }
 
+    pub fn get_staged_position(&self) -> LogPosition {
+        self.staged_position
+    }
+
     pub fn is_durable(&self, position: LogPosition) -> bool {
         position <= self.durable_position
     }

@@ -18,7 +18,7 @@ use crate::node::{Node, NodeIndex, Role};
 use crate::report::CheckResult;
 use crate::scenario::{LeafKind, choose};
 
-pub(super) const BRANCHES: [&str; 4] = ["main", "main", "topic-a", "topic-b"];
+pub(super) const BRANCHES: [&str; 4] = ["trunk", "trunk", "topic-a", "topic-b"];
 
 fn list_head_ids(store: &Store, branch: Option<&str>) -> Vec<Id> {
     let heads = store.list_heads(
@@ -217,7 +217,7 @@ impl Agents {
         let (branch, parent) = if is_storm {
             let head = heads.iter().min();
             (
-                "main",
+                "trunk",
                 head.map(|&head| find_fork_point(cluster, &store, head)),
             )
         } else {
@@ -252,10 +252,10 @@ impl Agents {
         let Some((node_index, store)) = choose_leaf(cluster) else {
             return;
         };
-        let heads = list_head_ids(&store, Some("main"));
+        let heads = list_head_ids(&store, Some("trunk"));
         if heads.len() > 1 {
             cluster.statistics.count("merges");
-            let commit = make_merge(&mut cluster.model, "main", heads);
+            let commit = make_merge(&mut cluster.model, "trunk", heads);
             self.write_commit(cluster, node_index, &store, commit);
         }
     }

@@ -267,6 +267,7 @@ impl Hub {
                 .peers
                 .iter()
                 .any(|(name, peer)| self.is_waiting_for(name, peer, true))
+            && self.branches.has_recovered(&self.replica.store)
             && (self.recovery.loss.is_none() || self.record_completion())
         {
             self.recovery.is_complete = true;

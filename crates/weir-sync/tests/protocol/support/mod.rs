@@ -147,7 +147,9 @@ impl Cluster {
             unix_time: 0,
             tuning: self.tuning.clone(),
         };
-        let hub = Hub::new(self.network.now, options, writer, &report).unwrap();
+        // The tip log shares the store's disk, so that each fault hits both.
+        let disk = Arc::new(self.network.get_node(name).disk.clone());
+        let hub = Hub::new(self.network.now, options, writer, &report, disk).unwrap();
         self.network.get_node(name).machine = Some(Box::new(hub));
     }
 

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use bytes::{Buf, Bytes, BytesMut};
 use weir_store::disk::MemoryDisk;
 use weir_sync::{
-    Action, ConnectionId, Endpoint, FRAME_HEADER_BYTES, Inbound, Input, Job, Message, ParsedFrame,
-    Response, StateMachine, SyncError, Time, parse_frame_header,
+    Action, ConnectionId, Endpoint, FRAME_HEADER_BYTES, Inbound, Input, Job, JobKind, Message,
+    ParsedFrame, Response, StateMachine, SyncError, Time, parse_frame_header,
 };
 
 const LATENCY: Duration = Duration::from_millis(1);
@@ -23,6 +23,8 @@ pub struct Node {
     pub recorded_position: Option<Bytes>,
     pub relay: Option<String>,
     pub is_paused: bool,
+    /// The jobs that do not finish while this is set.
+    pub hung_job_kind: Option<JobKind>,
     /// The bytes a second of a first-in, first-out link that all of the node's connections send through.
     pub link_rate: Option<f64>,
     link_free_time: Time,
@@ -75,6 +77,7 @@ impl Network {
             recorded_position: None,
             relay: None,
             is_paused: false,
+            hung_job_kind: None,
             link_rate: None,
             link_free_time: Time::ZERO,
             replies: BTreeMap::new(),
@@ -236,7 +239,11 @@ impl Network {
             .values()
             .filter(|node| !node.is_paused)
             .flat_map(|node| {
-                node.jobs.iter().map(|(time, _)| *time).chain(
+                let jobs = node
+                    .jobs
+                    .iter()
+                    .filter(|(_, job)| Some(job.kind()) != node.hung_job_kind);
+                jobs.map(|(time, _)| *time).chain(
                     node.machine
                         .as_ref()
                         .map(|machine| machine.get_next_timeout()),
@@ -307,7 +314,9 @@ impl Network {
         let Some(machine) = node.machine.as_mut().filter(|_| !node.is_paused) else {
             return;
         };
-        for (_, job) in node.jobs.extract_if(.., |(time, _)| *time <= now) {
+        let is_due =
+            |(time, job): &mut (Time, Job)| *time <= now && Some(job.kind()) != node.hung_job_kind;
+        for (_, job) in node.jobs.extract_if(.., is_due) {
             let input = Input::JobFinished(job.run());
             measure_time(&mut node.busy_time, || machine.handle_input(now, input));
             node.needs_poll = true;

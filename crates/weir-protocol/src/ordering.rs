@@ -1,0 +1,168 @@
+//! What hubs exchange to order the tips of protected branches: the body of [`crate::Message::Ordering`].
+
+use bytes::Bytes;
+use weir_format::codec::{Reader, write_varint};
+use weir_format::{FormatError, Id};
+
+use crate::codec::{read_error, write_error, write_list};
+use crate::{BranchRequest, BranchResponse, SyncError};
+
+/// A message between two hubs about the tip log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum OrderingMessage {
+    /// A message of the consensus group, which encodes it.
+    Consensus(Bytes),
+    /// Passes a client's request to the leader.
+    Forward {
+        /// The sender's number for the request. It does not repeat after a restart.
+        request_id: u64,
+        /// The request.
+        request: BranchRequest,
+        /// Whether the request is a landing whose source is visible on the sender.
+        is_source_visible: bool,
+    },
+    /// Answers a [`Self::Forward`].
+    Answer {
+        /// The number of the request.
+        request_id: u64,
+        /// The response, or a retryable error.
+        result: Result<BranchResponse, SyncError>,
+    },
+    /// Answers a [`Self::Forward`] to a hub that does not lead, or has ceased to. A landing may still commit.
+    NotLeader {
+        /// The number of the request.
+        request_id: u64,
+    },
+    /// From the leader: asks for a [`Self::Visible`] as soon as each of these sources is visible on the receiver.
+    WatchVisible(Vec<Id>),
+    /// These manifests are visible on the sender.
+    Visible(Vec<Id>),
+}
+
+impl OrderingMessage {
+    /// Returns the wire encoding.
+    pub fn encode(&self) -> Bytes {
+        let mut output = Vec::new();
+        let write_id = |output: &mut Vec<u8>, id: &Id| output.extend_from_slice(&id.0);
+        match self {
+            Self::Consensus(payload) => {
+                output.push(0);
+                output.extend_from_slice(payload);
+            }
+            Self::Forward {
+                request_id,
+                request,
+                is_source_visible,
+            } => {
+                output.push(1);
+                write_varint(&mut output, *request_id);
+                request.write_to(&mut output);
+                output.push(u8::from(*is_source_visible));
+            }
+            Self::Answer {
+                request_id,
+                result: Ok(response),
+            } => {
+                output.push(2);
+                write_varint(&mut output, *request_id);
+                response.write_to(&mut output);
+            }
+            Self::Answer {
+                request_id,
+                result: Err(error),
+            } => {
+                output.push(3);
+                write_varint(&mut output, *request_id);
+                write_error(&mut output, error);
+            }
+            Self::NotLeader { request_id } => {
+                output.push(4);
+                write_varint(&mut output, *request_id);
+            }
+            Self::WatchVisible(ids) => {
+                output.push(5);
+                write_list(&mut output, ids, write_id);
+            }
+            Self::Visible(ids) => {
+                output.push(6);
+                write_list(&mut output, ids, write_id);
+            }
+        }
+        output.into()
+    }
+
+    /// Reads what [`Self::encode`] returned.
+    pub fn decode(body: &Bytes) -> Result<Self, FormatError> {
+        let mut reader = Reader::new(body);
+        let message = match reader.read_byte("ordering message")? {
+            0 => return Ok(Self::Consensus(body.slice(1..))),
+            1 => Self::Forward {
+                request_id: reader.read_varint("request id")?,
+                request: BranchRequest::read_from(&mut reader)?,
+                is_source_visible: reader.read_byte("source visibility")? == 1,
+            },
+            2 => Self::Answer {
+                request_id: reader.read_varint("request id")?,
+                result: Ok(BranchResponse::read_from(&mut reader)?),
+            },
+            3 => Self::Answer {
+                request_id: reader.read_varint("request id")?,
+                result: Err(read_error(&mut reader)?),
+            },
+            4 => Self::NotLeader {
+                request_id: reader.read_varint("request id")?,
+            },
+            5 => Self::WatchVisible(read_ids(&mut reader)?),
+            6 => Self::Visible(read_ids(&mut reader)?),
+            tag => {
+                let reason = format!("unknown value {tag}");
+                return Err(FormatError::malformed("ordering message", reason));
+            }
+        };
+        reader.finish("ordering message")?;
+        Ok(message)
+    }
+}
+
+fn read_ids(reader: &mut Reader<'_>) -> Result<Vec<Id>, FormatError> {
+    (0..reader.read_varint("id count")?)
+        .map(|_| reader.read_id("source"))
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ErrorCode;
+
+    #[test]
+    fn messages_round_trip_and_their_prefixes_are_refused() {
+        let request_id = u64::MAX;
+        let messages = [
+            OrderingMessage::Consensus(Bytes::new()),
+            OrderingMessage::Forward {
+                request_id,
+                request: BranchRequest::ConfirmTips,
+                is_source_visible: true,
+            },
+            OrderingMessage::Answer {
+                request_id,
+                result: Ok(BranchResponse::ConfirmedTips(Vec::new())),
+            },
+            OrderingMessage::Answer {
+                request_id,
+                result: Err(SyncError::new(ErrorCode::Unavailable, "no leader")),
+            },
+            OrderingMessage::NotLeader { request_id },
+            OrderingMessage::WatchVisible(vec![Id([1; 32]), Id([2; 32])]),
+            OrderingMessage::Visible(vec![Id([3; 32])]),
+        ];
+        for message in messages {
+            let body = message.encode();
+            assert_eq!(OrderingMessage::decode(&body), Ok(message));
+            for length in 0..body.len() {
+                assert!(OrderingMessage::decode(&body.slice(..length)).is_err());
+            }
+        }
+    }
+}

@@ -1,0 +1,379 @@
+//! The requests that this hub serves while it is the leader.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
+
+use weir_consensus::{BranchChange, Consensus, Leadership, NotLeader};
+use weir_format::{Id, LandingTerm, Lane};
+use weir_history::History;
+use weir_landing::{Answer, Leader, Proposal};
+use weir_protocol::{
+    BranchRecord, BranchRequest, BranchResponse, LandingOutcome, LandingRequest, OrderingMessage,
+    TipPosition,
+};
+use weir_store::VerifiedRecords;
+
+use super::BranchJobOutput;
+use super::mesh::Mesh;
+use super::sources::SourceQuorum;
+use crate::job::Output;
+use crate::replica::Replica;
+use crate::{ErrorCode, SyncError};
+
+/// The most unanswered landings on the leader. Further ones are refused as retryable.
+const MAX_PENDING_LANDING_COUNT: usize = 32_768;
+
+/// The hub that forwarded a request, and its number for it.
+pub(super) struct Origin {
+    pub(super) hub: Arc<str>,
+    pub(super) request_id: u64,
+}
+
+impl Origin {
+    /// Makes the hub send the request again, to the next leader.
+    pub(super) fn redirect(self, replica: &mut Replica, mesh: &mut Mesh) {
+        let request_id = self.request_id;
+        mesh.send(
+            replica,
+            &self.hub,
+            OrderingMessage::NotLeader { request_id },
+        );
+    }
+
+    fn answer(
+        self,
+        replica: &mut Replica,
+        mesh: &mut Mesh,
+        result: Result<BranchResponse, SyncError>,
+    ) {
+        let request_id = self.request_id;
+        mesh.send(
+            replica,
+            &self.hub,
+            OrderingMessage::Answer { request_id, result },
+        );
+    }
+}
+
+/// A landing with all the concurrent requests for it. Retries of a slow merge thus share one.
+struct PendingLanding {
+    key: (Id, String),
+    origins: Vec<Origin>,
+}
+
+/// An answer that needs proof that this hub still leads.
+struct PendingRead {
+    origin: Origin,
+    /// An outcome that commits no entry. Without one, the answer is the committed records.
+    outcome: Option<LandingOutcome>,
+}
+
+pub(super) struct Leading {
+    /// Tells this leadership's jobs from those of an earlier one.
+    number: u64,
+    leadership: Leadership,
+    leader: Leader,
+    quorum: SourceQuorum,
+    /// By ticket.
+    landings: BTreeMap<u64, PendingLanding>,
+    /// The ticket of each source and branch.
+    tickets: BTreeMap<(Id, String), u64>,
+    /// The tickets that have been answered since the last poll.
+    answers: Vec<(u64, Result<Answer, SyncError>)>,
+    unstarted_reads: Vec<PendingRead>,
+    reads: BTreeMap<u64, Vec<PendingRead>>,
+}
+
+impl Leading {
+    pub(super) fn new(
+        replica: &mut Replica,
+        consensus: &Consensus,
+        history: &History,
+        leadership: Leadership,
+    ) -> Self {
+        let term = LandingTerm {
+            epoch: leadership.epoch,
+            term: leadership.term,
+        };
+        Self {
+            number: replica.allocate_number(),
+            leadership,
+            leader: Leader::new(
+                replica.store.clone(),
+                history.clone(),
+                term,
+                consensus.list_records(),
+                &consensus.list_adopting_branches(),
+            ),
+            quorum: SourceQuorum::default(),
+            landings: BTreeMap::new(),
+            tickets: BTreeMap::new(),
+            answers: Vec::new(),
+            unstarted_reads: Vec::new(),
+            reads: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn add_request(
+        &mut self,
+        replica: &mut Replica,
+        origin: Origin,
+        request: BranchRequest,
+        is_source_visible: bool,
+    ) {
+        match request {
+            BranchRequest::ConfirmTips => self.unstarted_reads.push(PendingRead {
+                origin,
+                outcome: None,
+            }),
+            BranchRequest::Land(request) => {
+                let (hub, source) = (origin.hub.clone(), request.source);
+                self.add_landing(replica, origin, request);
+                if is_source_visible {
+                    self.quorum.add_holder(&hub, source);
+                }
+                // An error is found again when the quorum asks this hub.
+                if matches!(replica.store.is_visible(source), Ok(true)) {
+                    self.quorum.add_holder(&replica.name, source);
+                }
+            }
+        }
+    }
+
+    pub(super) fn add_source_holder(&mut self, hub: &Arc<str>, ids: &[Id]) {
+        for &id in ids {
+            self.quorum.add_holder(hub, id);
+        }
+    }
+
+    pub(super) fn finish_job(
+        &mut self,
+        replica: &mut Replica,
+        consensus: &mut Consensus,
+        number: u64,
+        output: weir_landing::JobOutput,
+    ) {
+        if number == self.number {
+            let (leader, mut host) = self.borrow_leader(replica, consensus);
+            leader.finish_job(output, &mut host);
+        }
+    }
+
+    /// Takes a record that an entry of `term` has committed. Another leader's entry may have the index of a proposal.
+    pub(super) fn handle_commit(
+        &mut self,
+        replica: &mut Replica,
+        consensus: &mut Consensus,
+        term: u64,
+        record: BranchRecord,
+    ) {
+        if term == self.leadership.term {
+            let (leader, mut host) = self.borrow_leader(replica, consensus);
+            leader.handle_commit(record, &mut host);
+        }
+    }
+
+    pub(super) fn poll(
+        &mut self,
+        replica: &mut Replica,
+        consensus: &mut Consensus,
+        mesh: &mut Mesh,
+    ) {
+        for (ticket, result) in self.quorum.poll(replica, consensus, mesh) {
+            match result {
+                Ok(request) => self.leader.land(ticket, request),
+                Err(error) => self.answers.push((ticket, Err(error))),
+            }
+        }
+        let (leader, mut host) = self.borrow_leader(replica, consensus);
+        if let Err(error) = leader.poll(host.replica.now, &mut host) {
+            replica.stop_if_failed(&error);
+        }
+        self.send_answers(replica, mesh);
+        if !self.unstarted_reads.is_empty() {
+            // Each read starts after its requests arrived (I11).
+            let read_id = replica.allocate_number();
+            self.reads
+                .insert(read_id, std::mem::take(&mut self.unstarted_reads));
+            if let Err(error) = consensus.start_read(read_id) {
+                self.finish_read(replica, consensus, mesh, read_id, Err(error));
+            }
+        }
+    }
+
+    pub(super) fn finish_read(
+        &mut self,
+        replica: &mut Replica,
+        consensus: &Consensus,
+        mesh: &mut Mesh,
+        read_id: u64,
+        result: Result<(), NotLeader>,
+    ) {
+        for PendingRead { origin, outcome } in self.reads.remove(&read_id).unwrap_or_default() {
+            if result.is_err() {
+                origin.redirect(replica, mesh);
+                continue;
+            }
+            let response = match outcome {
+                Some(outcome) => BranchResponse::Landing(outcome),
+                None => BranchResponse::ConfirmedTips(consensus.list_records()),
+            };
+            origin.answer(replica, mesh, Ok(response));
+        }
+    }
+
+    /// Ends the leadership. The next leader finds by ancestry which of the unanswered landings have committed.
+    pub(super) fn redirect_requests(mut self, replica: &mut Replica, mesh: &mut Mesh) {
+        self.send_answers(replica, mesh);
+        for origin in self
+            .landings
+            .into_values()
+            .flat_map(|landing| landing.origins)
+        {
+            origin.redirect(replica, mesh);
+        }
+        for read in self
+            .reads
+            .into_values()
+            .flatten()
+            .chain(self.unstarted_reads)
+        {
+            read.origin.redirect(replica, mesh);
+        }
+    }
+
+    fn add_landing(&mut self, replica: &mut Replica, origin: Origin, request: LandingRequest) {
+        let key = (request.source, request.branch.clone());
+        let ticket = match self.tickets.entry(key.clone()) {
+            Entry::Occupied(entry) => {
+                let landing = self
+                    .landings
+                    .get_mut(entry.get())
+                    .expect("a ticket has a landing");
+                return landing.origins.push(origin);
+            }
+            Entry::Vacant(entry) => *entry.insert(replica.allocate_number()),
+        };
+        self.landings.insert(
+            ticket,
+            PendingLanding {
+                key,
+                origins: vec![origin],
+            },
+        );
+        if self.landings.len() > MAX_PENDING_LANDING_COUNT {
+            let message = format!(
+                "the leader {} has more than {MAX_PENDING_LANDING_COUNT} unanswered landings",
+                replica.name
+            );
+            self.answers
+                .push((ticket, Err(SyncError::new(ErrorCode::Overloaded, message))));
+        } else {
+            self.quorum.add_landing(replica.now, ticket, request);
+        }
+    }
+
+    fn send_answers(&mut self, replica: &mut Replica, mesh: &mut Mesh) {
+        for (ticket, mut result) in std::mem::take(&mut self.answers) {
+            let landing = self
+                .landings
+                .remove(&ticket)
+                .expect("a ticket has one answer");
+            self.tickets.remove(&landing.key);
+            for origin in landing.origins {
+                match &mut result {
+                    Err(error) => origin.answer(replica, mesh, Err(error.clone())),
+                    Ok(Answer::Landing(LandingOutcome::Landed {
+                        id,
+                        already_landed,
+                        record,
+                    })) => {
+                        let outcome = LandingOutcome::Landed {
+                            id: *id,
+                            // Only the first of the requests made the landing.
+                            already_landed: std::mem::replace(already_landed, true),
+                            record: record.clone(),
+                        };
+                        origin.answer(replica, mesh, Ok(BranchResponse::Landing(outcome)));
+                    }
+                    // A deposed leader would report a conflict with a tip that has been superseded.
+                    Ok(Answer::Landing(outcome)) => self.unstarted_reads.push(PendingRead {
+                        origin,
+                        outcome: Some(outcome.clone()),
+                    }),
+                    Ok(Answer::Protection(_)) => self.unstarted_reads.push(PendingRead {
+                        origin,
+                        outcome: None,
+                    }),
+                }
+            }
+        }
+    }
+
+    fn borrow_leader<'a>(
+        &'a mut self,
+        replica: &'a mut Replica,
+        consensus: &'a mut Consensus,
+    ) -> (&'a mut Leader, LandingHost<'a>) {
+        let host = LandingHost {
+            replica,
+            consensus,
+            number: self.number,
+            leadership: self.leadership,
+            answers: &mut self.answers,
+        };
+        (&mut self.leader, host)
+    }
+}
+
+struct LandingHost<'a> {
+    replica: &'a mut Replica,
+    consensus: &'a mut Consensus,
+    leadership: Leadership,
+    number: u64,
+    answers: &'a mut Vec<(u64, Result<Answer, SyncError>)>,
+}
+
+impl weir_landing::Host for LandingHost<'_> {
+    fn get_unix_time(&self) -> u64 {
+        self.replica.unix_time
+    }
+
+    fn run_job(&mut self, job: weir_landing::Job) {
+        let number = self.number;
+        self.replica
+            .spawn_job(move |_| Output::Branch(BranchJobOutput::Landing(number, job.run())));
+    }
+
+    /// Peers get a batch of the small lane before its fsync, and on the connection that later carries its entry.
+    fn append_records(&mut self, records: VerifiedRecords) -> Result<(), SyncError> {
+        if let Some(fault) = self.replica.storage.describe_fault() {
+            return Err(SyncError::new(ErrorCode::StorageFailure, fault));
+        }
+        let origins = self.replica.origins.expect("a hub writes streams");
+        self.replica.append(
+            origins[Lane::Small as usize],
+            records,
+            self.replica.name.clone(),
+        )?;
+        Ok(())
+    }
+
+    fn propose(&mut self, branch: &str, proposal: Proposal) -> Option<TipPosition> {
+        let change = BranchChange {
+            branch: branch.to_owned(),
+            state: proposal.state,
+            ends_adoption: proposal.ends_adoption,
+        };
+        self.consensus.propose(self.leadership, vec![change]).ok()
+    }
+
+    fn answer(&mut self, ticket: u64, result: Result<Answer, SyncError>) {
+        self.answers.push((ticket, result));
+    }
+
+    fn log_warning(&mut self, message: String) {
+        self.replica.log_warning(message);
+    }
+}

@@ -1,0 +1,76 @@
+//! Sends ordering messages to hubs by name, this one included.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use weir_protocol::OrderingMessage;
+
+use crate::replica::{Replica, Role};
+use crate::{ConnectionId, Message};
+
+/// The way to a hub. What was sent on an earlier route may have been lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Route {
+    Own,
+    Peer(ConnectionId),
+}
+
+#[derive(Default)]
+pub(super) struct Mesh {
+    /// The small-lane connection of each peer.
+    connections: BTreeMap<Arc<str>, ConnectionId>,
+    /// The connections on which the peer has yet to send its records.
+    unsynchronized_connections: BTreeSet<ConnectionId>,
+    own_messages: VecDeque<OrderingMessage>,
+}
+
+impl Mesh {
+    pub(super) fn attach_connection(&mut self, replica: &Replica, id: ConnectionId) {
+        let connection = &replica.connections[&id];
+        if connection.role == Role::Peer {
+            self.connections.insert(connection.name.clone(), id);
+            self.unsynchronized_connections.insert(id);
+        }
+    }
+
+    /// Forgets a closed connection. Returns the peer that has none now, if there is one.
+    pub(super) fn detach_connection(&mut self, id: ConnectionId) -> Option<Arc<str>> {
+        self.unsynchronized_connections.remove(&id);
+        let (peer, _) = self
+            .connections
+            .extract_if(.., |_, other| *other == id)
+            .next()?;
+        Some(peer)
+    }
+
+    /// Notes that records have arrived on the connection `id`. Returns whether they are its first.
+    pub(super) fn mark_synchronized(&mut self, id: ConnectionId) -> bool {
+        self.unsynchronized_connections.remove(&id)
+    }
+
+    /// Returns the route to `hub`, if it has been heard within the failover timeout.
+    pub(super) fn find_responsive_route(&self, replica: &Replica, hub: &str) -> Option<Route> {
+        if *replica.name == *hub {
+            return Some(Route::Own);
+        }
+        let &id = self.connections.get(hub)?;
+        replica.is_responsive(id).then_some(Route::Peer(id))
+    }
+
+    /// Sends `message`, or drops it if `hub` is not connected.
+    pub(super) fn send(&mut self, replica: &mut Replica, hub: &str, message: OrderingMessage) {
+        if *replica.name == *hub {
+            self.own_messages.push_back(message);
+        } else if let Some(&id) = self.connections.get(hub) {
+            replica.send(id, &Message::Ordering(message.encode()));
+        }
+    }
+
+    pub(super) fn take_own_message(&mut self) -> Option<OrderingMessage> {
+        self.own_messages.pop_front()
+    }
+
+    pub(super) fn has_own_messages(&self) -> bool {
+        !self.own_messages.is_empty()
+    }
+}

@@ -1,0 +1,392 @@
+//! Protected branches on a hub: the tip log, the leader's landing queues, and the requests of clients.
+//!
+//! Every request takes one path: the [`Forwarder`] of the hub that received it sends it to the [`Leading`] hub, which
+//! may be the same one. docs/landing.md describes the steps.
+
+mod feed;
+mod forwarder;
+mod leading;
+mod mesh;
+mod sources;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rand::Rng;
+use weir_consensus::{Consensus, ConsensusStatus, FlushResult};
+use weir_format::Id;
+use weir_history::History;
+use weir_protocol::{BranchMessage, BranchRecord, BranchRequest, OrderingMessage};
+use weir_store::disk::Disk;
+use weir_store::{LogPosition, Store, StoreError};
+
+use self::feed::RecordFeed;
+use self::forwarder::{Caller, Forwarder};
+use self::leading::{Leading, Origin};
+use self::mesh::Mesh;
+use self::sources::SourceWatches;
+use crate::job::Output;
+use crate::replica::{Replica, Role};
+use crate::tips::TipTable;
+use crate::{
+    Access, Action, AdminChange, ConnectionId, ErrorCode, Job, JobKind, Membership, NodeState,
+    Removal, SyncError, Time,
+};
+
+/// The result of a job that [`Branches`] started.
+#[derive(Debug)]
+pub(crate) enum BranchJobOutput {
+    LogFlushed(FlushResult),
+    /// A job of the [`Leading`] with this number.
+    Landing(u64, weir_landing::JobOutput),
+}
+
+pub(super) struct Branches {
+    consensus: Consensus,
+    tips: TipTable,
+    /// Outlives each leadership, for its cache of manifests.
+    history: History,
+    mesh: Mesh,
+    forwarder: Forwarder,
+    watches: SourceWatches,
+    leading: Option<Leading>,
+    feed: RecordFeed,
+    /// What the peers showed when they connected during this hub's recovery (I9).
+    recovery_records: Vec<BranchRecord>,
+    /// A position of the store's log, and when it was found staged.
+    flush_probe: (LogPosition, Time),
+}
+
+impl Branches {
+    /// Opens the tip log on `disk`.
+    pub(super) fn open(replica: &mut Replica, disk: Arc<dyn Disk>) -> Result<Self, StoreError> {
+        let options = weir_consensus::Options {
+            name: replica.name.to_string(),
+            seed: replica.random.random(),
+            tuning: replica.tuning.consensus.clone(),
+        };
+        Ok(Self {
+            consensus: Consensus::open(replica.now, options, disk).map_err(|error| {
+                StoreError::Io {
+                    operation: "open the tip log".to_owned(),
+                    reason: error.to_string(),
+                }
+            })?,
+            tips: TipTable::load(&replica.store)?,
+            history: History::new(Arc::new(replica.store.clone())),
+            mesh: Mesh::default(),
+            forwarder: Forwarder::new(replica),
+            watches: SourceWatches::default(),
+            leading: None,
+            feed: RecordFeed::default(),
+            recovery_records: Vec::new(),
+            flush_probe: (0, replica.now),
+        })
+    }
+
+    pub(super) fn set_membership(&mut self, membership: &Membership) {
+        let mut group = weir_consensus::Membership {
+            members: membership
+                .list_hubs()
+                .into_iter()
+                .map(|hub| hub.name)
+                .collect(),
+            min_epoch: membership.get_min_epoch(),
+            ..weir_consensus::Membership::default()
+        };
+        for change in membership.list_hub_changes() {
+            match change {
+                AdminChange::RemoveHub {
+                    name,
+                    removal: Removal::Revoked,
+                } => group.revoked.insert(name),
+                AdminChange::RemoveHub {
+                    name,
+                    removal: Removal::Draining,
+                } => group.draining.insert(name),
+                _ => continue,
+            };
+        }
+        self.consensus.set_membership(group);
+    }
+
+    /// Starts to use the small-lane connection of a peer or client. Call it before anything else is sent there.
+    pub(super) fn attach_connection(&mut self, replica: &mut Replica, id: ConnectionId) {
+        self.mesh.attach_connection(replica, id);
+        self.feed.attach_connection(replica, &self.tips, id);
+    }
+
+    pub(super) fn handle_closed(&mut self, replica: &Replica, id: ConnectionId) {
+        self.feed.detach_connection(id);
+        match self.mesh.detach_connection(id) {
+            Some(peer) => self.consensus.handle_disconnect(replica.now, &peer),
+            None => self.forwarder.cancel_connection(id),
+        }
+    }
+
+    pub(super) fn handle_local_request(
+        &mut self,
+        replica: &mut Replica,
+        request_id: u64,
+        request: BranchRequest,
+    ) {
+        self.forwarder
+            .add_request(replica, Caller::Local(request_id), request);
+    }
+
+    pub(super) fn cancel_local_request(&mut self, request_id: u64) {
+        self.forwarder.cancel_local_request(request_id);
+    }
+
+    pub(super) fn handle_branch_message(
+        &mut self,
+        replica: &mut Replica,
+        id: ConnectionId,
+        message: BranchMessage,
+    ) {
+        match (&replica.connections[&id].role, message) {
+            (
+                &Role::Client { access, .. },
+                BranchMessage::Request {
+                    request_id,
+                    request,
+                },
+            ) => {
+                let caller = Caller::Client(id, request_id);
+                if access == Access::Read && request != BranchRequest::ConfirmTips {
+                    let error =
+                        SyncError::new(ErrorCode::PermissionDenied, "the token is read-only");
+                    caller.reply(replica, Err(error));
+                } else {
+                    self.forwarder.add_request(replica, caller, request);
+                }
+            }
+            (Role::Peer, BranchMessage::Records(records)) => {
+                if self.mesh.mark_synchronized(id) && replica.get_state() == NodeState::Recovering {
+                    self.recovery_records.extend_from_slice(&records);
+                }
+                for record in records {
+                    self.tips.offer(record);
+                }
+            }
+            _ => replica.refuse_message(id),
+        }
+    }
+
+    /// Takes a message of the peer on the connection `id`.
+    pub(super) fn handle_ordering_message(
+        &mut self,
+        replica: &mut Replica,
+        id: ConnectionId,
+        body: &Bytes,
+    ) {
+        let sender = replica.connections[&id].name.clone();
+        let result = OrderingMessage::decode(body)
+            .and_then(|message| self.deliver(replica, sender, message));
+        if let Err(error) = result {
+            replica.refuse(id, error.into());
+        }
+    }
+
+    pub(super) fn handle_visible(&mut self, replica: &mut Replica, ids: &[Id]) {
+        self.watches.report_visible(replica, &mut self.mesh, ids);
+    }
+
+    pub(super) fn finish_job(&mut self, replica: &mut Replica, output: BranchJobOutput) {
+        match output {
+            BranchJobOutput::LogFlushed(result) => self.consensus.finish_flush(replica.now, result),
+            BranchJobOutput::Landing(number, output) => {
+                if let Some(leading) = &mut self.leading {
+                    leading.finish_job(replica, &mut self.consensus, number, output);
+                }
+            }
+        }
+    }
+
+    /// Whether the hub shows each tip that a peer showed, as far as that tip is visible here (I11). It never waits for
+    /// the consensus group.
+    pub(super) fn has_recovered(&mut self, store: &Store) -> bool {
+        self.recovery_records
+            .retain(|record| !self.tips.includes(record));
+        self.recovery_records.iter().all(|record| {
+            record
+                .get_tip()
+                .is_some_and(|tip| matches!(store.is_visible(tip), Ok(false)))
+        })
+    }
+
+    /// Does all that is due. A hub that `is_stopping` hands over its leadership.
+    pub(super) fn poll(&mut self, replica: &mut Replica, is_stopping: bool) {
+        let is_serving = matches!(
+            replica.get_state(),
+            NodeState::Serving | NodeState::Isolated
+        );
+        let is_flush_stalled = self.probe_flush(replica);
+        self.consensus
+            .set_serving(is_serving && !is_stopping && !is_flush_stalled);
+        self.consensus.set_unix_time(replica.unix_time);
+        self.watches.remove_expired(replica.now);
+        loop {
+            self.forwarder
+                .poll(replica, &self.consensus, &mut self.mesh);
+            while let Some(message) = self.mesh.take_own_message() {
+                self.deliver(replica, replica.name.clone(), message)
+                    .expect("this hub's own message is valid");
+            }
+            if let Some(leading) = &mut self.leading {
+                leading.poll(replica, &mut self.consensus, &mut self.mesh);
+            }
+            if !self.poll_consensus(replica) && !self.mesh.has_own_messages() {
+                break;
+            }
+        }
+        replica.wake_at(self.consensus.get_next_timeout());
+        for record in self.forwarder.list_held_records() {
+            self.tips.offer(record.clone());
+        }
+        let shown_records = self.tips.advance(replica);
+        self.forwarder.send_held_replies(replica, &self.tips);
+        self.feed.poll(replica, &self.tips, shown_records);
+    }
+
+    pub(super) fn get_status(&self) -> ConsensusStatus {
+        self.consensus.get_status()
+    }
+
+    /// Returns whether a flush of the store is overdue. A leader's heartbeats would go on, and no landing (I10).
+    fn probe_flush(&mut self, replica: &Replica) -> bool {
+        if replica.storage.is_durable(self.flush_probe.0) {
+            self.flush_probe = (replica.storage.get_staged_position(), replica.now);
+        }
+        replica.get_age(self.flush_probe.1) > 2 * replica.tuning.failover_timeout
+    }
+
+    fn deliver(
+        &mut self,
+        replica: &mut Replica,
+        sender: Arc<str>,
+        message: OrderingMessage,
+    ) -> Result<(), weir_format::FormatError> {
+        match message {
+            OrderingMessage::Consensus(payload) => {
+                self.consensus
+                    .handle_message(replica.now, &sender, &payload)?
+            }
+            OrderingMessage::Forward {
+                request_id,
+                request,
+                is_source_visible,
+            } => {
+                let origin = Origin {
+                    hub: sender,
+                    request_id,
+                };
+                match &mut self.leading {
+                    Some(leading) => {
+                        leading.add_request(replica, origin, request, is_source_visible)
+                    }
+                    None => origin.redirect(replica, &mut self.mesh),
+                }
+            }
+            OrderingMessage::Answer { request_id, result } => {
+                self.forwarder.handle_answer(replica, request_id, result)
+            }
+            OrderingMessage::NotLeader { request_id } => self
+                .forwarder
+                .handle_redirection(replica, &sender, request_id),
+            OrderingMessage::WatchVisible(ids) => {
+                self.watches
+                    .add_watches(replica, &mut self.mesh, sender, ids)
+            }
+            OrderingMessage::Visible(ids) => {
+                if let Some(leading) = &mut self.leading {
+                    leading.add_source_holder(&sender, &ids);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Performs the outputs of the consensus group. Returns whether any of them may have caused further work.
+    fn poll_consensus(&mut self, replica: &mut Replica) -> bool {
+        use weir_consensus::Output as Event;
+
+        let mut events = Vec::new();
+        let host = ConsensusHost {
+            store: &replica.store,
+            tips: &self.tips,
+        };
+        if let Err(error) = self.consensus.poll(replica.now, &host, &mut events) {
+            replica.stop_if_failed(&error);
+        }
+        let mut has_work = false;
+        for event in events {
+            has_work |= !matches!(event, Event::Send { .. } | Event::Flush(_));
+            match event {
+                // The manifests precede the entry in the leader's stream, and replication brings those that a hub lacks.
+                Event::Send { to, payload, .. } => {
+                    self.mesh
+                        .send(replica, &to, OrderingMessage::Consensus(payload))
+                }
+                Event::ManifestsMissing { .. } => {}
+                Event::Flush(job) => {
+                    let work = move || Output::Branch(BranchJobOutput::LogFlushed(job.run()));
+                    replica.push_action(Action::RunJob(Job::with_kind(JobKind::TipLogFlush, work)));
+                }
+                Event::Committed { term, records } => {
+                    for record in records {
+                        if let Some(leading) = &mut self.leading {
+                            leading.handle_commit(
+                                replica,
+                                &mut self.consensus,
+                                term,
+                                record.clone(),
+                            );
+                        }
+                        self.tips.offer(record);
+                    }
+                }
+                Event::LeadershipChanged(leadership) => {
+                    if let Some(leading) = self.leading.take() {
+                        leading.redirect_requests(replica, &mut self.mesh);
+                    }
+                    self.leading = leadership.map(|leadership| {
+                        Leading::new(replica, &self.consensus, &self.history, leadership)
+                    });
+                }
+                Event::ReadFinished { read_id, result } => {
+                    if let Some(leading) = &mut self.leading {
+                        leading.finish_read(
+                            replica,
+                            &self.consensus,
+                            &mut self.mesh,
+                            read_id,
+                            result,
+                        );
+                    }
+                }
+                Event::Log {
+                    is_warning: true,
+                    message,
+                } => replica.log_warning(message),
+                Event::Log { message, .. } => replica.log_info(message),
+            }
+        }
+        has_work
+    }
+}
+
+struct ConsensusHost<'a> {
+    store: &'a Store,
+    tips: &'a TipTable,
+}
+
+impl weir_consensus::Host for ConsensusHost<'_> {
+    fn is_visible(&self, manifest: Id) -> Result<bool, StoreError> {
+        self.store.is_visible(manifest)
+    }
+
+    fn list_stored_records(&self) -> Vec<BranchRecord> {
+        self.tips.list_shown()
+    }
+}

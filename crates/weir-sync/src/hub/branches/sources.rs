@@ -1,0 +1,174 @@
+//! Holds back a landing until a majority of the voters shows its source (I10). A proposal with a source that is still
+//! in transit would delay every later entry.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir_consensus::Consensus;
+use weir_format::Id;
+use weir_protocol::{LandingRequest, OrderingMessage};
+
+use super::mesh::Mesh;
+use crate::replica::Replica;
+use crate::{ErrorCode, SyncError, Time};
+
+/// How often the leader repeats its watches, whose messages may be lost.
+const WATCH_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A voter's side: the sources that the leader waits for, and that are not visible here yet.
+#[derive(Default)]
+pub(super) struct SourceWatches {
+    /// The hub that asked last.
+    leader: Arc<str>,
+    /// Each source with the time at which its watch expires.
+    expiry_times: BTreeMap<Id, Time>,
+    next_expiry_time: Time,
+}
+
+impl SourceWatches {
+    pub(super) fn add_watches(
+        &mut self,
+        replica: &mut Replica,
+        mesh: &mut Mesh,
+        leader: Arc<str>,
+        ids: Vec<Id>,
+    ) {
+        self.leader = leader;
+        let mut visible_ids = Vec::new();
+        for id in ids {
+            self.expiry_times
+                .insert(id, replica.now + 4 * WATCH_INTERVAL);
+            match replica.store.is_visible(id) {
+                Ok(true) => visible_ids.push(id),
+                Ok(false) => {}
+                // The leader asks again.
+                Err(error) => replica.stop_if_failed(&error),
+            }
+        }
+        self.report_visible(replica, mesh, &visible_ids);
+    }
+
+    pub(super) fn report_visible(&mut self, replica: &mut Replica, mesh: &mut Mesh, ids: &[Id]) {
+        let mut watched_ids = Vec::new();
+        for id in ids {
+            if self.expiry_times.remove(id).is_some() {
+                watched_ids.push(*id);
+            }
+        }
+        if !watched_ids.is_empty() {
+            mesh.send(replica, &self.leader, OrderingMessage::Visible(watched_ids));
+        }
+    }
+
+    pub(super) fn remove_expired(&mut self, now: Time) {
+        if now >= self.next_expiry_time {
+            self.next_expiry_time = now + WATCH_INTERVAL;
+            self.expiry_times
+                .retain(|_, expiry_time| *expiry_time > now);
+        }
+    }
+}
+
+/// The leader's side: the landings whose sources too few voters have reported.
+#[derive(Default)]
+pub(super) struct SourceQuorum {
+    sources: BTreeMap<Id, AwaitedSource>,
+    /// The sources that are new or have gained a holder since the last poll, in that order.
+    changed_ids: Vec<Id>,
+    next_repeat_time: Time,
+}
+
+struct AwaitedSource {
+    /// Each landing with its ticket.
+    landings: Vec<(u64, LandingRequest)>,
+    holders: BTreeSet<Arc<str>>,
+    start_time: Time,
+    is_watched: bool,
+}
+
+impl SourceQuorum {
+    pub(super) fn add_landing(&mut self, now: Time, ticket: u64, request: LandingRequest) {
+        self.changed_ids.push(request.source);
+        let source = self.sources.entry(request.source).or_insert(AwaitedSource {
+            landings: Vec::new(),
+            holders: BTreeSet::new(),
+            start_time: now,
+            is_watched: false,
+        });
+        source.landings.push((ticket, request));
+    }
+
+    pub(super) fn add_holder(&mut self, hub: &Arc<str>, id: Id) {
+        if let Some(source) = self.sources.get_mut(&id) {
+            source.holders.insert(hub.clone());
+            self.changed_ids.push(id);
+        }
+    }
+
+    /// Asks the voters, and returns the tickets whose landings may be queued or have timed out.
+    pub(super) fn poll(
+        &mut self,
+        replica: &mut Replica,
+        consensus: &Consensus,
+        mesh: &mut Mesh,
+    ) -> Vec<(u64, Result<LandingRequest, SyncError>)> {
+        if replica.now >= self.next_repeat_time {
+            self.next_repeat_time = replica.now + WATCH_INTERVAL;
+            for (&id, source) in &mut self.sources {
+                source.is_watched = false;
+                self.changed_ids.push(id);
+            }
+        }
+        let mut results = Vec::new();
+        if self.changed_ids.is_empty() {
+            return results;
+        }
+        let voters = consensus.list_voters();
+        let mut watches: BTreeMap<&str, Vec<Id>> = BTreeMap::new();
+        for id in std::mem::take(&mut self.changed_ids) {
+            let Some(source) = self.sources.get_mut(&id) else {
+                continue;
+            };
+            let lacking_voters: Vec<&str> = voters
+                .iter()
+                .map(String::as_str)
+                .filter(|voter| !source.holders.contains(*voter))
+                .collect();
+            let is_visible_here = source.holders.contains(&replica.name);
+            let result = if is_visible_here && 2 * lacking_voters.len() < voters.len() {
+                Ok(())
+            } else if replica.get_age(source.start_time) >= replica.tuning.connection_timeout {
+                Err(make_timeout_error(id, source, &lacking_voters))
+            } else {
+                if !std::mem::replace(&mut source.is_watched, true) {
+                    for voter in lacking_voters {
+                        watches.entry(voter).or_default().push(id);
+                    }
+                }
+                continue;
+            };
+            for (ticket, request) in std::mem::take(&mut source.landings) {
+                results.push((ticket, result.clone().map(|()| request)));
+            }
+            self.sources.remove(&id);
+        }
+        for (voter, ids) in watches {
+            mesh.send(replica, voter, OrderingMessage::WatchVisible(ids));
+        }
+        results
+    }
+}
+
+fn make_timeout_error(id: Id, source: &AwaitedSource, lacking_voters: &[&str]) -> SyncError {
+    let code = if source.holders.is_empty() {
+        ErrorCode::NotFound
+    } else {
+        ErrorCode::Unavailable
+    };
+    let message = format!(
+        "the source {id} is not visible on {} yet",
+        lacking_voters.join(", ")
+    );
+    SyncError::new(code, message)
+}
