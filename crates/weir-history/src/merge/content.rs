@@ -98,7 +98,7 @@ impl<'a> ContentMerger<'a> {
     /// Returns merged or stored content, unless it is over [`MAX_TEXT_MERGE_BYTES`].
     pub(super) fn read_content(&self, content: Reference) -> Result<Option<Bytes>> {
         self.check_access()?;
-        if let Some(bytes) = self.get_merged_content(content) {
+        if let Some(MergedContent { bytes, .. }) = self.cache.merged_contents.get(&content) {
             return Ok((bytes.len() <= MAX_TEXT_MERGE_BYTES).then(|| bytes.clone()));
         }
         if let Some(bytes) = self.cache.inputs.lock().0.get(&content) {
@@ -120,11 +120,6 @@ impl<'a> ContentMerger<'a> {
             return Err(HistoryError::Storage(Box::new(CacheMiss)));
         }
         Ok(())
-    }
-
-    /// Returns `content` if it came from a merge, and so may be absent from the repository.
-    pub(super) fn get_merged_content(&self, content: Reference) -> Option<&Bytes> {
-        Some(&self.cache.merged_contents.get(&content)?.bytes)
     }
 
     /// Makes `bytes` readable by the reference that it returns.

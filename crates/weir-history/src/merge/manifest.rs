@@ -8,7 +8,7 @@ use weir_format::{Entry, Id, Manifest, ManifestHeader};
 use super::content::{ContentAccess, MergeCache};
 use super::file::MergePurpose;
 use super::heads::HeadMerger;
-use super::record::{MergeRecord, RecordedEntry};
+use super::record::{MergeRecord, RecordedEntry, list_parent_contents};
 use super::{MERGE_AUTHOR, Merge};
 use crate::{Change, History, Result};
 
@@ -86,11 +86,17 @@ impl History {
         );
         let heads = merger.find_independent_heads(&header.parents)?;
         let automatic_tree = merger.merge_heads(&heads, base)?.tree;
+        let parent_trees = header
+            .parents
+            .iter()
+            .map(|&parent| self.load_tree(parent))
+            .collect::<Result<Vec<_>>>()?;
         let mut record = MergeRecord::default();
-        for (path, [automatic, committed]) in automatic_tree.diff(&tree.into()) {
+        for (path, [automatic, _]) in automatic_tree.diff(&tree.into()) {
+            let parent_contents = list_parent_contents(&parent_trees, &path);
             record.entries.insert(
                 path,
-                RecordedEntry::new(automatic, committed.file, merger.contents())?,
+                RecordedEntry::new(automatic, &parent_contents, merger.contents())?,
             );
         }
         record.renames.extend(automatic_tree.renames);

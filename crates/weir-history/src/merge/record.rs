@@ -4,22 +4,23 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
-use weir_format::codec::{Reader, write_bytes, write_varint};
+use weir_format::codec::{Reader, write_bytes, write_reference, write_varint};
 use weir_format::delta::{apply_delta, encode_delta};
 use weir_format::limits::{MAX_PATH_BYTES, MAX_TEXT_MERGE_BYTES};
-use weir_format::{Entry, FileState, FormatError, ManifestHeader, validate_path};
+use weir_format::{Entry, FormatError, ManifestHeader, Reference, validate_path};
 
 use super::content::ContentMerger;
 use super::file::MergedEntry;
 use super::tree::Path;
 use super::{ConflictKind, Rename};
-use crate::Result;
+use crate::{Result, Tree};
 
 /// The name of the extension in a manifest's header.
 const MERGE_EDITS_EXTENSION: &str = "merge-edits";
 /// A larger record is left out, and its merge is computed again when it is needed.
 const MAX_RECORD_BYTES: usize = 256 << 10;
+/// How many parents are tried as the base of a delta.
+const MAX_DELTA_BASE_COUNT: usize = 4;
 
 #[derive(Default)]
 pub(super) struct MergeRecord {
@@ -31,57 +32,75 @@ pub(super) struct MergeRecord {
 
 pub(super) struct RecordedEntry {
     entry: MergedEntry,
-    /// For content that no manifest references: its length, and its delta from the committed content.
-    delta: Option<(usize, Vec<u8>)>,
+    /// Content that no manifest references, so that no node need have it.
+    delta: Option<ContentDelta>,
+}
+
+struct ContentDelta {
+    /// A parent's version of the file.
+    base: Reference,
+    content_length: usize,
+    instructions: Vec<u8>,
 }
 
 impl RecordedEntry {
+    /// `parent_contents` has the contents of the merge's parents at the entry's path.
     pub(super) fn new(
         entry: MergedEntry,
-        committed_file: Option<FileState>,
+        parent_contents: &[Reference],
         contents: &ContentMerger<'_>,
     ) -> Result<Self> {
-        let delta = match entry
-            .file
-            .and_then(|file| contents.get_merged_content(file.content))
+        let mut deltas = Vec::new();
+        if let Some(file) = entry.file
+            && !parent_contents.contains(&file.content)
+            && let Some(bytes) = contents.read_content(file.content)?
         {
-            Some(bytes) => Some((
-                bytes.len(),
-                encode_delta(&read_delta_base(committed_file, contents)?, bytes),
-            )),
-            None => None,
-        };
+            for &base in parent_contents.iter().take(MAX_DELTA_BASE_COUNT) {
+                if let Some(base_bytes) = contents.read_content(base)? {
+                    deltas.push(ContentDelta {
+                        base,
+                        content_length: bytes.len(),
+                        instructions: encode_delta(&base_bytes, &bytes),
+                    });
+                }
+            }
+        }
+        let delta = deltas
+            .into_iter()
+            .min_by_key(|delta| delta.instructions.len());
         Ok(Self { entry, delta })
     }
 
-    /// Returns the entry and makes its content readable, or `None` if the record is wrong about that content.
+    /// Returns the entry and makes its content readable, or `None` if that does not follow from `parent_contents`.
     pub(super) fn load_entry(
         &self,
-        committed_file: Option<FileState>,
-        parent_files: &[FileState],
+        parent_contents: &[Reference],
         contents: &mut ContentMerger<'_>,
     ) -> Result<Option<MergedEntry>> {
-        let is_valid = match (self.entry.file, &self.delta) {
-            (None, _) => true,
-            (Some(file), None) => parent_files
-                .iter()
-                .any(|parent_file| parent_file.content == file.content),
-            (Some(file), Some((length, delta))) => {
-                match apply_delta(&read_delta_base(committed_file, contents)?, delta, *length) {
-                    Ok(bytes) => contents.insert_content(bytes.into())? == file.content,
-                    Err(_) => false,
-                }
-            }
+        let Some(file) = self.entry.file else {
+            return Ok(Some(self.entry));
         };
-        Ok(is_valid.then_some(self.entry))
+        if parent_contents.contains(&file.content) {
+            return Ok(Some(self.entry));
+        }
+        if let Some(delta) = &self.delta
+            && parent_contents.contains(&delta.base)
+            && delta.content_length <= MAX_TEXT_MERGE_BYTES
+            && let Some(base_bytes) = contents.read_content(delta.base)?
+            && let Ok(bytes) = apply_delta(&base_bytes, &delta.instructions, delta.content_length)
+            && contents.insert_content(bytes.into())? == file.content
+        {
+            return Ok(Some(self.entry));
+        }
+        Ok(None)
     }
 }
 
-fn read_delta_base(file: Option<FileState>, contents: &ContentMerger<'_>) -> Result<Bytes> {
-    match file {
-        Some(file) => Ok(contents.read_content(file.content)?.unwrap_or_default()),
-        None => Ok(Bytes::new()),
-    }
+pub(super) fn list_parent_contents(parent_trees: &[Tree], path: &[u8]) -> Vec<Reference> {
+    parent_trees
+        .iter()
+        .filter_map(|tree| Some(tree.find_file(path)?.content))
+        .collect()
 }
 
 impl MergeRecord {
@@ -106,12 +125,11 @@ impl MergeRecord {
             }
             .write_to(&mut bytes);
             bytes.push(entry.conflict.map_or(0, |kind| kind as u8 + 1));
-            write_varint(
-                &mut bytes,
-                delta.as_ref().map_or(0, |(length, _)| *length as u64 + 1),
-            );
-            if let Some((_, delta)) = delta {
-                write_bytes(&mut bytes, delta);
+            bytes.push(u8::from(delta.is_some()));
+            if let Some(delta) = delta {
+                write_reference(&mut bytes, delta.base);
+                write_varint(&mut bytes, delta.content_length as u64);
+                write_bytes(&mut bytes, &delta.instructions);
             }
         }
         if bytes.len() > MAX_RECORD_BYTES {
@@ -137,16 +155,13 @@ impl MergeRecord {
             let conflict = reader.read_byte("conflict kind")?.checked_sub(1);
             let conflict =
                 conflict.map(|kind| ConflictKind::from_repr(kind).unwrap_or(ConflictKind::Binary));
-            let delta = match reader.read_varint("content length")?.checked_sub(1) {
-                Some(length) => {
-                    // A delta for longer content then fails to apply.
-                    let length = length.min(MAX_TEXT_MERGE_BYTES as u64) as usize;
-                    Some((
-                        length,
-                        reader.read_bytes("delta", MAX_RECORD_BYTES)?.to_vec(),
-                    ))
-                }
-                None => None,
+            let delta = match reader.read_byte("delta flag")? {
+                0 => None,
+                _ => Some(ContentDelta {
+                    base: reader.read_reference("delta base")?,
+                    content_length: reader.read_varint("content length")? as usize,
+                    instructions: reader.read_bytes("delta", MAX_RECORD_BYTES)?.to_vec(),
+                }),
             };
             record.entries.insert(
                 path.to_vec(),

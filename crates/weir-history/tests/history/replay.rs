@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
-use weir_format::{FileState, Id, Mode};
+use weir_format::{Entry, FileState, Id, Mode};
 use weir_history::{ConflictKind, History, HistoryError, MergeRequest};
 
 use crate::support::{Files, Fixture, make_random};
@@ -394,6 +394,24 @@ fn results_depend_on_neither_ids_nor_the_order_of_heads() {
             "seed {seed}"
         );
     }
+}
+
+#[test]
+fn a_resolution_is_recorded_before_its_content_is_stored() {
+    let fixture = Fixture::new();
+    let root = fixture.commit(&[], &[("a", fixture.write_text("0\n"))]);
+    let parents =
+        ["1\n", "2\n"].map(|text| fixture.commit(&[root], &[("a", fixture.write_text(text))]));
+    let entry = Entry {
+        path: b"a",
+        file: Fixture::new().write_text("resolved\n"),
+    };
+    let header = fixture.make_header("main", &parents);
+    let manifest = fixture
+        .history
+        .build_resolved_manifest(header, Some(parents[0]), [entry])
+        .unwrap();
+    assert!(manifest.header().extensions.contains_key("merge-edits"));
 }
 
 #[test]

@@ -16,6 +16,7 @@ use self::divergence::{Commit, CommitEdits, CommitLoader, Divergence};
 use self::edits::{Edit, Side, Version, list_sides};
 use super::ConflictKind;
 use super::file::{MergePurpose, MergedEntry};
+use super::record::list_parent_contents;
 use super::rename::find_renames;
 use super::three_way::{FileInputs, ThreeWayMerger};
 use super::tree::{MergedTree, Path};
@@ -407,12 +408,8 @@ impl<'a> Replayer<'a> {
             let Some(recorded) = record.entries.get(name) else {
                 continue;
             };
-            let parent_files: Vec<FileState> = commit
-                .parent_trees
-                .iter()
-                .filter_map(|tree| tree.find_file(name))
-                .collect();
-            match recorded.load_entry(entry.file, &parent_files, &mut self.merger.contents)? {
+            let parent_contents = list_parent_contents(&commit.parent_trees, name);
+            match recorded.load_entry(&parent_contents, &mut self.merger.contents)? {
                 Some(recorded_entry) => *entry = recorded_entry,
                 None => return Ok(None),
             }
