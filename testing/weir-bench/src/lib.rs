@@ -13,6 +13,7 @@ pub mod process;
 pub mod small_push;
 pub mod statistics;
 pub mod store_scale;
+pub mod tip_log;
 pub mod usage;
 pub mod wire_bytes;
 pub mod working_loop;

@@ -13,7 +13,7 @@ use weir_bench::process::{LocalCluster, Weir, confine_to_cores};
 use weir_bench::small_push::{SmallPushOptions, run_small_pushes};
 use weir_bench::{
     catch_up, command_line, deferred_designs, deferred_hub, feed_replay, history, http,
-    landing_loop, store_scale, wire_bytes, working_loop,
+    landing_loop, store_scale, tip_log, wire_bytes, working_loop,
 };
 use weir_node::ClientConfig;
 
@@ -74,6 +74,8 @@ enum Benchmark {
     Http(http::Arguments),
     /// Build and measure one large store
     StoreScale(store_scale::Arguments),
+    /// Measure the commit latency of the tip log alone
+    TipLog(tip_log::Arguments),
     /// Count the bytes that a commit sends
     WireBytes(wire_bytes::Arguments),
     /// Time one agent's commands
@@ -180,6 +182,7 @@ fn main() -> Result<()> {
         Benchmark::History(arguments) => history::run(arguments),
         Benchmark::Http(arguments) => http::run(arguments),
         Benchmark::StoreScale(arguments) => store_scale::run(arguments),
+        Benchmark::TipLog(arguments) => tip_log::run(&arguments),
         Benchmark::WireBytes(arguments) => wire_bytes::run(arguments),
         Benchmark::WorkingLoop(arguments) => working_loop::run(arguments),
         Benchmark::WriteTree { directory, tree } => {
