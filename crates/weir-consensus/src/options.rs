@@ -38,7 +38,7 @@ impl Default for Tuning {
         Self {
             tick_interval: Duration::from_millis(25),
             voter_timeout: Duration::from_secs(10),
-            flush_timeout: Duration::from_secs(1),
+            flush_timeout: Duration::from_millis(600),
             compaction_entry_count: 4096,
             log_file_bytes: 256 << 10,
         }

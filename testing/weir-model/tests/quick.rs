@@ -17,7 +17,7 @@ fn test_production_rule_for_restarted_hubs_holds() {
 
 #[test]
 fn test_rule_fails_without_any_one_clause_or_assumption() {
-    assert_expected_outcomes(&["mutant"], 17);
+    assert_expected_outcomes(&["mutant"], 18);
 }
 
 #[test]

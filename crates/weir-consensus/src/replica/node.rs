@@ -41,6 +41,8 @@ pub(crate) struct Node {
     election_tick_count: usize,
     /// The last term in which the node knew a leader, or the term of its lower bound.
     last_leader_term: u64,
+    /// The granted votes or pre-votes of one round, while the node is a candidate and no voter.
+    held_votes: Vec<Message>,
 }
 
 impl Node {
@@ -64,6 +66,7 @@ impl Node {
             bound,
             random: ChaCha8Rng::seed_from_u64(nonce),
             election_tick_count: ELECTION_TICK_COUNTS.end,
+            held_votes: Vec::new(),
         }
     }
 
@@ -212,6 +215,9 @@ impl Node {
         if !self.is_admitted(&message) {
             return;
         }
+        if is_vote_response(&message) && !message.reject && !self.is_voter() {
+            return self.count_unanimous_vote(message);
+        }
         if message.msg_type == MessageType::MsgHeartbeat {
             // The leader's commit index assumes entries that a rollback may have removed, or replaced with older ones.
             let last_position = self.get_last_position();
@@ -241,14 +247,25 @@ impl Node {
             Err(error) => unreachable!("only proposals and local messages fail: {error}"),
         }
         for response in &mut self.raw.raft.msgs[queued_count..] {
-            if matches!(
-                response.msg_type,
-                MessageType::MsgRequestVoteResponse | MessageType::MsgRequestPreVoteResponse
-            ) {
+            if is_vote_response(response) {
                 response.context = sender_nonce.to_le_bytes().to_vec().into();
             }
         }
         self.update_bound();
+    }
+
+    /// A restarted voter may not know that it must wait for this node's report, so the node needs every voter's vote.
+    fn count_unanimous_vote(&mut self, vote: Message) {
+        self.held_votes.retain(|held| {
+            held.msg_type == vote.msg_type && held.term == vote.term && held.from != vote.from
+        });
+        self.held_votes.push(vote);
+        let mut voters = self.get_state().configuration.voters.keys();
+        if voters.all(|&id| self.held_votes.iter().any(|held| held.from == id)) {
+            for vote in std::mem::take(&mut self.held_votes) {
+                self.raw.raft.step(vote).expect("only proposals fail");
+            }
+        }
     }
 
     /// Advances the timers. A node that should not lead waits longer, so that it is elected only if no other can be.
@@ -325,4 +342,11 @@ impl Node {
             result.expect("a change of one node leaves a voter");
         }
     }
+}
+
+fn is_vote_response(message: &Message) -> bool {
+    matches!(
+        message.msg_type,
+        MessageType::MsgRequestVoteResponse | MessageType::MsgRequestPreVoteResponse
+    )
 }

@@ -93,7 +93,7 @@ fn test_leader_whose_flush_hangs_transfers_its_leadership() {
     cluster.get_hub('a').holds_flushes = true;
     let tip = cluster.propose_tip('a');
     let duration = cluster.run_until("abc", |cluster| cluster.find_leader("bc").is_some());
-    assert!(duration <= Duration::from_millis(1100), "{duration:?}");
+    assert!(duration <= Duration::from_millis(700), "{duration:?}");
     assert_eq!(cluster.get_tip('b'), Some(tip));
 }
 

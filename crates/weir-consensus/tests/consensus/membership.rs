@@ -147,3 +147,42 @@ fn test_one_of_two_voters_with_an_unapplied_promotion_does_not_continue_alone() 
     cluster.assert_no_leader("ab");
     cluster.assert_progress("abc");
 }
+
+/// Leaves the entry that promotes `d` on `d` alone, by a power loss of the leader before its own flush.
+fn lose_promotion_on_all_voters() -> Cluster {
+    let mut cluster = Cluster::form_group("abc", 0);
+    cluster.add_hub('d');
+    cluster.get_hub('d').consensus.set_serving(false);
+    cluster.assert_progress("abcd");
+    cluster.get_hub('d').consensus.set_serving(true);
+    cluster.get_hub('a').holds_flushes = true;
+    cluster.run_until("ad", |cluster| cluster.get_status('d').is_reconfiguring);
+    cluster.network.clear();
+    cluster.restart_hub('a');
+    cluster
+}
+
+#[test]
+fn test_learner_that_alone_holds_its_promotion_is_elected() {
+    let mut cluster = lose_promotion_on_all_voters();
+    let last_index = cluster.get_status('d').last_index;
+    cluster.restart_hub('b');
+    cluster.restart_hub('c');
+    cluster.deliver_matching(|packet| packet.from == 'd' || packet.to == 'd');
+    assert_eq!(cluster.assert_progress("abcd"), 'd');
+    assert!(cluster.get_status('a').commit_index > last_index);
+}
+
+#[test]
+fn test_learner_is_not_elected_by_a_mere_majority() {
+    let mut cluster = lose_promotion_on_all_voters();
+    for name in ["b", "c"] {
+        cluster.run_ticks(name, 80);
+    }
+    cluster.network.clear();
+    for _ in 0..200 {
+        cluster.advance_clock('d', TICK);
+        cluster.deliver_within("bcd");
+    }
+    assert_eq!(cluster.get_status('d').role, Role::Learner);
+}

@@ -218,6 +218,9 @@ fn check_mutants(runner: &mut Runner) {
         .with_configurations(REPLACE_ONE_OF_THREE)
         .with_disk_loss();
     runner.check_model("full/mutant/waiver-without-all-members", Fails, model);
+    let rule = Rule::PRODUCTION.with_change(|rule| rule.learner_needs_all_votes = false);
+    let model = RecoveryModel::new(rule, 4, 2, 1).with_configurations(REPLACE_ONE_OF_THREE);
+    runner.check_model("quick/mutant/learner-elected-by-majority", Fails, model);
 }
 
 fn check_production_rule(runner: &mut Runner) {

@@ -54,6 +54,8 @@ pub(crate) struct Rule {
     pub(crate) applies_to_learners: bool,
     /// A voter that can never report is waived only once all other hubs, learners included, have reported.
     pub(crate) waiver_needs_all_members: bool,
+    /// A candidate that is no voter in its applied configuration needs every voter's vote.
+    pub(crate) learner_needs_all_votes: bool,
 }
 
 impl Rule {
@@ -75,6 +77,7 @@ impl Rule {
         limits_term_lead: false,
         applies_to_learners: true,
         waiver_needs_all_members: true,
+        learner_needs_all_votes: true,
     };
     pub(crate) const PLAIN: Rule = Rule {
         report_quorum: ReportQuorum::NotRequired,

@@ -145,7 +145,9 @@ fn count_responses(model: &RecoveryModel, state: &mut State) {
         let (term, voters) = (node.term as usize, model.get_applied_voters(&node));
         if node.role == Role::Candidate {
             let grants = model.select_nodes(state, |other| contains_node(other.grants[term], id));
-            if has_majority(grants | 1 << id, voters) {
+            let needs_all_votes = model.rule.learner_needs_all_votes && !contains_node(voters, id);
+            if has_majority(grants | 1 << id, voters) && (!needs_all_votes || voters & !grants == 0)
+            {
                 state.nodes[id].role = Role::Leader;
                 state.has_duplicate_leader |= state.leader_logs[term].is_some();
                 state.leader_logs[term] = Some(node.log);
