@@ -560,6 +560,7 @@ components:
       properties:
         id: { $ref: "#/components/schemas/Id" }
         parents: { type: array, items: { $ref: "#/components/schemas/Id" } }
+        mainline_parent: { $ref: "#/components/schemas/Id", description: "The first parent of a landing or of an imported merge." }
         baseline:
           oneOf: [{ $ref: "#/components/schemas/Id" }, { type: "null" }]
         branch: { type: string }
@@ -571,8 +572,9 @@ components:
     Head:
       type: object
       additionalProperties: false
-      required: [id, branch, closed]
+      required: [id, branch, closed, fork]
       properties:
+        fork: { type: boolean, description: "An open head of a protected branch, other than its tip." }
         id: { $ref: "#/components/schemas/Id" }
         branch: { type: string }
         closed: { type: boolean }

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use weir_format::{Artifact, Id, Manifest, Record, Reference};
 
 use crate::local_blobs::LocalBlobRepository;
-use crate::{Change, GraphNode, HistoryError, Layer, Repository, Result, Tree};
+use crate::{Change, GraphNode, HistoryError, KnownMergeBases, Layer, Repository, Result, Tree};
 
 /// Holds the chains of a few trees of 600,000 files. Memory is used only as manifests are read.
 const MAX_CACHE_BYTES: usize = 256 << 20;
@@ -21,6 +21,7 @@ const INDEX_BYTES_PER_ENTRY: usize = 32;
 pub struct History {
     repository: Arc<dyn Repository>,
     cache: Arc<Mutex<ManifestCache>>,
+    known_merge_bases: Arc<KnownMergeBases>,
 }
 
 impl History {
@@ -33,6 +34,7 @@ impl History {
         Self {
             repository,
             cache: Arc::new(Mutex::new(cache)),
+            known_merge_bases: Arc::new(KnownMergeBases::new()),
         }
     }
 
@@ -55,7 +57,13 @@ impl History {
         Self {
             repository,
             cache: self.cache.clone(),
+            known_merge_bases: self.known_merge_bases.clone(),
         }
+    }
+
+    /// The merge bases that need no walk of the graph.
+    pub fn known_merge_bases(&self) -> &KnownMergeBases {
+        &self.known_merge_bases
     }
 
     /// The underlying repository.

@@ -35,7 +35,7 @@ mod tree;
 
 pub use content::{ContentChunks, hash_file};
 pub use error::{HistoryError, Result};
-pub use graph::Log;
+pub use graph::{KnownMergeBases, Log};
 pub use history::History;
 pub use memory::MemoryRepository;
 pub use merge::{

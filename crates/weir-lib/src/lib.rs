@@ -30,6 +30,7 @@ pub use local::{LocalQueries, TimelinePosition};
 pub use local_path::LocalPath;
 pub use queries::{DeferredQuery, HeadsQuery, LogQuery, PageRequest, Queries};
 pub use records::{
-    DeferredPage, DeferredRecord, FileRecord, FilesPage, HeadRecord, HeadsPage, HubStatus, LogPage,
-    ManifestRecord, MissingRecord, Page, Revision, Timings, VisibleSummary, to_microseconds,
+    BranchList, DeferredPage, DeferredRecord, FileRecord, FilesPage, HeadRecord, HeadsPage,
+    HubStatus, LogPage, ManifestRecord, MissingRecord, Page, ProtectedBranch, Revision, Timings,
+    VisibleSummary, to_microseconds,
 };

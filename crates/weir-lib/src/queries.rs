@@ -65,6 +65,11 @@ pub trait Queries {
     /// Resolves an id, a branch or a unique id prefix, in that order of precedence, to a visible manifest.
     fn resolve_revision(&self, revision: &str) -> ApiResult<Revision>;
 
+    /// Whether the answers come from this node's store.
+    fn is_local(&self) -> bool {
+        false
+    }
+
     /// Lists manifests, newest first.
     fn list_manifests(&self, query: &LogQuery, page: &PageRequest) -> ApiResult<LogPage>;
 

@@ -12,6 +12,9 @@ use weir_format::{FileState, Id, Kind, ManifestHeader, Mode, escape_path};
 pub struct ManifestRecord {
     pub id: Id,
     pub parents: Vec<Id>,
+    /// The first parent of a merge whose parents are in order: a landing, or an imported merge.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mainline_parent: Option<Id>,
     pub baseline: Option<Id>,
     pub branch: String,
     /// Whether the manifest is a closed head.
@@ -25,6 +28,10 @@ pub struct ManifestRecord {
 impl ManifestRecord {
     /// Describes the valid manifest `id`.
     pub fn new(id: Id, header: ManifestHeader) -> Self {
+        let mainline_parent = match header.parents[..] {
+            [first, _, ..] if header.has_ordered_parents() => Some(first),
+            _ => None,
+        };
         let ManifestHeader {
             parents,
             baseline,
@@ -39,6 +46,7 @@ impl ManifestRecord {
         Self {
             id,
             parents,
+            mainline_parent,
             baseline,
             branch,
             closed,
@@ -49,12 +57,35 @@ impl ManifestRecord {
     }
 }
 
-/// A visible manifest with no visible child on its own branch.
+/// A visible manifest with no visible child on its own branch, or the tip of a protected branch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeadRecord {
+    /// The manifest.
     pub id: Id,
+    /// Its branch.
     pub branch: String,
+    /// Whether it is a closing manifest.
     pub closed: bool,
+    /// Whether it is an open head of a protected branch, other than the tip.
+    pub fork: bool,
+}
+
+/// The protected branches.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BranchList {
+    /// In order of name.
+    pub branches: Vec<ProtectedBranch>,
+}
+
+/// A branch that moves only by landings.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProtectedBranch {
+    /// The branch.
+    pub name: String,
+    /// What the name means, or `None` before the first landing.
+    pub tip: Option<Id>,
+    /// The open heads other than the tip.
+    pub fork_count: usize,
 }
 
 /// One file of a tree.

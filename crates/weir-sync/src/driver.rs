@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_format::Id;
-use weir_protocol::{BranchRequest, BranchResponse};
+use weir_protocol::{BranchRecord, BranchRequest, BranchResponse};
 use weir_store::{Store, VerifiedRecords};
 
 use crate::{HubAddress, Inbound, Job, JobOutput, SharedState, Status, SyncError};
@@ -168,6 +168,9 @@ pub enum Request {
     /// scoped leaf also fetches its hub's heads of that branch, unless it follows that tip.
     /// Fails with a retryable error if it needs a hub and reaches none.
     FetchBranch { branch: String },
+    /// Leaf: replies [`Response::BranchRecords`] at once, with the newest record that it knows of for
+    /// `branch`, or else for every branch. Their tips need not be visible.
+    ListBranchRecords { branch: Option<String> },
     /// Scoped leaf: replies [`Response::MergeBases`] with a hub's answer for two pushed manifests.
     FindMergeBases { heads: [Id; 2] },
 }
@@ -182,6 +185,8 @@ pub enum Response {
     },
     /// The answer of the consensus group.
     Branch(BranchResponse),
+    /// In order of branch name.
+    BranchRecords(Vec<BranchRecord>),
     /// The best common ancestors, sorted.
     MergeBases(Vec<Id>),
 }

@@ -172,6 +172,13 @@ impl TipTable {
             .or_else(|| tips.get_stored())
     }
 
+    pub(crate) fn list_newest(&self) -> Vec<BranchRecord> {
+        self.branches
+            .keys()
+            .filter_map(|branch| self.get_newest(branch).cloned())
+            .collect()
+    }
+
     /// Returns the newest known record of each branch where that is not shown yet.
     pub(crate) fn list_unshown(&self) -> impl Iterator<Item = &BranchRecord> {
         self.changing_branches

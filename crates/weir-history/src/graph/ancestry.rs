@@ -58,6 +58,14 @@ impl<'a> Ancestry<'a> {
     ///
     /// On a scoped leaf it may keep a head whose descent passes through absent history.
     pub fn find_independent_heads(&mut self, heads: &[Id]) -> Result<Vec<Id>> {
+        if let &[first, second] = heads
+            && first != second
+            && let Some(bases) = self.history.known_merge_bases().get([first, second])
+        {
+            let mut independent = vec![first.min(second), first.max(second)];
+            independent.retain(|head| !bases.contains(head));
+            return Ok(independent);
+        }
         Ok(self.reduce_heads(heads)?.0)
     }
 
@@ -134,6 +142,11 @@ impl<'a> Ancestry<'a> {
 
     /// Returns the best common ancestors of two sets of heads, sorted. No head may be an ancestor of another.
     pub fn find_merge_bases(&mut self, left: &[Id], right: &[Id]) -> Result<Vec<Id>> {
+        if let (&[left], &[right]) = (left, right)
+            && let Some(bases) = self.history.known_merge_bases().get([left, right])
+        {
+            return Ok(bases);
+        }
         let sides = [
             (self.load_heads(left)?, LEFT),
             (self.load_heads(right)?, RIGHT),

@@ -13,13 +13,16 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use weir_history::History;
 
 use weir_node::{Connectivity, LEAF_CONFIG_FILE, LeafHandle};
+use weir_protocol::{BranchRecord, BranchRule, find_depth};
 use weir_sync::Request;
 
 pub use self::session::Session;
 use self::sink::OutboxSink;
 use self::trees::TreeCache;
+pub(crate) use self::wait::WithoutMajority;
 use crate::context::Context;
 use crate::location::LeafLock;
+use crate::operations::{DEFAULT_BRANCH, migrate_unlanded_commits};
 use crate::{ApiError, ApiResult, ErrorCode, HubClient, LocalQueries};
 
 /// The store, network connection and working trees of one leaf.
@@ -52,6 +55,7 @@ impl Leaf {
             context.environment.token.as_deref(),
         )?;
         let history = History::new(Arc::new(node.store().clone()));
+        migrate_unlanded_commits(&directory, node.store())?;
         Ok(Leaf {
             directory,
             connectivity,
@@ -71,6 +75,27 @@ impl Leaf {
             config.token.clone_from(token);
         }
         HubClient::connect(&config, hub_name, context.get_timeout())
+    }
+
+    /// Whether `branch` is in the leaf's scope.
+    pub(crate) fn is_followed(&self, branch: &str) -> ApiResult<bool> {
+        let Some(scope) = self.node.get_status()?.scope else {
+            return Ok(true);
+        };
+        let rules: Vec<_> = scope
+            .branches
+            .into_iter()
+            .map(|pattern| BranchRule { pattern, depth: 1 })
+            .collect();
+        Ok(find_depth(&rules, branch).is_some())
+    }
+
+    /// Whether `branch` is protected, as far as the leaf knows.
+    pub(crate) fn is_protected(&self, branch: &str, context: &Context) -> ApiResult<bool> {
+        let records = self.list_known_records(Some(branch), context)?;
+        Ok(records
+            .first()
+            .map_or(branch == DEFAULT_BRANCH, BranchRecord::is_protected))
     }
 
     /// Makes every wait for the network end with a retryable error.

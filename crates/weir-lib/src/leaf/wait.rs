@@ -4,11 +4,13 @@ use std::time::{Duration, Instant};
 
 use weir_format::{Id, Reference};
 use weir_node::{ClientConfig, Connectivity, LEAF_CONFIG_FILE, NodeError, PendingRequest};
+use weir_protocol::{BranchRecord, BranchRequest, BranchResponse, LandingOutcome, LandingRequest};
 use weir_sync::{NodeState, Request, Response, Scope};
 
 use super::Leaf;
 use crate::context::{Context, DEFAULT_TIMEOUT};
 use crate::progress::Progress;
+use crate::text::escape_text;
 use crate::{ApiError, ApiResult, ErrorCode};
 
 /// How often a wait checks for progress and for a caller that has gone. A result ends it at once.
@@ -16,6 +18,15 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The longest that progress can extend a wait that has no explicit `--timeout`.
 const MAX_EXTENDED_WAIT: Duration = Duration::from_secs(24 * 3600);
+/// How long a landing may take before [`WithoutMajority::Fail`] checks for a majority. It outlasts an election.
+const MAJORITY_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+
+/// What a landing does while the hubs have no majority.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum WithoutMajority {
+    WaitForTimeout,
+    Fail,
+}
 
 impl Leaf {
     /// Waits until every local write is acknowledged, and returns the hubs that hold the latest one.
@@ -65,6 +76,83 @@ impl Leaf {
     /// Adds `scope` to a scoped leaf, and waits until it is fetched.
     pub fn widen_scope(&self, scope: Scope, context: &Context) -> ApiResult<()> {
         self.wait_for_download(Request::WidenScope { scope }, context, || Ok(()))
+    }
+
+    /// Waits until the leaf shows the newest tip of `branch` that it knows of or, if it is scoped and
+    /// follows no such tip, its hub's heads.
+    pub(crate) fn fetch_branch(&self, branch: &str, context: &Context) -> ApiResult<()> {
+        self.wait_for_download(
+            Request::FetchBranch {
+                branch: branch.to_owned(),
+            },
+            context,
+            || Ok(()),
+        )
+    }
+
+    /// Stores the tip that a landing has made, for the next command. The landing stands if that fails.
+    /// A daemon need not wait: it remembers the tip, and fetches it when a command names the branch.
+    pub(crate) fn show_landed_tip(&self, branch: &str, context: &Context) {
+        if self.connectivity != Connectivity::Daemon
+            && let Err(error) = self.fetch_branch(branch, context)
+        {
+            context.report_notice(&escape_text(&format!(
+                "this leaf does not have the new tip of {branch} yet: {error}"
+            )));
+        }
+    }
+
+    /// Returns the outcome of a landing. A retryable error leaves it unknown.
+    pub(crate) fn land(
+        &self,
+        request: LandingRequest,
+        without_majority: WithoutMajority,
+        context: &Context,
+    ) -> ApiResult<LandingOutcome> {
+        let request = self
+            .node
+            .begin_request(Request::Branch(BranchRequest::Land(request)));
+        let mut next_check_time = Instant::now() + MAJORITY_CHECK_INTERVAL;
+        let response = self.wait_for_request(request, context.get_timeout(), context, || {
+            if without_majority == WithoutMajority::Fail && Instant::now() >= next_check_time {
+                self.run_request(Request::Branch(BranchRequest::ConfirmTips), context)?;
+                next_check_time = Instant::now() + MAJORITY_CHECK_INTERVAL;
+            }
+            Ok(false)
+        })?;
+        match response {
+            Response::Branch(BranchResponse::Landing(outcome)) => Ok(outcome),
+            response => unreachable!("a landing was answered with {response:?}"),
+        }
+    }
+
+    /// Returns the newest known record of `branch`, or else of every branch.
+    pub(crate) fn list_known_records(
+        &self,
+        branch: Option<&str>,
+        context: &Context,
+    ) -> ApiResult<Vec<BranchRecord>> {
+        let request = self.node.begin_request(Request::ListBranchRecords {
+            branch: branch.map(str::to_owned),
+        });
+        match self.wait_for_request(request, DEFAULT_TIMEOUT, context, || Ok(false))? {
+            Response::BranchRecords(records) => Ok(records),
+            response => unreachable!("a request for records was answered with {response:?}"),
+        }
+    }
+
+    /// Waits for the response to `request`, within the timeout.
+    pub(crate) fn run_request(&self, request: Request, context: &Context) -> ApiResult<Response> {
+        self.finish_request(self.node.begin_request(request), context)
+    }
+
+    /// Waits for the response to a request that has begun, within the timeout.
+    pub(crate) fn finish_request(
+        &self,
+        request: PendingRequest,
+        context: &Context,
+    ) -> ApiResult<Response> {
+        self.wait_for_request(request, context.get_timeout(), context, || Ok(false))
     }
 
     fn wait_for_download(

@@ -2,6 +2,7 @@
 
 mod cursor;
 mod deferred;
+mod heads;
 mod log;
 mod revision;
 #[cfg(test)]
@@ -12,13 +13,13 @@ use std::io::Write;
 use weir_format::limits::MAX_PAGE_BYTES;
 use weir_format::{FileState, Id, escape_path};
 use weir_history::{History, Tree};
-use weir_store::{HeadQuery, Store, StoreStatus};
+use weir_store::{Store, StoreStatus};
 use weir_sync::SharedState;
 
-use self::cursor::{decode_cursor, decode_id_cursor, encode_cursor};
+use self::cursor::{decode_cursor, encode_cursor};
 pub use self::log::TimelinePosition;
 use crate::{
-    ApiError, ApiResult, DeferredPage, DeferredQuery, ErrorCode, FileRecord, FilesPage, HeadRecord,
+    ApiError, ApiResult, BranchList, DeferredPage, DeferredQuery, ErrorCode, FileRecord, FilesPage,
     HeadsPage, HeadsQuery, LogPage, LogQuery, PageRequest, Queries, Revision, VisibleSummary,
 };
 
@@ -58,6 +59,16 @@ impl LocalQueries {
         VisibleSummary::from(&self.store.get_status())
     }
 
+    /// Returns the tip of `branch`, if it is protected and has one.
+    pub fn find_tip(&self, branch: &str) -> ApiResult<Option<Id>> {
+        heads::find_tip(&self.store, branch)
+    }
+
+    /// Lists the protected branches.
+    pub fn list_branches(&self) -> ApiResult<BranchList> {
+        heads::describe_branches(&self.store, weir_sync::list_branch_records(&self.store)?)
+    }
+
     /// Returns the tree of a visible manifest.
     pub fn load_tree(&self, manifest_id: Id) -> ApiResult<Tree> {
         self.require_visible(manifest_id)?;
@@ -79,6 +90,10 @@ impl LocalQueries {
 }
 
 impl Queries for LocalQueries {
+    fn is_local(&self) -> bool {
+        true
+    }
+
     fn resolve_revision(&self, revision: &str) -> ApiResult<Revision> {
         self.find_revision(revision)
     }
@@ -89,28 +104,17 @@ impl Queries for LocalQueries {
 
     fn list_heads(&self, query: &HeadsQuery, page: &PageRequest) -> ApiResult<HeadsPage> {
         let limit = page.get_limit()?;
-        let after = page.cursor.as_deref().map(decode_id_cursor).transpose()?;
-        if let Some(id) = after {
+        let cursor = page
+            .cursor
+            .as_deref()
+            .map(heads::HeadsCursor::decode)
+            .transpose()?
+            .unwrap_or_default();
+        if let Some(id) = cursor.last_head {
             self.require_visible(id)
                 .map_err(|error| error.with_context("cannot resume at the cursor"))?;
         }
-        let head_query = HeadQuery {
-            branch: query.branch.as_deref(),
-            open_only: query.open,
-            after,
-        };
-        let mut heads = self.store.list_heads(head_query, limit + 1)?;
-        let next_cursor = (heads.len() > limit).then(|| encode_cursor(&heads[limit - 1].id.0));
-        heads.truncate(limit);
-        let leaves = heads.into_iter().map(|head| HeadRecord {
-            id: head.id,
-            branch: head.branch,
-            closed: head.closed,
-        });
-        Ok(HeadsPage {
-            leaves: leaves.collect(),
-            next_cursor,
-        })
+        heads::read_heads_page(&self.store, query, cursor, limit)
     }
 
     fn list_files(&self, manifest_id: Id, page: &PageRequest) -> ApiResult<FilesPage> {

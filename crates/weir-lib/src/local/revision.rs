@@ -17,7 +17,21 @@ impl LocalQueries {
         if revision.parse::<Id>().is_err()
             && let Some(head) = self.find_branch_head(revision)?
         {
-            return Ok(head);
+            // Commands refuse to create such a branch, but an import or an HTTP write may.
+            return match self.resolve_id(revision) {
+                Ok(id) if id != head.id => {
+                    Err(create_ambiguous_name_error(revision, [head.id, id]))
+                }
+                Err(error)
+                    if !matches!(
+                        error.code,
+                        ErrorCode::NotFound | ErrorCode::AmbiguousRevision
+                    ) =>
+                {
+                    Err(error)
+                }
+                _ => Ok(head),
+            };
         }
         let id = self
             .resolve_id(revision)
@@ -32,28 +46,72 @@ impl LocalQueries {
         })
     }
 
-    /// Returns the newest open head of `branch` by time and id, or the newest closed one if none is open.
+    /// Returns what the name `branch` means: its tip, or else its newest open head by time and id, or else
+    /// its newest closed head. A head that was closed by its landing stands for the commit that landed.
     pub fn find_branch_head(&self, branch: &str) -> ApiResult<Option<Revision>> {
+        if let Some(id) = self.find_tip(branch)? {
+            return Ok(Some(Revision {
+                id,
+                head_count: None,
+            }));
+        }
+        let heads = self.list_open_heads(branch)?;
+        if let Some(&id) = heads.first() {
+            return Ok(Some(Revision {
+                id,
+                head_count: Some(heads.len()).filter(|&count| count > 1),
+            }));
+        }
+        let query = HeadQuery {
+            branch: Some(branch),
+            ..HeadQuery::default()
+        };
+        let Some(head) = self.store.list_heads(query, 1)?.pop() else {
+            return Ok(None);
+        };
+        let id = self
+            .history
+            .read_manifest(head.id)?
+            .header()
+            .get_landed_source()
+            .unwrap_or(head.id);
+        Ok(Some(Revision {
+            id,
+            head_count: None,
+        }))
+    }
+
+    /// Returns the open heads of `branch`, newest first.
+    pub fn list_open_heads(&self, branch: &str) -> ApiResult<Vec<Id>> {
         let query = HeadQuery {
             branch: Some(branch),
             open_only: true,
             after: None,
         };
-        let mut heads = self.store.list_heads(query, usize::MAX)?;
-        let head_count = Some(heads.len()).filter(|&count| count > 1);
-        if heads.is_empty() {
-            heads = self.store.list_heads(
-                HeadQuery {
-                    open_only: false,
-                    ..query
-                },
-                1,
-            )?;
+        Ok(self
+            .store
+            .list_heads(query, usize::MAX)?
+            .iter()
+            .map(|head| head.id)
+            .collect())
+    }
+
+    /// Returns the closed head that is `id` or closes it, if there is one.
+    pub fn find_closing_manifest(&self, id: Id) -> ApiResult<Option<Id>> {
+        let manifest = self.history.read_manifest(id)?;
+        if self.store.is_head(id)? {
+            return Ok(manifest.header().closed.then_some(id));
         }
-        Ok(heads.first().map(|head| Revision {
-            id: head.id,
-            head_count,
-        }))
+        let query = HeadQuery {
+            branch: Some(&manifest.header().branch),
+            ..HeadQuery::default()
+        };
+        for head in self.store.list_heads(query, usize::MAX)? {
+            if head.closed && self.history.read_manifest(head.id)?.header().parents == [id] {
+                return Ok(Some(head.id));
+            }
+        }
+        Ok(None)
     }
 
     /// Parses an id, or expands a prefix that matches exactly one visible or deferred manifest.
@@ -94,6 +152,16 @@ impl LocalQueries {
             }
         }
     }
+}
+
+fn create_ambiguous_name_error(name: &str, candidates: [Id; 2]) -> ApiError {
+    let [head_id, other_id] = candidates;
+    ApiError::new(
+        ErrorCode::AmbiguousRevision,
+        format!("{name} is both a branch, at {head_id}, and the start of the id {other_id}"),
+    )
+    .with_hint("pass one of the two ids")
+    .with_detail("candidates", candidates)
 }
 
 fn create_unknown_prefix_error(prefix: &str) -> ApiError {

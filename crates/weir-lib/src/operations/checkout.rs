@@ -5,13 +5,14 @@ use std::time::Instant;
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
 
+use super::branch::check_branch_choice;
 use super::retry::{Attempt, RetryRecord};
-use super::revision::{
-    CURRENT_REVISION, is_relative_to_current, validate_new_branch, wait_for_revision,
-};
+use super::revision::{CURRENT_REVISION, is_relative_to_current, wait_for_revision};
+use super::unlanded::UnlandedSet;
 use super::{Access, Operation, build_usage_error};
 use crate::context::Context;
 use crate::leaf::Session;
+use crate::text::escape_text;
 use crate::{ApiResult, Revision, Timings};
 
 /// Updates the working tree to a revision, or names the branch of the next commits.
@@ -60,10 +61,11 @@ impl Operation for CheckoutRequest {
     fn run(&self, session: &Session, context: &Context) -> ApiResult<CheckoutResult> {
         let record = &RetryRecord::locate(self, session.tree_root, context);
         let new_branch = self.new_branch.as_deref();
-        new_branch.map(validate_new_branch).transpose()?;
+
         let Some(revision_text) = &self.revision else {
             let branch = new_branch
                 .ok_or_else(|| build_usage_error("`revision` or `new_branch` is required"))?;
+            check_branch_choice(branch, session.get_current_id(context)?, session, context)?;
             return set_branch(branch, session, context);
         };
         let start_time = Instant::now();
@@ -71,6 +73,10 @@ impl Operation for CheckoutRequest {
             true => resolve_ancestor(revision_text, record, session, context)?,
             false => wait_for_revision(revision_text, session, context)?,
         };
+        if let Some(branch) = new_branch {
+            check_branch_choice(branch, Some(revision.id), session, context)?;
+        }
+        let previous_id = session.get_current_id(context)?;
         let wait_duration = start_time.elapsed();
         let branch = match new_branch {
             Some(branch) => branch.to_owned(),
@@ -86,6 +92,15 @@ impl Operation for CheckoutRequest {
         };
         let file_count = update_tree(revision.id, Some(&branch), self.force, session, context)
             .inspect_err(|error| record.remove_after(error))?;
+        if let Some(id) = previous_id
+            && id != revision.id
+            && let Some(target) = UnlandedSet::of_tree(session).find_branch(id)?
+        {
+            context.report_notice(&format!(
+                "{id:.12} has not landed, so it is not in {}; `weir push` lands it",
+                escape_text(&target)
+            ));
+        }
         let stages = [
             ("wait", wait_duration),
             ("write", start_time.elapsed() - wait_duration),

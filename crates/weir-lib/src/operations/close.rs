@@ -5,12 +5,13 @@ use std::time::Instant;
 use serde::{Deserialize, Serialize};
 use weir_format::{Id, ManifestHeader};
 use weir_history::RecordSink;
-use weir_store::HeadQuery;
+use weir_sync::is_landing_head;
 
+use super::branch::refresh_branch;
 use super::intent::CommitIntent;
 use super::outcome::{CommitOutcome, CommitResult};
 use super::retry::{Attempt, RetryRecord};
-use super::revision::wait_for_revision;
+use super::revision::{CURRENT_REVISION, wait_for_revision};
 use super::{Access, Operation};
 use crate::context::Context;
 use crate::leaf::Session;
@@ -65,6 +66,9 @@ impl Operation for CloseRequest {
             }
             _ => wait_for_revision(&self.revision, session, context)?,
         };
+        if self.revision == CURRENT_REVISION {
+            require_own_commit(revision.id, session, context)?;
+        }
         session.leaf.check_caller(context)?;
         let start_time = Instant::now();
         let attempt = Attempt {
@@ -81,33 +85,48 @@ impl Operation for CloseRequest {
     }
 }
 
+/// Fails if `HEAD` is the commit from which the tree's branch starts, and so is another branch's head.
+fn require_own_commit(id: Id, session: &Session, context: &Context) -> ApiResult<()> {
+    let tree_branch = session.get_tree_state(context)?.branch;
+    let manifest = session.leaf.queries.history().read_manifest(id)?;
+    let head_branch = &manifest.header().branch;
+    if *head_branch == tree_branch {
+        return Ok(());
+    }
+    let message =
+        format!("{tree_branch} has no commit to close: HEAD is a commit of {head_branch}");
+    Err(ApiError::new(ErrorCode::InvalidState, message)
+        .with_hint("a branch without commits needs no closing; check out another one"))
+}
+
 /// Returns the manifest that closes `revision`, and writes it if there is none.
 fn close_head(revision: Revision, session: &Session, context: &Context) -> ApiResult<Id> {
-    let (store, history) = (session.leaf.node.store(), session.leaf.queries.history());
-    let branch = history.read_manifest(revision.id)?.header().branch.clone();
+    let queries = &session.leaf.queries;
+    let branch = queries
+        .history()
+        .read_manifest(revision.id)?
+        .header()
+        .branch
+        .clone();
+    refresh_branch(&branch, session, context)?;
+    if queries.find_tip(&branch)? == Some(revision.id)
+        || is_landing_head(queries.store(), revision.id, &branch)?
+    {
+        let message = format!(
+            "{:.12} is a tip of the protected branch {branch}, and cannot be closed",
+            revision.id
+        );
+        return Err(ApiError::new(ErrorCode::InvalidState, message)
+            .with_hint("to undo its changes, run `weir revert`"));
+    }
     let hint = format!("run `weir leaves --open --branch {branch}`, and pass the id of a head");
     if let Some(head_count) = revision.head_count {
         let message = format!("{branch} has {head_count} open heads");
         return Err(ApiError::new(ErrorCode::AmbiguousRevision, message).with_hint(hint));
     }
-    let heads = store.list_heads(
-        HeadQuery {
-            branch: Some(&branch),
-            ..HeadQuery::default()
-        },
-        usize::MAX,
-    )?;
-    let mut closing_id = None;
-    for head in heads.iter().filter(|head| head.closed) {
-        if head.id == revision.id
-            || history.read_manifest(head.id)?.header().parents == [revision.id]
-        {
-            closing_id = Some(head.id);
-        }
-    }
-    match closing_id {
+    match queries.find_closing_manifest(revision.id)? {
         Some(id) => Ok(id),
-        None if heads.iter().any(|head| head.id == revision.id) => {
+        None if queries.store().is_head(revision.id)? => {
             write_closing_manifest(revision.id, branch, session, context)
         }
         None => {

@@ -6,11 +6,12 @@ use serde::{Deserialize, Serialize};
 use weir_format::Id;
 use weir_format::path::is_within;
 
+use super::branch::{check_branch_choice, check_new_name};
+use super::history::load_merge_bases;
 use super::intent::{CommitIntent, check_message};
 use super::new_directory::is_incomplete;
 use super::outcome::{CommitOutcome, CommitResult};
 use super::retry::{Attempt, RetryRecord};
-use super::revision::validate_new_branch;
 use super::status::ChangeRecord;
 use super::{Access, Operation};
 use crate::context::Context;
@@ -40,7 +41,10 @@ impl Operation for PreviewCommitRequest {
     fn run(&self, session: &Session, context: &Context) -> ApiResult<CommitPreview> {
         let request = &self.0;
         if let Some(branch) = &request.branch {
-            validate_new_branch(branch)?;
+            weir_format::validate_branch(branch)?;
+            if session.leaf.queries.find_branch_head(branch)?.is_none() {
+                check_new_name(branch)?;
+            }
         }
         let paths = session.to_tree_paths(&request.paths, context)?;
         let changes = session.use_tree(context, "Reading files", |tree, tree_context| {
@@ -73,7 +77,7 @@ impl Operation for CommitRequest {
     type Output = CommitResult;
 
     fn get_access(&self) -> Access {
-        if self.push {
+        if self.push || self.branch.is_some() {
             Access::Network
         } else {
             Access::Local
@@ -88,10 +92,15 @@ impl Operation for CommitRequest {
         check_message(self.message.as_deref())?;
         let record = &RetryRecord::locate(self, session.tree_root, context);
         let start_time = Instant::now();
-        self.branch
-            .as_deref()
-            .map(validate_new_branch)
-            .transpose()?;
+        let state = session.get_tree_state(context)?;
+        if let Some(branch) = &self.branch
+            && *branch != state.branch
+        {
+            check_branch_choice(branch, state.id, session, context)?;
+        }
+        if let Some(merge) = &state.merge {
+            load_merge_bases(&merge.parents, session, context)?;
+        }
         let paths = session.to_tree_paths(&self.paths, context)?;
         // With `--push`, a repeat always has work to do, so it needs no record to be told from a new command.
         let is_repeatable = self.push || record.read_attempt().is_some();

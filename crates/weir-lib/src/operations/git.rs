@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use weir_git::{Bridge, ExportReport, GitError, ImportOptions, ImportReport};
 use weir_history::HistoryError;
 
+use super::push::{LandingReport, push_and_land};
+use super::unlanded::UnlandedSet;
 use super::{Access, Operation};
 use crate::json_content::JsonContent;
 use crate::progress::Progress;
@@ -36,6 +38,9 @@ pub struct GitImportResult {
     /// The hubs that hold the import, if it was pushed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub acknowledged_by: Option<Vec<String>>,
+    /// The landings, if the import was pushed to protected branches.
+    #[serde(flatten)]
+    pub landing: Option<LandingReport>,
 }
 
 impl Operation for GitImportRequest {
@@ -71,16 +76,35 @@ impl Operation for GitImportRequest {
             };
             result.map_err(convert_error)
         })?;
-        let acknowledged_by = if self.push {
-            Some(session.leaf.push(context)?)
-        } else {
-            None
-        };
-        Ok(GitImportResult {
-            report,
-            acknowledged_by,
-        })
+        finish_import(report, self.push, session, context)
     }
+}
+
+/// Records the imported heads of protected branches for the next push, which is now if `push` is set.
+fn finish_import(
+    report: ImportReport,
+    push: bool,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<GitImportResult> {
+    let unlanded = UnlandedSet::of_imports(session);
+    for head in &report.branches {
+        if session.leaf.is_protected(&head.branch, context)? {
+            unlanded.insert(head.id, &head.branch)?;
+            unlanded.sync()?;
+        }
+    }
+    let mut result = GitImportResult {
+        report,
+        acknowledged_by: None,
+        landing: None,
+    };
+    if push {
+        let pushed = push_and_land(&[unlanded], session, context)?;
+        result.acknowledged_by = Some(pushed.acknowledged_by);
+        result.landing = pushed.landing;
+    }
+    Ok(result)
 }
 
 /// Exports into a git repository, or as a fast-import stream.

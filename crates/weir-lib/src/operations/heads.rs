@@ -1,7 +1,8 @@
-//! `leaves`.
+//! `heads`.
 
 use serde::{Deserialize, Serialize};
 
+use super::branch::refresh_branch;
 use super::{Access, Operation};
 use crate::{ApiResult, Context, HeadsPage, HeadsQuery, PageRequest, Session};
 
@@ -31,6 +32,9 @@ impl Operation for HeadsRequest {
     }
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<HeadsPage> {
+        if let (Some(branch), None) = (&self.branch, &self.hub) {
+            refresh_branch(branch, session, context)?;
+        }
         let queries = session.open_queries(self.hub.as_deref(), context)?;
         let query = HeadsQuery {
             branch: self.branch.clone(),

@@ -3,69 +3,248 @@
 use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
+use weir_format::{Id, validate_branch};
+use weir_protocol::{BranchRecord, LandingOutcome, LandingRequest, RefusalReason};
 
-use super::head_selection::{pull_branch, select_heads};
+use weir_worktree::{MergeCommit, MergeRequest};
+
+use super::checkout::update_tree;
+use super::history::merge_with_history;
 use super::intent::check_message;
-use super::merge::{
-    apply_merge, find_pending_outcome, finish_merge, record_intent, select_merge_commit,
-};
+use super::merge::build_conflict_error;
 use super::outcome::CommitResult;
-use super::retry::RetryRecord;
-use super::revision::{require_current_id, validate_new_branch};
+use super::revision::require_current_id;
 use super::status::require_clean_tree;
+use super::unlanded::UnlandedSet;
 use super::{Access, DEFAULT_BRANCH, Operation};
-use crate::{ApiResult, Context, Session};
+use crate::leaf::WithoutMajority;
+use crate::{ApiError, ApiResult, Context, ErrorCode, Session};
 
-/// Merges this branch with the open heads of another, commits there, and pushes. The working tree
-/// is on the target branch afterwards.
+/// Pushes the checked-out commit, and has the hubs merge it into the tip of a branch, which is
+/// protected from then on. Repeating it is safe: a commit that is in the branch does not land again.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LandRequest {
-    /// The target branch, or else `main`.
+    /// The target branch, or else `main`. It must exist.
     pub into: Option<String>,
-    /// The commit message. It has a default.
+    /// The message of the landing. It has a default.
     pub message: Option<String>,
+    /// Whether to leave the working tree as it is after a success, instead of checking out the landing.
+    #[serde(default)]
+    pub no_checkout: bool,
+}
+
+/// The result of a [`LandRequest`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LandResult {
+    /// The first tip that contained the commit.
+    #[serde(flatten)]
+    pub commit: CommitResult,
+    /// Whether an earlier request made that tip.
+    pub already_landed: bool,
+}
+
+/// An acknowledged landing.
+pub(super) struct Landing {
+    pub id: Id,
+    already_landed: bool,
+    /// A committed tip that is `id` or descends from it.
+    tip: Id,
 }
 
 impl Operation for LandRequest {
     const NAME: &str = "land";
     const RESTARTS_AFTER_REPAIR: bool = true;
-    type Output = CommitResult;
+    type Output = LandResult;
 
     fn get_access(&self) -> Access {
         Access::Network
     }
 
-    fn keeps_retry_record(&self) -> bool {
-        true
-    }
-
-    fn run(&self, session: &Session, context: &Context) -> ApiResult<CommitResult> {
-        let record = &RetryRecord::locate(self, session.tree_root, context);
+    fn run(&self, session: &Session, context: &Context) -> ApiResult<LandResult> {
         let branch = self.into.as_deref().unwrap_or(DEFAULT_BRANCH);
-        validate_new_branch(branch)?;
+        validate_branch(branch)?;
         check_message(self.message.as_deref())?;
-        require_current_id(session, context)?;
-        if let Some(outcome) = find_pending_outcome(record, session, context)? {
-            return finish_merge(outcome, Instant::now(), true, session, context);
+        let start_time = Instant::now();
+        let source = require_current_id(session, context)?;
+        let state = session.get_tree_state(context)?;
+        if let Some(merge) = &state.merge
+            && !merge.conflicts.is_empty()
+        {
+            return Err(build_conflict_error(&merge.conflicts, true));
         }
         require_clean_tree(
             session,
             "run `weir commit -m MESSAGE` first, or discard them with `weir restore`",
             context,
         )?;
-        pull_branch(branch, session, context)?;
-        let heads = select_heads(branch, session, context)?;
-        let start_time = Instant::now();
-        let intent = record_intent(self.message.as_deref(), session, context)?;
-        let commit = select_merge_commit(intent.as_ref());
-        let request = weir_worktree::MergeRequest {
-            others: &heads,
-            keep_all_parents: true,
-            branch: Some(branch),
-            commit,
+        let scan_time = Instant::now();
+        let hubs = session
+            .push_manifest(source, context)
+            .map_err(add_retry_hint)?;
+        let push_time = Instant::now();
+        let request = LandingRequest {
+            source,
+            branch: branch.to_owned(),
+            message: self.message.clone(),
         };
-        let outcome = apply_merge(request, record, session, context)?;
-        finish_merge(outcome, start_time, true, session, context)
+        let landing = land_or_merge(request, session, context)?;
+        let landing_time = Instant::now();
+        let changed_file_count = self
+            .check_out_landing(&landing, branch, session, context)
+            .map_err(|error| {
+                error
+                    .with_context(format!(
+                        "landed as {}, but cannot check that out",
+                        landing.id
+                    ))
+                    .with_detail("id", landing.id)
+            })?;
+        let timings = session.build_timings(&[
+            ("scan", scan_time - start_time),
+            ("durable", session.sink.get_flush_duration()),
+            ("acknowledged", push_time - scan_time),
+            ("landed", landing_time - push_time),
+            ("write", landing_time.elapsed()),
+        ]);
+        let commit = CommitResult {
+            id: landing.id,
+            branch: branch.to_owned(),
+            changed_file_count,
+            conflicts: Vec::new(),
+            acknowledged_by: Some(hubs),
+            landing: None,
+            timings,
+        };
+        Ok(LandResult {
+            commit,
+            already_landed: landing.already_landed,
+        })
+    }
+}
+
+impl LandRequest {
+    /// Returns how many files were written or deleted.
+    fn check_out_landing(
+        &self,
+        landing: &Landing,
+        branch: &str,
+        session: &Session,
+        context: &Context,
+    ) -> ApiResult<usize> {
+        let leaf = session.leaf;
+        leaf.show_landed_tip(branch, context);
+        if self.no_checkout {
+            return Ok(0);
+        }
+        let id = if landing.already_landed {
+            landing.tip
+        } else {
+            landing.id
+        };
+        leaf.wait_until_visible(id, context)?;
+        update_tree(id, Some(branch), false, session, context)
+    }
+}
+
+/// Lands the checked-out, pushed commit. If it conflicts, the tip is merged into the working tree, and the
+/// error lists the conflicts. `commit --push` then lands the commit that finishes the merge.
+pub(super) fn land_or_merge(
+    mut request: LandingRequest,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<Landing> {
+    let first_source = request.source;
+    loop {
+        let outcome = session
+            .leaf
+            .land(request.clone(), WithoutMajority::WaitForTimeout, context)
+            .map_err(describe_unknown_outcome)?;
+        let tip = match outcome {
+            LandingOutcome::Landed {
+                id,
+                already_landed,
+                record,
+            } => {
+                context.get_caller().announce_commit(id);
+                UnlandedSet::of_tree(session)
+                    .remove(first_source)
+                    .map_err(|error| {
+                        error
+                            .with_context(format!("landed as {id}"))
+                            .with_detail("id", id)
+                    })?;
+                return Ok(Landing {
+                    id,
+                    already_landed,
+                    tip: require_tip(&record)?,
+                });
+            }
+            LandingOutcome::Refused { reason, message } => {
+                return Err(build_refusal_error(reason, message));
+            }
+            LandingOutcome::Conflicted { record, .. } => require_tip(&record)?,
+        };
+        session.leaf.wait_until_visible(tip, context)?;
+        let merge = MergeRequest {
+            others: &[tip],
+            keep_all_parents: false,
+            branch: None,
+
+            commit: MergeCommit::Deterministic,
+        };
+        let outcome = merge_with_history(merge, session, context)?;
+        if !outcome.conflicts.is_empty() {
+            return Err(build_conflict_error(&outcome.conflicts, true));
+        }
+        if outcome.id == request.source {
+            let message = format!(
+                "the leader reports that {:.12} conflicts with its own ancestor {tip:.12}",
+                request.source
+            );
+            return Err(ApiError::new(ErrorCode::Internal, message));
+        }
+        // A leaf of a later version may merge what the leader cannot.
+        request.source = outcome.id;
+        session
+            .push_manifest(outcome.id, context)
+            .map_err(add_retry_hint)?;
+    }
+}
+
+fn require_tip(record: &BranchRecord) -> ApiResult<Id> {
+    record.get_tip().ok_or_else(|| {
+        ApiError::new(
+            ErrorCode::Internal,
+            format!("the hub's answer has no tip of {}", record.branch),
+        )
+    })
+}
+
+fn describe_unknown_outcome(error: ApiError) -> ApiError {
+    if matches!(
+        error.code,
+        ErrorCode::Forbidden | ErrorCode::Unauthenticated | ErrorCode::InvalidInput
+    ) {
+        return error;
+    }
+    let message = format!("the landing is not confirmed by a majority of the hubs yet: {error}");
+    add_retry_hint(ApiError::new(ErrorCode::OutcomeUnknown, message))
+}
+
+fn add_retry_hint(error: ApiError) -> ApiError {
+    if error.retryable {
+        error.with_hint("run `weir land` again")
+    } else {
+        error
+    }
+}
+
+fn build_refusal_error(reason: RefusalReason, message: String) -> ApiError {
+    match reason {
+        RefusalReason::UnknownBranch => ApiError::new(ErrorCode::NotFound, message).with_hint("`weir branch list` and `weir heads --open` list the branches; a branch starts with `weir commit --branch NAME --push`"),
+        RefusalReason::UnrelatedHistories => ApiError::new(ErrorCode::InvalidState, message).with_hint("if joining them is intended, run `weir merge BRANCH` first"),
+        RefusalReason::ClosingManifest => ApiError::new(ErrorCode::InvalidState, message).with_hint("to land the closed work, run `weir checkout HEAD~1` first"),
+        RefusalReason::InvalidResult => ApiError::new(ErrorCode::InvalidState, message).with_hint("run `weir merge BRANCH`, check the result, and land that"),
     }
 }

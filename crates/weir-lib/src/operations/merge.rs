@@ -4,11 +4,11 @@ use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
-use weir_history::HistoryError;
-use weir_sync::Scope;
-use weir_worktree::{MergeCommit, MergeOutcome, WorkingTree};
+use weir_history::Conflict;
+use weir_worktree::{MergeCommit, MergeOutcome};
 
 use super::head_selection::select_heads;
+use super::history::merge_with_history;
 use super::intent::{CommitIntent, check_message};
 use super::outcome::{CommitOutcome, CommitResult};
 use super::retry::{Attempt, RetryRecord};
@@ -20,8 +20,6 @@ use crate::leaf::Session;
 use crate::text::format_count;
 use crate::{ApiError, ApiResult, ErrorCode};
 
-/// How many generations a scoped leaf first fetches for a merge. Each further attempt fetches four times as many.
-const INITIAL_FETCH_DEPTH: u32 = 16;
 /// The most conflicts in the error's message. Its `conflicts` field has all of them.
 const LISTED_CONFLICT_COUNT: usize = 50;
 
@@ -106,12 +104,12 @@ impl Operation for MergeRequest {
             .iter()
             .map(resolve)
             .collect::<ApiResult<Vec<Id>>>()?;
+        let mut keep_all_parents = false;
         if self.all_heads {
-            others.extend(select_heads(
-                &session.get_tree_state(context)?.branch,
-                session,
-                context,
-            )?);
+            let branch = session.get_tree_state(context)?.branch;
+            others.extend(select_heads(&branch, session, context)?);
+            // A head is retired only by a child, even if it is an ancestor already. A tip needs no child.
+            keep_all_parents = session.leaf.queries.find_tip(&branch)?.is_none();
         }
         let start_time = Instant::now();
         let previous_id = session.get_current_id(context)?;
@@ -123,7 +121,7 @@ impl Operation for MergeRequest {
         };
         let request = weir_worktree::MergeRequest {
             others: &others,
-            keep_all_parents: self.all_heads,
+            keep_all_parents,
             branch: None,
             commit,
         };
@@ -193,11 +191,7 @@ pub(super) fn apply_merge(
             start_id: session.get_current_id(context)?,
             target_id: None,
         },
-        || {
-            run_with_history(session, context, |tree, tree_context| {
-                tree.merge(tree_context, request)
-            })
-        },
+        || merge_with_history(request, session, context),
     )
 }
 
@@ -240,48 +234,6 @@ pub(super) fn select_merge_commit<'a>(intent: Option<&CommitIntent<'a>>) -> Merg
     })
 }
 
-/// Runs `operation`, and on a scoped leaf fetches the older history that it turns out to need.
-pub(super) fn run_with_history(
-    session: &Session,
-    context: &Context,
-    operation: impl Fn(&WorkingTree, weir_worktree::Context<'_>) -> weir_worktree::Result<MergeOutcome>,
-) -> ApiResult<MergeOutcome> {
-    let mut depth = INITIAL_FETCH_DEPTH;
-    loop {
-        let result =
-            session.use_tree(
-                context,
-                "Writing files",
-                |tree, tree_context| match operation(tree, tree_context) {
-                    Err(weir_worktree::Error::History(HistoryError::HistoryMissing {
-                        missing,
-                    })) => Ok(Err(missing)),
-                    result => result.map(Ok),
-                },
-            )?;
-        let missing = match result {
-            Ok(outcome) => return Ok(outcome),
-            Err(missing) => missing,
-        };
-        let scope = Scope {
-            branches: Vec::new(),
-            depth: Some(depth),
-            revisions: missing.clone(),
-        };
-        // An error keeps its code: a hub that lacks these manifests is behind the one that sent their descendants.
-        session
-            .leaf
-            .widen_scope(scope, context)
-            .and_then(|()| {
-                missing
-                    .iter()
-                    .try_for_each(|&id| session.leaf.queries.require_visible(id))
-            })
-            .map_err(|error| error.with_context(HistoryError::HistoryMissing { missing }))?;
-        depth = depth.saturating_mul(4);
-    }
-}
-
 /// Returns `outcome` as a commit, or its conflicts as an error.
 pub(super) fn finish_merge(
     outcome: MergeOutcome,
@@ -298,19 +250,7 @@ pub(super) fn finish_merge(
         changed_file_count,
     } = outcome;
     if !conflicts.is_empty() {
-        let conflicts: Vec<_> = conflicts.iter().map(ConflictRecord::from).collect();
-        let listed = format_conflicts(&conflicts[..conflicts.len().min(LISTED_CONFLICT_COUNT)]);
-        let message = format!(
-            "conflicts in {}\n{}",
-            format_count(conflicts.len(), "file"),
-            listed.trim_end()
-        );
-        let option = if push { " --push" } else { "" };
-        return Err(ApiError::new(ErrorCode::MergeConflict, message)
-            .with_hint(format!(
-                "edit the files, then run `weir commit{option}`; or run `weir merge --abort`"
-            ))
-            .with_detail("conflicts", conflicts));
+        return Err(build_conflict_error(&conflicts, push));
     }
     if is_pending {
         return Err(weir_worktree::Error::MergeInProgress("do this").into());
@@ -321,4 +261,21 @@ pub(super) fn finish_merge(
         start_time,
     }
     .finish(push, session, context)
+}
+
+/// Returns the error for a merge that is in the working tree with `conflicts`.
+pub(super) fn build_conflict_error(conflicts: &[Conflict], push: bool) -> ApiError {
+    let conflicts: Vec<_> = conflicts.iter().map(ConflictRecord::from).collect();
+    let listed = format_conflicts(&conflicts[..conflicts.len().min(LISTED_CONFLICT_COUNT)]);
+    let message = format!(
+        "conflicts in {}\n{}",
+        format_count(conflicts.len(), "file"),
+        listed.trim_end()
+    );
+    let option = if push { " --push" } else { "" };
+    ApiError::new(ErrorCode::MergeConflict, message)
+        .with_hint(format!(
+            "edit the files, then run `weir commit{option}`; or run `weir merge --abort`"
+        ))
+        .with_detail("conflicts", conflicts)
 }

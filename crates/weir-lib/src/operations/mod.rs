@@ -1,6 +1,7 @@
 //! The operations on a leaf: one module for each, with its request and its result.
 
 pub mod blob;
+pub mod branch;
 pub mod cat;
 pub mod checkout;
 pub mod clone;
@@ -12,6 +13,7 @@ pub mod files;
 pub mod git;
 mod head_selection;
 pub mod heads;
+mod history;
 mod intent;
 pub mod land;
 pub mod log;
@@ -29,6 +31,7 @@ pub mod scope;
 pub mod show;
 mod staging;
 pub mod status;
+mod unlanded;
 pub mod wait;
 pub mod worktree;
 
@@ -42,10 +45,12 @@ pub use self::intent::get_time_microseconds;
 pub use self::outcome::CommitResult;
 pub use self::registry::{OPERATION_NAMES, OperationVisitor, visit_operation};
 pub use self::retry::RetryRecord;
+pub use self::unlanded::UnlandedCommit;
+pub(crate) use self::unlanded::migrate_unlanded_commits;
 use crate::{ApiError, ApiResult, Context, ErrorCode, LocalPath, Session};
 
-/// The branch that `clone` and `worktree add` check out.
-const DEFAULT_BRANCH: &str = "main";
+/// The branch that is protected from the start, and that `clone` and `worktree add` check out.
+pub(crate) const DEFAULT_BRANCH: &str = "main";
 
 /// A request to a leaf. Its JSON form is the `parameters` of a request to the socket API.
 pub trait Operation: Serialize + DeserializeOwned {

@@ -3,9 +3,11 @@
 use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
-use weir_format::Id;
+use weir_format::{Id, Manifest};
 
+use super::push::{LandingRecord, LandingReport, land_pushed_commit};
 use super::status::ConflictRecord;
+use super::unlanded::{UnlandedCommit, UnlandedSet};
 use crate::context::Context;
 use crate::leaf::Session;
 use crate::records::to_microseconds;
@@ -25,6 +27,9 @@ pub struct CommitResult {
     /// The hubs that hold the manifest, if it was pushed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub acknowledged_by: Option<Vec<String>>,
+    /// The landing, if the manifest was pushed to a protected branch.
+    #[serde(flatten)]
+    pub landing: Option<LandingReport>,
     /// The duration of each stage.
     pub timings: Timings,
 }
@@ -53,19 +58,16 @@ impl CommitOutcome {
         let local_duration = start_time.elapsed();
         let flush_duration = session.sink.get_flush_duration();
         context.get_caller().announce_commit(id);
-        let branch = session
-            .leaf
-            .queries
-            .history()
-            .read_manifest(id)?
-            .header()
-            .branch
-            .clone();
+        let manifest = session.leaf.queries.history().read_manifest(id)?;
+        let unlanded = UnlandedSet::of_tree(session);
+        let target = record_unlanded(&manifest, &unlanded, push, session, context)
+            .map_err(|error| describe_push_error(error, id))?;
         let mut timings = session.build_timings(&[
             ("scan", local_duration.saturating_sub(flush_duration)),
             ("durable", flush_duration),
         ]);
         let mut acknowledged_by = None;
+        let mut landings = Vec::new();
         if push {
             let hubs = session
                 .push_manifest(id, context)
@@ -75,16 +77,86 @@ impl CommitOutcome {
                 "acknowledged".to_owned(),
                 to_microseconds(start_time.elapsed() - local_duration),
             );
+            // A leaf that was offline may have learned only now that the branch is protected.
+            let target = match target {
+                Some(target) => Some(target),
+                None => record_unlanded(&manifest, &unlanded, push, session, context)
+                    .map_err(|error| describe_push_error(error, id))?,
+            };
+            if let Some(target) = target {
+                let landing = target.land(id, &unlanded, session, context);
+                landings.push(landing.map_err(|error| describe_push_error(error, id))?);
+            }
         }
         Ok(CommitResult {
             id,
-            branch,
+            branch: manifest.header().branch.clone(),
             changed_file_count,
             conflicts: Vec::new(),
             acknowledged_by,
+            landing: LandingReport::from_records(landings),
             timings,
         })
     }
+}
+
+/// The protected branch into which pushing a commit lands it.
+enum LandingTarget {
+    /// The commit's own branch. If the commit conflicts, it stays a fork.
+    OwnBranch(String),
+}
+
+impl LandingTarget {
+    fn find(manifest: &Manifest, session: &Session, context: &Context) -> ApiResult<Option<Self>> {
+        let header = manifest.header();
+        if header.closed {
+            return Ok(None);
+        }
+        let is_protected = session.leaf.is_protected(&header.branch, context)?;
+        Ok(is_protected.then(|| Self::OwnBranch(header.branch.clone())))
+    }
+
+    fn land(
+        self,
+        id: Id,
+        unlanded: &UnlandedSet,
+        session: &Session,
+        context: &Context,
+    ) -> ApiResult<LandingRecord> {
+        match self {
+            Self::OwnBranch(branch) => {
+                land_pushed_commit(UnlandedCommit { branch, id }, unlanded, session, context)
+            }
+        }
+    }
+}
+
+/// Lets `manifest` replace its parents in `unlanded`, and returns where pushing it lands it.
+fn record_unlanded(
+    manifest: &Manifest,
+    unlanded: &UnlandedSet,
+    push: bool,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<Option<LandingTarget>> {
+    let target = LandingTarget::find(manifest, session, context)?;
+    let mut needs_sync = false;
+    // A merge may fast-forward to the tip.
+    if let Some(LandingTarget::OwnBranch(branch)) = &target
+        && (push || session.leaf.queries.find_tip(branch)? != Some(manifest.id()))
+    {
+        unlanded.insert(manifest.id(), branch)?;
+        needs_sync = !push;
+    }
+    if target.is_some() || manifest.header().closed {
+        for &parent in &manifest.header().parents {
+            needs_sync |= unlanded.remove(parent)?;
+        }
+    }
+    if needs_sync {
+        unlanded.sync()?;
+    }
+    Ok(target)
 }
 
 fn describe_push_error(error: ApiError, id: Id) -> ApiError {

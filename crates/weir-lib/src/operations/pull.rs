@@ -1,13 +1,14 @@
 //! `pull`.
 
 use serde::{Deserialize, Serialize};
-use weir_sync::NodeState;
+use weir_protocol::BranchRequest;
+use weir_sync::{NodeState, Request};
 
 use super::{Access, Operation};
 use crate::text::escape_text;
 use crate::{ApiResult, Context, Session, VisibleSummary};
 
-/// Waits until this leaf has all that its hub has now.
+/// Waits until this leaf has all that its hub has now, and confirms the tips.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PullRequest {}
@@ -24,6 +25,9 @@ pub struct PullResult {
     pub state: NodeState,
     /// What last went wrong.
     pub detail: Option<String>,
+    /// Whether the leaf shows every landing that was acknowledged before the pull (P6).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tips_confirmed: Option<bool>,
 }
 
 impl Operation for PullRequest {
@@ -35,8 +39,31 @@ impl Operation for PullRequest {
     }
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<PullResult> {
-        session.leaf.pull(context, || Ok(()))?;
-        summarize_download(session, context)
+        let leaf = session.leaf;
+        let confirmation = leaf
+            .node
+            .begin_request(Request::Branch(BranchRequest::ConfirmTips));
+        leaf.pull(context, || Ok(()))?;
+        if !leaf.node.get_config().scope.is_full() {
+            let branch = session.get_tree_state(context)?.branch;
+            if !leaf.is_followed(&branch)? {
+                leaf.fetch_branch(&branch, context)?;
+            }
+        }
+        let tips_confirmed = match leaf.finish_request(confirmation, context) {
+            Ok(_) => true,
+            Err(error) if error.retryable => {
+                context.report_notice(&escape_text(&format!(
+                    "the tips of protected branches may be outdated: {error}"
+                )));
+                false
+            }
+            Err(error) => return Err(error),
+        };
+        Ok(PullResult {
+            tips_confirmed: Some(tips_confirmed),
+            ..summarize_download(session, context)?
+        })
     }
 }
 
@@ -56,5 +83,6 @@ pub(super) fn summarize_download(session: &Session, context: &Context) -> ApiRes
         hub: status.hub,
         state: status.state,
         detail: status.detail,
+        tips_confirmed: None,
     })
 }

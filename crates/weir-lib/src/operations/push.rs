@@ -1,11 +1,17 @@
-//! `push`.
+//! `push`, and the landing that an explicit push to a protected branch requests.
 
 use serde::{Deserialize, Serialize};
+use weir_format::{Id, escape_path};
+use weir_protocol::{LandingOutcome, LandingRequest};
 
+use super::unlanded::{UnlandedCommit, UnlandedSet};
 use super::{Access, Operation};
+use crate::leaf::WithoutMajority;
+use crate::text::format_count;
 use crate::{ApiResult, Context, Session};
 
-/// Waits until every local commit is acknowledged by two hubs.
+/// Waits until every local commit is acknowledged by two hubs. Then lands the commits that this working
+/// tree, or an import on this leaf, made on protected branches.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PushRequest {}
@@ -15,6 +21,35 @@ pub struct PushRequest {}
 pub struct PushResult {
     /// The hubs that hold the latest write. Empty if there was nothing to push.
     pub acknowledged_by: Vec<String>,
+    /// The landings, if any was requested.
+    #[serde(flatten)]
+    pub landing: Option<LandingReport>,
+}
+
+/// What became of the commits that a push sent to protected branches.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LandingReport {
+    /// `false` if one of them did not land, `None` if an outcome is unknown, and otherwise `true`.
+    pub landed: Option<bool>,
+    /// The tip that the last successful landing made.
+    pub landing_id: Option<Id>,
+    /// The outcome for each commit.
+    pub landings: Vec<LandingRecord>,
+}
+
+/// The outcome of one landing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LandingRecord {
+    /// The pushed commit.
+    pub source: Id,
+    /// The protected branch.
+    pub branch: String,
+    /// Whether the commit is in the branch, or `None` if no majority of the hubs answered.
+    pub landed: Option<bool>,
+    /// The first tip that contained the commit.
+    pub landing_id: Option<Id>,
+    /// Why the commit is not known to have landed.
+    pub reason: Option<String>,
 }
 
 impl Operation for PushRequest {
@@ -26,8 +61,109 @@ impl Operation for PushRequest {
     }
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<PushResult> {
-        Ok(PushResult {
-            acknowledged_by: session.leaf.push(context)?,
+        let sets = [
+            UnlandedSet::of_imports(session),
+            UnlandedSet::of_tree(session),
+        ];
+        push_and_land(&sets, session, context)
+    }
+}
+
+/// Pushes everything, and lands the commits of `sets`.
+pub(super) fn push_and_land(
+    sets: &[UnlandedSet],
+    session: &Session,
+    context: &Context,
+) -> ApiResult<PushResult> {
+    let mut commits = Vec::new();
+    for set in sets {
+        commits.extend(set.list()?.into_iter().map(|commit| (set, commit)));
+    }
+    let acknowledged_by = session.leaf.push(context)?;
+    let mut landings = Vec::new();
+    for (set, commit) in commits {
+        if session
+            .leaf
+            .queries
+            .find_closing_manifest(commit.id)?
+            .is_some()
+        {
+            set.remove(commit.id)?;
+        } else {
+            landings.push(land_pushed_commit(commit, set, session, context)?);
+        }
+    }
+    Ok(PushResult {
+        acknowledged_by,
+        landing: LandingReport::from_records(landings),
+    })
+}
+
+/// Requests the landing of an acknowledged commit, and removes it from `set` if it lands. The push has
+/// succeeded whatever becomes of the request.
+pub(super) fn land_pushed_commit(
+    commit: UnlandedCommit,
+    set: &UnlandedSet,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<LandingRecord> {
+    let UnlandedCommit { branch, id: source } = commit;
+    let request = LandingRequest {
+        source,
+        branch: branch.clone(),
+        message: None,
+    };
+    let (landed, reason) = match session.leaf.land(request, WithoutMajority::Fail, context) {
+        Ok(LandingOutcome::Landed { id, .. }) => {
+            set.remove(source)?;
+            session.leaf.show_landed_tip(&branch, context);
+            return Ok(LandingRecord::from_landing(source, branch, id));
+        }
+        Ok(LandingOutcome::Conflicted { conflicts, .. }) => {
+            let mut reason = format!(
+                "it conflicts with the tip in {}",
+                format_count(conflicts.len(), "file")
+            );
+            if let Some(first) = conflicts.first() {
+                reason += &format!(", starting with {}", escape_path(&first.path));
+            }
+            (Some(false), reason)
+        }
+        Ok(LandingOutcome::Refused { message, .. }) => (Some(false), message),
+        Err(error) => (None, error.message),
+    };
+    set.sync()?;
+    Ok(LandingRecord {
+        source,
+        branch,
+        landed,
+        landing_id: None,
+        reason: Some(reason),
+    })
+}
+
+impl LandingRecord {
+    pub(super) fn from_landing(source: Id, branch: String, landing_id: Id) -> Self {
+        Self {
+            source,
+            branch,
+            landed: Some(true),
+            landing_id: Some(landing_id),
+            reason: None,
+        }
+    }
+}
+
+impl LandingReport {
+    pub(super) fn from_records(landings: Vec<LandingRecord>) -> Option<Self> {
+        let landed = [Some(false), None, Some(true)]
+            .into_iter()
+            .find(|&landed| landings.iter().any(|landing| landing.landed == landed))?;
+        let landing_id = landings.iter().rev().find_map(|landing| landing.landing_id);
+        Some(Self {
+            landed,
+            landing_id,
+            landings,
         })
     }
 }

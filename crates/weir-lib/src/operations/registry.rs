@@ -30,6 +30,7 @@ macro_rules! register_operations {
 
 register_operations! {
     blob::PutBlobsRequest,
+    branch::ListBranchesRequest,
     cat::CatRequest,
     checkout::CheckoutRequest,
     clone::PopulateRequest,

@@ -5,8 +5,9 @@ use std::time::Instant;
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
 
+use super::history::run_with_history;
 use super::intent::{CommitIntent, check_message};
-use super::merge::{find_pending_outcome, finish_merge, run_with_history};
+use super::merge::{find_pending_outcome, finish_merge};
 use super::outcome::{CommitOutcome, CommitResult};
 use super::retry::{Attempt, RetryRecord};
 use super::revision::wait_for_revision;

@@ -1,8 +1,9 @@
 //! Turning a `REV` argument into a visible manifest.
 
-use weir_format::{FormatError, Id, validate_branch};
+use weir_format::Id;
 use weir_node::Connectivity;
 
+use super::branch::refresh_branch;
 use crate::context::Context;
 use crate::leaf::Session;
 use crate::text::escape_text;
@@ -46,19 +47,6 @@ pub fn is_relative_to_current(text: &str) -> bool {
     matches!(split_ancestor_suffix(text), (CURRENT_REVISION, 1..))
 }
 
-/// Fails unless `branch` is a name that a `REV` can refer to.
-pub fn validate_new_branch(branch: &str) -> ApiResult<()> {
-    if split_ancestor_suffix(branch).0 == CURRENT_REVISION || branch.parse::<Id>().is_ok() {
-        let reason = "as a revision it means a manifest, not a branch";
-        return Err(FormatError::InvalidBranch {
-            branch: branch.to_owned(),
-            reason,
-        }
-        .into());
-    }
-    Ok(validate_branch(branch)?)
-}
-
 /// Returns the checked-out manifest, or fails if the working tree has none yet.
 pub fn require_current_id(session: &Session, context: &Context) -> ApiResult<Id> {
     session.get_current_id(context)?.ok_or_else(|| {
@@ -81,16 +69,16 @@ struct Resolver<'a> {
 impl Resolver<'_> {
     fn resolve(&self, text: &str) -> ApiResult<Revision> {
         let (name, generation_count) = split_ancestor_suffix(text);
-        // A branch may have a name such as `a~1`.
-        if name != CURRENT_REVISION && name != text {
-            match self.resolve_name(text) {
-                Err(error) if error.code == ErrorCode::NotFound => {}
-                result => return result,
+        let revision = match self.resolve_name(name) {
+            Ok(revision) => revision,
+            // An HTTP write may make a branch such as `a~1`. It never hides an ancestor of `a`.
+            Err(error) if error.code == ErrorCode::NotFound && name != text => {
+                return self
+                    .resolve_name(text)
+                    .map_err(|_| self.add_hint(error, name));
             }
-        }
-        let revision = self
-            .resolve_name(name)
-            .map_err(|error| self.add_hint(error, name))?;
+            Err(error) => return Err(self.add_hint(error, name)),
+        };
         let id = (0..generation_count).try_fold(revision.id, |id, _| self.find_parent(id))?;
         Ok(Revision { id, ..revision })
     }
@@ -102,7 +90,15 @@ impl Resolver<'_> {
                 head_count: None,
             });
         }
-        name.parse().map_or(Ok(()), self.wait_for_id)?;
+        if let Ok(id) = name.parse() {
+            (self.wait_for_id)(id)?;
+        } else if self.queries.is_local()
+&& let Err(error) = refresh_branch(name, self.session, self.context)
+// An id prefix needs no hub.
+&& self.session.leaf.queries.resolve_id(name).is_err()
+        {
+            return Err(error);
+        }
         let revision = self.queries.resolve_revision(name)?;
         if let Some(head_count) = revision.head_count {
             self.context.report_notice(&format!(
@@ -114,14 +110,18 @@ impl Resolver<'_> {
         Ok(revision)
     }
 
-    /// Parents are sorted by id, so the parent of a merge is the one on its own branch, if there is exactly one.
+    /// Returns the mainline parent of `id`, if it has exactly one.
     fn find_parent(&self, id: Id) -> ApiResult<Id> {
         let manifest = self.read_manifest(id)?;
+        if let (Some(parent_id), _) | (None, &[parent_id]) =
+            (manifest.mainline_parent, &manifest.parents[..])
+        {
+            (self.wait_for_id)(parent_id)?;
+            return Ok(parent_id);
+        }
         let mut parents = Vec::new();
         for &parent_id in &manifest.parents {
-            if self.read_manifest(parent_id)?.branch == manifest.branch
-                || manifest.parents.len() == 1
-            {
+            if self.read_manifest(parent_id)?.branch == manifest.branch {
                 parents.push(parent_id);
             }
         }
@@ -180,8 +180,10 @@ impl Resolver<'_> {
                 .is_ok()
         {
             "for a file, run `weir diff -- PATH`, `weir log -- PATH` or `weir restore PATH`"
-        } else if !leaf.node.get_config().scope.is_full() {
-            "if it is a branch outside this leaf's scope, run `weir scope widen --branch NAME`"
+        } else if leaf.connectivity == Connectivity::Offline
+            && !leaf.node.get_config().scope.is_full()
+        {
+            "only a daemon asks a hub about a branch outside this leaf's scope: run `weir daemon start`"
         } else if leaf.connectivity != Connectivity::Daemon {
             "no daemon is running, so run `weir pull` first; `weir leaves` lists the branches"
         } else {
@@ -192,7 +194,7 @@ impl Resolver<'_> {
 }
 
 /// Splits `text` into a name and the generations that its `~N`, `~` and `^` suffixes go back.
-fn split_ancestor_suffix(text: &str) -> (&str, usize) {
+pub(super) fn split_ancestor_suffix(text: &str) -> (&str, usize) {
     let (mut name, mut generation_count) = (text, 0_usize);
     loop {
         let suffix = match name.strip_suffix(['^', '~']) {

@@ -7,6 +7,7 @@ use weir_node::Connectivity;
 use weir_sync::{NodeState, Scope};
 use weir_worktree::{PathChange, Status};
 
+use super::unlanded::{UnlandedCommit, UnlandedSet};
 use super::{Access, Operation};
 use crate::text::{escape_text, format_count};
 use crate::{ApiError, ApiResult, Context, ErrorCode, HubStatus, Session, VisibleSummary};
@@ -29,6 +30,8 @@ pub struct StatusResult {
     pub merge_parents: Option<Vec<Id>>,
     /// The conflicts of that merge.
     pub conflicts: Vec<ConflictRecord>,
+    /// The commits that this tree or an import made on protected branches, and that have not landed.
+    pub unlanded: Vec<UnlandedCommit>,
     /// The files that were rewritten after a power loss, since the last commit.
     pub repaired_file_count: usize,
     /// The leaf's visible and deferred sets.
@@ -133,6 +136,11 @@ impl Operation for StatusRequest {
             changes: changes.iter().map(ChangeRecord::from).collect(),
             conflicts: conflicts.map(ConflictRecord::from).collect(),
             merge_parents: state.merge.map(|merge| merge.parents),
+            unlanded: [
+                UnlandedSet::of_imports(session).list()?,
+                UnlandedSet::of_tree(session).list()?,
+            ]
+            .concat(),
             repaired_file_count: session.get_repaired_file_count(),
             summary: VisibleSummary::from(&store_status),
             unacknowledged_count: node.unacknowledged_count,

@@ -219,6 +219,16 @@ impl Leaf {
             (Request::FetchBranch { branch }, _) => {
                 self.branches.reply_when_newest_shown(request_id, &branch)
             }
+            (Request::ListBranchRecords { branch }, _) => {
+                let records = match branch {
+                    Some(branch) => {
+                        Vec::from_iter(self.branches.tips().get_newest(&branch).cloned())
+                    }
+                    None => self.branches.tips().list_newest(),
+                };
+                self.replica
+                    .reply(request_id, Ok(Response::BranchRecords(records)));
+            }
             (Request::FindMergeBases { heads }, Some(scope)) => {
                 scope.begin_lookup(request_id, Lookup::MergeBases(heads))
             }

@@ -9,7 +9,7 @@ use weir_lib::operations::commit::{CommitRequest, PreviewCommitRequest};
 use weir_lib::text::{escape_text, format_count};
 
 use super::options::{MessageOption, unescape_arguments};
-use super::push::format_acknowledgement;
+use super::push::{format_acknowledgement, format_landings};
 use super::status::format_changes;
 use crate::client::LeafClient;
 use crate::context::Context;
@@ -61,5 +61,5 @@ pub fn format_commit(verb: &str, result: &CommitResult) -> String {
     if let Some(hubs) = &result.acknowledged_by {
         text += &format_acknowledgement(hubs);
     }
-    text
+    text + &format_landings(result.landing.as_ref())
 }

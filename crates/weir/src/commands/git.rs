@@ -9,6 +9,7 @@ use weir_lib::operations::git::{GitExportRequest, GitImportRequest, GitImportRes
 use weir_lib::text::{escape_text, format_count};
 use weir_lib::{ApiResult, LocalPath};
 
+use super::push::format_landings;
 use crate::client::LeafClient;
 use crate::context::Context;
 use crate::output::format_variant;
@@ -75,7 +76,7 @@ fn format_import(result: &GitImportResult) -> String {
     if let Some(hub_names) = &result.acknowledged_by {
         let _ = writeln!(text, "acknowledged by {}", hub_names.join(", "));
     }
-    text
+    text + &format_landings(result.landing.as_ref())
 }
 
 fn run_export(arguments: ExportArguments, client: &LeafClient, context: &Context) -> ApiResult<()> {

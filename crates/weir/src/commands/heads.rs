@@ -1,4 +1,4 @@
-//! `leaves`.
+//! `heads`.
 
 use clap::Args;
 use weir_lib::operations::heads::HeadsRequest;
@@ -24,7 +24,7 @@ pub struct HeadsArguments {
     hub: HubOption,
 }
 
-/// Runs `leaves`.
+/// Runs `heads`.
 pub fn run_heads(
     arguments: HeadsArguments,
     client: &LeafClient,
@@ -35,7 +35,13 @@ pub fn run_heads(
             "{}  {}{}\n",
             head.id,
             escape_text(&head.branch),
-            if head.closed { "  (closed)" } else { "" }
+            if head.closed {
+                "  (closed)"
+            } else if head.fork {
+                "  (fork)"
+            } else {
+                ""
+            }
         )
     };
     let listing = Listing {

@@ -11,11 +11,14 @@ use crate::context::Context;
 
 #[derive(Debug, Args)]
 pub struct LandArguments {
-    /// The branch to land on
+    /// The branch to land on; it must exist
     #[arg(long = "into", value_name = "BRANCH", default_value = "main")]
     target_branch: String,
     #[command(flatten)]
     message: MessageOption,
+    /// Leave the files as they are if the landing succeeds
+    #[arg(long)]
+    no_checkout: bool,
 }
 
 /// Runs `land`.
@@ -23,8 +26,14 @@ pub fn run_land(arguments: LandArguments, client: &LeafClient, context: &Context
     let request = LandRequest {
         into: Some(arguments.target_branch),
         message: arguments.message.join_paragraphs(),
+        no_checkout: arguments.no_checkout,
     };
     context.print_output(&client.run(&request)?, |result| {
-        format_commit("Landed as", result)
+        let verb = if result.already_landed {
+            "Already landed as"
+        } else {
+            "Landed as"
+        };
+        format_commit(verb, &result.commit)
     })
 }

@@ -2,6 +2,7 @@
 //! request of `weir_lib::operations`, and prints the result.
 
 mod blob;
+mod branch;
 mod cat;
 mod checkout;
 pub mod clone;
@@ -44,7 +45,7 @@ pub enum LeafCommand {
     Status(options::HubOption),
     /// Record the working tree's changes as a new manifest
     Commit(commit::CommitArguments),
-    /// Wait until every local commit is acknowledged by two hubs
+    /// Wait until every local commit is acknowledged by two hubs, and land those on protected branches
     Push,
     /// Wait until this leaf has all that its hub has now; the working tree is not changed
     Pull,
@@ -54,7 +55,7 @@ pub enum LeafCommand {
     Checkout(checkout::CheckoutArguments),
     /// Merge revisions into the working tree, and commit if there is no conflict
     Merge(merge::MergeArguments),
-    /// Merge this branch with the open heads of `main`, commit on `main`, and push
+    /// Push, and have the hubs merge this commit into the tip of `main`
     Land(land::LandArguments),
     /// Commit the inverse of a revision's changes
     Revert(revert::RevertArguments),
@@ -66,8 +67,12 @@ pub enum LeafCommand {
     Log(log::LogArguments),
     /// Print a revision's whole message and its changes
     Show(show::ShowArguments),
-    /// List the heads
-    Leaves(heads::HeadsArguments),
+    /// List the heads; a protected branch has its tip first
+    #[command(visible_alias = "leaves")]
+    Heads(heads::HeadsArguments),
+    /// Operate on protected branches
+    #[command(subcommand)]
+    Branch(branch::BranchCommand),
     /// List a revision's files
     Files(files::FilesArguments),
     /// Print a file of a revision
@@ -118,7 +123,8 @@ fn dispatch_command(command: LeafCommand, client: &LeafClient, context: &Context
         LeafCommand::Close(arguments) => close::run_close(arguments, client, context),
         LeafCommand::Log(arguments) => log::run_log(arguments, client, context),
         LeafCommand::Show(arguments) => show::run_show(arguments, client, context),
-        LeafCommand::Leaves(arguments) => heads::run_heads(arguments, client, context),
+        LeafCommand::Branch(command) => branch::run_branch(command, client, context),
+        LeafCommand::Heads(arguments) => heads::run_heads(arguments, client, context),
         LeafCommand::Files(arguments) => files::run_files(arguments, client, context),
         LeafCommand::Cat(arguments) => cat::run_cat(arguments, client, context),
         LeafCommand::Diff(arguments) => diff::run_diff(arguments, client, context),

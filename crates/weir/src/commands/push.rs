@@ -1,7 +1,8 @@
 //! `push`.
 
 use weir_lib::ApiResult;
-use weir_lib::operations::push::PushRequest;
+use weir_lib::operations::push::{LandingRecord, LandingReport, PushRequest};
+use weir_lib::text::escape_text;
 
 use crate::client::LeafClient;
 use crate::context::Context;
@@ -9,15 +10,40 @@ use crate::context::Context;
 /// Runs `push`.
 pub fn run_push(client: &LeafClient, context: &Context) -> ApiResult<()> {
     context.print_output(&client.run(&PushRequest {})?, |result| {
-        if result.acknowledged_by.is_empty() {
-            "This leaf has nothing to push.".to_owned()
+        let text = if result.acknowledged_by.is_empty() {
+            "This leaf has nothing to push.\n".to_owned()
         } else {
             format_acknowledgement(&result.acknowledged_by)
-        }
+        };
+        text + &format_landings(result.landing.as_ref())
     })
 }
 
 /// Returns the sentence that names the acknowledging hubs.
 pub fn format_acknowledgement(hubs: &[String]) -> String {
-    format!("Acknowledged by {}.", hubs.join(" and "))
+    format!("Acknowledged by {}.\n", hubs.join(" and "))
+}
+
+/// Returns a line for each landing.
+pub fn format_landings(report: Option<&LandingReport>) -> String {
+    report
+        .iter()
+        .flat_map(|report| &report.landings)
+        .map(|landing| format!("{}\n", escape_text(&format_landing(landing))))
+        .collect()
+}
+
+fn format_landing(landing: &LandingRecord) -> String {
+    let LandingRecord { source, branch, .. } = landing;
+    let reason = landing.reason.as_deref().unwrap_or_default();
+    match (landing.landing_id, landing.landed) {
+        (Some(id), _) if id == *source => format!("Landed on {branch}."),
+        (Some(id), _) => format!("Landed on {branch} as {id:.12}."),
+        (None, Some(_)) => format!(
+            "NOT landed: {source:.12} stays a fork of {branch}, because {reason}. Check it out, and run `weir land`."
+        ),
+        (None, None) => format!(
+            "It is unknown whether {source:.12} has landed on {branch}: {reason}. Run `weir push` to try again."
+        ),
+    }
 }

@@ -49,6 +49,14 @@ fn format_tree_status(status: &StatusResult) -> String {
         |id| format!("at {id:.12}"),
     );
     let mut text = format!("On {}, {position}.\n", escape_text(&status.branch));
+    for commit in &status.unlanded {
+        let _ = writeln!(
+            text,
+            "{:.12} has not landed, so it is not in {}. `weir push` lands it.",
+            commit.id,
+            escape_text(&commit.branch)
+        );
+    }
     if status.merge_parents.is_some() {
         text +=
             "A merge is in progress. Finish it with `weir commit`, or run `weir merge --abort`.\n";

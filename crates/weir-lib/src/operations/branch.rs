@@ -1,0 +1,163 @@
+//! `branch list`, and the steps that bring a branch up to date before its name is used.
+
+use serde::{Deserialize, Serialize};
+use weir_format::limits::MIN_ID_PREFIX_LENGTH;
+use weir_format::{FormatError, Id, validate_branch};
+use weir_history::HistoryError;
+use weir_node::Connectivity;
+
+use super::history::fetch_merge_bases;
+use super::revision::{CURRENT_REVISION, split_ancestor_suffix};
+use super::{Access, Operation};
+use crate::text::escape_text;
+use crate::{ApiError, ApiResult, BranchList, Context, ErrorCode, Session};
+
+/// Lists the protected branches.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListBranchesRequest {}
+
+impl Operation for ListBranchesRequest {
+    const NAME: &str = "list_branches";
+    type Output = BranchList;
+
+    fn get_access(&self) -> Access {
+        Access::Query
+    }
+
+    fn run(&self, session: &Session, context: &Context) -> ApiResult<BranchList> {
+        for record in session.leaf.list_known_records(None, context)? {
+            refresh_branch(&record.branch, session, context)?;
+        }
+        session.leaf.queries.list_branches()
+    }
+}
+
+/// Fetches what the leaf needs to answer for `branch`: its newest known tip or, on a scoped leaf, the
+/// hub's heads. Without a hub, a leaf that has some of the branch says that it may be outdated, and
+/// one that has none of it fails.
+pub(super) fn refresh_branch(branch: &str, session: &Session, context: &Context) -> ApiResult<()> {
+    let leaf = session.leaf;
+    if validate_branch(branch).is_err() {
+        return Ok(());
+    }
+    let error = match leaf.fetch_branch(branch, context) {
+        Err(error) if error.code == ErrorCode::Unavailable => error,
+        result => return result,
+    };
+    let is_followed = leaf.is_followed(branch)?;
+    let has_head = leaf.queries.find_branch_head(branch)?.is_some();
+    if leaf.connectivity == Connectivity::Offline && (is_followed || !has_head) {
+        return Ok(());
+    }
+    if !is_followed && !has_head {
+        return Err(error.with_context(format!("cannot ask a hub about the branch {branch:?}")));
+    }
+    context.report_notice(&escape_text(&format!(
+        "{branch} may be outdated on this leaf: {error}"
+    )));
+    Ok(())
+}
+
+/// Fails unless commits on top of `start_id` may go to `branch`, which the caller has named.
+///
+/// A new name must not read as another revision. A name in use must not belong to unrelated work, which
+/// `merge --all-heads` and `land` would then take along.
+pub(super) fn check_branch_choice(
+    branch: &str,
+    start_id: Option<Id>,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<()> {
+    validate_branch(branch)?;
+    let leaf = session.leaf;
+    if let Some(id) = start_id
+        && leaf.queries.history().read_manifest(id)?.header().branch == branch
+    {
+        return Ok(());
+    }
+    // Work goes on without a hub. The name may then collide, as it may with a concurrent choice.
+    if let Err(error) = leaf.fetch_branch(branch, context)
+        && error.code != ErrorCode::Unavailable
+    {
+        return Err(error);
+    }
+    if leaf.queries.find_branch_head(branch)?.is_none() {
+        return check_new_name(branch);
+    }
+    let heads = leaf.queries.list_open_heads(branch)?;
+    if heads.is_empty() || leaf.is_protected(branch, context)? {
+        return Ok(());
+    }
+    if let Some(start_id) = start_id {
+        for &head in &heads {
+            if is_ancestor(head, start_id, session, context)? {
+                return Ok(());
+            }
+        }
+    }
+    let message = format!(
+        "the branch {branch:?} is in use: its head {:.12} has other work",
+        heads[0]
+    );
+    Err(ApiError::new(ErrorCode::AlreadyExists, message)
+        .with_hint("choose another name, or check that branch out to continue it"))
+}
+
+fn is_ancestor(ancestor: Id, id: Id, session: &Session, context: &Context) -> ApiResult<bool> {
+    let bases = match session
+        .leaf
+        .queries
+        .history()
+        .find_merge_bases(ancestor, id)
+    {
+        Err(HistoryError::HistoryMissing { .. }) => {
+            fetch_merge_bases([ancestor, id], session, context)?
+        }
+        result => result?,
+    };
+    Ok(bases == [ancestor])
+}
+
+pub(super) fn check_new_name(branch: &str) -> ApiResult<()> {
+    let reason = if branch == CURRENT_REVISION {
+        "as a revision it means a manifest, not a branch"
+    } else if split_ancestor_suffix(branch).0 != branch {
+        "as a revision it means an ancestor, not a branch"
+    } else if branch.len() >= MIN_ID_PREFIX_LENGTH
+        && branch.bytes().all(|byte| byte.is_ascii_hexdigit())
+    {
+        "as a revision it could be the start of an id; add a prefix such as `task-`"
+    } else {
+        return Ok(());
+    };
+    Err(FormatError::InvalidBranch {
+        branch: branch.to_owned(),
+        reason,
+    }
+    .into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_name_must_not_read_as_another_revision() {
+        for name in [
+            "HEAD",
+            "HEAD~1",
+            "main~1",
+            "main^",
+            "main~",
+            "1234",
+            "CAFE",
+            &"a".repeat(64),
+        ] {
+            assert!(check_new_name(name).is_err(), "{name}");
+        }
+        for name in ["123", "task-1234", "a~b", "head"] {
+            assert!(check_new_name(name).is_ok(), "{name}");
+        }
+    }
+}

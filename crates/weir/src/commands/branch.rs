@@ -1,0 +1,36 @@
+//! `branch`.
+
+use clap::Subcommand;
+use weir_lib::operations::branch::ListBranchesRequest;
+use weir_lib::text::{escape_text, format_count};
+use weir_lib::{ApiResult, ProtectedBranch};
+
+use crate::client::LeafClient;
+use crate::context::Context;
+
+#[derive(Debug, Subcommand)]
+pub enum BranchCommand {
+    /// List the protected branches, with their tips
+    List,
+}
+
+/// Runs `branch`.
+pub fn run_branch(command: BranchCommand, client: &LeafClient, context: &Context) -> ApiResult<()> {
+    match command {
+        BranchCommand::List => context
+            .print_output(&client.run(&ListBranchesRequest {})?, |list| {
+                list.branches.iter().map(format_branch).collect()
+            }),
+    }
+}
+
+fn format_branch(branch: &ProtectedBranch) -> String {
+    let tip = branch
+        .tip
+        .map_or_else(|| "(no tip yet)".to_owned(), |id| id.to_string());
+    format!(
+        "{tip}  {}  {}\n",
+        escape_text(&branch.name),
+        format_count(branch.fork_count, "fork")
+    )
+}
