@@ -28,5 +28,5 @@ pub use name::{
     escape_path, unescape_path, validate_branch, validate_path, validate_symlink_target,
 };
 pub use record::{Encoding, Record, encode_records, parse_records};
-pub use stream::{Batch, Lane, Origin, VersionVector};
+pub use stream::{Batch, Lane, Origin, PerLane, VersionVector};
 pub use text::normalize_encoding;

@@ -17,6 +17,28 @@ pub enum Lane {
     Bulk = 1,
 }
 
+impl Lane {
+    /// Both lanes, in the order of a [`PerLane`].
+    pub const ALL: PerLane<Self> = [Self::Small, Self::Bulk];
+}
+
+/// One value for each lane, indexed by [`Lane`].
+pub type PerLane<T> = [T; 2];
+
+impl<T> std::ops::Index<Lane> for PerLane<T> {
+    type Output = T;
+
+    fn index(&self, lane: Lane) -> &T {
+        &self[lane as usize]
+    }
+}
+
+impl<T> std::ops::IndexMut<Lane> for PerLane<T> {
+    fn index_mut(&mut self, lane: Lane) -> &mut T {
+        &mut self[lane as usize]
+    }
+}
+
 /// The name of a stream. Each start of a hub draws new ones (I6), so a sequence number is never reused.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Origin(pub u64);

@@ -1,16 +1,15 @@
 //! Work that a state machine hands to its driver because it blocks on the disk or takes long.
 
-use std::collections::BTreeSet;
 use std::fmt;
 
 use bytes::Bytes;
 use weir_format::{Batch, Lane, Origin};
 use weir_store::{FlushResult, JobResult, StoreError, VerifiedRecords};
 
-use crate::hub::{AdmittedPush, BranchJobOutput, LostBatchRecoveryStep};
-use crate::inbound::{PreparedPush, WirePush};
+use crate::hub::{BranchJobOutput, HubOutput};
+
 use crate::replica::{AbsentReferences, FetchRequest, FetchTarget};
-use crate::{ConnectionId, Listing, Message};
+use crate::{ConnectionId, Message};
 
 /// Work that blocks on the disk.
 pub struct Job {
@@ -55,7 +54,7 @@ pub(crate) enum Output {
         connection: ConnectionId,
         batches: Vec<Batch>,
     },
-    LostBatchesRead(Result<LostBatchRecoveryStep, StoreError>),
+
     /// The reply to a fetch or a listing.
     ReplyRead {
         connection: ConnectionId,
@@ -77,26 +76,7 @@ pub(crate) enum Output {
         target: FetchTarget,
         entries: Vec<AbsentReferences>,
     },
-    /// A hub's waiting push was verified again.
-    PushVerified {
-        admitted: AdmittedPush,
-        push: WirePush,
-        result: Result<PreparedPush, StoreError>,
-    },
-    /// A hub's answer to a scoped leaf.
-    Listed {
-        connection: ConnectionId,
-        request_id: u64,
-        result: Result<Listing, StoreError>,
-    },
-    /// The hash of an old batch that a peer asks a hub to confirm.
-    BatchHashed {
-        origin: Origin,
-        sequence: u64,
-        result: Result<crate::BatchHash, StoreError>,
-    },
-    /// The tokens that are past their quota on a hub.
-    QuotasCounted(BTreeSet<String>),
+    Hub(HubOutput),
     /// A write in a leaf's outbox was read back.
     OutboxRead {
         lane: Lane,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use weir_format::Id;
+use weir_format::{Id, PerLane};
 
 use crate::{HubAddress, Token};
 
@@ -84,10 +84,10 @@ pub struct Tuning {
     pub feed_flush_delay: Duration,
     /// How long a leaf lets its feed hold batches while nothing waits for them, to take many in one wake-up.
     pub idle_feed_interval: Duration,
-    /// The same within a minute of a push or a wait. It leaves time to verify and fsync within T2's 50 ms.
+    /// The same within a minute of a push or a wait. It leaves time to verify and fsync  within 50 ms of the push.
     pub active_feed_interval: Duration,
-    /// The unconfirmed bytes that may be in flight on one connection, indexed by lane.
-    pub window_bytes: [usize; 2],
+    /// The unconfirmed bytes that may be in flight on one connection.
+    pub window_bytes: PerLane<usize>,
     /// A push of more than this travels in the bulk lane, and so does the rest of a burst of large writes on a leaf.
     pub bulk_threshold_bytes: usize,
     /// The bytes a second that a node may send in the bulk lane whatever the queueing delay. It must exceed the rate

@@ -1,91 +1,156 @@
 //! Noticing that this hub is slow, so that its leaves can go to another.
 //!
-//! Heartbeats cannot show it: on a congested link they arrive late but regularly. So the hub asks each peer for its
-//! vector, and times how long it takes until it holds that vector's small streams durably. That covers a slow link,
-//! a slow disk and a busy processor alike.
+//! Heartbeats cannot show it: on a congested link they arrive late but regularly. So the hub asks each
+//! peer for its small streams' vector, and times how long it takes until it holds that durably. That
+//! covers a slow link, a slow disk and a busy processor alike.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use weir_format::{Lane, VersionVector};
 
-use super::Hub;
-use crate::replica::Role;
-use crate::{Message, NodeState, Time};
+use super::peers::Peers;
+use crate::replica::{Lag, Replica};
+use crate::{ConnectionId, Message, NodeState, Time};
 
-/// One measurement against one peer.
-pub(super) struct Probe {
+/// The least time between two probes of a peer.
+const PROBE_INTERVAL: Duration = Duration::from_millis(350);
+/// A probe that takes this long is late.
+const LATE_PROBE_AGE: Duration = Duration::from_millis(700);
+/// What a peer has only staged may be lost with it, so a probe of this age is abandoned.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(22_400);
+
+#[derive(Default)]
+pub(super) struct LagMonitor {
+    by_peer: BTreeMap<Arc<str>, PeerLag>,
+}
+
+#[derive(Default)]
+struct PeerLag {
+    probe: Option<Probe>,
+    /// Whether the latest probe took too long.
+    is_late: bool,
+}
+
+struct Probe {
     start_time: Time,
     /// The peer's answer.
     vector: Option<VersionVector>,
 }
 
-impl Hub {
-    pub(super) fn handle_probe_reply(&mut self, name: &Arc<str>, vector: &VersionVector) {
-        if let Some(probe) = self
-            .peers
-            .get_mut(name)
-            .and_then(|peer| peer.probe.as_mut())
-        {
-            probe.vector = Some(vector.clone());
+pub(super) fn answer_probe(replica: &mut Replica, id: ConnectionId) {
+    let vector = replica
+        .storage
+        .staged
+        .iter()
+        .filter(|(origin, _)| origin.lane() == Lane::Small)
+        .collect();
+    replica.send(id, &Message::LagPosition { vector });
+}
+
+impl Probe {
+    fn is_finished(&self, replica: &Replica) -> bool {
+        let age = replica.get_age(self.start_time);
+        self.vector.as_ref().is_some_and(|vector| {
+            age >= PROBE_TIMEOUT
+                || (age >= PROBE_INTERVAL && replica.storage.durable.includes(vector))
+        })
+    }
+}
+
+impl LagMonitor {
+    /// Forgets a probe that was sent on the previous connection of the peer `name`.
+    pub fn cancel_probe(&mut self, name: &str) {
+        if let Some(lag) = self.by_peer.get_mut(name) {
+            lag.probe = None;
         }
     }
 
-    pub(super) fn measure_lag(&mut self) {
-        let (now, timeout) = (self.replica.now, self.replica.tuning.failover_timeout);
+    pub fn handle_position(&mut self, name: &str, vector: VersionVector) {
+        if let Some(PeerLag {
+            probe: Some(probe), ..
+        }) = self.by_peer.get_mut(name)
+        {
+            probe.vector = Some(vector);
+        }
+    }
+
+    pub fn tick(&mut self, replica: &mut Replica, peers: &Peers) {
+        self.by_peer.retain(|name, _| peers.get(name).is_some());
         let (mut peer_count, mut late_count, mut has_better_peer) = (0, 0, false);
-        for peer in self.peers.values_mut() {
-            let Some(id) = peer
-                .get_connection(&self.replica, Lane::Small)
-                .filter(|_| peer.is_responsive(&self.replica))
-            else {
+        for (name, peer) in peers.iter() {
+            let Some(id) = peer.get_connection(replica, Lane::Small) else {
                 continue;
             };
-            // What a peer has only staged may be lost with it, so a probe that is very old is given up.
-            let is_finished = |probe: &mut Probe| {
-                let age = now - probe.start_time;
-                probe.vector.as_ref().is_some_and(|vector| {
-                    age >= timeout * 64
-                        || (age >= timeout && self.replica.storage.durable.includes(vector))
-                })
-            };
-            let age = peer
+            if !peer.is_responsive(replica) {
+                continue;
+            }
+            let lag = self.by_peer.entry(name.clone()).or_default();
+            let is_late = lag
                 .probe
                 .as_ref()
-                .map(|probe| now - probe.start_time)
-                .unwrap_or_default();
-            if peer.probe.take_if(is_finished).is_some() || peer.probe.is_none() {
-                peer.is_late = age >= timeout * 2;
-                peer.probe = Some(Probe {
-                    start_time: now,
+                .is_some_and(|probe| replica.get_age(probe.start_time) >= LATE_PROBE_AGE);
+            if lag
+                .probe
+                .as_ref()
+                .is_none_or(|probe| probe.is_finished(replica))
+            {
+                lag.is_late = is_late;
+                lag.probe = Some(Probe {
+                    start_time: replica.now,
                     vector: None,
                 });
-                self.replica.send(id, &Message::ProbeLag);
+                replica.send(id, &Message::ProbeLag);
+            } else {
+                lag.is_late |= is_late;
             }
-            peer.is_late |= age >= timeout * 2;
             peer_count += 1;
-            late_count += usize::from(peer.is_late);
+            late_count += usize::from(lag.is_late);
             has_better_peer |= peer.state == Some(NodeState::Serving) && !peer.is_lagging;
         }
-        // When every hub is overloaded, moving leaves around would only add to the load.
-        let is_lagging = 2 * late_count > peer_count;
-        let previous = std::mem::replace(
-            &mut self.replica.lag_reports,
-            (is_lagging, is_lagging && has_better_peer),
-        );
-        if previous.1 != self.replica.lag_reports.1 {
-            let clients = self
-                .replica
-                .list_connections(|role| matches!(role, Role::Client { .. }));
-            clients
-                .into_iter()
-                .for_each(|id| self.replica.send_progress(id));
-        }
+        replica.set_lag(if 2 * late_count <= peer_count {
+            Lag::None
+        } else if has_better_peer {
+            Lag::BehindPeers
+        } else {
+            Lag::ClusterWide
+        });
     }
+}
 
-    pub(super) fn describe_lag(&self) -> Option<String> {
-        self.replica
-            .lag_reports
-            .0
-            .then(|| format!("{} gets most of its peers' batches late", self.replica.name))
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Progress;
+    use crate::hub::fixture::{Fixture, get_peer_origin};
+    use crate::replica::fixture::advance_clock;
+
+    #[test]
+    fn a_late_hub_sends_its_leaves_away_only_while_a_peer_is_doing_better() {
+        let (mut hub, mut monitor) = (Fixture::new(), LagMonitor::default());
+        let (id, _) = hub.connect_peer("hub-b", &[]);
+        monitor.tick(&mut hub.replica, &hub.peers);
+        monitor.handle_position(
+            "hub-b",
+            [(get_peer_origin("hub-b", Lane::Small), 1)]
+                .into_iter()
+                .collect(),
+        );
+        assert_eq!(hub.replica.get_lag(), Lag::None);
+        advance_clock(&mut hub.replica, LATE_PROBE_AGE);
+        monitor.tick(&mut hub.replica, &hub.peers);
+        assert_eq!(hub.replica.get_lag(), Lag::BehindPeers);
+        hub.peers.handle_progress(
+            &mut hub.replica,
+            id,
+            "hub-b",
+            &Progress {
+                is_lagging: true,
+                ..Progress::default()
+            },
+        );
+        monitor.tick(&mut hub.replica, &hub.peers);
+        assert_eq!(hub.replica.get_lag(), Lag::ClusterWide);
     }
 }

@@ -8,14 +8,16 @@
 //! appends what they have not sent again in the same way.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use weir_format::codec::{Reader, write_reference};
 use weir_format::{Lane, Origin, Reference};
 use weir_store::{Store, StoreError, VerifiedRecords};
 
-use super::Hub;
+use super::HubOutput;
+use super::peers::Peers;
 use crate::Time;
-use crate::job::Output;
+
 use crate::replica::Replica;
 
 /// The note that lists the unreadable artifacts of batches that were replaced with empty ones.
@@ -23,6 +25,10 @@ use crate::replica::Replica;
 const METADATA_KEY: &str = "stranded artifacts";
 /// The most artifacts that one job reads.
 const PAGE_SIZE: usize = 4096;
+/// How long the peers have to supply a lost batch, before the hub gives it up.
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often the unreadable artifacts are read again.
+const PASS_INTERVAL: Duration = Duration::from_millis(2500);
 
 #[derive(Default)]
 pub(super) struct LostBatchRecovery {
@@ -111,82 +117,60 @@ impl LostBatchRecovery {
             ..Self::default()
         }
     }
-}
 
-impl Hub {
-    pub(super) fn tick_lost_batch_recovery(&mut self) {
-        let (replica, lost_batch_recovery) = (&self.replica, &mut self.lost_batch_recovery);
+    pub(super) fn tick(&mut self, replica: &mut Replica, peers: &Peers) {
         if replica.store.list_lost_batches(1).is_empty()
-            || !self
-                .peers
-                .values()
-                .any(|peer| peer.is_member && peer.is_responsive(replica))
+            || !peers.list_members().any(|peer| peer.is_responsive(replica))
         {
-            lost_batch_recovery.wait_start_time = replica.now;
+            self.wait_start_time = replica.now;
         }
-        if lost_batch_recovery.is_job_running || !replica.can_append(Lane::Bulk) {
+        if self.is_job_running || !replica.can_append(Lane::Bulk) {
             return;
         }
-        if !lost_batch_recovery.unread.is_empty() {
-            let page = lost_batch_recovery.unread
-                [lost_batch_recovery.unread.len().saturating_sub(PAGE_SIZE)..]
-                .to_vec();
+        if !self.unread.is_empty() {
+            let page = self.unread[self.unread.len().saturating_sub(PAGE_SIZE)..].to_vec();
             let budget_bytes = replica.tuning.bulk_threshold_bytes;
-            return self
-                .spawn_lost_batch_recovery_job(move |store| read_page(store, &page, budget_bytes));
+            return self.spawn_job(replica, move |store| read_page(store, &page, budget_bytes));
         }
-        self.replace_recovered_batches();
-        if self.replica.now >= self.lost_batch_recovery.next_pass_time {
-            self.begin_lost_batch_recovery_pass();
+        self.replace_recovered_batches(replica, peers);
+        if replica.now >= self.next_pass_time {
+            self.begin_pass(replica);
         }
     }
 
-    fn spawn_lost_batch_recovery_job(
+    fn spawn_job(
         &mut self,
+        replica: &mut Replica,
         work: impl FnOnce(&Store) -> Result<LostBatchRecoveryStep, StoreError> + Send + 'static,
     ) {
-        self.lost_batch_recovery.is_job_running = true;
-        self.replica
-            .spawn_job(move |store| Output::LostBatchesRead(work(store)));
+        self.is_job_running = true;
+        replica.spawn_job(move |store| HubOutput::LostBatchesRead(work(store)).into());
     }
 
     /// Reads the unreadable artifacts again, and takes on the lost batches that peers have not supplied in time.
-    fn begin_lost_batch_recovery_pass(&mut self) {
-        let (lost_batch_recovery, interval) = (
-            &mut self.lost_batch_recovery,
-            self.replica.tuning.max_fetch_interval,
-        );
-        lost_batch_recovery.next_pass_time = self.replica.now + interval / 8;
-        lost_batch_recovery
-            .unread
-            .extend(std::mem::take(&mut lost_batch_recovery.unreadable));
-        let wait_start_time = lost_batch_recovery
+    fn begin_pass(&mut self, replica: &mut Replica) {
+        self.next_pass_time = replica.now + PASS_INTERVAL;
+        self.unread.extend(std::mem::take(&mut self.unreadable));
+        let wait_start_time = self
             .wait_start_time
-            .max(self.replica.batch_repair.last_replacement_time);
-        let is_overdue = self.replica.get_age(wait_start_time) >= interval / 4;
-        if lost_batch_recovery.listing_time.is_some()
-            || !(is_overdue || lost_batch_recovery.is_listing_requested)
-        {
+            .max(replica.batch_repair.last_replacement_time);
+        let is_overdue = replica.get_age(wait_start_time) >= REPLACEMENT_TIMEOUT;
+        if self.listing_time.is_some() || !(is_overdue || self.is_listing_requested) {
             return;
         }
         let limit = if is_overdue { usize::MAX } else { 0 };
-        let batches: BTreeSet<_> = self
-            .replica
-            .store
-            .list_lost_batches(limit)
-            .into_iter()
-            .collect();
+        let batches: BTreeSet<_> = replica.store.list_lost_batches(limit).into_iter().collect();
         if let Some((origin, sequence)) = batches
             .iter()
-            .find(|(origin, _)| self.origins.contains(origin))
+            .find(|(origin, _)| replica.get_origins().contains(origin))
         {
-            // A peer would confirm the empty batch for a push that still waits here. A restart ends those pushes.
+            // A push that still waits for that batch could never be confirmed. A restart ends it.
             let reason = format!(
                 "batch {sequence} of origin {origin}, which this process writes, is damaged"
             );
-            return self.replica.stop_if_failed(&StoreError::Failed { reason });
+            return replica.stop_if_failed(&StoreError::Failed { reason });
         }
-        self.spawn_lost_batch_recovery_job(move |store| {
+        self.spawn_job(replica, move |store| {
             Ok(LostBatchRecoveryStep::Listed {
                 artifacts: store.list_unreplicated_artifacts(&batches)?,
                 batches,
@@ -194,90 +178,74 @@ impl Hub {
         });
     }
 
-    pub(super) fn finish_lost_batch_recovery_job(
+    pub(super) fn finish_job(
         &mut self,
+        replica: &mut Replica,
         result: Result<LostBatchRecoveryStep, StoreError>,
     ) {
-        let lost_batch_recovery = &mut self.lost_batch_recovery;
-        lost_batch_recovery.is_job_running = false;
+        assert!(self.is_job_running, "a job finished that had not begun");
+        self.is_job_running = false;
         match result {
             Ok(LostBatchRecoveryStep::Listed { batches, artifacts }) => {
                 if batches.len() + artifacts.len() > 0 {
-                    self.replica.log_warning(format!(
+                    replica.log_warning(format!(
                         "recovering {} batches that no peer has supplied: sending {} artifacts in new ones",
                         batches.len(),
                         artifacts.len()
                     ));
                 }
-                (
-                    lost_batch_recovery.batches,
-                    lost_batch_recovery.is_listing_requested,
-                ) = (batches, false);
-                lost_batch_recovery.listing_time = Some(self.replica.now);
-                lost_batch_recovery.unread.extend(artifacts);
+                self.batches = batches;
+                self.is_listing_requested = false;
+                self.listing_time = Some(replica.now);
+                self.unread.extend(artifacts);
             }
             Ok(LostBatchRecoveryStep::Read {
                 read_count,
                 records,
                 unreadable,
             }) => {
-                let (origin, sender) =
-                    (self.origins[Lane::Bulk as usize], self.replica.name.clone());
-                if records.records().is_empty()
-                    || self.replica.append(origin, records, sender).is_ok()
-                {
-                    lost_batch_recovery
-                        .unread
-                        .truncate(lost_batch_recovery.unread.len() - read_count);
-                    lost_batch_recovery.unreadable.extend(unreadable);
+                let (origin, sender) = (replica.get_origins()[Lane::Bulk], replica.name.clone());
+                if records.records().is_empty() || replica.append(origin, records, sender).is_ok() {
+                    self.unread.truncate(self.unread.len() - read_count);
+                    self.unreadable.extend(unreadable);
                 }
             }
             Err(error) => {
-                self.replica.log_warning(format!(
+                replica.log_warning(format!(
                     "the recovery of lost batches will be retried: {error}"
                 ));
-                self.replica.stop_if_failed(&error);
+                replica.stop_if_failed(&error);
             }
         }
     }
 
     /// Ends a pass. The empty batches follow the artifacts and the note in the log, so they are durable last.
-    fn replace_recovered_batches(&mut self) {
+    fn replace_recovered_batches(&mut self, replica: &mut Replica, peers: &Peers) {
         let has_asked_every_member = self
-            .lost_batch_recovery
             .listing_time
-            .is_some_and(|time| self.has_asked_every_member(time));
-        let (replica, lost_batch_recovery) = (&mut self.replica, &mut self.lost_batch_recovery);
-        lost_batch_recovery
-            .batches
+            .is_some_and(|time| peers.has_asked_every_member(replica, time));
+
+        self.batches
             .retain(|&(origin, sequence)| replica.store.is_batch_lost(origin, sequence));
-        if !lost_batch_recovery
-            .unreadable
-            .is_subset(&lost_batch_recovery.noted)
-            && !has_asked_every_member
-        {
+        if !self.unreadable.is_subset(&self.noted) && !has_asked_every_member {
             return;
         }
-        if lost_batch_recovery.unreadable != lost_batch_recovery.noted {
+        if self.unreadable != self.noted {
             let mut note = Vec::new();
-            lost_batch_recovery
-                .unreadable
-                .iter()
-                .for_each(|&reference| write_reference(&mut note, reference));
+            for &reference in &self.unreadable {
+                write_reference(&mut note, reference);
+            }
             if !replica.set_metadata(METADATA_KEY, note) {
                 return;
             }
-            for reference in lost_batch_recovery
-                .unreadable
-                .difference(&lost_batch_recovery.noted)
-            {
+            for reference in self.unreadable.difference(&self.noted) {
                 replica.log_warning(format!(
                     "no hub has a readable copy of {reference}: replicating without it"
                 ));
             }
-            lost_batch_recovery.noted = lost_batch_recovery.unreadable.clone();
+            self.noted = self.unreadable.clone();
         }
-        lost_batch_recovery.batches.retain(|&(origin, sequence)| {
+        self.batches.retain(|&(origin, sequence)| {
             replica
                 .replace_batch(
                     origin,
@@ -287,8 +255,41 @@ impl Hub {
                 )
                 .is_err()
         });
-        lost_batch_recovery
-            .listing_time
-            .take_if(|_| lost_batch_recovery.batches.is_empty());
+        self.listing_time.take_if(|_| self.batches.is_empty());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_format::{Id, Kind};
+
+    use super::*;
+    use crate::replica::fixture::{append_blob, create_hub_replica, flush};
+
+    #[test]
+    fn a_page_is_read_from_the_end_within_its_budget_and_skips_absent_artifacts() {
+        let mut replica = create_hub_replica();
+        append_blob(&mut replica, b"first");
+        append_blob(&mut replica, b"other");
+        flush(&mut replica);
+        let references = [b"first", b"other", b"never"]
+            .map(|content| Reference::blob(Id::compute(Kind::Blob, content)));
+        let Ok(LostBatchRecoveryStep::Read {
+            read_count,
+            records,
+            unreadable,
+        }) = read_page(&replica.store, &references, 1)
+        else {
+            panic!("the page is readable");
+        };
+        let actual: Vec<_> = records
+            .records()
+            .iter()
+            .map(|record| record.reference())
+            .collect();
+        assert_eq!(
+            (read_count, actual, unreadable),
+            (2, vec![references[1]], vec![])
+        );
     }
 }

@@ -1,53 +1,95 @@
 //! The hub: it accepts pushes, replicates every stream with its peers, and serves the feed.
+//!
+//! Each component owns its state, and takes what it uses as arguments. [`Hub`] routes events to them
+//! here, and decides what to admit in `admission`.
 
+mod admission;
 mod branches;
-mod clients;
-mod conditions;
+#[cfg(test)]
+mod fixture;
 mod lag;
 mod listings;
 mod lost_batch_recovery;
 mod membership;
 mod peers;
 mod pushes;
+mod quotas;
 mod recovery;
 mod sources;
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::Rng;
-use weir_format::{Lane, Origin};
+use weir_format::{Kind, Lane, Origin};
 use weir_store::disk::Disk;
 use weir_store::{Published, RecoveryReport, Store, StoreError, StoreWriter};
 
 pub(crate) use self::branches::BranchJobOutput;
-pub(crate) use self::lost_batch_recovery::LostBatchRecoveryStep;
-use self::peers::Peer;
-pub(crate) use self::pushes::AdmittedPush;
+use self::lost_batch_recovery::{LostBatchRecovery, LostBatchRecoveryStep};
+use crate::inbound::{PreparedPush, WirePush};
 use crate::job::Output;
-use crate::replica::{Event, Replica, Role};
+use crate::replica::absence::answer_find_absent;
+use crate::replica::{Event, Lag, Replica, Role};
 use crate::{
-    Action, ConnectionId, ErrorCode, HubOptions, Input, Message, NodeState, Request, SharedState,
-    StateMachine, Status, SyncError, Time,
+    Action, BatchHash, ConnectionId, ErrorCode, HubOptions, Input, Listing, Membership, Message,
+    NodeState, PeerState, Request, SharedState, StateMachine, Status, SyncError, Time,
 };
+
+/// How often token expiry and quotas are applied.
+const CLIENT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A recovery that takes this long logs what it is waiting for.
+const RECOVERY_WARNING_DELAY: Duration = Duration::from_secs(5);
 
 /// The state machine of a hub.
 pub struct Hub {
     replica: Replica,
-    /// The streams that this process writes, indexed by lane.
-    origins: [Origin; 2],
-    peers: BTreeMap<Arc<str>, Peer>,
+    peers: peers::Peers,
     administration: membership::Administration,
     sources: sources::Sources,
     pushes: pushes::Pushes,
-    /// The conditions of this hub's pushes and of its peers' that do not hold here yet.
-    conditions: conditions::Conditions,
     listings: listings::Listings,
     branches: branches::Branches,
-    quotas: clients::Quotas,
+    quotas: quotas::Quotas,
+    lag_monitor: lag::LagMonitor,
     recovery: recovery::Recovery,
-    lost_batch_recovery: lost_batch_recovery::LostBatchRecovery,
+    lost_batches: LostBatchRecovery,
+    next_client_check_time: Time,
+    has_warned_of_recovery: bool,
+    /// Whether the driver has asked for its last flush, after which there is no later tick.
+    is_stopping: bool,
+}
+
+/// The result of a job that only a hub starts.
+#[derive(Debug)]
+pub(crate) enum HubOutput {
+    /// A push was verified again, after its delta base arrived.
+    PushVerified {
+        admitted: pushes::AdmittedPush,
+        push: WirePush,
+        result: Box<Result<PreparedPush, StoreError>>,
+    },
+    /// The hash of an old batch that a peer asks this hub to confirm.
+    BatchHashed {
+        origin: Origin,
+        sequence: u64,
+        result: Result<BatchHash, StoreError>,
+    },
+    /// The answer to a scoped leaf.
+    Listed {
+        connection: ConnectionId,
+        request_id: u64,
+        result: Result<Listing, StoreError>,
+    },
+    LostBatchesRead(Result<LostBatchRecoveryStep, StoreError>),
+    /// The tokens that are past their quota.
+    QuotasCounted(BTreeSet<String>),
+}
+
+impl From<HubOutput> for Output {
+    fn from(output: HubOutput) -> Self {
+        Self::Hub(output)
+    }
 }
 
 impl Hub {
@@ -59,7 +101,6 @@ impl Hub {
         report: &RecoveryReport,
         tip_log_disk: Arc<dyn Disk>,
     ) -> Result<Self, StoreError> {
-        let administration = membership::Administration::new(&options);
         let mut replica = Replica::new(
             now,
             &options.name,
@@ -68,26 +109,33 @@ impl Hub {
             options.tuning,
             writer,
         );
-        let origins = [Lane::Small, Lane::Bulk]
-            .map(|lane| Origin::from_random(replica.random.random(), lane));
-        (replica.origins, replica.unix_time) = (Some(origins), options.unix_time);
+        replica.assume_hub_role();
+        replica.unix_time = options.unix_time;
         replica.set_state(NodeState::Recovering);
+        let membership = Membership::new(&options.hubs, &options.tokens);
         let mut hub = Self {
-            recovery: recovery::Recovery::new(&replica),
-            lost_batch_recovery: lost_batch_recovery::LostBatchRecovery::load(&replica),
-            branches: branches::Branches::open(&mut replica, tip_log_disk)?,
-            replica,
-            origins,
-            peers: BTreeMap::new(),
-            administration,
+            peers: peers::Peers::new(now),
+            administration: membership::Administration::new(options.admin_public_key, membership),
             sources: sources::Sources::default(),
             pushes: pushes::Pushes::default(),
-            conditions: conditions::Conditions::default(),
             listings: listings::Listings::default(),
-            quotas: clients::Quotas::default(),
+            branches: branches::Branches::open(&mut replica, tip_log_disk)?,
+            quotas: quotas::Quotas::default(),
+            lag_monitor: lag::LagMonitor::default(),
+            recovery: recovery::Recovery::new(&replica),
+            lost_batches: LostBatchRecovery::load(&replica),
+            next_client_check_time: now,
+            has_warned_of_recovery: false,
+            is_stopping: false,
+            replica,
         };
         hub.apply_admin_records(&hub.replica.store.list_admin_ids()?);
-        hub.detect_local_loss(options.recorded_position.as_deref(), report);
+        hub.recovery.check_local_state(
+            &mut hub.replica,
+            &mut hub.peers,
+            options.recorded_position.as_deref(),
+            report,
+        );
         Ok(hub)
     }
 
@@ -97,50 +145,28 @@ impl Hub {
                 Event::Connected(id) => self.replica.send_hello(id, None),
                 Event::Message(id, message) => self.handle_message(id, message),
                 Event::Push(id, push, prepared) => self.handle_wire_push(id, push, prepared),
-                Event::Closed(id, reason) => {
-                    self.remove_connection_pushes(id);
-                    self.remove_listings(id);
-                    self.branches.handle_closed(&self.replica, id);
-                    self.handle_peer_closed(id, &reason);
-                }
+                Event::Closed(id, reason) => self.handle_closed(id, &reason),
                 Event::Published(published) => self.handle_published(&published),
-                Event::JobFinished(Output::PushVerified {
-                    admitted,
-                    push,
-                    result,
-                }) => {
-                    self.finish_push_verification(admitted, push, result);
+                Event::JobFinished(Output::Hub(output)) => self.finish_job(output),
+                Event::JobFinished(Output::Branch(output)) => {
+                    self.branches.finish_job(&mut self.replica, output)
                 }
                 Event::JobFinished(Output::ScopedReplyRead {
                     connection,
                     message,
                     last_ordinal,
-                }) => self.finish_scoped_fetch(connection, message, last_ordinal),
-                Event::JobFinished(Output::LostBatchesRead(result)) => {
-                    self.finish_lost_batch_recovery_job(result)
-                }
-                Event::JobFinished(Output::BatchHashed {
-                    origin,
-                    sequence,
-                    result,
-                }) => self.finish_batch_hash(origin, sequence, result),
-                Event::JobFinished(Output::Branch(output)) => {
-                    self.branches.finish_job(&mut self.replica, output)
-                }
-                Event::JobFinished(Output::QuotasCounted(tokens)) => {
-                    self.quotas.finish_count(tokens)
-                }
-                Event::JobFinished(Output::Listed {
+                }) => self.listings.finish_scoped_fetch(
+                    &mut self.replica,
                     connection,
-                    request_id,
-                    result,
-                }) => self.finish_listing(connection, request_id, result),
+                    message,
+                    last_ordinal,
+                ),
                 event @ (Event::JobFinished(_) | Event::Fetched(_)) => {
                     unreachable!("only a leaf causes {event:?}")
                 }
                 Event::Request(request_id, request) => self.handle_request(request_id, request),
                 Event::RequestCancelled(request_id) => {
-                    self.cancel_local_push(request_id);
+                    self.pushes.cancel_local_push(request_id);
                     self.branches.cancel_local_request(request_id);
                 }
             }
@@ -148,78 +174,159 @@ impl Hub {
     }
 
     fn handle_message(&mut self, id: ConnectionId, message: Message) {
-        let Some(connection) = self.replica.connections.get(&id) else {
+        let replica = &mut self.replica;
+        let Some(connection) = replica.connections.get(&id) else {
             return;
         };
-        let (is_peer, name) = (connection.role == Role::Peer, connection.name.clone());
+        let is_peer = connection.role == Role::Peer;
         match message {
             Message::Hello(hello) => {
-                if let Err(error) = self.handle_hello(id, hello) {
+                if let Err(error) = self.handle_hello(id, &hello) {
                     self.replica.refuse(id, error);
                 }
             }
             Message::Welcome(welcome) => {
-                if self.replica.accept_welcome(id, Role::Peer, &welcome) {
+                if replica.accept_welcome(id, Role::Peer, &welcome) {
                     self.attach_peer(id);
                 }
             }
-            Message::Pull { request_id } if !is_peer => {
-                let vector = self.replica.storage.staged.clone();
-                self.replica
-                    .send(id, &Message::Position { request_id, vector });
+            Message::Branch(message) => self.branches.handle_branch_message(replica, id, message),
+            message if is_peer => self.handle_peer_message(id, message),
+            Message::Pull { request_id } => {
+                let vector = replica.storage.staged.clone();
+                replica.send(id, &Message::Position { request_id, vector });
             }
-            Message::List { request_id, query } => self.handle_listing_query(id, request_id, query),
-            Message::Branch(message) => {
-                self.branches
-                    .handle_branch_message(&mut self.replica, id, message)
+            Message::List { request_id, query } => {
+                self.listings.handle_query(replica, id, request_id, query)
             }
             Message::FindAbsent {
                 request_id,
                 references,
-            } => crate::replica::absence::answer_find_absent(
-                &mut self.replica,
-                id,
-                request_id,
-                references,
-            ),
-            _ if !is_peer => self.replica.refuse_message(id),
-            Message::Ordering(body) => {
-                self.branches
-                    .handle_ordering_message(&mut self.replica, id, &body)
-            }
-            Message::Synchronize(state) => self.handle_synchronize(&name, state),
-            Message::Progress(progress) => self.handle_peer_progress(id, &name, &progress),
-            Message::SubscribeOrigin { origin, after } => {
-                self.replica.mesh.add_origin(id, origin, after)
-            }
-            Message::UnsubscribeOrigin { origin } => self.replica.mesh.remove_origin(id, origin),
-            Message::ProbeLag => {
-                let staged = self.replica.storage.staged.iter();
-                let vector = staged
-                    .filter(|(origin, _)| origin.lane() == Lane::Small)
-                    .collect();
-                self.replica.send(id, &Message::LagPosition { vector });
-            }
-            Message::LagPosition { vector } => self.handle_probe_reply(&name, &vector),
-            Message::RequestRecoveryTarget { request_id } => {
-                self.answer_target_request(id, request_id)
-            }
-            Message::BatchMismatch { origin, sequence } if self.origins.contains(&origin) => {
-                self.handle_batch_mismatch(&name, origin, sequence)
-            }
-            Message::RecoveryTarget { request_id, vector } => {
-                self.renew_recovery_target(name, request_id, vector)
-            }
-            Message::Confirm(conditions) => self.handle_confirm(id, conditions),
-            Message::Confirmed(numbers) => self.handle_confirmed(&name, &numbers),
-            _ => self.replica.refuse_message(id),
+            } => answer_find_absent(replica, id, request_id, references),
+            _ => replica.refuse_message(id),
         }
     }
 
-    fn send_recovery_target(&mut self, id: ConnectionId, request_id: u64) {
-        let vector = self.replica.storage.staged.clone();
-        self.replica
-            .send(id, &Message::RecoveryTarget { request_id, vector });
+    fn handle_peer_message(&mut self, id: ConnectionId, message: Message) {
+        let Self {
+            replica,
+            peers,
+            recovery,
+            ..
+        } = self;
+        let confirmations = &mut self.pushes.confirmations;
+        let name = replica.connections[&id].name.clone();
+        match message {
+            Message::Synchronize(state) => self.handle_synchronize(id, &name, &state),
+            Message::Progress(progress) => {
+                let could_confirm = peers.can_confirm(&name);
+                peers.handle_progress(replica, id, &name, &progress);
+                if !could_confirm && peers.can_confirm(&name) {
+                    confirmations.restart_peer(&name);
+                }
+            }
+            Message::SubscribeOrigin { origin, after } => {
+                replica.mesh.add_origin(id, origin, after)
+            }
+            Message::UnsubscribeOrigin { origin } => replica.mesh.remove_origin(id, origin),
+            Message::Confirm(conditions) => confirmations.handle_confirm(replica, id, conditions),
+            Message::Confirmed(numbers) => {
+                confirmations.handle_confirmed(replica, peers, &name, &numbers)
+            }
+            Message::BatchMismatch { origin, sequence }
+                if replica.get_origins().contains(&origin) =>
+            {
+                recovery.handle_batch_mismatch(replica, peers, &name, origin, sequence)
+            }
+            Message::ProbeLag => lag::answer_probe(replica, id),
+            Message::LagPosition { vector } => self.lag_monitor.handle_position(&name, vector),
+            Message::RequestRecoveryTarget { request_id } => {
+                recovery.handle_target_request(replica, id, request_id)
+            }
+            Message::RecoveryTarget { request_id, vector } => {
+                recovery.handle_target(name, request_id, vector)
+            }
+            Message::Ordering(body) => self.branches.handle_ordering_message(replica, id, &body),
+            _ => replica.refuse_message(id),
+        }
+    }
+
+    /// Starts to use a peer's connection, whose handshake has just completed.
+    fn attach_peer(&mut self, id: ConnectionId) {
+        let connection = &self.replica.connections[&id];
+        let name = connection.name.clone();
+        if self.peers.get(&name).is_none() {
+            return self.replica.refuse_message(id);
+        }
+        if connection.lane == Lane::Small {
+            self.branches.attach_connection(&mut self.replica, id);
+            self.lag_monitor.cancel_probe(&name);
+        }
+        self.peers.attach_connection(&mut self.replica, id);
+        self.pushes.confirmations.restart_peer(&name);
+        self.sources.request_update();
+    }
+
+    fn handle_synchronize(&mut self, id: ConnectionId, name: &Arc<str>, state: &PeerState) {
+        let Self {
+            replica,
+            peers,
+            recovery,
+            ..
+        } = self;
+        if recovery.stop_if_rolled_back(replica, peers, name, state) {
+            return self.update_state();
+        }
+        peers.handle_synchronize(replica, name, state);
+        let Some(peer) = peers.get(name) else {
+            return;
+        };
+        self.pushes.confirmations.restart_peer(name);
+        let had_loss = recovery.has_loss();
+        recovery.handle_synchronize(replica, name, peer, state);
+        // Nothing that is queued behind this message may be answered from an old disk.
+        if !had_loss && recovery.has_loss() {
+            self.update_state();
+        }
+        self.sources.request_update();
+        self.replica.restart_missing_fetches(id);
+    }
+
+    fn handle_closed(&mut self, id: ConnectionId, reason: &SyncError) {
+        self.pushes.remove_connection(id);
+        self.listings.remove_connection(id);
+        self.branches.handle_closed(&self.replica, id);
+        if self.peers.handle_closed(&mut self.replica, id, reason) {
+            self.sources.request_update();
+        }
+    }
+
+    fn finish_job(&mut self, output: HubOutput) {
+        let replica = &mut self.replica;
+        match output {
+            HubOutput::PushVerified {
+                admitted,
+                push,
+                result,
+            } => self.finish_push_verification(admitted, push, *result),
+            HubOutput::BatchHashed {
+                origin,
+                sequence,
+                result,
+            } => self
+                .pushes
+                .confirmations
+                .finish_batch_hash(replica, origin, sequence, result),
+            HubOutput::Listed {
+                connection,
+                request_id,
+                result,
+            } => self
+                .listings
+                .finish_listing(replica, connection, request_id, result),
+            HubOutput::LostBatchesRead(result) => self.lost_batches.finish_job(replica, result),
+            HubOutput::QuotasCounted(tokens) => self.quotas.finish_count(tokens),
+        }
     }
 
     fn handle_request(&mut self, request_id: u64, request: Request) {
@@ -228,9 +335,7 @@ impl Hub {
                 records,
                 require_visible,
                 sender,
-            } => {
-                self.handle_local_push(request_id, records, require_visible, &sender);
-            }
+            } => self.handle_local_push(request_id, records, require_visible, &sender),
             Request::Branch(request) => {
                 self.branches
                     .handle_local_request(&mut self.replica, request_id, request)
@@ -247,20 +352,51 @@ impl Hub {
     }
 
     fn handle_published(&mut self, published: &Published) {
-        self.apply_published_admin_records(published);
-        self.wake_conditions(published);
-        self.announce_durable_batches(&published.batches);
+        let admin_records = published
+            .artifacts
+            .iter()
+            .filter(|reference| reference.kind == Kind::Admin);
+        let admin_ids: Vec<_> = admin_records.map(|reference| reference.id).collect();
+        if !admin_ids.is_empty() {
+            self.apply_admin_records(&admin_ids);
+        }
+        let replica = &mut self.replica;
+        self.pushes
+            .confirmations
+            .handle_published(replica, published);
+        self.peers
+            .announce_durable_batches(replica, &published.batches);
         if !published.visible.is_empty() {
-            self.branches
-                .handle_visible(&mut self.replica, &published.visible);
-            self.wake_listings();
+            self.branches.handle_visible(replica, &published.visible);
+            self.listings.wake_queries(replica);
         }
     }
 
+    /// Ends the recovery if nothing more is awaited. Returns whether the hub has recovered.
+    fn advance_recovery(&mut self) -> bool {
+        let Self {
+            replica,
+            peers,
+            recovery,
+            ..
+        } = self;
+        if recovery.needs_renewed_targets()
+            && std::mem::take(&mut replica.batch_repair.has_received_lost_batch)
+        {
+            recovery.renew_targets(replica, peers);
+        }
+        let has_admin_records = self.administration.get_unreadable_id().is_none();
+        let are_ready = has_admin_records && self.branches.has_recovered(&replica.store);
+        recovery.try_finish(replica, peers, are_ready) && has_admin_records
+    }
+
     fn update_state(&mut self) {
-        let state = if !self.finish_recovery() {
+        let state = if !self.advance_recovery() {
             NodeState::Recovering
-        } else if let Some(state) = self.update_removal_state() {
+        } else if let Some(state) = self
+            .administration
+            .update_removal_state(&self.replica, &self.peers)
+        {
             state
         } else if self
             .peers
@@ -280,54 +416,51 @@ impl Hub {
             self.replica.log_info(detail);
             self.disconnect_invalid_clients();
             if previous_state == NodeState::Recovering {
-                self.check_pending_conditions();
+                self.pushes.confirmations.check_pending(&mut self.replica);
             }
         }
     }
 
-    /// Says why the hub is not serving.
-    fn describe_state(&self) -> Option<String> {
-        let name = &self.replica.name;
-        Some(match self.replica.get_state() {
-            NodeState::Serving => return None,
-            NodeState::Recovering => format!("{name} is recovering: {}", self.describe_recovery()),
-            NodeState::Isolated => {
-                let age = self.replica.get_state_age().as_secs();
-                format!(
-                    "{name} lost its peers {age} seconds ago, and cannot acknowledge a push alone"
-                )
-            }
-            NodeState::DiskFull | NodeState::Failed => {
-                format!(
-                    "{name} cannot write: {}",
-                    self.replica.storage.describe_fault().unwrap_or_default()
-                )
-            }
-            NodeState::Draining => {
-                format!("{name} was removed, and is copying its data to two other hubs")
-            }
-            NodeState::Removed => format!("{name} was removed from the cluster"),
-        })
-    }
-
-    /// Returns the error for a client that the hub's state keeps it from serving.
-    fn make_state_error(&self) -> SyncError {
-        let code = self
-            .replica
-            .storage
-            .get_fault()
-            .map_or(ErrorCode::Unavailable, |_| ErrorCode::StorageFailure);
-        SyncError::new(
-            code,
-            self.describe_state()
-                .unwrap_or_else(|| "the hub cannot write".to_owned()),
-        )
+    fn tick(&mut self) {
+        let unreadable_ids = self.administration.take_unreadable_ids();
+        if !unreadable_ids.is_empty() {
+            self.apply_admin_records(&unreadable_ids);
+        }
+        let is_draining = self
+            .administration
+            .membership
+            .is_draining(&self.replica.name);
+        self.peers.remove_revoked(&mut self.replica);
+        self.peers.dial(&mut self.replica, is_draining);
+        self.peers.record_absences(&self.replica);
+        if !self.is_accepting_pushes(false) {
+            let error = self.make_state_error();
+            self.pushes.reject_all(&mut self.replica, &error);
+        }
+        self.pushes.tick(&mut self.replica);
+        if self.replica.now >= self.next_client_check_time {
+            self.next_client_check_time = self.replica.now + CLIENT_CHECK_INTERVAL;
+            self.disconnect_invalid_clients();
+            self.quotas.begin_count(&mut self.replica);
+        }
+        if self.replica.get_state() == NodeState::Recovering
+            && self.replica.get_state_age() >= RECOVERY_WARNING_DELAY
+            && !self.has_warned_of_recovery
+        {
+            self.has_warned_of_recovery = true;
+            self.replica
+                .log_warning(self.describe_state().unwrap_or_default());
+        }
+        let Self { replica, peers, .. } = self;
+        self.lag_monitor.tick(replica, peers);
+        self.recovery.tick(replica, peers, &mut self.lost_batches);
+        self.lost_batches.tick(replica, peers);
     }
 }
 
 impl StateMachine for Hub {
     fn handle_input(&mut self, now: Time, input: Input) {
-        self.recovery.is_stopping |= matches!(
+        self.is_stopping |= matches!(
             input,
             Input::Request {
                 request: Request::Flush,
@@ -343,27 +476,22 @@ impl StateMachine for Hub {
         self.handle_events();
         self.update_state();
         if is_tick {
-            self.tick_administration();
-            self.dial_peers();
-            self.tick_pushes();
-            self.tick_clients();
-            self.measure_lag();
-            self.tick_recovery();
-            self.tick_lost_batch_recovery();
-            self.conditions.remove_expired(self.replica.now);
+            self.tick();
+            self.sources.request_update();
         }
-        if is_tick || self.recovery.is_stopping {
-            self.record_position();
+        let Self { replica, peers, .. } = self;
+        if is_tick || self.is_stopping {
+            self.recovery
+                .record_position(replica, peers, self.is_stopping);
         }
-        self.update_sources(is_tick);
-        self.append_pushes();
-        self.branches
-            .poll(&mut self.replica, self.recovery.is_stopping);
-        self.replica.begin_output(true);
-        self.send_confirmations();
-        self.send_announcements();
-        self.send_listings();
-        self.replica.take_actions(actions);
+        self.sources.update(replica, peers);
+        self.pushes.append_queued(replica);
+        self.branches.poll(replica, self.is_stopping);
+        replica.begin_output(true);
+        self.pushes.confirmations.send_messages(replica, peers);
+        peers.send_announcements(replica);
+        self.listings.send_stable_replies(replica);
+        replica.take_actions(actions);
     }
 
     fn get_next_timeout(&self) -> Time {
@@ -371,24 +499,25 @@ impl StateMachine for Hub {
     }
 
     fn get_status(&self, now: Time) -> Status {
-        let is_recovering = self.replica.get_state() == NodeState::Recovering;
-        Status {
-            detail: self.describe_state().or_else(|| self.describe_lag()),
-            waiting_for: if is_recovering {
-                self.list_awaited_peers()
-            } else {
-                Vec::new()
-            },
-            peers: self
-                .peers
-                .values()
-                .map(|peer| peer.get_status(&self.replica, now))
-                .collect(),
+        let Self { replica, peers, .. } = self;
+        let mut status = Status {
+            detail: self.describe_state(),
+            peers: peers.list_statuses(replica, now),
             unacknowledged_count: self.pushes.count_pending() as u64,
             consensus: Some(self.branches.get_status()),
-            backlog_batch_count: self.count_backlog(),
-            ..self.replica.get_status(now)
+            backlog_batch_count: peers.count_backlog(replica),
+            ..replica.get_status(now)
+        };
+        if status.state == NodeState::Recovering {
+            status.waiting_for = self.recovery.list_awaited_peers(replica, peers);
         }
+        if status.detail.is_none() && replica.get_lag() != Lag::None {
+            status.detail = Some(format!(
+                "{} gets most of its peers' batches late",
+                replica.name
+            ));
+        }
+        status
     }
 
     fn store(&self) -> &Store {

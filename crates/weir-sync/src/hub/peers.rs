@@ -1,56 +1,64 @@
 //! The full mesh: connections to the other hubs, and what each of them holds.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_format::{Lane, Origin, VersionVector};
+use weir_format::{Lane, Origin, PerLane, VersionVector};
 
-use super::Hub;
-use super::lag::Probe;
 use crate::replica::{Replica, compute_backoff};
 use crate::{
-    ConnectionId, Endpoint, HubAddress, Message, NodeState, PeerState, PeerStatus, Progress,
-    SyncError, Time,
+    ConnectionId, Endpoint, ErrorCode, HubAddress, Membership, Message, NodeState, PeerState,
+    PeerStatus, Progress, SyncError, Time,
 };
+
+/// The first and the longest delay before a closed connection is made again.
+const REDIAL_DELAYS: (Duration, Duration) = (Duration::from_millis(50), Duration::from_millis(350));
+/// How long a draining hub waits for a member to connect, whose configuration may lack its address.
+const DRAINING_DIAL_DELAY: Duration = Duration::from_millis(700);
+
+/// A peer's place in the membership.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum PeerMembership {
+    Member,
+    /// It is a source of batches and may connect, but counts for nothing.
+    Draining,
+    /// It keeps the connections that it has until it has drained, and can make no new ones.
+    Revoked,
+}
 
 /// Another hub.
 pub(super) struct Peer {
-    pub address: HubAddress,
-    /// A removed hub is a source of batches while it is connected, but counts for nothing.
-    pub is_member: bool,
-    /// Whether it is a removed hub that may still connect.
-    pub is_draining: bool,
+    address: HubAddress,
+    membership: PeerMembership,
     /// The connection of each lane, established or not.
-    connections: [Option<ConnectionId>; 2],
+    connections: PerLane<Option<ConnectionId>>,
     /// The last reported state, while the peer is connected.
     pub state: Option<NodeState>,
+    /// Whether the peer reports that it is lagging.
+    pub is_lagging: bool,
     /// The streams that the peer's current process writes.
-    pub origins: Option<[Origin; 2]>,
+    pub origins: Option<PerLane<Origin>>,
     /// What the peer last reported as durable.
     pub durable: VersionVector,
     /// What the peer's earlier processes reported, until it has recovered (I9).
-    pub remembered: VersionVector,
+    remembered: VersionVector,
     /// How many times this process has sent the peer its vector in full.
     synchronize_count: u32,
-    next_dial_times: [Time; 2],
+    next_dial_times: PerLane<Time>,
     failure_count: u32,
     last_heard_time: Time,
     needs_announcement: bool,
-    /// Whether the peer reports that it is lagging.
-    pub is_lagging: bool,
-    /// Whether the latest probe of the peer took too long.
-    pub is_late: bool,
-    pub probe: Option<Probe>,
 }
 
 impl Peer {
-    pub fn new(address: HubAddress, now: Time) -> Self {
+    fn new(address: HubAddress, now: Time) -> Self {
         Self {
             address,
-            is_member: true,
-            is_draining: false,
+            membership: PeerMembership::Member,
             connections: [None; 2],
             state: None,
+            is_lagging: false,
             origins: None,
             durable: VersionVector::default(),
             remembered: VersionVector::default(),
@@ -59,20 +67,21 @@ impl Peer {
             failure_count: 0,
             last_heard_time: now,
             needs_announcement: false,
-            is_lagging: false,
-            is_late: false,
-            probe: None,
         }
+    }
+
+    pub fn is_member(&self) -> bool {
+        self.membership == PeerMembership::Member
     }
 
     /// Whether this hub accepts the peer's certificate.
     pub fn may_connect(&self) -> bool {
-        self.is_member || self.is_draining
+        self.membership != PeerMembership::Revoked
     }
 
     /// Returns the established connection of `lane`.
     pub fn get_connection(&self, replica: &Replica, lane: Lane) -> Option<ConnectionId> {
-        self.connections[lane as usize].filter(|&id| replica.is_established(id))
+        self.connections[lane].filter(|&id| replica.is_established(id))
     }
 
     /// Returns all that the peer has reported as durable since it last recovered.
@@ -80,239 +89,345 @@ impl Peer {
         self.remembered.iter().chain(self.durable.iter()).collect()
     }
 
-    pub fn list_connections(&self) -> Vec<ConnectionId> {
-        self.connections.iter().flatten().copied().collect()
+    /// Whether the peer cannot have heard from this process before its current connection.
+    pub fn is_first_connection(&self) -> bool {
+        self.synchronize_count <= 1
+    }
+
+    pub fn is_writer_of(&self, origin: Origin) -> bool {
+        self.origins
+            .is_some_and(|origins| origins.contains(&origin))
     }
 
     /// Whether the peer has sent its state and was heard within the failover timeout.
     pub fn is_responsive(&self, replica: &Replica) -> bool {
         self.state.is_some()
-            && self.connections[Lane::Small as usize].is_some_and(|id| replica.is_responsive(id))
+            && self.connections[Lane::Small].is_some_and(|id| replica.is_responsive(id))
     }
 
     /// Whether the peer's confirmations count towards an acknowledgement.
     pub fn can_confirm(&self) -> bool {
-        self.is_member && matches!(self.state, Some(NodeState::Serving | NodeState::Isolated))
+        self.is_member() && matches!(self.state, Some(NodeState::Serving | NodeState::Isolated))
     }
 
-    pub fn get_status(&self, replica: &Replica, now: Time) -> PeerStatus {
-        PeerStatus {
-            name: self.address.name.clone(),
-            address: self.address.address.clone(),
-            connected: self.is_responsive(replica),
-            state: self.state,
-            silence_seconds: now.saturating_sub(self.last_heard_time).as_secs_f64(),
-            lag_batch_count: replica
-                .storage
-                .durable
-                .count_batches_ahead_of(&self.durable),
+    fn set_state(&mut self, now: Time, state: NodeState) {
+        if self.state.replace(state) != Some(state) {
+            tracing::debug!(
+                peer = self.address.name,
+                ?state,
+                "a peer reports a new state"
+            );
+        }
+        self.last_heard_time = now;
+        if state != NodeState::Recovering {
+            self.remembered = VersionVector::default();
         }
     }
 }
 
-impl Hub {
-    /// Connects to the peers whose names sort after this hub's. The others connect to it, but a draining hub does
-    /// not wait long for that, because their configurations may no longer have its address.
-    pub(super) fn dial_peers(&mut self) {
-        let is_draining = self
-            .administration
-            .membership
-            .is_draining(&self.replica.name);
-        for (name, peer) in &mut self.peers {
-            let delay = match self.replica.name < *name {
-                // A draining peer may not have heard of its removal.
-                true if peer.may_connect() && !peer.address.address.is_empty() => Duration::ZERO,
-                false if is_draining && peer.is_member => self.replica.tuning.failover_timeout * 2,
-                _ => continue,
+/// The other hubs, by name.
+pub(super) struct Peers {
+    by_name: BTreeMap<Arc<str>, Peer>,
+    /// The last time at which a member was not responsive.
+    last_absence_time: Time,
+}
+
+impl Peers {
+    pub fn new(now: Time) -> Self {
+        Self {
+            by_name: BTreeMap::new(),
+            last_absence_time: now,
+        }
+    }
+
+    pub fn get(&self, name: &str) -> Option<&Peer> {
+        self.by_name.get(name)
+    }
+
+    /// Returns the peers in order of name.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (&Arc<str>, &Peer)> + Clone {
+        self.by_name.iter()
+    }
+
+    pub fn values(&self) -> impl Iterator<Item = &Peer> {
+        self.by_name.values()
+    }
+
+    pub fn list_members(&self) -> impl Iterator<Item = &Peer> {
+        self.values().filter(|peer| peer.is_member())
+    }
+
+    pub fn can_confirm(&self, name: &str) -> bool {
+        self.get(name).is_some_and(Peer::can_confirm)
+    }
+
+    pub fn apply_membership(&mut self, replica: &Replica, membership: &Membership) {
+        for hub in membership
+            .list_peers()
+            .filter(|hub| *hub.name != *replica.name)
+        {
+            let peer = self
+                .by_name
+                .entry(hub.name.as_str().into())
+                .or_insert_with(|| Peer::new(hub.clone(), replica.now));
+            peer.address = hub;
+        }
+        for (name, peer) in &mut self.by_name {
+            peer.membership = if membership.is_member(name) {
+                PeerMembership::Member
+            } else if membership.is_draining(name) {
+                PeerMembership::Draining
+            } else {
+                PeerMembership::Revoked
             };
-            for lane in [Lane::Small, Lane::Bulk] {
-                let index = lane as usize;
-                if peer.connections[index].is_none()
-                    && self.replica.now >= peer.next_dial_times[index] + delay
+        }
+    }
+
+    /// Takes what the peer `name` had announced to an earlier process of this hub.
+    pub fn restore_announced(&mut self, name: &str, vector: VersionVector) {
+        if let Some(peer) = self.by_name.get_mut(name) {
+            peer.remembered = vector;
+        }
+    }
+
+    /// Forgets the revoked hubs that are disconnected or have drained.
+    pub fn remove_revoked(&mut self, replica: &mut Replica) {
+        let is_finished = |peer: &mut Peer| {
+            !peer.may_connect() && matches!(peer.state, None | Some(NodeState::Removed))
+        };
+        for (_, peer) in self.by_name.extract_if(.., |_, peer| is_finished(peer)) {
+            for id in peer.connections.into_iter().flatten() {
+                replica.close(
+                    id,
+                    SyncError::new(ErrorCode::Unauthenticated, "the hub was removed"),
+                );
+            }
+        }
+    }
+
+    /// Connects to the peers whose names sort after this hub's. The others connect to it.
+    pub fn dial(&mut self, replica: &mut Replica, is_draining: bool) {
+        for (name, peer) in &mut self.by_name {
+            let is_dialer = replica.name < *name;
+            // A draining peer is included, because it may not have heard of its removal.
+            let delay = if is_dialer && peer.may_connect() && !peer.address.address.is_empty() {
+                Duration::ZERO
+            } else if !is_dialer && peer.is_member() && is_draining {
+                DRAINING_DIAL_DELAY
+            } else {
+                continue;
+            };
+            for lane in Lane::ALL {
+                if peer.connections[lane].is_none()
+                    && replica.now >= peer.next_dial_times[lane] + delay
                 {
-                    peer.connections[index] = Some(
-                        self.replica
-                            .connect(Endpoint::Hub(peer.address.clone()), lane),
-                    );
+                    peer.connections[lane] =
+                        Some(replica.connect(Endpoint::Hub(peer.address.clone()), lane));
                 }
             }
         }
     }
 
-    /// Starts to use a peer's connection, whose handshake has just completed.
-    pub(super) fn attach_peer(&mut self, id: ConnectionId) {
-        let connection = &self.replica.connections[&id];
-        let (name, lane) = (connection.name.clone(), connection.lane);
-        let Some(peer) = self.peers.get_mut(&name) else {
-            return self.replica.refuse_message(id);
-        };
-        let replaced_id = peer.connections[lane as usize]
-            .replace(id)
-            .filter(|&replaced_id| replaced_id != id);
+    /// Starts to use a connection whose handshake has just completed.
+    pub fn attach_connection(&mut self, replica: &mut Replica, id: ConnectionId) {
+        let connection = &replica.connections[&id];
+        let lane = connection.lane;
+        let peer = self
+            .by_name
+            .get_mut(&connection.name)
+            .expect("the connection is a peer's");
+        let previous_id = peer.connections[lane].replace(id);
         peer.failure_count = 0;
         if lane == Lane::Small {
-            self.branches.attach_connection(&mut self.replica, id);
-            (peer.state, peer.probe) = (None, None);
+            peer.state = None;
             peer.synchronize_count += 1;
             peer.remembered = peer.get_announced();
-            let durable = self.replica.storage.durable.clone();
-            self.replica
-                .connections
-                .entry(id)
-                .and_modify(|connection| connection.announced = durable.clone());
-            let (state, remembered) = (self.replica.get_state(), peer.remembered.clone());
-            let message = Message::Synchronize(PeerState {
-                state,
-                origins: self.origins,
+            let durable = replica.storage.durable.clone();
+            if let Some(connection) = replica.connections.get_mut(&id) {
+                connection.announced = durable.clone();
+            }
+            let state = PeerState {
+                state: replica.get_state(),
+                origins: replica.get_origins(),
                 durable,
-                remembered,
-            });
-            self.replica.send(id, &message);
+                remembered: peer.remembered.clone(),
+            };
+            replica.send(id, &Message::Synchronize(state));
         }
-        if let Some(replaced_id) = replaced_id {
-            let reason = SyncError::new(
-                crate::ErrorCode::Unavailable,
-                "the peer made a new connection",
+        if let Some(previous_id) = previous_id
+            && previous_id != id
+        {
+            replica.close(
+                previous_id,
+                SyncError::new(ErrorCode::Unavailable, "the peer made a new connection"),
             );
-            self.replica.close(replaced_id, reason);
         }
-        self.pushes.restart_confirmations(&name);
-        self.sources.request_update();
     }
 
-    pub(super) fn handle_peer_closed(&mut self, id: ConnectionId, reason: &SyncError) {
+    /// Returns whether the closed connection was a peer's.
+    pub fn handle_closed(
+        &mut self,
+        replica: &mut Replica,
+        id: ConnectionId,
+        reason: &SyncError,
+    ) -> bool {
         let Some(peer) = self
-            .peers
+            .by_name
             .values_mut()
             .find(|peer| peer.connections.contains(&Some(id)))
         else {
-            return;
+            return false;
         };
-        let index = usize::from(peer.connections[0] != Some(id));
-        peer.connections[index] = None;
-        let tuning = &self.replica.tuning;
-        let delay = compute_backoff(
-            tuning.heartbeat_interval / 2,
-            peer.failure_count / 4,
-            tuning.failover_timeout,
-        );
-        peer.next_dial_times[index] = self.replica.now + delay;
+        let lane = if peer.connections[Lane::Small] == Some(id) {
+            Lane::Small
+        } else {
+            Lane::Bulk
+        };
+        peer.connections[lane] = None;
+        peer.next_dial_times[lane] =
+            replica.now + compute_backoff(REDIAL_DELAYS.0, peer.failure_count / 4, REDIAL_DELAYS.1);
         peer.failure_count = peer.failure_count.saturating_add(1);
-        let was_connected = index == Lane::Small as usize && peer.state.take().is_some();
+        let was_connected = lane == Lane::Small && peer.state.take().is_some();
         if was_connected || (peer.failure_count == 1 && !reason.code.is_retryable()) {
-            self.replica
-                .log_warning(format!("no connection to {}: {reason}", peer.address.name));
+            replica.log_warning(format!("no connection to {}: {reason}", peer.address.name));
         }
-        self.sources.request_update();
+        true
     }
 
-    pub(super) fn handle_synchronize(&mut self, name: &Arc<str>, state: PeerState) {
-        let Some(peer) = self.peers.get_mut(name) else {
+    pub fn handle_synchronize(&mut self, replica: &mut Replica, name: &str, state: &PeerState) {
+        let Some(peer) = self.by_name.get_mut(name) else {
             return;
         };
-        (peer.origins, peer.durable) = (Some(state.origins), state.durable.clone());
-        let (is_first, id) = (
-            peer.synchronize_count <= 1,
-            peer.connections[Lane::Small as usize],
-        );
-        if self.detect_process_rollback(name, &state) {
-            return;
+        replica.log_info(format!("connected to {name}"));
+        peer.origins = Some(state.origins);
+        peer.durable = state.durable.clone();
+        peer.set_state(replica.now, state.state);
+        for (origin, _) in state.durable.iter() {
+            self.update_feed_limit(replica, origin);
         }
-        self.replica.log_info(format!("connected to {name}"));
-        self.set_peer_state(name, state.state);
-        self.set_recovery_target(name, &state, is_first);
-        state
-            .durable
-            .iter()
-            .for_each(|(origin, _)| self.update_feed_limit(origin));
-        self.sources.request_update();
-        id.into_iter()
-            .for_each(|id| self.replica.restart_missing_fetches(id));
     }
 
-    pub(super) fn handle_peer_progress(
+    pub fn handle_progress(
         &mut self,
+        replica: &mut Replica,
         id: ConnectionId,
-        name: &Arc<str>,
+        name: &str,
         progress: &Progress,
     ) {
-        let Some(peer) = self.peers.get_mut(name) else {
-            return;
-        };
-        if peer.connections[Lane::Small as usize] == Some(id) && peer.state.is_some() {
+        if let Some(peer) = self.by_name.get_mut(name)
+            && peer.connections[Lane::Small] == Some(id)
+            && peer.state.is_some()
+        {
             peer.durable.merge(&progress.durable_changes);
             peer.is_lagging = progress.is_lagging;
-            self.set_peer_state(name, progress.state);
-            progress
-                .durable_changes
-                .iter()
-                .for_each(|(origin, _)| self.update_feed_limit(origin));
+            peer.set_state(replica.now, progress.state);
+            for (origin, _) in progress.durable_changes.iter() {
+                self.update_feed_limit(replica, origin);
+            }
         }
     }
 
-    fn set_peer_state(&mut self, name: &Arc<str>, state: NodeState) {
-        let Some(peer) = self.peers.get_mut(name) else {
-            return;
-        };
-        let could_confirm = peer.can_confirm();
-        (peer.state, peer.last_heard_time) = (Some(state), self.replica.now);
-        if state != NodeState::Recovering {
-            peer.remembered = VersionVector::default();
+    /// Lets the feed carry the batches of `origin` that are durable on two hubs, so that no leaf gets
+    /// ahead of the hubs that survive a failure.
+    fn update_feed_limit(&self, replica: &mut Replica, origin: Origin) {
+        let mut highest = replica.storage.durable.get(origin);
+        let mut second_highest = 0;
+        for peer in self.list_members() {
+            let sequence = peer.durable.get(origin);
+            second_highest = second_highest.max(highest.min(sequence));
+            highest = highest.max(sequence);
         }
-        if peer.can_confirm() && !could_confirm {
-            self.pushes.restart_confirmations(name);
-        }
+        let limit = second_highest.min(replica.storage.staged.get(origin));
+        replica.feed.raise_limit(origin, limit);
     }
 
-    /// Lets the feed carry the batches of `origin` that are durable on two hubs, so that no leaf gets ahead of the
-    /// hubs that survive a failure.
-    pub(super) fn update_feed_limit(&mut self, origin: Origin) {
-        let members = self
-            .peers
-            .values()
-            .filter(|peer| peer.is_member)
-            .map(|peer| peer.durable.get(origin));
-        let (_, second_highest) = members.fold(
-            (self.replica.storage.durable.get(origin), 0),
-            |(first, second), next| (first.max(next), second.max(first.min(next))),
-        );
-        self.replica.feed.raise_limit(
-            origin,
-            second_highest.min(self.replica.storage.staged.get(origin)),
-        );
-    }
-
-    /// Tells the peers whose feeds are waiting for `batches` that they are durable here: their writers, and everyone
-    /// for this hub's own. The heartbeat tells the rest.
-    pub(super) fn announce_durable_batches(&mut self, batches: &[(Origin, u64)]) {
-        let mut origins: Vec<Origin> = batches.iter().map(|&(origin, _)| origin).collect();
-        origins.sort_unstable();
-        origins.dedup();
+    /// Tells the peers whose feeds are waiting for `batches` that they are durable here: their writers,
+    /// and everyone for this hub's own. The heartbeat tells the rest.
+    pub fn announce_durable_batches(&mut self, replica: &mut Replica, batches: &[(Origin, u64)]) {
+        let origins: BTreeSet<Origin> = batches.iter().map(|&(origin, _)| origin).collect();
         for origin in origins {
-            self.update_feed_limit(origin);
-            for peer in self.peers.values_mut() {
-                let is_writer = peer
-                    .origins
-                    .is_some_and(|origins| origins.contains(&origin));
-                peer.needs_announcement |= is_writer || self.origins.contains(&origin);
+            self.update_feed_limit(replica, origin);
+            let is_own = replica.get_origins().contains(&origin);
+            for peer in self.by_name.values_mut() {
+                peer.needs_announcement |= is_own || peer.is_writer_of(origin);
             }
         }
     }
 
-    pub(super) fn send_announcements(&mut self) {
-        for peer in self.peers.values_mut() {
+    pub fn send_announcements(&mut self, replica: &mut Replica) {
+        for peer in self.by_name.values_mut() {
             if std::mem::take(&mut peer.needs_announcement)
-                && let Some(id) = peer.get_connection(&self.replica, Lane::Small)
+                && let Some(id) = peer.get_connection(replica, Lane::Small)
             {
-                self.replica.send_progress(id);
+                replica.send_progress(id);
             }
         }
+    }
+
+    pub fn record_absences(&mut self, replica: &Replica) {
+        if !self.list_members().all(|peer| peer.is_responsive(replica)) {
+            self.last_absence_time = replica.now;
+        }
+    }
+
+    /// Whether every member has had time to supply what this hub has been requesting since `start_time`.
+    pub fn has_asked_every_member(&self, replica: &Replica, start_time: Time) -> bool {
+        replica.get_age(start_time.max(self.last_absence_time)) >= replica.tuning.max_fetch_interval
     }
 
     /// Returns how many batches connected peers hold that this hub lacks.
-    pub(super) fn count_backlog(&self) -> u64 {
-        let connected = self.peers.values().filter(|peer| peer.state.is_some());
+    pub fn count_backlog(&self, replica: &Replica) -> u64 {
+        let connected = self.values().filter(|peer| peer.state.is_some());
         let highest: VersionVector = connected.flat_map(|peer| peer.durable.iter()).collect();
-        highest.count_batches_ahead_of(&self.replica.storage.durable)
+        highest.count_batches_ahead_of(&replica.storage.durable)
+    }
+
+    pub fn list_statuses(&self, replica: &Replica, now: Time) -> Vec<PeerStatus> {
+        let get_status = |peer: &Peer| PeerStatus {
+            name: peer.address.name.clone(),
+            address: peer.address.address.clone(),
+            connected: peer.is_responsive(replica),
+            state: peer.state,
+            silence_seconds: now.saturating_sub(peer.last_heard_time).as_secs_f64(),
+            lag_batch_count: replica
+                .storage
+                .durable
+                .count_batches_ahead_of(&peer.durable),
+        };
+        self.values().map(get_status).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::hub::fixture::{Fixture, create_membership};
+    use crate::replica::fixture::{append_blob, flush};
+    use crate::{AdminChange, Removal};
+
+    #[test]
+    fn the_feed_carries_a_batch_once_two_members_hold_it() {
+        let mut hub = Fixture::new();
+        let mut membership = create_membership();
+        membership.apply_change(AdminChange::RemoveHub {
+            name: "hub-c".into(),
+            removal: Removal::Draining,
+        });
+        hub.peers.apply_membership(&hub.replica, &membership);
+        let origin = append_blob(&mut hub.replica, b"content").origin;
+        let published = flush(&mut hub.replica);
+        hub.peers
+            .announce_durable_batches(&mut hub.replica, &published.batches);
+        hub.connect_peer("hub-c", &[(origin, 1)]);
+        assert_eq!(hub.replica.feed.limit().get(origin), 0);
+        hub.connect_peer("hub-b", &[(origin, 1)]);
+        assert_eq!(hub.replica.feed.limit().get(origin), 1);
+    }
+
+    #[test]
+    fn a_new_connection_replaces_the_previous_one() {
+        let mut hub = Fixture::new();
+        let ids = [(); 2].map(|()| hub.connect_peer("hub-b", &[]).0);
+        assert_eq!(ids.map(|id| hub.replica.is_established(id)), [false, true]);
+        assert!(hub.peers.can_confirm("hub-b"));
     }
 }

@@ -5,15 +5,25 @@
 //! while another peer has more of it, that peer takes over, which covers dead writers and partial partitions.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use weir_format::{Lane, Origin};
+use weir_format::{Lane, Origin, PerLane};
 
-use super::Hub;
-use crate::replica::compute_backoff;
+use super::peers::Peers;
+use crate::replica::{Replica, compute_backoff};
 use crate::{ConnectionId, Message, NodeState, Time};
 
 /// The backlog, in batches, up to which a stream counts as current and may move to its preferred source.
 const MAX_CURRENT_BACKLOG: u64 = 64;
+/// The time without data after which a stream moves to another peer that has more of it.
+const STALL_TIMEOUTS: PerLane<Duration> = [
+    Duration::from_nanos(116_666_666),
+    Duration::from_millis(700),
+];
+/// How far a small stream may stay behind another peer before it moves there.
+const SLOW_SOURCE_TIMEOUT: Duration = Duration::from_millis(700);
+/// How long a stream stays with a substitute before it returns to its preferred source.
+const SETTLING_TIME: Duration = Duration::from_millis(1400);
 
 #[derive(Default)]
 pub(super) struct Sources {
@@ -45,48 +55,44 @@ impl Sources {
     pub fn request_update(&mut self) {
         self.needs_update = true;
     }
-}
 
-impl Hub {
-    pub(super) fn update_sources(&mut self, is_tick: bool) {
-        if !std::mem::take(&mut self.sources.needs_update) && !is_tick {
+    pub(super) fn update(&mut self, replica: &mut Replica, peers: &Peers) {
+        if !std::mem::take(&mut self.needs_update) {
             return;
         }
-        let mut origins: BTreeSet<Origin> = self.sources.by_origin.keys().copied().collect();
-        for peer in self.peers.values().filter(|peer| peer.state.is_some()) {
+        let mut origins: BTreeSet<Origin> = self.by_origin.keys().copied().collect();
+        for peer in peers.values().filter(|peer| peer.state.is_some()) {
             origins.extend(peer.origins.iter().flatten());
             let ahead = peer
                 .durable
                 .iter()
-                .filter(|&(origin, sequence)| sequence > self.replica.storage.staged.get(origin));
+                .filter(|&(origin, sequence)| sequence > replica.storage.staged.get(origin));
             origins.extend(ahead.map(|(origin, _)| origin));
         }
-        origins.retain(|origin| !self.origins.contains(origin));
-        origins
-            .into_iter()
-            .for_each(|origin| self.update_source(origin));
+        origins.retain(|origin| !replica.get_origins().contains(origin));
+        for origin in origins {
+            self.update_source(replica, peers, origin);
+        }
     }
 
     /// Returns the responsive peers in ring order, going backwards from this hub.
-    fn list_candidates(&self, origin: Origin) -> Vec<Candidate> {
-        let peers = self.peers.iter().rev();
-        let is_predecessor = |name: &str| name < &*self.replica.name;
+    fn list_candidates(&self, replica: &Replica, peers: &Peers, origin: Origin) -> Vec<Candidate> {
+        let peers = peers.iter().rev();
+        let is_predecessor = |name: &str| name < &*replica.name;
         let ring = peers
             .clone()
             .filter(|(name, _)| is_predecessor(name))
             .chain(peers.filter(|(name, _)| !is_predecessor(name)));
-        ring.filter(|(_, peer)| peer.is_responsive(&self.replica))
+        ring.filter(|(_, peer)| peer.is_responsive(replica))
             .filter_map(|(_, peer)| {
-                let is_writer = peer
-                    .origins
-                    .is_some_and(|origins| origins.contains(&origin));
+                let is_writer = peer.is_writer_of(origin);
                 let sequence = peer.durable.get(origin);
                 // A peer that is behind or cannot write would hold up everything after it in the ring.
                 let is_useful = is_writer
                     || peer.can_confirm()
-                    || sequence > self.replica.storage.staged.get(origin);
+                    || sequence > replica.storage.staged.get(origin);
                 let connection = peer
-                    .get_connection(&self.replica, origin.lane())
+                    .get_connection(replica, origin.lane())
                     .filter(|_| is_useful)?;
                 Some(Candidate {
                     connection,
@@ -97,9 +103,9 @@ impl Hub {
             .collect()
     }
 
-    fn update_source(&mut self, origin: Origin) {
-        let (now, staged) = (self.replica.now, self.replica.storage.staged.get(origin));
-        let candidates = self.list_candidates(origin);
+    fn update_source(&mut self, replica: &mut Replica, peers: &Peers, origin: Origin) {
+        let (now, staged) = (replica.now, replica.storage.staged.get(origin));
+        let candidates = self.list_candidates(replica, peers, origin);
         let holders: Vec<ConnectionId> = candidates
             .iter()
             .filter(|peer| peer.sequence > staged)
@@ -118,13 +124,12 @@ impl Hub {
             Lane::Bulk => writer.and(candidates.first().map(|peer| peer.connection)),
         };
         let is_current = highest - staged <= MAX_CURRENT_BACKLOG;
-        let is_recovering = self.replica.get_state() == NodeState::Recovering;
-        let is_queued = self.replica.has_queued_batch(origin);
-        let base_timeout = self.replica.tuning.failover_timeout;
+        let is_recovering = replica.get_state() == NodeState::Recovering;
+        let is_queued = replica.has_queued_batch(origin);
 
-        let source = self.sources.by_origin.get_mut(&origin);
-        let Some((connection, source)) = source
-            .and_then(|source| Some((self.replica.connections.get(&source.connection)?, source)))
+        let source = self.by_origin.get_mut(&origin);
+        let Some((connection, source)) =
+            source.and_then(|source| Some((replica.connections.get(&source.connection)?, source)))
         else {
             // A large backlog comes from one peer for all origins, whose log order puts references first.
             let first_holder = holders.first().copied();
@@ -135,7 +140,7 @@ impl Hub {
             } else {
                 first_holder
             };
-            return self.set_source(origin, choice, highest, 0);
+            return self.set_source(replica, origin, choice, highest, 0);
         };
 
         if holders.is_empty() || is_queued {
@@ -147,17 +152,13 @@ impl Hub {
             source.target_sequence = (highest, now);
         }
         let scale = |timeout| compute_backoff(timeout, source.switch_count, timeout * 16);
-        let stall_timeout = scale(if origin.lane() == Lane::Small {
-            base_timeout / 3
-        } else {
-            base_timeout * 2
-        });
+        let stall_timeout = scale(STALL_TIMEOUTS[origin.lane()]);
         let is_stalled = now - source.progress_time >= stall_timeout;
         let is_slow = origin.lane() == Lane::Small
             && !is_recovering
             && !holders.is_empty()
-            && now - source.target_sequence.1 >= scale(base_timeout * 2);
-        let is_settled = now - source.start_time >= scale(base_timeout * 4);
+            && now - source.target_sequence.1 >= scale(SLOW_SOURCE_TIMEOUT);
+        let is_settled = now - source.start_time >= scale(SETTLING_TIME);
         let (current, switch_count) = (source.connection, source.switch_count);
         if is_stalled || is_slow {
             let next_index = holders
@@ -169,7 +170,7 @@ impl Hub {
                 .or(holders.first())
                 .filter(|&&next| next != current)
             {
-                self.set_source(origin, Some(next), highest, switch_count + 1);
+                self.set_source(replica, origin, Some(next), highest, switch_count + 1);
             }
         } else if is_current && (is_settled || (switch_count == 0 && preferred.is_some())) {
             match preferred {
@@ -180,24 +181,25 @@ impl Hub {
                 None if !holders.is_empty() || staged > source.start_sequence => {
                     (source.start_time, source.start_sequence) = (now, staged)
                 }
-                _ => self.set_source(origin, preferred, highest, switch_count),
+                _ => self.set_source(replica, origin, preferred, highest, switch_count),
             }
         }
     }
 
     fn set_source(
         &mut self,
+        replica: &mut Replica,
         origin: Origin,
         connection: Option<ConnectionId>,
         highest: u64,
         switch_count: u32,
     ) {
-        if let Some(previous) = self.sources.by_origin.remove(&origin) {
-            self.replica
-                .send(previous.connection, &Message::UnsubscribeOrigin { origin });
+        if let Some(previous) = self.by_origin.remove(&origin) {
+            replica.send(previous.connection, &Message::UnsubscribeOrigin { origin });
         }
         let Some(connection) = connection else { return };
-        let (now, after) = (self.replica.now, self.replica.storage.staged.get(origin));
+        tracing::debug!(%origin, source = %replica.connections[&connection].name, switch_count, "a stream has a new source");
+        let (now, after) = (replica.now, replica.storage.staged.get(origin));
         let source = Source {
             connection,
             start_time: now,
@@ -206,8 +208,28 @@ impl Hub {
             target_sequence: (highest, now),
             switch_count,
         };
-        self.sources.by_origin.insert(origin, source);
-        self.replica
-            .send(connection, &Message::SubscribeOrigin { origin, after });
+        self.by_origin.insert(origin, source);
+        replica.send(connection, &Message::SubscribeOrigin { origin, after });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::hub::fixture::{Fixture, get_peer_origin};
+    use crate::replica::fixture::advance_clock;
+
+    #[test]
+    fn a_stream_comes_from_its_writer_until_it_stalls_and_another_peer_has_it() {
+        let (mut hub, mut sources) = (Fixture::new(), Sources::default());
+        let origin = get_peer_origin("hub-b", Lane::Small);
+        let [writer, holder] =
+            ["hub-b", "hub-c"].map(|name| hub.connect_peer(name, &[(origin, 1)]).0);
+        for expected in [writer, writer, holder] {
+            sources.request_update();
+            sources.update(&mut hub.replica, &hub.peers);
+            assert_eq!(sources.by_origin[&origin].connection, expected);
+            advance_clock(&mut hub.replica, STALL_TIMEOUTS[Lane::Small] * 2 / 3);
+        }
     }
 }

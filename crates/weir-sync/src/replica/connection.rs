@@ -8,7 +8,7 @@ use bytes::Bytes;
 use weir_format::{Id, Lane, VersionVector};
 
 use super::digest::DigestHistory;
-use super::{Event, FetchRequest, Replica};
+use super::{Event, FetchRequest, Lag, Replica};
 use crate::{
     Access, Action, Capabilities, ConnectionId, Endpoint, ErrorCode, Hello, Message, Progress,
     SyncError, Time, Welcome,
@@ -175,7 +175,7 @@ impl Replica {
                 capabilities: Capabilities::SUPPORTED,
                 name: self.name.to_string(),
                 state: self.state,
-                is_lagging: self.lag_reports.1,
+                is_lagging: self.lag == Lag::BehindPeers,
             }),
         );
     }
@@ -246,9 +246,9 @@ impl Replica {
             ..Progress::default()
         };
         progress.is_lagging = if connection.role == Role::Peer {
-            self.lag_reports.0
+            self.lag != Lag::None
         } else {
-            self.lag_reports.1
+            self.lag == Lag::BehindPeers
         };
         if connection.role == Role::Peer && connection.lane == Lane::Small {
             progress.durable_changes = self

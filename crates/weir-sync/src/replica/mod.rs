@@ -10,6 +10,8 @@ mod bulk_sender;
 mod connection;
 mod digest;
 mod fetcher;
+#[cfg(test)]
+pub(crate) mod fixture;
 mod missing_artifacts;
 mod publisher;
 mod receiver;
@@ -19,9 +21,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::SeedableRng;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use weir_format::{Batch, Id, Origin};
+use weir_format::{Batch, Id, Lane, Origin, PerLane};
 use weir_store::{Published, Store, StoreError, StoreWriter, VerifiedRecords};
 
 pub(crate) use self::bulk_sender::BulkSender;
@@ -51,6 +53,16 @@ pub(crate) enum Event {
     RequestCancelled(u64),
 }
 
+/// Whether a hub gets most of its peers' batches late.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Lag {
+    None,
+    /// So does every peer. Only they are told, since moving leaves would add to the load.
+    ClusterWide,
+    /// A peer is doing better, so the clients are told too.
+    BehindPeers,
+}
+
 /// Returns `base` doubled `exponent` times, and at most `limit`.
 pub(crate) fn compute_backoff(base: Duration, exponent: u32, limit: Duration) -> Duration {
     base.saturating_mul(1 << exponent.min(20)).min(limit)
@@ -73,8 +85,7 @@ pub(crate) struct Replica {
     pub origins: Option<[Origin; 2]>,
     /// Whether this is a scoped leaf, whose owner admits everything that is fetched.
     pub is_scoped: bool,
-    /// Whether this hub tells its peers, and whether it tells its clients, that it is lagging.
-    pub lag_reports: (bool, bool),
+    lag: Lag,
     pub storage: storage::Storage,
     /// Sends staged batches to peers.
     pub mesh: publisher::Publisher,
@@ -122,7 +133,7 @@ impl Replica {
             events: VecDeque::new(),
             origins: None,
             is_scoped: false,
-            lag_reports: (false, false),
+            lag: Lag::None,
             mesh: publisher::Publisher::new(writer.get_staged_vector()),
             feed: publisher::Publisher::default(),
             storage: storage::Storage::new(writer, now + tuning.scrub_interval),
@@ -416,6 +427,29 @@ impl Replica {
             self.shared.set_state(state);
             for id in self.list_connections(|role| matches!(role, Role::Peer | Role::Client { .. }))
             {
+                self.send_progress(id);
+            }
+        }
+    }
+
+    /// Makes this the replica of a hub, with new origins (I6).
+    pub fn assume_hub_role(&mut self) {
+        self.origins = Some(Lane::ALL.map(|lane| Origin::from_random(self.random.random(), lane)));
+    }
+
+    pub fn get_origins(&self) -> PerLane<Origin> {
+        self.origins.expect("a leaf writes no stream")
+    }
+
+    pub fn get_lag(&self) -> Lag {
+        self.lag
+    }
+
+    pub fn set_lag(&mut self, lag: Lag) {
+        let previous = std::mem::replace(&mut self.lag, lag);
+        if (previous == Lag::BehindPeers) != (lag == Lag::BehindPeers) {
+            tracing::debug!(?lag, "telling the clients whether the hub is lagging");
+            for id in self.list_connections(|role| matches!(role, Role::Client { .. })) {
                 self.send_progress(id);
             }
         }

@@ -9,8 +9,8 @@ use weir_protocol::find_depth;
 use weir_store::{Store, StoreError};
 
 use self::queries::run_query;
-use super::Hub;
-use crate::job::Output;
+use super::HubOutput;
+use crate::replica::Replica;
 use crate::{BranchRule, ConnectionId, Listing, ListingQuery, Message};
 
 #[derive(Default)]
@@ -51,29 +51,34 @@ fn skip_unmatched_timeline(
     Ok(Some(page.last().map_or(cursor, |info| info.ordinal)))
 }
 
-impl Hub {
-    pub(super) fn handle_listing_query(
+impl Listings {
+    pub(super) fn handle_query(
         &mut self,
+        replica: &mut Replica,
         id: ConnectionId,
         request_id: u64,
         query: ListingQuery,
     ) {
-        self.replica
+        replica
             .connections
             .entry(id)
             .and_modify(|connection| connection.is_following = true);
-        if !self.replica.begin_reply(id) {
+        if !replica.begin_reply(id) {
             return;
         }
-        if matches!(query, ListingQuery::Timeline { .. })
-            && self.listings.waiting.remove(&id).is_some()
-        {
-            self.replica.cancel_reply(id);
+        if matches!(query, ListingQuery::Timeline { .. }) && self.waiting.remove(&id).is_some() {
+            replica.cancel_reply(id);
         }
-        self.answer_query(id, request_id, query);
+        self.answer_query(replica, id, request_id, query);
     }
 
-    fn answer_query(&mut self, id: ConnectionId, request_id: u64, mut query: ListingQuery) {
+    fn answer_query(
+        &mut self,
+        replica: &mut Replica,
+        id: ConnectionId,
+        request_id: u64,
+        mut query: ListingQuery,
+    ) {
         if let ListingQuery::Timeline {
             rules,
             cursor,
@@ -81,50 +86,55 @@ impl Hub {
             ..
         } = &mut query
         {
-            match skip_unmatched_timeline(&self.replica.store, rules, *cursor) {
+            match skip_unmatched_timeline(&replica.store, rules, *cursor) {
                 Ok(Some(next_cursor)) => {
                     *cursor = next_cursor;
-                    self.listings.waiting.insert(id, (request_id, query));
+                    self.waiting.insert(id, (request_id, query));
                     return;
                 }
                 Ok(None) => {}
-                Err(error) => return self.replica.refuse(id, error.into()),
+                Err(error) => return replica.refuse(id, error.into()),
             }
         }
-        self.replica.spawn_job(move |store| Output::Listed {
-            connection: id,
-            request_id,
-            result: run_query(store, query),
+        replica.spawn_job(move |store| {
+            HubOutput::Listed {
+                connection: id,
+                request_id,
+                result: run_query(store, query),
+            }
+            .into()
         });
     }
 
     /// Answers the timeline queries that newly visible manifests match.
-    pub(super) fn wake_listings(&mut self) {
-        for (id, (request_id, query)) in std::mem::take(&mut self.listings.waiting) {
-            self.answer_query(id, request_id, query);
+    pub(super) fn wake_queries(&mut self, replica: &mut Replica) {
+        for (id, (request_id, query)) in std::mem::take(&mut self.waiting) {
+            self.answer_query(replica, id, request_id, query);
         }
     }
 
-    pub(super) fn remove_listings(&mut self, id: ConnectionId) {
-        self.listings.waiting.remove(&id);
-        self.listings.held.retain(|reply| reply.connection != id);
+    pub(super) fn remove_connection(&mut self, id: ConnectionId) {
+        self.waiting.remove(&id);
+        self.held.retain(|reply| reply.connection != id);
     }
 
     pub(super) fn finish_listing(
         &mut self,
+        replica: &mut Replica,
         id: ConnectionId,
         request_id: u64,
         result: Result<Listing, StoreError>,
     ) {
         match result {
             Ok(listing) => self.hold_reply(
+                replica,
                 id,
                 Message::Listing {
                     request_id,
                     listing,
                 },
             ),
-            Err(error) => self.replica.refuse(id, error.into()),
+            Err(error) => replica.refuse(id, error.into()),
         }
     }
 
@@ -132,25 +142,25 @@ impl Hub {
     /// would bring it back from this leaf. One that has been listed never waits.
     pub(super) fn finish_scoped_fetch(
         &mut self,
+        replica: &mut Replica,
         id: ConnectionId,
         message: Message,
         last_ordinal: u64,
     ) {
-        if last_ordinal <= self.listings.stable_ordinal {
-            self.replica.finish_reply(id, &message);
+        if last_ordinal <= self.stable_ordinal {
+            replica.finish_reply(id, &message);
         } else {
-            self.hold_reply(id, message);
+            self.hold_reply(replica, id, message);
         }
     }
 
-    fn hold_reply(&mut self, connection: ConnectionId, message: Message) {
-        let unstable = self
-            .replica
+    fn hold_reply(&mut self, replica: &mut Replica, connection: ConnectionId, message: Message) {
+        let unstable = replica
             .storage
             .durable
-            .get_changes_since(self.replica.feed.limit());
-        let last_ordinal = self.replica.store.get_visible_count();
-        self.listings.held.push(HeldReply {
+            .get_changes_since(replica.feed.limit());
+        let last_ordinal = replica.store.get_visible_count();
+        self.held.push(HeldReply {
             unstable,
             last_ordinal,
             connection,
@@ -158,16 +168,46 @@ impl Hub {
         });
     }
 
-    pub(super) fn send_listings(&mut self) {
-        let limit = self.replica.feed.limit();
+    pub(super) fn send_stable_replies(&mut self, replica: &mut Replica) {
+        let limit = replica.feed.limit();
         let stable: Vec<_> = self
-            .listings
             .held
             .extract_if(.., |reply| limit.includes(&reply.unstable))
             .collect();
         for reply in stable {
-            self.listings.stable_ordinal = self.listings.stable_ordinal.max(reply.last_ordinal);
-            self.replica.finish_reply(reply.connection, &reply.message);
+            self.stable_ordinal = self.stable_ordinal.max(reply.last_ordinal);
+            replica.finish_reply(reply.connection, &reply.message);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica::Role;
+    use crate::replica::fixture::{
+        add_connection, append_blob, create_hub_replica, flush, take_messages,
+    };
+
+    #[test]
+    fn a_listing_waits_until_what_it_was_read_from_is_on_two_hubs() {
+        let (mut replica, mut listings) = (create_hub_replica(), Listings::default());
+        let id = add_connection(
+            &mut replica,
+            "leaf",
+            Role::Client {
+                access: crate::Access::Read,
+                token_hash: None,
+            },
+        );
+        let origin = append_blob(&mut replica, b"content").origin;
+        flush(&mut replica);
+        assert!(replica.begin_reply(id));
+        listings.finish_listing(&mut replica, id, 1, Ok(Listing::default()));
+        for (limit, expected_count) in [(0, 0), (1, 1)] {
+            replica.feed.raise_limit(origin, limit);
+            listings.send_stable_replies(&mut replica);
+            assert_eq!(take_messages(&mut replica).len(), expected_count);
         }
     }
 }

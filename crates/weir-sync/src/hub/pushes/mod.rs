@@ -1,467 +1,305 @@
-//! Admitting pushes, and appending those of one poll as one batch.
+//! The pushes that a hub has admitted: those of one poll are appended as one batch, and then confirmed.
 
+mod conditions;
 mod confirmation;
+mod limits;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
-use weir_format::limits::{MAX_DECODED_BATCH_BYTES, MAX_PENDING_PUSH_COUNT};
-use weir_format::{Kind, Lane};
+use weir_format::limits::MAX_DECODED_BATCH_BYTES;
+use weir_format::{Id, Lane, PerLane};
 use weir_store::{StoreError, VerifiedRecords};
 
-use super::Hub;
-use super::clients::get_token_name;
+use self::confirmation::Confirmations;
+pub(crate) use self::limits::AdmittedPush;
+pub(super) use self::limits::{Caller, PushLimits};
+use super::HubOutput;
+use super::quotas::get_token_name;
 use crate::inbound::{PreparedPush, WirePush};
-use crate::job::Output;
-use crate::replica::{FetchPurpose, Role, find_absent_bases, has_base};
-use crate::{Access, Condition, ConnectionId, ErrorCode, Message, NodeState, SyncError, Time};
+use crate::replica::{FetchPurpose, Replica, find_absent_bases, has_base};
+use crate::{BatchIdentity, ConnectionId, SyncError};
+
+/// How long a push waits for a stream to bring a delta base, before its sender is asked.
+const BASE_REQUEST_DELAY: Duration = Duration::from_millis(100);
+/// The same while bulk data, which probably holds the base, is arriving.
+const BULK_BASE_REQUEST_DELAY: Duration = Duration::from_millis(1250);
+/// The pause after which bulk data no longer counts as arriving.
+const BULK_IDLE_TIMEOUT: Duration = Duration::from_millis(350);
+/// The wait for a delta base after which a push is rejected.
+const BASE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long admin records may wait for an acknowledgement at a hub that rejects other pushes.
+const ADMIN_PUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Pushes {
-    /// For each lane, the admitted pushes that are not in a batch yet.
-    queues: [VecDeque<(AdmittedPush, PreparedPush)>; 2],
-    /// For each lane, the appended pushes by number.
-    pending: [BTreeMap<u64, PendingPush>; 2],
-    /// The pushes that are waiting for a delta base.
-    awaiting_base: Vec<ParkedPush>,
-    last_number: u64,
-    /// For each lane, the bytes of all pushes that have not been answered.
-    unanswered_bytes: [usize; 2],
-    unanswered_counts: BTreeMap<ConnectionId, usize>,
-    /// For each peer and lane, the number of the last condition that it was sent.
-    confirm_cursors: BTreeMap<Arc<str>, [u64; 2]>,
-    last_repeat_time: Time,
-    /// The peers' conditions that hold here, to be reported at the end of the poll.
-    confirmed: BTreeMap<ConnectionId, Vec<u64>>,
+    pub limits: PushLimits,
+    awaiting_base: Vec<PushAwaitingBase>,
+    /// The pushes that are not in a batch yet.
+    queues: PerLane<VecDeque<(AdmittedPush, PreparedPush)>>,
+    pub confirmations: Confirmations,
 }
 
-/// An admitted push's caller and its share of the limits. Exactly one answer consumes it.
-#[derive(Debug)]
-pub(crate) struct AdmittedPush {
-    /// `None` for a request from this process.
-    connection: Option<ConnectionId>,
-    request_id: u64,
-    sender: Arc<str>,
-    lane: Lane,
-    byte_count: usize,
-    start_time: Time,
-    /// Whether the push holds only admin records, which a hub takes even while it can acknowledge nothing.
-    is_administrative: bool,
-}
-
-struct PendingPush {
-    admitted: AdmittedPush,
-    condition: Condition,
-    /// The hubs on which the condition holds.
-    confirmed_by: Vec<Arc<str>>,
-}
-
-struct ParkedPush {
+struct PushAwaitingBase {
     admitted: AdmittedPush,
     push: WirePush,
-    base: weir_format::Id,
+    base: Id,
     is_requested: bool,
+}
+
+/// Returns how many of the first pushes of `queue` form one batch, and the sender to record for it.
+fn plan_batch(
+    queue: &VecDeque<(AdmittedPush, PreparedPush)>,
+    max_bytes: usize,
+) -> (usize, Arc<str>) {
+    let first_sender = &queue[0].0.sender;
+    // What a deferred manifest lacks is requested from its sender, of which a batch has one.
+    let mut incomplete_sender = None;
+    let (mut push_count, mut total_bytes, mut decoded_bytes) = (0, 0, 0);
+    for (admitted, push) in queue {
+        let has_records = total_bytes > 0;
+        total_bytes += push.new_records.body().len();
+        decoded_bytes += push.new_records.get_decoded_bytes();
+        if (has_records && (total_bytes > max_bytes || decoded_bytes > MAX_DECODED_BATCH_BYTES))
+            || get_token_name(&admitted.sender) != get_token_name(first_sender)
+            || (!push.is_complete
+                && *incomplete_sender.get_or_insert(&admitted.sender) != &admitted.sender)
+        {
+            break;
+        }
+        push_count += 1;
+    }
+    assert!(push_count > 0, "the first push always fits");
+    (
+        push_count,
+        incomplete_sender.unwrap_or(first_sender).clone(),
+    )
+}
+
+/// Appends `parts` as one batch, unless there are none.
+fn append_records(
+    replica: &mut Replica,
+    lane: Lane,
+    parts: Vec<VerifiedRecords>,
+    sender: Arc<str>,
+) -> Result<Option<BatchIdentity>, SyncError> {
+    if parts.is_empty() {
+        return Ok(None);
+    }
+    let origin = replica.get_origins()[lane];
+    let pushed_by = Some(get_token_name(&sender).into());
+    let sequence = replica.append_pushed(
+        origin,
+        VerifiedRecords::concatenate(parts),
+        sender,
+        pushed_by,
+    )?;
+    let hash = replica
+        .batch_hashes
+        .get(origin, sequence)
+        .expect("the batch was just appended");
+    Ok(Some(BatchIdentity {
+        origin,
+        sequence,
+        hash,
+    }))
 }
 
 impl Pushes {
     pub fn count_pending(&self) -> usize {
-        self.queues
-            .iter()
-            .map(VecDeque::len)
-            .chain(self.pending.iter().map(BTreeMap::len))
-            .sum::<usize>()
-            + self.awaiting_base.len()
+        self.awaiting_base.len()
+            + self.queues.iter().map(VecDeque::len).sum::<usize>()
+            + self.confirmations.count_pending()
     }
 
-    /// Sends `peer` the conditions of all pending pushes again.
-    pub fn restart_confirmations(&mut self, peer: &str) {
-        self.confirm_cursors.remove(peer);
+    pub fn queue_push(&mut self, admitted: AdmittedPush, prepared: PreparedPush) {
+        self.queues[admitted.lane].push_back((admitted, prepared));
     }
 
-    /// Removes the pushes whose admitted pushes match `predicate`.
-    fn extract_admitted_pushes(
-        &mut self,
-        predicate: impl Fn(&AdmittedPush) -> bool,
-    ) -> Vec<AdmittedPush> {
-        let mut admitted_pushes: Vec<AdmittedPush> = self
+    /// Keeps a push until the delta base `base` arrives, and then verifies it again.
+    pub fn wait_for_base(&mut self, admitted: AdmittedPush, push: WirePush, base: Id) {
+        self.awaiting_base.push(PushAwaitingBase {
+            admitted,
+            push,
+            base,
+            is_requested: false,
+        });
+    }
+
+    /// Appends the queued pushes, many to a batch.
+    pub fn append_queued(&mut self, replica: &mut Replica) {
+        let store = replica.store.clone();
+        for PushAwaitingBase { admitted, push, .. } in self
             .awaiting_base
-            .extract_if(.., |awaiting_base| predicate(&awaiting_base.admitted))
-            .map(|awaiting_base| awaiting_base.admitted)
-            .collect();
-        for queue in &mut self.queues {
-            let (extracted, kept): (VecDeque<_>, _) = queue
-                .drain(..)
-                .partition(|(admitted, _)| predicate(admitted));
-            *queue = kept;
-            admitted_pushes.extend(extracted.into_iter().map(|(admitted, _)| admitted));
+            .extract_if(.., |waiting| has_base(&store, waiting.base))
+        {
+            replica.spawn_job(move |store| {
+                HubOutput::PushVerified {
+                    result: Box::new(push.prepare(store)),
+                    admitted,
+                    push,
+                }
+                .into()
+            });
         }
-        for pending in &mut self.pending {
-            admitted_pushes.extend(
-                pending
-                    .extract_if(.., |_, push| predicate(&push.admitted))
-                    .map(|(_, push)| push.admitted),
-            );
+        for lane in Lane::ALL {
+            while !self.queues[lane].is_empty() && replica.can_append(lane) {
+                self.append_batch(replica, lane);
+            }
         }
-        admitted_pushes
     }
 
-    fn release(&mut self, admitted: &AdmittedPush) {
-        self.unanswered_bytes[admitted.lane as usize] -= admitted.byte_count;
-        if let Some(count) = admitted
-            .connection
-            .and_then(|id| self.unanswered_counts.get_mut(&id))
-        {
-            *count -= 1;
+    fn append_batch(&mut self, replica: &mut Replica, lane: Lane) {
+        let (push_count, sender) = plan_batch(&self.queues[lane], replica.tuning.batch_bytes);
+        let (mut pushes, mut parts) = (Vec::new(), Vec::new());
+        for (admitted, push) in self.queues[lane].drain(..push_count) {
+            let has_records = !push.new_records.records().is_empty();
+            if has_records {
+                parts.push(push.new_records);
+            }
+            pushes.push((admitted, push.condition, has_records));
+        }
+        let result = append_records(replica, lane, parts, sender);
+        for (admitted, mut condition, has_records) in pushes {
+            match &result {
+                Ok(batch) => {
+                    if has_records {
+                        condition.batch = *batch;
+                    }
+                    self.confirmations.add_push(replica, admitted, condition);
+                }
+                Err(error) => admitted.reject(replica, error.clone()),
+            }
+        }
+    }
+
+    /// Removes the pushes that match `predicate`, at whatever stage they are.
+    fn extract_pushes(&mut self, predicate: impl Fn(&AdmittedPush) -> bool) -> Vec<AdmittedPush> {
+        let waiting = self
+            .awaiting_base
+            .extract_if(.., |waiting| predicate(&waiting.admitted));
+        let mut extracted: Vec<_> = waiting.map(|waiting| waiting.admitted).collect();
+        for queue in &mut self.queues {
+            for (admitted, push) in std::mem::take(queue) {
+                if predicate(&admitted) {
+                    extracted.push(admitted);
+                } else {
+                    queue.push_back((admitted, push));
+                }
+            }
+        }
+        extracted.extend(self.confirmations.extract_pushes(predicate));
+        extracted
+    }
+
+    pub fn remove_connection(&mut self, id: ConnectionId) {
+        if self.limits.remove_connection(id) {
+            self.extract_pushes(|admitted| admitted.caller.connection == Some(id));
+        }
+    }
+
+    pub fn cancel_local_push(&mut self, request_id: u64) {
+        self.extract_pushes(|admitted| {
+            admitted.caller
+                == Caller {
+                    connection: None,
+                    request_id,
+                }
+        });
+    }
+
+    /// Rejects every push but recent admin records, because the hub can acknowledge none.
+    pub fn reject_all(&mut self, replica: &mut Replica, error: &SyncError) {
+        let may_wait = |admitted: &AdmittedPush| {
+            admitted.is_administrative && replica.get_age(admitted.start_time) < ADMIN_PUSH_TIMEOUT
+        };
+        for admitted in self.extract_pushes(|admitted| !may_wait(admitted)) {
+            admitted.reject(replica, error.clone());
+        }
+    }
+
+    pub fn tick(&mut self, replica: &mut Replica) {
+        self.request_bases(replica);
+        self.confirmations.tick(replica);
+    }
+
+    /// Asks senders for the delta bases that no stream has brought, and rejects the pushes that still lack one.
+    fn request_bases(&mut self, replica: &mut Replica) {
+        let delay = if replica.has_recent_bulk_data(BULK_IDLE_TIMEOUT) {
+            BULK_BASE_REQUEST_DELAY
+        } else {
+            BASE_REQUEST_DELAY
+        };
+        for mut waiting in std::mem::take(&mut self.awaiting_base) {
+            let age = replica.get_age(waiting.admitted.start_time);
+            if age >= BASE_TIMEOUT {
+                waiting
+                    .admitted
+                    .reject(replica, StoreError::MissingBase(waiting.base).into());
+                continue;
+            }
+            if !waiting.is_requested
+                && age >= delay
+                && let Some(id) = waiting.admitted.caller.connection
+            {
+                let bases = find_absent_bases(&replica.store, &waiting.push.body);
+                waiting.is_requested = replica.fetch(id, bases, FetchPurpose::Repair);
+            }
+            self.awaiting_base.push(waiting);
         }
     }
 }
 
-impl Hub {
-    pub(super) fn handle_wire_push(
-        &mut self,
-        id: ConnectionId,
-        push: WirePush,
-        result: Result<PreparedPush, StoreError>,
-    ) {
-        let Some(connection) = self.replica.connections.get(&id) else {
-            return;
-        };
-        let Role::Client { access, .. } = connection.role else {
-            return self.replica.refuse_message(id);
-        };
-        let admitted = self.register_push(
-            Some(id),
-            push.request_id,
-            connection.name.clone(),
-            connection.lane,
-            push.body.len(),
-        );
-        match access {
-            Access::Write => self.finish_push_verification(admitted, push, result),
-            Access::Read => self.reject_push(
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Condition;
+    use crate::replica::fixture::{create_hub_replica, verify_blob};
+
+    /// Plans a batch of pushes that are given by their sender and whether they are complete.
+    fn plan_pushes(pushes: &[(&str, bool)], max_bytes: usize) -> (usize, Arc<str>) {
+        let replica = create_hub_replica();
+        let create_push = |&(sender, is_complete): &(&str, bool)| {
+            let caller = Caller {
+                connection: None,
+                request_id: 1,
+            };
+            let admitted = PushLimits::default().register_push(
+                &replica,
+                caller,
+                sender.into(),
+                Lane::Small,
+                1,
+            );
+            (
                 admitted,
-                SyncError::new(ErrorCode::PermissionDenied, "the token is read-only"),
-            ),
-        }
-    }
-
-    pub(super) fn handle_local_push(
-        &mut self,
-        request_id: u64,
-        records: VerifiedRecords,
-        require_visible: bool,
-        sender: &str,
-    ) {
-        let admitted = self.register_push(
-            None,
-            request_id,
-            sender.into(),
-            Lane::Small,
-            records.body().len(),
-        );
-        match PreparedPush::new(&self.replica.store, records, require_visible) {
-            Ok(prepared) => self.queue_push(admitted, prepared),
-            Err(error) => self.reject_push(admitted, error.into()),
-        }
-    }
-
-    fn register_push(
-        &mut self,
-        connection: Option<ConnectionId>,
-        request_id: u64,
-        sender: Arc<str>,
-        lane: Lane,
-        byte_count: usize,
-    ) -> AdmittedPush {
-        let lane = if byte_count > self.replica.tuning.bulk_threshold_bytes {
-            Lane::Bulk
-        } else {
-            lane
-        };
-        self.pushes.unanswered_bytes[lane as usize] += byte_count;
-        connection
-            .into_iter()
-            .for_each(|id| *self.pushes.unanswered_counts.entry(id).or_default() += 1);
-        AdmittedPush {
-            connection,
-            request_id,
-            sender,
-            lane,
-            byte_count,
-            start_time: self.replica.now,
-            is_administrative: false,
-        }
-    }
-
-    pub(super) fn finish_push_verification(
-        &mut self,
-        admitted: AdmittedPush,
-        push: WirePush,
-        result: Result<PreparedPush, StoreError>,
-    ) {
-        match result {
-            Ok(prepared) => self.queue_push(admitted, prepared),
-            Err(StoreError::MissingBase(base)) => match self.check_admission(&admitted) {
-                Ok(()) => self.pushes.awaiting_base.push(ParkedPush {
-                    admitted,
-                    push,
-                    base,
-                    is_requested: false,
-                }),
-                Err(error) => self.reject_push(admitted, error),
-            },
-            Err(error) => self.reject_push(admitted, error.into()),
-        }
-    }
-
-    fn queue_push(&mut self, mut admitted: AdmittedPush, prepared: PreparedPush) {
-        admitted.is_administrative = prepared.is_administrative();
-        match self
-            .check_admission(&admitted)
-            .and_then(|()| self.check_records(&admitted.sender, &prepared.new_records))
-        {
-            Ok(()) => self.pushes.queues[admitted.lane as usize].push_back((admitted, prepared)),
-            Err(error) => self.reject_push(admitted, error),
-        }
-    }
-
-    /// Whether the hub takes pushes. A short isolation only delays them, since it is usually a burst of load.
-    fn is_accepting_pushes(&self, is_administrative: bool) -> bool {
-        match self.replica.get_state() {
-            NodeState::Serving => true,
-            NodeState::Isolated | NodeState::Recovering if is_administrative => {
-                self.replica.storage.get_fault().is_none()
-            }
-            NodeState::Isolated => {
-                self.replica.get_state_age() < self.replica.tuning.connection_timeout / 2
-            }
-            _ => false,
-        }
-    }
-
-    fn check_admission(&self, admitted: &AdmittedPush) -> Result<(), SyncError> {
-        let limit_bytes = self.replica.tuning.max_pending_bytes;
-        let other_bytes =
-            self.pushes.unanswered_bytes[admitted.lane as usize] - admitted.byte_count;
-        let push_count = admitted
-            .connection
-            .and_then(|id| self.pushes.unanswered_counts.get(&id));
-        let reason = if !self.is_accepting_pushes(admitted.is_administrative) {
-            return Err(self.make_state_error());
-        } else if other_bytes > limit_bytes
-            || self.replica.storage.get_staged_bytes() > 2 * limit_bytes
-        {
-            format!("more than {limit_bytes} bytes of pushes are unacknowledged")
-        } else if push_count.is_some_and(|&count| count > MAX_PENDING_PUSH_COUNT) {
-            format!(
-                "more than {MAX_PENDING_PUSH_COUNT} pushes of this connection are unacknowledged"
-            )
-        } else {
-            return Ok(());
-        };
-        Err(SyncError::new(
-            ErrorCode::Overloaded,
-            format!("{} is overloaded: {reason}", self.replica.name),
-        ))
-    }
-
-    fn check_records(&self, sender: &str, records: &VerifiedRecords) -> Result<(), SyncError> {
-        records
-            .artifacts()
-            .iter()
-            .try_for_each(|artifact| match artifact.reference().kind {
-                Kind::Admin => self
-                    .administration
-                    .verify_record(artifact.content())
-                    .map(drop),
-                _ => self.check_quota(sender),
-            })
-    }
-
-    /// Appends the queued pushes, many to a batch.
-    pub(super) fn append_pushes(&mut self) {
-        self.verify_pushes_awaiting_base();
-        for lane in [Lane::Small, Lane::Bulk] {
-            while !self.pushes.queues[lane as usize].is_empty() && self.replica.can_append(lane) {
-                self.append_batch(lane);
-            }
-        }
-    }
-
-    fn append_batch(&mut self, lane: Lane) {
-        let (mut pushes, mut parts, mut total_bytes, mut decoded_bytes) =
-            (Vec::new(), Vec::new(), 0, 0);
-        // A batch has one sender, so a manifest that may stay deferred is not mixed with other senders' pushes.
-        let mut sender: Option<Arc<str>> = None;
-        // It also has one token, which its `pushed_by` names.
-        let token: Arc<str> = get_token_name(&self.pushes.queues[lane as usize][0].0.sender).into();
-        let batch_bytes = self.replica.tuning.batch_bytes;
-        while let Some((admitted, push)) =
-            self.pushes.queues[lane as usize].pop_front_if(|(admitted, push)| {
-                let fits = total_bytes == 0
-                    || (total_bytes + push.new_records.body().len() <= batch_bytes
-                        && decoded_bytes + push.new_records.get_decoded_bytes()
-                            <= MAX_DECODED_BATCH_BYTES);
-                fits && get_token_name(&admitted.sender) == &*token
-                    && (push.is_complete
-                        || sender
-                            .as_ref()
-                            .is_none_or(|sender| *sender == admitted.sender))
-            })
-        {
-            total_bytes += push.new_records.body().len();
-            decoded_bytes += push.new_records.get_decoded_bytes();
-            if !push.is_complete {
-                sender = Some(admitted.sender.clone());
-            }
-            let has_records = !push.new_records.records().is_empty();
-            parts.extend(has_records.then_some(push.new_records));
-            pushes.push((admitted, push.condition, has_records));
-        }
-        let origin = self.origins[lane as usize];
-        let sender = sender.unwrap_or_else(|| pushes[0].0.sender.clone());
-        let sequence = match parts.is_empty() {
-            true => Ok(0),
-            false => self.replica.append_pushed(
-                origin,
-                VerifiedRecords::concatenate(parts),
-                sender,
-                Some(token),
-            ),
-        };
-        for (admitted, mut condition, has_records) in pushes {
-            match &sequence {
-                Ok(sequence) => {
-                    if has_records {
-                        let hash = self
-                            .replica
-                            .batch_hashes
-                            .get(origin, *sequence)
-                            .expect("the batch was just appended");
-                        condition.batch = Some(crate::BatchIdentity {
-                            origin,
-                            sequence: *sequence,
-                            hash,
-                        });
-                    }
-                    self.pushes.last_number += 1;
-                    let number = self.pushes.last_number;
-                    let push = PendingPush {
-                        admitted,
-                        condition: condition.clone(),
-                        confirmed_by: Vec::new(),
-                    };
-                    self.pushes.pending[lane as usize].insert(number, push);
-                    self.check_condition((None, number), condition);
-                }
-                Err(error) => self.reject_push(admitted, error.clone()),
-            }
-        }
-    }
-
-    fn verify_pushes_awaiting_base(&mut self) {
-        let store = self.replica.store.clone();
-        for ParkedPush { admitted, push, .. } in self
-            .pushes
-            .awaiting_base
-            .extract_if(.., |awaiting_base| has_base(&store, awaiting_base.base))
-        {
-            self.replica.spawn_job(move |store| Output::PushVerified {
-                result: push.prepare(store),
-                admitted,
-                push,
-            });
-        }
-    }
-
-    fn reject_push(&mut self, admitted: AdmittedPush, error: SyncError) {
-        self.pushes.release(&admitted);
-        self.replica.counters.rejected_push_count += 1;
-        match admitted.connection {
-            Some(id) => self.replica.send(
-                id,
-                &Message::Rejected {
-                    request_id: admitted.request_id,
-                    error,
+                PreparedPush {
+                    new_records: verify_blob(&replica, b"content"),
+                    condition: Condition::default(),
+                    is_complete,
                 },
+            )
+        };
+        plan_batch(&pushes.iter().map(create_push).collect(), max_bytes)
+    }
+
+    #[test]
+    fn a_batch_ends_at_its_size_at_another_token_and_at_a_second_incomplete_sender() {
+        assert_eq!(
+            plan_pushes(&[("a/1", true), ("a/2", true)], 1),
+            (1, "a/1".into())
+        );
+        assert_eq!(
+            plan_pushes(&[("a/1", true), ("a/2", true), ("b/1", true)], 1000),
+            (2, "a/1".into())
+        );
+        assert_eq!(
+            plan_pushes(
+                &[("a/1", true), ("a/2", false), ("a/3", true), ("a/3", false)],
+                1000
             ),
-            None => self.replica.reply(admitted.request_id, Err(error)),
-        }
-    }
-
-    pub(super) fn remove_connection_pushes(&mut self, id: ConnectionId) {
-        if self
-            .pushes
-            .unanswered_counts
-            .remove(&id)
-            .is_some_and(|count| count > 0)
-        {
-            self.drop_pushes(|admitted| admitted.connection == Some(id));
-        }
-    }
-
-    pub(super) fn cancel_local_push(&mut self, request_id: u64) {
-        self.drop_pushes(|admitted| {
-            admitted.connection.is_none() && admitted.request_id == request_id
-        });
-    }
-
-    fn drop_pushes(&mut self, predicate: impl Fn(&AdmittedPush) -> bool) {
-        self.pushes
-            .extract_admitted_pushes(predicate)
-            .iter()
-            .for_each(|admitted| self.pushes.release(admitted));
-    }
-
-    pub(super) fn tick_pushes(&mut self) {
-        if !self.is_accepting_pushes(false) {
-            let (now, timeout) = (self.replica.now, self.replica.tuning.connection_timeout);
-            let may_wait = |admitted: &AdmittedPush| {
-                admitted.is_administrative && now - admitted.start_time < timeout
-            };
-            for admitted in self
-                .pushes
-                .extract_admitted_pushes(|admitted| !may_wait(admitted))
-            {
-                self.reject_push(admitted, self.make_state_error());
-            }
-        }
-        self.tick_pushes_awaiting_base();
-        if self.replica.get_age(self.pushes.last_repeat_time)
-            >= self.replica.tuning.connection_timeout / 2
-        {
-            self.repeat_conditions();
-        }
-    }
-
-    /// Asks senders for the delta bases that no stream has brought, and rejects the pushes that still lack one.
-    fn tick_pushes_awaiting_base(&mut self) {
-        let tuning = &self.replica.tuning;
-        let (request_delay, timeout) = (tuning.heartbeat_interval, tuning.connection_timeout);
-        let is_receiving = self.replica.has_recent_bulk_data(tuning.failover_timeout);
-        for mut awaiting_base in std::mem::take(&mut self.pushes.awaiting_base) {
-            let age = self.replica.get_age(awaiting_base.admitted.start_time);
-            if age >= timeout {
-                self.reject_push(
-                    awaiting_base.admitted,
-                    StoreError::MissingBase(awaiting_base.base).into(),
-                );
-                continue;
-            }
-            let delay = if is_receiving {
-                timeout / 4
-            } else {
-                request_delay
-            };
-            if let Some(id) = awaiting_base
-                .admitted
-                .connection
-                .filter(|_| !awaiting_base.is_requested && age >= delay)
-            {
-                let bases = find_absent_bases(&self.replica.store, &awaiting_base.push.body);
-                awaiting_base.is_requested = self.replica.fetch(id, bases, FetchPurpose::Repair);
-            }
-            self.pushes.awaiting_base.push(awaiting_base);
-        }
+            (3, "a/2".into())
+        );
     }
 }

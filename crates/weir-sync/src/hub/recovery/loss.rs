@@ -1,123 +1,131 @@
-//! Noticing that a hub has lost data, and keeping that evidence until it has caught up.
+//! Noticing that a hub has lost data.
 
-use weir_format::{Origin, VersionVector};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use weir_format::{FormatError, VersionVector};
 use weir_store::RecoveryReport;
 
-use super::LostBatchRecoveryStage;
 use super::position::RecordedPosition;
-use crate::{Action, Hub, PeerState};
+use crate::PeerState;
+use crate::replica::Replica;
 
-/// The note that says whether the store holds all that the hub ever confirmed.
-const METADATA_KEY: &str = "recovery";
-const COMPLETE: &[u8] = b"complete";
-const INCOMPLETE: &[u8] = b"incomplete";
+/// The metadata that says whether the store holds all that the hub ever confirmed.
+pub(super) const METADATA_KEY: &str = "recovery";
+pub(super) const COMPLETE: &[u8] = b"complete";
+pub(super) const INCOMPLETE: &[u8] = b"incomplete";
 
-impl Hub {
-    pub(in crate::hub) fn detect_local_loss(
-        &mut self,
-        recorded_position: Option<&[u8]>,
-        report: &RecoveryReport,
-    ) {
-        let log_position = self.replica.store.get_status().durable_position;
-        let is_behind = recorded_position
-            .map(RecordedPosition::decode)
-            .is_some_and(|position| {
-                let Ok(position) = position else { return true };
-                for (name, vector) in position.peer_vectors {
-                    self.peers
-                        .entry(name)
-                        .and_modify(|peer| peer.remembered = vector);
-                }
-                !self.recovery.start_vector.includes(&position.vector)
-                    || position.log_position > log_position
-            });
-        let loss = match self.replica.store.get_metadata(METADATA_KEY).as_deref() {
-            None => "its disk is new or empty",
-            Some(INCOMPLETE) => "it restarted before it had recovered from an empty or old disk",
-            _ if report.lost_entry_count > 0 => "part of its log is unreadable",
-            _ if is_behind => "its log is behind the position that it last recorded",
-            _ => return,
-        };
-        if self.replica.store.has_lost_frames() {
-            self.recovery.lost_batch_recovery = LostBatchRecoveryStage::CatchingUp;
+/// The evidence that a hub lacks something that it may have confirmed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum Loss {
+    #[error("its disk is new or empty")]
+    EmptyDisk,
+    #[error("it restarted before it had recovered from an empty or old disk")]
+    InterruptedRecovery,
+    #[error("part of its log is unreadable")]
+    UnreadableLog,
+    #[error("its log is behind the position that it last recorded")]
+    BehindRecordedPosition,
+    #[error("its log is behind the position that it announced to a peer")]
+    BehindAnnouncedPosition,
+    #[error("it was rolled back while it ran")]
+    ProcessRollback,
+}
+
+/// Looks for a loss in what the hub's own machine holds at the start.
+pub(super) fn detect_local_loss(
+    replica: &Replica,
+    position: Option<&Result<RecordedPosition, FormatError>>,
+    report: &RecoveryReport,
+) -> Option<Loss> {
+    let is_behind = match position {
+        None => false,
+        Some(Err(_)) => true,
+        Some(Ok(position)) => {
+            !replica.storage.durable.includes(&position.vector)
+                || position.log_position > replica.store.get_status().durable_position
         }
-        self.record_loss(loss);
+    };
+    match replica.store.get_metadata(METADATA_KEY).as_deref() {
+        None => Some(Loss::EmptyDisk),
+        Some(INCOMPLETE) => Some(Loss::InterruptedRecovery),
+        _ if report.lost_entry_count > 0 => Some(Loss::UnreadableLog),
+        _ if is_behind => Some(Loss::BehindRecordedPosition),
+        _ => None,
+    }
+}
+
+/// Compares what peers remember of this hub with what it holds.
+pub(super) struct RollbackDetector {
+    start_vector: VersionVector,
+    /// What each peer remembered of this hub when it first connected to this process. A peer that misses
+    /// the end of a recovery says the same again, which is no new loss.
+    first_remembered: BTreeMap<Arc<str>, VersionVector>,
+}
+
+impl RollbackDetector {
+    pub fn new(replica: &Replica) -> Self {
+        Self {
+            start_vector: replica.storage.durable.clone(),
+            first_remembered: BTreeMap::new(),
+        }
     }
 
-    /// Notes the loss in the log first, because the catch-up that follows erases the other evidence.
-    pub(super) fn record_loss(&mut self, loss: &'static str) {
-        if self.recovery.loss.is_none() {
-            self.replica.set_metadata(METADATA_KEY, INCOMPLETE);
-            (self.recovery.loss, self.recovery.is_complete) = (Some(loss), false);
-            self.update_state();
-        }
-    }
-
-    /// Restarts the hub if `peer` shows that this very process was rolled back, as by a snapshot of its machine's
-    /// memory, and returns whether it did. Going on would reuse sequence numbers (I6), and peers would confirm a new
-    /// batch because they hold the old one.
-    pub(in crate::hub) fn detect_process_rollback(&mut self, name: &str, peer: &PeerState) -> bool {
-        let sent = self.replica.mesh.sent();
-        let lacking = peer
-            .remembered
-            .get_changes_since(&self.replica.storage.durable);
-        let is_rolled_back = self
-            .origins
+    /// Whether `peer` shows that this very process was rolled back, as by a snapshot of its machine's
+    /// memory. Going on would reuse sequence numbers (I6).
+    pub fn is_process_rolled_back(&self, replica: &Replica, name: &str, peer: &PeerState) -> bool {
+        let sent = replica.mesh.sent();
+        let lacking = peer.remembered.get_changes_since(&replica.storage.durable);
+        replica
+            .get_origins()
             .iter()
             .any(|&origin| peer.durable.get(origin) > sent.get(origin))
             || self
-                .recovery
                 .first_remembered
                 .get(name)
-                .is_some_and(|earlier| !earlier.includes(&lacking));
-        if is_rolled_back {
-            self.stop_after_rollback(
-                peer.durable.iter().chain(lacking.iter()).collect(),
-                &format!("{name} knows of batches that it no longer has"),
-            );
-        }
-        is_rolled_back
+                .is_some_and(|earlier| !earlier.includes(&lacking))
     }
 
-    /// Restarts the hub, because the peer `name` holds another batch under a number that this process used.
-    pub(in crate::hub) fn handle_batch_mismatch(
+    /// Records what the peer `name` has `remembered`, and returns whether that reveals an old disk.
+    pub fn detect_disk_rollback(
         &mut self,
-        name: &str,
-        origin: Origin,
-        sequence: u64,
-    ) {
-        let mut vector = self.replica.storage.staged.clone();
-        vector.advance(origin, vector.get(origin) + 1);
-        self.stop_after_rollback(
-            vector,
-            &format!("{name} holds another batch {sequence} of origin {origin}"),
-        );
-    }
-
-    /// The next start finds its log behind `vector`, even if the record of the loss is not durable.
-    fn stop_after_rollback(&mut self, vector: VersionVector, evidence: &str) {
-        self.record_loss("it was rolled back while it ran");
-        let position = RecordedPosition {
-            vector,
-            ..self.get_position()
-        };
-        self.replica
-            .push_action(Action::RecordPosition(position.encode()));
-        self.replica
-            .stop(format!("the hub was rolled back while it ran: {evidence}"));
-    }
-
-    /// Notes in the log that the loss is repaired, and returns whether that is durable. A hub that served before it
-    /// is would, after a crash, wait for every peer again, even for one that has died since.
-    pub(super) fn record_completion(&mut self) -> bool {
-        if self.recovery.completion_position.is_none() {
-            self.recovery.completion_position = self
-                .replica
-                .write_entry(|writer| writer.set_metadata(METADATA_KEY, COMPLETE.into()))
-                .ok();
+        replica: &Replica,
+        name: &Arc<str>,
+        remembered: &VersionVector,
+        is_first_connection: bool,
+    ) -> bool {
+        if self.first_remembered.contains_key(name) {
+            return false;
         }
-        self.recovery
-            .completion_position
-            .is_some_and(|position| self.replica.storage.is_durable(position))
+        self.first_remembered
+            .insert(name.clone(), remembered.clone());
+        let held = if is_first_connection {
+            &self.start_vector
+        } else {
+            &replica.storage.durable
+        };
+        !held.includes(remembered)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_format::Lane;
+
+    use super::*;
+    use crate::hub::fixture::Fixture;
+
+    #[test]
+    fn only_growth_of_what_a_peer_remembers_reveals_a_process_rollback() {
+        let mut hub = Fixture::new();
+        let mut detector = RollbackDetector::new(&hub.replica);
+        let (_, mut peer) = hub.connect_peer("hub-b", &[]);
+        let name = "hub-b".into();
+        peer.remembered.advance(peer.origins[Lane::Small], 1);
+        assert!(detector.detect_disk_rollback(&hub.replica, &name, &peer.remembered, true));
+        assert!(!detector.detect_disk_rollback(&hub.replica, &name, &peer.remembered, false));
+        assert!(!detector.is_process_rolled_back(&hub.replica, &name, &peer));
+        peer.remembered.advance(peer.origins[Lane::Small], 2);
+        assert!(detector.is_process_rolled_back(&hub.replica, &name, &peer));
     }
 }

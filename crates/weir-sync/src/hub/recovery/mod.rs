@@ -1,193 +1,259 @@
 //! Catching up after a start, before the hub confirms or answers anything (I9).
 //!
-//! A hub whose disk shows no loss may still have been rolled back with its whole machine. So it catches up with one
-//! peer, waits briefly for the others, and catches up with those that respond. One whose disk shows loss must catch up
-//! with every peer, since any one of them may hold the only other copy of a push that this hub confirmed.
+//! A hub whose disk shows no loss may still have been rolled back with its whole machine. So it catches
+//! up with one peer, waits briefly for the others, and catches up with those that respond. One whose disk
+//! shows loss must catch up with every peer, since any one of them may hold the only other copy of a push
+//! that this hub confirmed.
 
 mod loss;
 mod position;
+mod targets;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use weir_format::{Lane, VersionVector};
-use weir_store::LogPosition;
+use weir_format::{Lane, Origin, VersionVector};
+use weir_store::{LogPosition, RecoveryReport};
 
-use super::Hub;
-use super::peers::Peer;
+use self::loss::{COMPLETE, INCOMPLETE, Loss, METADATA_KEY, RollbackDetector};
+use self::position::{PositionRecorder, RecordedPosition};
+use self::targets::Targets;
+use super::lost_batch_recovery::LostBatchRecovery;
+use super::peers::{Peer, Peers};
 use crate::replica::Replica;
-use crate::{ConnectionId, Message, NodeState, PeerState, Time};
+use crate::{Action, ConnectionId, Message, PeerState, Time};
 
-/// How far a hub with lost frames is in sending the artifacts that its streams no longer carry.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum LostBatchRecoveryStage {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    /// There is no sign of a loss, so one peer and those that respond suffice.
     CatchingUp,
-    Running,
+    /// Every peer is awaited.
+    RepairingLoss(Loss),
+    /// The metadata that ends the loss is staged at this position. A hub that served before it is durable
+    /// would, after a crash, wait for every peer again, even for one that has died since.
+    RecordingRepair(Loss, LogPosition),
     Complete,
 }
 
+/// How far a hub with lost frames is in appending the artifacts that its streams no longer carry.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum LostFrames {
+    AwaitingCatchUp,
+    Appending,
+    Resolved,
+}
+
 pub(super) struct Recovery {
-    is_complete: bool,
-    /// The evidence of loss, if there is any.
-    loss: Option<&'static str>,
-    /// The position of the note that the loss is repaired, once it is staged.
-    completion_position: Option<LogPosition>,
+    phase: Phase,
     start_time: Time,
-    start_vector: VersionVector,
     /// When this process had first caught up with a peer.
     first_catch_up_time: Option<Time>,
-    /// Whether the log says why the recovery takes long.
-    has_logged_delay: bool,
-    /// What each peer remembered of this hub when it first connected to this process. A peer that misses the end of a
-    /// recovery says the same again, which is no new loss.
-    first_remembered: BTreeMap<Arc<str>, VersionVector>,
-    /// What each peer held when it connected to this process.
-    targets: BTreeMap<Arc<str>, VersionVector>,
-    /// The peers that may add recovered artifacts to their streams, each with the id of the request for its new target.
-    renewals: BTreeMap<Arc<str>, u64>,
-    lost_batch_recovery: LostBatchRecoveryStage,
-    /// The peers' requests for a target, which wait until `lost_batch_recovery` is complete.
+    targets: Targets,
+    lost_frames: LostFrames,
+    /// The peers' requests for a target, which wait until `lost_frames` is resolved.
     target_requests: Vec<(ConnectionId, u64)>,
-    /// The last time at which a member was not responsive.
-    absence_time: Time,
-    /// The last [`crate::Action::RecordPosition`], and when it was last found to be current.
-    recorded: Option<(Bytes, Time)>,
-    /// Whether the driver has asked for its last flush, after which no later tick would record the position.
-    pub is_stopping: bool,
+    rollbacks: RollbackDetector,
+    recorder: PositionRecorder,
+}
+
+fn send_target(replica: &mut Replica, id: ConnectionId, request_id: u64) {
+    let vector = replica.storage.staged.clone();
+    replica.send(id, &Message::RecoveryTarget { request_id, vector });
 }
 
 impl Recovery {
     pub fn new(replica: &Replica) -> Self {
         Self {
-            is_complete: false,
-            loss: None,
-            completion_position: None,
+            phase: Phase::CatchingUp,
             start_time: replica.now,
-            start_vector: replica.storage.durable.clone(),
             first_catch_up_time: None,
-            has_logged_delay: false,
-            first_remembered: BTreeMap::new(),
-            targets: BTreeMap::new(),
-            renewals: BTreeMap::new(),
-            lost_batch_recovery: LostBatchRecoveryStage::Complete,
+            targets: Targets::default(),
+            lost_frames: LostFrames::Resolved,
             target_requests: Vec::new(),
-            absence_time: replica.now,
-            recorded: None,
-            is_stopping: false,
+            rollbacks: RollbackDetector::new(replica),
+            recorder: PositionRecorder::default(),
         }
     }
 
-    /// Whether the hub depends on a peer's recovered artifacts too: after a loss, and until it has caught up with one peer.
-    fn needs_renewed_targets(&self) -> bool {
-        self.loss.is_some() || self.first_catch_up_time.is_none()
+    fn get_loss(&self) -> Option<Loss> {
+        match self.phase {
+            Phase::RepairingLoss(loss) | Phase::RecordingRepair(loss, _) => Some(loss),
+            Phase::CatchingUp | Phase::Complete => None,
+        }
     }
-}
 
-impl Hub {
-    /// Takes a peer's vector. `is_first` means that it cannot have heard from this process before.
-    pub(super) fn set_recovery_target(
+    pub fn has_loss(&self) -> bool {
+        self.get_loss().is_some()
+    }
+
+    fn set_phase(&mut self, phase: Phase) {
+        tracing::debug!(previous = ?self.phase, ?phase, "the recovery enters a new phase");
+        self.phase = phase;
+    }
+
+    /// Records the loss in the log first, because the catch-up that follows erases the other evidence.
+    fn record_loss(&mut self, replica: &mut Replica, loss: Loss) {
+        if !self.has_loss() {
+            replica.set_metadata(METADATA_KEY, INCOMPLETE);
+            self.set_phase(Phase::RepairingLoss(loss));
+        }
+    }
+
+    /// Examines the position file and the store's recovery at the start.
+    pub fn check_local_state(
         &mut self,
-        name: &Arc<str>,
-        peer: &PeerState,
-        is_first: bool,
+        replica: &mut Replica,
+        peers: &mut Peers,
+        recorded_position: Option<&[u8]>,
+        report: &RecoveryReport,
     ) {
-        let durable = &self.replica.storage.durable;
-        let held = if is_first {
-            &self.recovery.start_vector
-        } else {
-            durable
-        };
-        let is_behind =
-            !self.recovery.first_remembered.contains_key(name) && !held.includes(&peer.remembered);
-        self.recovery
-            .first_remembered
-            .entry(name.clone())
-            .or_insert_with(|| peer.remembered.clone());
-        if !self
-            .recovery
-            .targets
-            .get(name)
-            .is_some_and(|target| durable.includes(target))
-        {
-            self.recovery
-                .targets
-                .insert(name.clone(), peer.durable.clone());
+        let position = recorded_position.map(RecordedPosition::decode);
+        if let Some(loss) = loss::detect_local_loss(replica, position.as_ref(), report) {
+            if replica.store.has_lost_frames() {
+                self.lost_frames = LostFrames::AwaitingCatchUp;
+            }
+            self.record_loss(replica, loss);
         }
-        if peer.state == NodeState::Recovering || self.recovery.renewals.contains_key(name) {
-            self.request_recovery_target(name.clone());
-        }
-        if is_behind {
-            self.record_loss("its log is behind the position that it announced to a peer");
+        if let Some(Ok(position)) = position {
+            for (name, vector) in position.peer_vectors {
+                peers.restore_announced(&name, vector);
+            }
         }
     }
 
-    fn request_recovery_target(&mut self, name: Arc<str>) {
-        let request_id = self.replica.allocate_number();
-        if let Some(id) = self.peers[&name].get_connection(&self.replica, Lane::Small) {
-            self.replica
-                .send(id, &Message::RequestRecoveryTarget { request_id });
-        }
-        self.recovery.renewals.insert(name, request_id);
-    }
-
-    pub(super) fn answer_target_request(&mut self, id: ConnectionId, request_id: u64) {
-        match self.recovery.lost_batch_recovery {
-            LostBatchRecoveryStage::Complete => self.send_recovery_target(id, request_id),
-            _ => self.recovery.target_requests.push((id, request_id)),
-        }
-    }
-
-    pub(super) fn renew_recovery_target(
+    /// Stops the hub if the `state` of the peer `name` shows that this process was rolled back, and
+    /// returns whether it did.
+    pub fn stop_if_rolled_back(
         &mut self,
-        name: Arc<str>,
-        request_id: u64,
+        replica: &mut Replica,
+        peers: &Peers,
+        name: &str,
+        state: &PeerState,
+    ) -> bool {
+        let is_rolled_back = self.rollbacks.is_process_rolled_back(replica, name, state);
+        if is_rolled_back {
+            let vector = state
+                .durable
+                .iter()
+                .chain(state.remembered.iter())
+                .collect();
+            self.stop_after_rollback(
+                replica,
+                peers,
+                vector,
+                &format!("{name} knows of batches that it no longer has"),
+            );
+        }
+        is_rolled_back
+    }
+
+    /// Stops the hub, because the peer `name` holds another batch under a number that this process used.
+    pub fn handle_batch_mismatch(
+        &mut self,
+        replica: &mut Replica,
+        peers: &Peers,
+        name: &str,
+        origin: Origin,
+        sequence: u64,
+    ) {
+        let mut vector = replica.storage.staged.clone();
+        vector.advance(origin, vector.get(origin) + 1);
+        self.stop_after_rollback(
+            replica,
+            peers,
+            vector,
+            &format!("{name} holds another batch {sequence} of origin {origin}"),
+        );
+    }
+
+    /// The next start finds its log behind `vector`, even if the record of the loss is not durable.
+    fn stop_after_rollback(
+        &mut self,
+        replica: &mut Replica,
+        peers: &Peers,
         vector: VersionVector,
+        evidence: &str,
     ) {
-        if self.recovery.renewals.get(&name) == Some(&request_id) {
-            self.recovery.renewals.remove(&name);
-            if self.recovery.needs_renewed_targets() {
-                self.recovery.targets.insert(name, vector);
-            }
+        self.record_loss(replica, Loss::ProcessRollback);
+        let position = RecordedPosition {
+            vector,
+            ..RecordedPosition::capture(replica, peers)
+        };
+        replica.push_action(Action::RecordPosition(position.encode()));
+        replica.stop(format!("the hub was rolled back while it ran: {evidence}"));
+    }
+
+    /// Takes the target of the peer `name`, and compares what it remembers with this hub's disk.
+    pub fn handle_synchronize(
+        &mut self,
+        replica: &mut Replica,
+        name: &Arc<str>,
+        peer: &Peer,
+        state: &PeerState,
+    ) {
+        self.targets.handle_synchronize(replica, name, peer, state);
+        if self.rollbacks.detect_disk_rollback(
+            replica,
+            name,
+            &state.remembered,
+            peer.is_first_connection(),
+        ) {
+            self.record_loss(replica, Loss::BehindAnnouncedPosition);
         }
     }
 
-    /// Whether every member has had time to supply what this hub has been requesting since `start_time`.
-    pub(super) fn has_asked_every_member(&self, start_time: Time) -> bool {
-        self.replica
-            .get_age(start_time.max(self.recovery.absence_time))
-            >= self.replica.tuning.max_fetch_interval
+    /// Whether the hub depends on a peer's recovered artifacts too: after a loss, and until it has caught
+    /// up with one peer.
+    pub fn needs_renewed_targets(&self) -> bool {
+        self.has_loss() || self.first_catch_up_time.is_none()
     }
 
-    pub(super) fn tick_recovery(&mut self) {
-        if self
-            .peers
-            .values()
-            .any(|peer| peer.is_member && !peer.is_responsive(&self.replica))
-        {
-            self.recovery.absence_time = self.replica.now;
+    /// Asks every peer for a new target. The artifacts of a lost batch are in a stream of the hub that
+    /// recovered them, possibly past that hub's target.
+    pub fn renew_targets(&mut self, replica: &mut Replica, peers: &Peers) {
+        for (name, peer) in peers.iter() {
+            self.targets.request_renewal(replica, name, peer);
         }
-        if self.replica.get_state() == NodeState::Recovering
-            && self.replica.get_state_age() >= self.replica.tuning.connection_timeout
-            && !std::mem::replace(&mut self.recovery.has_logged_delay, true)
-        {
-            self.replica
-                .log_warning(self.describe_state().unwrap_or_default());
+    }
+
+    pub fn handle_target(&mut self, name: Arc<str>, request_id: u64, vector: VersionVector) {
+        let vector = self.needs_renewed_targets().then_some(vector);
+        self.targets.finish_renewal(name, request_id, vector);
+    }
+
+    pub fn handle_target_request(
+        &mut self,
+        replica: &mut Replica,
+        id: ConnectionId,
+        request_id: u64,
+    ) {
+        if self.lost_frames == LostFrames::Resolved {
+            send_target(replica, id, request_id);
+        } else {
+            self.target_requests.push((id, request_id));
         }
-        self.recovery
-            .target_requests
-            .retain(|&(id, _)| self.replica.is_established(id));
+    }
+
+    pub fn tick(
+        &mut self,
+        replica: &mut Replica,
+        peers: &Peers,
+        lost_batches: &mut LostBatchRecovery,
+    ) {
+        self.target_requests
+            .retain(|&(id, _)| replica.is_established(id));
         // Two hubs may be recovering, so neither waits for the other's renewed target first.
-        let is_behind = |(name, peer): (&Arc<str>, &Peer)| self.is_waiting_for(name, peer, false);
-        match self.recovery.lost_batch_recovery {
-            LostBatchRecoveryStage::CatchingUp if !self.peers.iter().any(is_behind) => {
-                self.recovery.lost_batch_recovery = LostBatchRecoveryStage::Running;
-                self.lost_batch_recovery.request_listing();
+        let is_behind = |(name, peer): (&Arc<str>, &Peer)| {
+            self.is_required(replica, peer) && !self.targets.is_reached(replica, name)
+        };
+        match self.lost_frames {
+            LostFrames::AwaitingCatchUp if !peers.iter().any(is_behind) => {
+                self.lost_frames = LostFrames::Appending;
+                lost_batches.request_listing();
             }
-            LostBatchRecoveryStage::Running if self.lost_batch_recovery.is_idle() => {
-                self.recovery.lost_batch_recovery = LostBatchRecoveryStage::Complete;
-                for (id, request_id) in std::mem::take(&mut self.recovery.target_requests) {
-                    self.send_recovery_target(id, request_id);
+            LostFrames::Appending if lost_batches.is_idle() => {
+                self.lost_frames = LostFrames::Resolved;
+                for (id, request_id) in std::mem::take(&mut self.target_requests) {
+                    send_target(replica, id, request_id);
                 }
             }
             _ => {}
@@ -195,113 +261,186 @@ impl Hub {
     }
 
     /// Whether a deferred manifest is unreadable and may yet be repaired. It may have been visible before the start.
-    fn is_waiting_for_repair(&self) -> bool {
-        self.replica.storage.has_unreadable_deferral()
-            && !self.has_asked_every_member(self.recovery.start_time)
+    fn is_waiting_for_repair(&self, replica: &Replica, peers: &Peers) -> bool {
+        replica.storage.has_unreadable_deferral()
+            && !peers.has_asked_every_member(replica, self.start_time)
     }
 
-    /// Whether this hub holds the target of the peer `name`. With `awaits_renewal`, one that is being renewed does not count.
-    fn has_reached_target(&self, name: &str, awaits_renewal: bool) -> bool {
-        let recovery = &self.recovery;
-        let is_outdated = awaits_renewal
-            && recovery.needs_renewed_targets()
-            && recovery.renewals.contains_key(name);
-        !is_outdated
-            && recovery
-                .targets
-                .get(name)
-                .is_some_and(|target| self.replica.storage.durable.includes(target))
+    fn has_caught_up_with(&self, replica: &Replica, name: &str) -> bool {
+        let is_outdated = self.needs_renewed_targets() && self.targets.is_renewing(name);
+        !is_outdated && self.targets.is_reached(replica, name)
     }
 
-    fn is_waiting_for(&self, name: &str, peer: &Peer, awaits_renewal: bool) -> bool {
-        let is_early = (self.recovery.first_catch_up_time)
-            .is_none_or(|time| self.replica.get_age(time) < self.replica.tuning.recovery_timeout);
+    /// Whether the recovery cannot end without `peer`.
+    fn is_required(&self, replica: &Replica, peer: &Peer) -> bool {
+        let is_early = self
+            .first_catch_up_time
+            .is_none_or(|time| replica.get_age(time) < replica.tuning.recovery_timeout);
         // A peer that is connected but briefly silent is still alive: only the connection timeout gives it up.
-        let is_alive = peer.get_connection(&self.replica, Lane::Small).is_some();
+        let is_alive = peer.get_connection(replica, Lane::Small).is_some();
         // A removed peer that still has both connections is draining, and may hold what no member has yet.
-        let is_draining = is_alive && peer.get_connection(&self.replica, Lane::Bulk).is_some();
-        !self.has_reached_target(name, awaits_renewal)
-            && (is_draining
-                || (peer.may_connect() && (self.recovery.loss.is_some() || is_early || is_alive)))
+        let is_draining = is_alive && peer.get_connection(replica, Lane::Bulk).is_some();
+        is_draining || (peer.may_connect() && (self.has_loss() || is_early || is_alive))
     }
 
-    pub(super) fn list_awaited_peers(&self) -> Vec<String> {
-        let awaited = self
-            .peers
-            .iter()
-            .filter(|(name, peer)| self.is_waiting_for(name, peer, true));
+    pub fn list_awaited_peers(&self, replica: &Replica, peers: &Peers) -> Vec<String> {
+        let awaited = peers.iter().filter(|(name, peer)| {
+            self.is_required(replica, peer) && !self.has_caught_up_with(replica, name)
+        });
         awaited.map(|(name, _)| name.to_string()).collect()
     }
 
-    /// Ends the recovery if nothing more is awaited. Returns whether the hub has recovered.
-    pub(super) fn finish_recovery(&mut self) -> bool {
-        if self.recovery.needs_renewed_targets()
-            && std::mem::take(&mut self.replica.batch_repair.has_received_lost_batch)
-        {
-            // Its artifacts are in a stream of the hub that recovered it, possibly past that hub's target.
-            self.peers
-                .keys()
-                .cloned()
-                .collect::<Vec<_>>()
-                .into_iter()
-                .for_each(|name| self.request_recovery_target(name));
-        }
-        if self.recovery.first_catch_up_time.is_none()
+    /// Ends the recovery if nothing more is awaited, and the hub's other parts `are_ready`. Returns
+    /// whether the hub has recovered.
+    pub fn try_finish(&mut self, replica: &mut Replica, peers: &Peers, are_ready: bool) -> bool {
+        if self.first_catch_up_time.is_none()
             && self
-                .recovery
                 .targets
-                .keys()
-                .any(|name| self.has_reached_target(name, true))
+                .list_names()
+                .any(|name| self.has_caught_up_with(replica, name))
         {
-            self.recovery.first_catch_up_time = Some(self.replica.now);
+            self.first_catch_up_time = Some(replica.now);
         }
-        if !self.administration.unreadable_ids.is_empty() {
+        if self.phase == Phase::Complete {
+            return true;
+        }
+        let is_caught_up = are_ready
+            && self.lost_frames == LostFrames::Resolved
+            && !self.is_waiting_for_repair(replica, peers)
+            && replica.storage.is_gate_idle()
+            && !replica.storage.has_stalled_promotion()
+            && self.list_awaited_peers(replica, peers).is_empty();
+        if !is_caught_up {
             return false;
         }
-        if !self.recovery.is_complete
-            && self.recovery.lost_batch_recovery == LostBatchRecoveryStage::Complete
-            && !self.is_waiting_for_repair()
-            && self.replica.storage.is_gate_idle()
-            && !self.replica.storage.has_stalled_promotion()
-            && !self
-                .peers
-                .iter()
-                .any(|(name, peer)| self.is_waiting_for(name, peer, true))
-            && self.branches.has_recovered(&self.replica.store)
-            && (self.recovery.loss.is_none() || self.record_completion())
-        {
-            self.recovery.is_complete = true;
-            if self.recovery.loss.take().is_some() {
-                (self.recovery.recorded, self.recovery.completion_position) = (None, None);
-                // A checkpoint spares the next start a replay of the catch-up.
-                self.replica.storage.request_checkpoint();
+        match self.phase {
+            Phase::RepairingLoss(loss) => {
+                // After a failure the next poll tries again.
+                if let Ok(position) =
+                    replica.write_entry(|writer| writer.set_metadata(METADATA_KEY, COMPLETE.into()))
+                {
+                    self.set_phase(Phase::RecordingRepair(loss, position));
+                }
+                return false;
             }
-            self.record_position();
+            Phase::RecordingRepair(_, position) if !replica.storage.is_durable(position) => {
+                return false;
+            }
+            Phase::RecordingRepair(..) => {
+                self.recorder = PositionRecorder::default();
+                // A checkpoint spares the next start a replay of the catch-up.
+                replica.storage.request_checkpoint();
+            }
+            Phase::CatchingUp | Phase::Complete => {}
         }
-        self.recovery.is_complete
+        self.set_phase(Phase::Complete);
+        self.record_position(replica, peers, false);
+        true
     }
 
-    pub(super) fn describe_recovery(&self) -> String {
-        let (peers, backlog) = (self.list_awaited_peers().join(", "), self.count_backlog());
-        match (self.administration.unreadable_ids.first(), self.recovery.loss) {
-            (Some(id), _) => format!("the admin record {id} is damaged, and is being fetched from a peer"),
-            _ if peers.is_empty() && self.is_waiting_for_repair() => {
-                "a manifest is damaged, and is being fetched from a peer. If a hub is permanently lost, run \
-                 `weir cluster remove-hub`"
-                    .to_owned()
-            }
-            _ if peers.is_empty() && self.recovery.lost_batch_recovery != LostBatchRecoveryStage::Complete => {
-                "it is searching its log for artifacts whose batches are lost".to_owned()
-            }
-            (None, Some(loss)) => format!(
-                "{loss}, so it must catch up with every peer; it is waiting for {peers} ({backlog} batches behind). \
-                 If one of them is permanently lost, run `weir cluster remove-hub`"
-            ),
-            (None, None) if self.recovery.first_catch_up_time.is_none() => format!(
-                "only a peer can tell whether it was rolled back, so it must catch up with one of {peers} \
-                 ({backlog} batches behind). If all are permanently lost, run `weir cluster replace-hub`"
-            ),
-            (None, None) => format!("it is waiting for {peers} ({backlog} batches behind)"),
+    /// Records the position of a recovered hub: periodically, or at once if it `is_stopping`.
+    pub fn record_position(&mut self, replica: &mut Replica, peers: &Peers, is_stopping: bool) {
+        if self.phase == Phase::Complete && (is_stopping || self.recorder.is_due(replica.now)) {
+            self.recorder.record(replica, peers);
         }
+    }
+
+    pub fn describe_wait(&self, replica: &Replica, peers: &Peers) -> String {
+        let names = self.list_awaited_peers(replica, peers).join(", ");
+        let backlog = peers.count_backlog(replica);
+        if names.is_empty() && self.is_waiting_for_repair(replica, peers) {
+            "a manifest is damaged, and is being fetched from a peer. If a hub is permanently lost, \
+             run `weir cluster remove-hub`".to_owned()
+        } else if names.is_empty() && self.lost_frames != LostFrames::Resolved {
+            "it is searching its log for artifacts whose batches are lost".to_owned()
+        } else if let Some(loss) = self.get_loss() {
+            format!(
+                "{loss}, so it must catch up with every peer; it is waiting for {names} ({backlog} \
+                 batches behind). If one of them is permanently lost, run `weir cluster remove-hub`"
+            )
+        } else if self.first_catch_up_time.is_none() {
+            format!(
+                "only a peer can tell whether it was rolled back, so it must catch up with one of \
+                 {names} ({backlog} batches behind). If all are permanently lost, run \
+                 `weir cluster replace-hub`"
+            )
+        } else {
+            format!("it is waiting for {names} ({backlog} batches behind)")
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::NodeState;
+    use crate::hub::fixture::Fixture;
+    use crate::replica::fixture::{advance_clock, flush, take_messages};
+
+    fn connect_peer(hub: &mut Fixture, recovery: &mut Recovery, name: &str, state: NodeState) {
+        let state = PeerState {
+            state,
+            ..hub.connect_peer(name, &[]).1
+        };
+        recovery.handle_synchronize(
+            &mut hub.replica,
+            &name.into(),
+            hub.peers.get(name).unwrap(),
+            &state,
+        );
+    }
+
+    /// Returns whether the recovery ends at once, and whether it has ended after a minute.
+    fn try_finish_twice(hub: &mut Fixture, recovery: &mut Recovery) -> [bool; 2] {
+        [0, 60].map(|seconds| {
+            advance_clock(&mut hub.replica, Duration::from_secs(seconds));
+            recovery.try_finish(&mut hub.replica, &hub.peers, true)
+        })
+    }
+
+    #[test]
+    fn without_a_loss_one_peer_suffices_after_the_timeout() {
+        let mut hub = Fixture::new();
+        let mut recovery = Recovery::new(&hub.replica);
+        assert_eq!(try_finish_twice(&mut hub, &mut recovery), [false, false]);
+        connect_peer(&mut hub, &mut recovery, "hub-b", NodeState::Serving);
+        assert_eq!(try_finish_twice(&mut hub, &mut recovery), [false, true]);
+    }
+
+    #[test]
+    fn a_loss_needs_every_peer_and_a_durable_record_of_its_repair() {
+        let mut hub = Fixture::new();
+        let mut recovery = Recovery::new(&hub.replica);
+        recovery.check_local_state(
+            &mut hub.replica,
+            &mut hub.peers,
+            None,
+            &RecoveryReport::default(),
+        );
+        connect_peer(&mut hub, &mut recovery, "hub-b", NodeState::Serving);
+        assert_eq!(try_finish_twice(&mut hub, &mut recovery), [false, false]);
+        assert_eq!(recovery.phase, Phase::RepairingLoss(Loss::EmptyDisk));
+        connect_peer(&mut hub, &mut recovery, "hub-c", NodeState::Serving);
+        assert_eq!(try_finish_twice(&mut hub, &mut recovery), [false, false]);
+        flush(&mut hub.replica);
+        assert_eq!(try_finish_twice(&mut hub, &mut recovery), [true, true]);
+    }
+
+    #[test]
+    fn the_target_of_a_recovering_peer_counts_only_once_it_is_renewed() {
+        let mut hub = Fixture::new();
+        let mut recovery = Recovery::new(&hub.replica);
+        connect_peer(&mut hub, &mut recovery, "hub-b", NodeState::Recovering);
+        let Some((_, Message::RequestRecoveryTarget { request_id })) =
+            take_messages(&mut hub.replica).pop()
+        else {
+            panic!("no target was requested");
+        };
+        recovery.handle_target("hub-b".into(), request_id + 1, VersionVector::default());
+        assert_eq!(try_finish_twice(&mut hub, &mut recovery), [false, false]);
+        recovery.handle_target("hub-b".into(), request_id, VersionVector::default());
+        assert_eq!(try_finish_twice(&mut hub, &mut recovery), [false, true]);
     }
 }

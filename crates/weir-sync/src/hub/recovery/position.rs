@@ -2,13 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use weir_format::codec::{Reader, write_bytes, write_varint};
 use weir_format::{FormatError, VersionVector};
 use weir_store::LogPosition;
 
-use crate::{Action, Hub};
+use crate::hub::peers::Peers;
+use crate::replica::Replica;
+use crate::{Action, Time};
+
+/// The least time between two writes of the position file.
+const RECORD_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct RecordedPosition {
@@ -19,6 +25,20 @@ pub(super) struct RecordedPosition {
 }
 
 impl RecordedPosition {
+    pub fn capture(replica: &Replica, peers: &Peers) -> Self {
+        let vector = replica.storage.durable.clone();
+        // A batch that only the peer held may be permanently lost after it has recovered from a loss.
+        let peer_vectors = peers
+            .iter()
+            .map(|(name, peer)| (name.clone(), peer.get_announced().intersect(&vector)))
+            .collect();
+        Self {
+            vector,
+            log_position: replica.store.get_status().durable_position,
+            peer_vectors,
+        }
+    }
+
     pub fn encode(&self) -> Bytes {
         let mut output = Vec::new();
         self.vector.write_to(&mut output);
@@ -50,37 +70,24 @@ impl RecordedPosition {
     }
 }
 
-impl Hub {
-    pub(super) fn get_position(&self) -> RecordedPosition {
-        let vector = self.replica.storage.durable.clone();
-        // A batch that only the peer held may be permanently lost after it has recovered from a loss.
-        let peers = self
-            .peers
-            .iter()
-            .map(|(name, peer)| (name.clone(), peer.get_announced().intersect(&vector)));
-        let log_position = self.replica.store.get_status().durable_position;
-        RecordedPosition {
-            peer_vectors: peers.collect(),
-            vector,
-            log_position,
-        }
+/// Tells the driver when the position has changed.
+#[derive(Default)]
+pub(super) struct PositionRecorder {
+    recorded: Bytes,
+    next_time: Time,
+}
+
+impl PositionRecorder {
+    pub fn is_due(&self, now: Time) -> bool {
+        now >= self.next_time
     }
 
-    /// Records the position if it has changed, at most once in `recovery_timeout` until the hub stops.
-    pub(in crate::hub) fn record_position(&mut self) {
-        let is_due = self.recovery.recorded.as_ref().is_none_or(|&(_, time)| {
-            self.recovery.is_stopping
-                || self.replica.get_age(time) >= self.replica.tuning.recovery_timeout
-        });
-        if self.recovery.is_complete && is_due {
-            let position = self.get_position().encode();
-            let previous = self
-                .recovery
-                .recorded
-                .replace((position.clone(), self.replica.now));
-            if previous.is_none_or(|(recorded, _)| recorded != position) {
-                self.replica.push_action(Action::RecordPosition(position));
-            }
+    pub fn record(&mut self, replica: &mut Replica, peers: &Peers) {
+        self.next_time = replica.now + RECORD_INTERVAL;
+        let position = RecordedPosition::capture(replica, peers).encode();
+        if position != self.recorded {
+            self.recorded = position.clone();
+            replica.push_action(Action::RecordPosition(position));
         }
     }
 }

@@ -1,16 +1,20 @@
 //! Conditions that do not hold yet, indexed by the one thing that each is waiting for.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use weir_format::{Id, Origin};
 use weir_store::{Presence, Published, Store, StoreError};
 
-use crate::job::Output;
+use crate::hub::HubOutput;
 use crate::replica::Replica;
 use crate::{BatchHash, BatchIdentity, Condition, ConnectionId, Message, Time};
 
 /// The push that a condition belongs to: the asking peer's connection (`None` for this hub), and its number there.
 pub(super) type ConditionKey = (Option<ConnectionId>, u64);
+
+/// How long a condition is kept unless its hub repeats it.
+pub(super) const CONDITION_LIFETIME: Duration = Duration::from_secs(5);
 
 const FIRST_KEY: ConditionKey = (None, 0);
 const LAST_KEY: ConditionKey = (Some(ConnectionId::Inbound(u64::MAX)), u64::MAX);
@@ -64,7 +68,7 @@ impl Conditions {
         key: ConditionKey,
         condition: Condition,
     ) -> bool {
-        let expiry_time = replica.now + replica.tuning.connection_timeout;
+        let expiry_time = replica.now + CONDITION_LIFETIME;
         self.check_waiter(
             replica,
             key,
@@ -101,10 +105,13 @@ impl Conditions {
                 Some(_) if is_durable => waiter.condition.batch = None,
                 _ => {
                     if is_durable && self.hashing.insert((origin, sequence)) {
-                        replica.spawn_job(move |store| Output::BatchHashed {
-                            origin,
-                            sequence,
-                            result: hash_stored_batch(store, origin, sequence),
+                        replica.spawn_job(move |store| {
+                            HubOutput::BatchHashed {
+                                origin,
+                                sequence,
+                                result: hash_stored_batch(store, origin, sequence),
+                            }
+                            .into()
                         });
                     }
                     self.by_position.insert((origin, sequence, key), waiter);
@@ -204,5 +211,68 @@ impl Conditions {
         self.by_position
             .retain(|_, waiter| waiter.expiry_time > now);
         self.by_id.retain(|_, waiter| waiter.expiry_time > now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::job::Output;
+    use crate::replica::Role;
+    use crate::replica::fixture::{
+        add_connection, append_blob, create_hub_replica, flush, run_jobs, take_messages,
+    };
+
+    fn require_batch(batch: BatchIdentity) -> Condition {
+        Condition {
+            batch: Some(batch),
+            ..Condition::default()
+        }
+    }
+
+    #[test]
+    fn a_batch_is_confirmed_once_it_is_durable_and_only_with_its_hash() {
+        let (mut replica, mut conditions) = (create_hub_replica(), Conditions::default());
+        let id = add_connection(&mut replica, "hub-b", Role::Peer);
+        let batch = append_blob(&mut replica, b"content");
+        let other = BatchIdentity {
+            hash: BatchHash([0; 16]),
+            ..batch
+        };
+        assert!(!conditions.check(&mut replica, (Some(id), 1), require_batch(batch)));
+        let published = flush(&mut replica);
+        assert_eq!(conditions.wake(&mut replica, &published), [(Some(id), 1)]);
+        assert!(!conditions.check(&mut replica, (Some(id), 2), require_batch(other)));
+        assert_eq!(
+            take_messages(&mut replica),
+            [(
+                id,
+                Message::BatchMismatch {
+                    origin: batch.origin,
+                    sequence: 1
+                }
+            )]
+        );
+    }
+
+    #[test]
+    fn an_old_batch_is_hashed_from_the_log_by_one_job() {
+        let (mut replica, mut conditions) = (create_hub_replica(), Conditions::default());
+        let batch = append_blob(&mut replica, b"content");
+        flush(&mut replica);
+        replica.batch_hashes = Default::default();
+        let keys = [(None, 1), (None, 2)];
+        for key in keys {
+            assert!(!conditions.check(&mut replica, key, require_batch(batch)));
+        }
+        let Ok([Output::Hub(HubOutput::BatchHashed { result, .. })]) =
+            <[_; 1]>::try_from(run_jobs(&mut replica))
+        else {
+            panic!("expected one job");
+        };
+        assert_eq!(
+            conditions.finish_hash(&mut replica, batch.origin, 1, result),
+            keys
+        );
     }
 }

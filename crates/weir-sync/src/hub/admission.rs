@@ -1,0 +1,284 @@
+//! Which connections and pushes a [`Hub`] admits, given its state, its membership and its limits.
+
+use std::time::Duration;
+
+use weir_format::{Id, Kind, Lane};
+use weir_store::{StoreError, VerifiedRecords};
+
+use super::Hub;
+use super::peers::Peer;
+use super::pushes::{AdmittedPush, Caller};
+use crate::inbound::{PreparedPush, WirePush};
+use crate::replica::Role;
+use crate::{Access, ConnectionId, ErrorCode, Hello, NodeState, SyncError};
+
+/// An isolation shorter than this only delays pushes, since it is usually a burst of load.
+const ISOLATION_GRACE_PERIOD: Duration = Duration::from_millis(2500);
+
+impl Hub {
+    pub(super) fn handle_hello(
+        &mut self,
+        id: ConnectionId,
+        hello: &Hello,
+    ) -> Result<(), SyncError> {
+        let certified_hub = self.replica.check_hello(id, hello)?;
+        if let Some(secret) = &hello.token {
+            return self.admit_client(id, hello, secret);
+        }
+        let name = &hello.name;
+        let reason = if certified_hub.as_ref() != Some(name) {
+            format!("the connection has no token, and no certificate for the hub {name:?}")
+        } else if !self.peers.get(name).is_some_and(Peer::may_connect) {
+            format!("the hub {name:?} is not a member of this cluster")
+        } else {
+            self.replica
+                .send_welcome(id, Role::Peer, name.as_str().into(), hello);
+            self.attach_peer(id);
+            return Ok(());
+        };
+        Err(SyncError::new(ErrorCode::Unauthenticated, reason))
+    }
+
+    fn admit_client(
+        &mut self,
+        id: ConnectionId,
+        hello: &Hello,
+        secret: &str,
+    ) -> Result<(), SyncError> {
+        // A recovering hub takes nothing from a client but signed admin records, which is how an operator
+        // removes the peer that it is waiting for. It may not know a new token yet, so its refusal is retryable.
+        let token = self
+            .administration
+            .membership
+            .authenticate_token(secret, self.replica.unix_time);
+        let token = match (self.replica.get_state(), token) {
+            (NodeState::Recovering, Ok(token)) => token,
+            (_, token) if self.is_answering_clients() => token?,
+            _ => return Err(self.make_state_error()),
+        };
+        let role = Role::Client {
+            access: token.access,
+            token_hash: Some(token.hash),
+        };
+        let name = format!("{}/{}", token.name, hello.name);
+        self.replica.send_welcome(id, role, name.into(), hello);
+        if hello.lane == Lane::Small {
+            self.branches.attach_connection(&mut self.replica, id);
+            if self.is_answering_clients() {
+                self.administration.send_hub_changes(&mut self.replica, id);
+                self.replica.restart_missing_fetches(id);
+            }
+        }
+        Ok(())
+    }
+
+    fn is_answering_clients(&self) -> bool {
+        matches!(
+            self.replica.get_state(),
+            NodeState::Serving | NodeState::Isolated | NodeState::DiskFull
+        )
+    }
+
+    /// Closes the connections of clients that would be refused if they connected now.
+    pub(super) fn disconnect_invalid_clients(&mut self) {
+        let state_error = (!self.is_answering_clients()).then(|| self.make_state_error());
+        let is_recovering = self.replica.get_state() == NodeState::Recovering;
+        let mut refusals = Vec::new();
+        for (&id, connection) in &self.replica.connections {
+            let Role::Client {
+                token_hash: Some(hash),
+                ..
+            } = connection.role
+            else {
+                continue;
+            };
+            if let Some(error) = &state_error
+                && (!is_recovering || connection.is_following)
+            {
+                refusals.push((id, error.clone()));
+            } else if let Err(error) = self
+                .administration
+                .membership
+                .check_token(hash, self.replica.unix_time)
+            {
+                refusals.push((id, error));
+            }
+        }
+        for (id, error) in refusals {
+            self.replica.refuse(id, error);
+        }
+    }
+
+    pub(super) fn apply_admin_records(&mut self, ids: &[Id]) {
+        let previous_changes = self.administration.membership.list_hub_changes();
+        self.administration.apply_records(&mut self.replica, ids);
+        let membership = self.administration.membership.clone();
+        self.branches.set_membership(&membership);
+        self.peers.apply_membership(&self.replica, &membership);
+        self.disconnect_invalid_clients();
+        if membership.list_hub_changes() != previous_changes {
+            for id in self.replica.list_connections(Role::is_established) {
+                if self.replica.connections[&id].is_small_client() {
+                    self.administration.send_hub_changes(&mut self.replica, id);
+                }
+            }
+        }
+    }
+
+    pub(super) fn handle_wire_push(
+        &mut self,
+        id: ConnectionId,
+        push: WirePush,
+        result: Result<PreparedPush, StoreError>,
+    ) {
+        let Some(connection) = self.replica.connections.get(&id) else {
+            return;
+        };
+        let Role::Client { access, .. } = connection.role else {
+            return self.replica.refuse_message(id);
+        };
+        let caller = Caller {
+            connection: Some(id),
+            request_id: push.request_id,
+        };
+        let admitted = self.pushes.limits.register_push(
+            &self.replica,
+            caller,
+            connection.name.clone(),
+            connection.lane,
+            push.body.len(),
+        );
+        match access {
+            Access::Write => self.finish_push_verification(admitted, push, result),
+            Access::Read => admitted.reject(
+                &mut self.replica,
+                SyncError::new(ErrorCode::PermissionDenied, "the token is read-only"),
+            ),
+        }
+    }
+
+    pub(super) fn handle_local_push(
+        &mut self,
+        request_id: u64,
+        records: VerifiedRecords,
+        require_visible: bool,
+        sender: &str,
+    ) {
+        let caller = Caller {
+            connection: None,
+            request_id,
+        };
+        let admitted = self.pushes.limits.register_push(
+            &self.replica,
+            caller,
+            sender.into(),
+            Lane::Small,
+            records.body().len(),
+        );
+        match PreparedPush::new(&self.replica.store, records, require_visible) {
+            Ok(prepared) => self.admit_push(admitted, prepared),
+            Err(error) => admitted.reject(&mut self.replica, error.into()),
+        }
+    }
+
+    pub(super) fn finish_push_verification(
+        &mut self,
+        admitted: AdmittedPush,
+        push: WirePush,
+        result: Result<PreparedPush, StoreError>,
+    ) {
+        match result {
+            Ok(prepared) => self.admit_push(admitted, prepared),
+            Err(StoreError::MissingBase(base)) => match self.check_capacity(&admitted) {
+                Ok(()) => self.pushes.wait_for_base(admitted, push, base),
+                Err(error) => admitted.reject(&mut self.replica, error),
+            },
+            Err(error) => admitted.reject(&mut self.replica, error.into()),
+        }
+    }
+
+    fn admit_push(&mut self, mut admitted: AdmittedPush, prepared: PreparedPush) {
+        admitted.is_administrative = prepared.is_administrative();
+        match self.check_push(&admitted, &prepared.new_records) {
+            Ok(()) => self.pushes.queue_push(admitted, prepared),
+            Err(error) => admitted.reject(&mut self.replica, error),
+        }
+    }
+
+    fn check_push(
+        &self,
+        admitted: &AdmittedPush,
+        records: &VerifiedRecords,
+    ) -> Result<(), SyncError> {
+        self.check_capacity(admitted)?;
+        for artifact in records.artifacts() {
+            if artifact.reference().kind == Kind::Admin {
+                self.administration.verify_record(artifact.content())?;
+            } else {
+                self.quotas.check_sender(&self.replica, &admitted.sender)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_capacity(&self, admitted: &AdmittedPush) -> Result<(), SyncError> {
+        if !self.is_accepting_pushes(admitted.is_administrative) {
+            return Err(self.make_state_error());
+        }
+        admitted.check_limits(&self.replica)
+    }
+
+    pub(super) fn is_accepting_pushes(&self, is_administrative: bool) -> bool {
+        match self.replica.get_state() {
+            NodeState::Serving => true,
+            NodeState::Isolated | NodeState::Recovering if is_administrative => {
+                self.replica.storage.get_fault().is_none()
+            }
+            NodeState::Isolated => self.replica.get_state_age() < ISOLATION_GRACE_PERIOD,
+            _ => false,
+        }
+    }
+
+    /// Returns the error for a client that the hub's state keeps it from serving.
+    pub(super) fn make_state_error(&self) -> SyncError {
+        // A hub's full disk is not the client's, which should try another hub.
+        let code = match self.replica.storage.get_fault() {
+            Some(_) => ErrorCode::StorageFailure,
+            None => ErrorCode::Unavailable,
+        };
+        SyncError::new(
+            code,
+            self.describe_state()
+                .unwrap_or_else(|| "the hub cannot write".to_owned()),
+        )
+    }
+
+    /// Says why the hub is not serving.
+    pub(super) fn describe_state(&self) -> Option<String> {
+        let replica = &self.replica;
+        let description = match replica.get_state() {
+            NodeState::Serving => return None,
+            NodeState::Recovering => format!("is recovering: {}", self.describe_recovery()),
+            NodeState::Isolated => format!(
+                "lost its peers {} seconds ago, and cannot acknowledge a push alone",
+                replica.get_state_age().as_secs()
+            ),
+            NodeState::DiskFull | NodeState::Failed => format!(
+                "cannot write: {}",
+                replica.storage.describe_fault().unwrap_or_default()
+            ),
+            NodeState::Draining => "was removed, and is copying its data to two other hubs".into(),
+            NodeState::Removed => "was removed from the cluster".into(),
+        };
+        Some(format!("{} {description}", replica.name))
+    }
+
+    fn describe_recovery(&self) -> String {
+        match self.administration.get_unreadable_id() {
+            Some(id) => {
+                format!("the admin record {id} is damaged, and is being fetched from a peer")
+            }
+            None => self.recovery.describe_wait(&self.replica, &self.peers),
+        }
+    }
+}
