@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use crate::Membership;
 use crate::message::Report;
 use crate::reports::Reports;
-use crate::state::LogPosition;
+use crate::state::{LogPosition, Nodes};
 
 /// What a hub may have voted for or acknowledged before it started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,4 +105,20 @@ pub(crate) fn compute_bound(
         return Err(Blocker::LostEntries);
     }
     Ok(bound)
+}
+
+/// Returns what a hub that is below `position` waits for, if it has no leader.
+pub(crate) fn find_entry_blocker(
+    position: LogPosition,
+    voters: &Nodes,
+    reports: &Reports,
+    membership: &Membership,
+) -> Blocker {
+    let holders = reports.list_holders(position);
+    let has_voting_holder = voters.values().any(|voter| holders.contains(voter));
+    // A learner is elected only with every voter's vote.
+    if !has_voting_holder && reports.count_lost(voters, membership) > 0 {
+        return Blocker::LostEntries;
+    }
+    Blocker::AwaitedHubs(holders)
 }

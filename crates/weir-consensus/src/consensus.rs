@@ -11,7 +11,7 @@ use weir_protocol::{BranchRecord, TipPosition};
 use weir_store::StoreError;
 use weir_store::disk::Disk;
 
-use crate::bound::{Blocker, LowerBound, compute_bound};
+use crate::bound::{Blocker, LowerBound, compute_bound, find_entry_blocker};
 use crate::formation::{find_abandonment_reason, find_blocker, plan_group};
 use crate::log::{LOG_FILE_NAME, LoadedLog, Log, LogWriter, load_log};
 use crate::message::{Consent, Message, Probe, ProbePurpose, RaftEnvelope, Report};
@@ -493,7 +493,13 @@ impl Consensus {
                     .as_mut()
                     .expect("only a hub with a log needs a bound");
                 replica.node.adopt_bound(bound);
-                Blocker::AwaitedHubs(self.reports.list_holders(bound.position))
+                let voters = &replica.node.get_state().configuration.voters;
+                find_entry_blocker(
+                    bound.position,
+                    voters,
+                    &self.reports,
+                    &self.environment.membership,
+                )
             }
             Err(blocker) => blocker,
         });

@@ -54,12 +54,17 @@ impl Reports {
             .filter_map(|report| report.log.as_ref())
     }
 
-    /// Whether so many of `voters` are lost or revoked that the others are no majority.
-    pub(crate) fn is_majority_lost(&self, voters: &Nodes, membership: &Membership) -> bool {
+    /// Returns how many of `voters` are lost or revoked.
+    pub(crate) fn count_lost(&self, voters: &Nodes, membership: &Membership) -> usize {
         let lost_voters = voters
             .iter()
             .filter(|&(&id, name)| self.is_lost(id, name) || membership.revoked.contains(name));
-        !voters.is_empty() && 2 * lost_voters.count() >= voters.len()
+        lost_voters.count()
+    }
+
+    /// Whether so many of `voters` are lost or revoked that the others are no majority.
+    pub(crate) fn is_majority_lost(&self, voters: &Nodes, membership: &Membership) -> bool {
+        !voters.is_empty() && 2 * self.count_lost(voters, membership) >= voters.len()
     }
 
     /// Returns the hubs whose logs reach `position`.

@@ -148,17 +148,17 @@ fn test_one_of_two_voters_with_an_unapplied_promotion_does_not_continue_alone() 
     cluster.assert_progress("abc");
 }
 
-/// Leaves the entry that promotes `d` on `d` alone, by a power loss of the leader before its own flush.
+/// Leaves the entry that promotes `d` on `d` alone, by a rollback of the leader.
 fn lose_promotion_on_all_voters() -> Cluster {
     let mut cluster = Cluster::form_group("abc", 0);
     cluster.add_hub('d');
     cluster.get_hub('d').consensus.set_serving(false);
     cluster.assert_progress("abcd");
     cluster.get_hub('d').consensus.set_serving(true);
-    cluster.get_hub('a').holds_flushes = true;
+    let image = cluster.copy_disk('a');
     cluster.run_until("ad", |cluster| cluster.get_status('d').is_reconfiguring);
     cluster.network.clear();
-    cluster.restart_hub('a');
+    cluster.restore_hub('a', &image);
     cluster
 }
 
