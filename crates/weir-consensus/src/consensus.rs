@@ -12,7 +12,7 @@ use weir_store::StoreError;
 use weir_store::disk::Disk;
 
 use crate::bound::{Blocker, LowerBound, compute_bound, find_entry_blocker};
-use crate::formation::{find_abandonment_reason, find_blocker, plan_group};
+use crate::formation::{find_abandonment_reason, find_blocker, make_consent, plan_group};
 use crate::log::{LOG_FILE_NAME, LoadedLog, Log, LogWriter, load_log};
 use crate::message::{Consent, Message, Probe, ProbePurpose, RaftEnvelope, Report};
 use crate::replica::{BoundState, Environment, Replica, replace_other_voter};
@@ -41,6 +41,8 @@ pub struct Consensus {
     abandoned: Consent,
     /// Whether the hub's store was restored from a backup, and it has not been in an established group since.
     is_restored: bool,
+    /// The newest epoch of a record in the hub's store, as of its last poll without a log.
+    stored_epoch: u64,
     /// The nonce of the coordinator to which the hub last consented.
     coordinator_nonce: Option<u64>,
     reports: Reports,
@@ -73,6 +75,7 @@ impl Consensus {
             raft_id: random.random_range(1..=RaftId::MAX),
             abandoned: Consent::default(),
             is_restored: false,
+            stored_epoch: 0,
             coordinator_nonce: None,
             reports: Reports::new(random.random()),
             random,
@@ -276,6 +279,10 @@ impl Consensus {
             Some(replica) => replica.get_status(&self.environment, &self.reports),
             None => ConsensusStatus::default(),
         };
+        status.known_epoch = status
+            .epoch
+            .max(self.stored_epoch)
+            .max(self.abandoned.abandoned_epoch);
         status.flush_error = self.writer.get_error().map(str::to_owned);
         if !status.has_reached_bound && status.leader.is_none() {
             match &self.blocker {
@@ -337,10 +344,7 @@ impl Consensus {
             .expect("only a hub with a log abandons it");
         let epoch = replica.node.get_epoch();
         self.is_restored &= !replica.node.summarize_log().is_established;
-        self.abandoned = Consent {
-            abandoned_epoch: epoch,
-            records: replica.node.get_state().list_records(),
-        };
+        self.abandoned = make_consent(replica.node.get_log());
         replica.abandon_group(&mut self.outputs);
         self.outputs.push(Output::make_warning(format!(
             "discarding the tip log of epoch {epoch}: {reason}"
@@ -514,6 +518,7 @@ impl Consensus {
             ..
         } = &self.environment;
         let own_report = self.make_report(host, self.can_consent(&options.name));
+        self.stored_epoch = own_report.stored_position.epoch;
         self.blocker = find_blocker(&options.name, &own_report, &self.reports, membership);
         let Some(plan) = plan_group(&options.name, &own_report, &self.reports, membership) else {
             return Ok(());

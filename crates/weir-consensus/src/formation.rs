@@ -10,9 +10,10 @@ use weir_format::Id;
 use weir_protocol::{BranchRecord, BranchState, TipPosition};
 
 use crate::bound::Blocker;
-use crate::message::{LogSummary, Report};
+use crate::log::Log;
+use crate::message::{Consent, LogSummary, Report};
 use crate::reports::Reports;
-use crate::state::{Configuration, LogPosition, RaftId, ReplicatedState};
+use crate::state::{Command, Configuration, LogPosition, RaftId, ReplicatedState};
 use crate::{MAX_VOTER_COUNT, MIN_VOTER_COUNT, Membership};
 
 /// The index of the snapshot with which a group starts. A group is established once a later entry has committed.
@@ -29,6 +30,27 @@ pub(crate) struct GroupPlan {
     pub(crate) known_epoch: u64,
 }
 
+/// Returns what a hub that abandons `log` contributes to the next group.
+pub(crate) fn make_consent(log: &Log) -> Consent {
+    let mut consent = Consent {
+        abandoned_epoch: log.epoch,
+        records: log.state.list_records(),
+        last_position: log.state.position,
+        applied_index: log.state.position.index,
+        unapplied_records: Vec::new(),
+    };
+    for entry in log.list_entries_after(consent.applied_index) {
+        consent.last_position = LogPosition {
+            term: entry.term,
+            index: entry.index,
+        };
+        if let Command::SetBranches { records, .. } = Command::from_entry(entry) {
+            consent.unapplied_records.extend(records);
+        }
+    }
+    consent
+}
+
 /// Returns the group that the coordinator `name`, whose state is `own_report`, may form.
 pub(crate) fn plan_group(
     name: &str,
@@ -43,6 +65,7 @@ pub(crate) fn plan_group(
         return None;
     }
     let mut plan = GroupPlan::default();
+    let mut consents = Vec::new();
     for member in &membership.members {
         let report = if member == name {
             own_report
@@ -60,14 +83,22 @@ pub(crate) fn plan_group(
                 .insert(report.raft_id, member.clone());
         }
         plan.known_epoch = plan.known_epoch.max(consent.abandoned_epoch);
-        for record in &consent.records {
-            plan.known_epoch = plan.known_epoch.max(record.position.epoch);
-            let newest = plan.records.get(&record.branch);
-            if newest.is_none_or(|(newest, _)| newest.position < record.position) {
-                plan.records
-                    .insert(record.branch.clone(), (record.clone(), member.clone()));
-            }
-        }
+        plan.add_records(&consent.records, member);
+        consents.push((consent, member));
+    }
+    // The newest log may end with acknowledged entries, unless a commit that another hub stored contradicts them.
+    let (newest, holder) = consents
+        .into_iter()
+        .max_by_key(|(consent, _)| (consent.abandoned_epoch, consent.last_position))?;
+    let applied_position = TipPosition {
+        epoch: newest.abandoned_epoch,
+        index: newest.applied_index,
+    };
+    let mut records = plan.records.values();
+    if records.all(|(record, _)| {
+        record.position <= applied_position || newest.unapplied_records.contains(record)
+    }) {
+        plan.add_records(&newest.unapplied_records, holder);
     }
     Some(plan)
 }
@@ -104,6 +135,17 @@ pub(crate) fn find_blocker(
 }
 
 impl GroupPlan {
+    fn add_records(&mut self, records: &[BranchRecord], holder: &str) {
+        for record in records {
+            self.known_epoch = self.known_epoch.max(record.position.epoch);
+            let newest = self.records.get(&record.branch);
+            if newest.is_none_or(|(newest, _)| newest.position < record.position) {
+                self.records
+                    .insert(record.branch.clone(), (record.clone(), holder.to_owned()));
+            }
+        }
+    }
+
     /// Returns each tip, with a hub on which it is visible.
     pub(crate) fn list_tips(&self) -> impl Iterator<Item = (Id, &String)> {
         let records = self.records.values();

@@ -146,6 +146,11 @@ pub(crate) struct Consent {
     pub(crate) abandoned_epoch: u64,
     /// The committed records of that group and of the hub's store.
     pub(crate) records: Vec<BranchRecord>,
+    /// The end of that group's log on the hub.
+    pub(crate) last_position: LogPosition,
+    pub(crate) applied_index: u64,
+    /// The records of the entries after `applied_index`, in order. A lost leader may have acknowledged them.
+    pub(crate) unapplied_records: Vec<BranchRecord>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -263,6 +268,9 @@ impl Report {
         if let Some(consent) = &self.consent {
             write_varint(output, consent.abandoned_epoch);
             write_records(output, consent.records.iter());
+            consent.last_position.write_to(output);
+            write_varint(output, consent.applied_index);
+            write_records(output, consent.unapplied_records.iter());
         }
     }
 
@@ -293,6 +301,9 @@ impl Report {
             report.consent = Some(Consent {
                 abandoned_epoch: read_counter(reader, "abandoned epoch")?,
                 records: read_records(reader)?,
+                last_position: LogPosition::read_from(reader)?,
+                applied_index: read_counter(reader, "applied index")?,
+                unapplied_records: read_records(reader)?,
             });
         }
         Ok(report)

@@ -37,6 +37,8 @@ impl Role {
 pub struct ConsensusStatus {
     /// The group's epoch, or 0 while the hub is joining.
     pub epoch: u64,
+    /// The highest epoch of the hub's present or abandoned log, or of its stored tips. A rebuild must exceed it.
+    pub known_epoch: u64,
     /// The Raft term.
     pub term: u64,
     /// This hub's role.
@@ -49,7 +51,7 @@ pub struct ConsensusStatus {
     pub learners: Vec<String>,
     /// The hubs whose reports a restarted hub needs: the voters, and any that a recent change added or removed.
     pub required_reporters: Vec<String>,
-    /// Whether the voters are changing: an entry that changes them is unapplied, or the last one removed or replaced one.
+    /// Whether a new configuration is unapplied, or the removal of a voter is unfinished.
     pub is_reconfiguring: bool,
     /// The hubs that this one waits for, to obtain its lower bound or to form a group.
     pub awaited_hubs: Vec<String>,

@@ -78,6 +78,10 @@ impl Node {
         self.raw.store().epoch
     }
 
+    pub(crate) fn get_log(&self) -> &Log {
+        self.raw.store()
+    }
+
     pub(crate) fn get_state(&self) -> &ReplicatedState {
         &self.raw.store().state
     }

@@ -143,3 +143,36 @@ fn test_branch_adopts_its_heads_once_for_each_protection() {
         );
     }
 }
+
+#[test]
+fn test_rebuild_keeps_an_entry_whose_commit_the_survivor_never_learned() {
+    let mut cluster = Cluster::form_group("ab", 0);
+    let tip = cluster.propose_tip('a');
+    cluster.deliver_matching(|packet| packet.to == 'b');
+    cluster.deliver_matching(|packet| packet.to == 'a');
+    assert_eq!(cluster.get_tip('a'), Some(tip));
+    cluster.network.clear();
+    cluster.wipe_hub('a');
+    cluster.restart_hub('b');
+    cluster.rebuild_group();
+    cluster.wait_for_leader("ab");
+    assert_eq!(cluster.get_tip('a'), Some(tip));
+}
+
+#[test]
+fn test_rebuild_prefers_a_stored_commit_to_a_longer_log_that_lacks_it() {
+    let mut cluster = Cluster::form_group("abc", 0);
+    for _ in 0..5 {
+        cluster.propose_tip('a');
+    }
+    cluster.network.clear();
+    cluster.assert_progress("bc");
+    cluster.network.clear();
+    let store = cluster.get_hub('b').store.clone();
+    cluster.wipe_hub('b');
+    cluster.wipe_hub('c');
+    cluster.get_hub('b').store = store.clone();
+    cluster.rebuild_group();
+    cluster.wait_for_leader("abc");
+    assert_eq!(cluster.get_tip('a'), store.record.unwrap().get_tip());
+}
