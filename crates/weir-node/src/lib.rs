@@ -18,6 +18,7 @@ mod leaf;
 mod metrics;
 pub mod provision;
 mod storage;
+mod tcp;
 pub mod tls;
 mod unix_socket;
 

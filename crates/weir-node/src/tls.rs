@@ -103,7 +103,9 @@ fn build_server_name(hub_name: &str) -> io::Result<ServerName<'static>> {
 /// A certificate of another cluster or another hub fails with [`io::ErrorKind::PermissionDenied`].
 pub async fn connect_to_hub(config: ClientTlsConfig, hub: &HubAddress) -> io::Result<ClientStream> {
     let server_name = build_server_name(&hub.name)?;
-    let socket = prepare_socket(TcpStream::connect(&hub.address).await?)?;
+    // Only a hub has a client certificate, and it reaches its peers directly.
+    let allows_proxy = !config.client_auth_cert_resolver.has_certs();
+    let socket = prepare_socket(crate::tcp::connect_tcp(&hub.address, allows_proxy).await?)?;
     TlsConnector::from(config).connect(server_name, socket).await.map_err(|error| {
         match error.get_ref().and_then(|cause| cause.downcast_ref()) {
             Some(rustls::Error::InvalidCertificate(cause)) => io::Error::new(
