@@ -1,5 +1,5 @@
 #!/bin/bash
-# Lints and type-checks the Python client, validates the OpenAPI document, and runs the client
+# Lints and type-checks the Python clients, validates the OpenAPI document, and runs the clients
 # and the curl commands of docs/http-api.md against a temporary cluster.
 # Usage: examples/check.sh [WEIR_BINARY]   (default: a debug build of this checkout)
 set -euo pipefail
@@ -24,7 +24,7 @@ trap '"$weir" cluster down --directory "$directory" >/dev/null || true; rm -rf "
 config=$directory/client.toml
 
 # The system interpreter has none of the packages above, so this also checks the client's imports.
-WEIR_CLIENT_CONFIG=$config timeout 120 python3 -m unittest
+WEIR_BINARY=$weir WEIR_CLIENT_CONFIG=$config timeout 120 python3 -m unittest
 timeout 60 python3 weir_client.py "$config" push -m "Add the client" weir_client.py | grep '"visible"'
 timeout 60 python3 weir_client.py "$config" follow --from-start --count 1 | grep '"parents"'
 

@@ -32,12 +32,13 @@ WAIT_SECONDS = 10
 
 
 class WeirError(Exception):
-    """An error document that a hub returned."""
+    """An error document that a hub or a daemon returned."""
 
     def __init__(self, error: JsonObject) -> None:
         super().__init__(f"{error['code']}: {error['message']}")
         self.code: str = error["code"]
         self.retryable: bool = error["retryable"]
+        self.fields = error
 
 
 @dataclass
