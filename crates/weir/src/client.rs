@@ -4,12 +4,14 @@ use std::cell::RefCell;
 
 use serde_json::value::to_raw_value;
 use weir_lib::location::{LeafLock, Location};
-use weir_lib::operations::{Access, Operation, RetryRecord, run_operation};
+use weir_lib::operations::{Access, Operation, OperationRecord, run_operation};
 use weir_lib::{ApiResult, Context, ErrorCode, Leaf, Session};
 use weir_node::Connectivity;
 
+use crate::console::write_stdout;
 use crate::daemon::client::{DaemonClient, Dispatch};
 use crate::daemon::protocol::{Request, VERSION};
+use crate::spool::SpoolGuard;
 
 /// One command's access to a leaf. It keeps its connection, or the open leaf, between operations.
 pub struct LeafClient<'a> {
@@ -17,14 +19,15 @@ pub struct LeafClient<'a> {
     context: Context,
     daemon: RefCell<DaemonClient<'a>>,
     local_leaf: RefCell<Option<LocalLeaf>>,
-    /// The records of the operations that have returned their final outcome.
-    finished_records: RefCell<Vec<RetryRecord>>,
+    /// The record of each operation that has ended, with its error code.
+    finished_records: RefCell<Vec<(OperationRecord, Option<ErrorCode>)>>,
 }
 
 /// A leaf that this process owns.
 struct LocalLeaf {
     leaf: Leaf,
     _lock: LeafLock,
+    spool: SpoolGuard,
 }
 
 impl Drop for LocalLeaf {
@@ -51,23 +54,31 @@ impl<'a> LeafClient<'a> {
     /// Runs `operation` and returns its result.
     pub fn run<R: Operation>(&self, operation: &R) -> ApiResult<R::Output> {
         let result = self.dispatch_operation(operation);
-        let is_final = result
-            .as_ref()
-            .err()
-            .is_none_or(|error| error.code == ErrorCode::MergeConflict);
-        if is_final && operation.keeps_retry_record() {
-            let record = RetryRecord::locate(operation, &self.location.tree_root, &self.context);
-            self.finished_records.borrow_mut().push(record);
+        if operation.keeps_record() {
+            let record =
+                OperationRecord::locate(operation, &self.location.tree_root, &self.context);
+            let error_code = result.as_ref().err().map(|error| error.code);
+            self.finished_records
+                .borrow_mut()
+                .push((record, error_code));
         }
         result
     }
 
-    /// Records that the outcome is printed, so that the same command line is a new command.
-    pub fn acknowledge_outcome(self) {
+    /// Releases the leaf and delivers the rest of the output. The same command line is a new command
+    /// after that.
+    pub fn acknowledge_outcome(self) -> ApiResult<()> {
         drop(self.local_leaf);
-        for record in self.finished_records.into_inner() {
-            record.remove();
+        write_stdout(&[])?;
+        for (record, error_code) in self.finished_records.into_inner() {
+            // The outcome is printed, so this cannot become the command's error.
+            if let Err(error) = record.acknowledge_outcome(error_code) {
+                self.context.report_notice(&format!(
+                    "the same command will count as a retry of this one: {error}"
+                ));
+            }
         }
+        Ok(())
     }
 
     fn dispatch_operation<R: Operation>(&self, operation: &R) -> ApiResult<R::Output> {
@@ -76,8 +87,13 @@ impl<'a> LeafClient<'a> {
             Access::Network => Connectivity::Client,
         };
         let mut local_leaf = self.local_leaf.borrow_mut();
-        if connectivity == Connectivity::Client {
-            local_leaf.take_if(|local| local.leaf.connectivity != connectivity);
+        if let Some(local) = &*local_leaf {
+            let must_connect =
+                connectivity == Connectivity::Client && local.leaf.connectivity != connectivity;
+            if must_connect || local.spool.has_output() {
+                *local_leaf = None;
+                write_stdout(&[])?;
+            }
         }
         let local = match &*local_leaf {
             Some(local) => local,
@@ -89,6 +105,7 @@ impl<'a> LeafClient<'a> {
                     Dispatch::Locked(lock) => local_leaf.insert(LocalLeaf {
                         leaf: Leaf::open(&lock, connectivity, &self.context)?,
                         _lock: lock,
+                        spool: SpoolGuard::new(&self.location.leaf_directory),
                     }),
                 }
             }
@@ -111,6 +128,7 @@ impl<'a> LeafClient<'a> {
             timeout_seconds: has_timeout.then(|| self.context.get_timeout().as_secs_f64()),
             progress: environment.shows_progress,
             caller: Some(environment.tree_caller.clone()),
+            keep_record: true,
             version: Some(VERSION.to_owned()),
         }
     }

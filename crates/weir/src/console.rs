@@ -13,12 +13,8 @@ const SIGPIPE_EXIT_STATUS: i32 = 141;
 
 /// Writes all of `bytes` to stdout. For a terminal, control characters are escaped.
 pub fn write_stdout(bytes: &[u8]) -> io::Result<()> {
-    let mut stdout = io::stdout().lock();
-    let escaped = stdout.is_terminal().then(|| escape_stream(bytes));
-    match stdout
-        .write_all(escaped.as_deref().unwrap_or(bytes))
-        .and_then(|()| stdout.flush())
-    {
+    let escaped = io::stdout().is_terminal().then(|| escape_stream(bytes));
+    match crate::spool::write_output(escaped.as_deref().unwrap_or(bytes)) {
         // The reader has all that it needs, as in `weir log | head`. End quietly, as SIGPIPE would.
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {
             std::process::exit(SIGPIPE_EXIT_STATUS)

@@ -16,6 +16,7 @@ mod logging;
 mod memory;
 mod output;
 mod process;
+mod spool;
 mod usage;
 
 use std::ffi::OsString;

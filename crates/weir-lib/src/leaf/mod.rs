@@ -21,9 +21,11 @@ use self::sink::OutboxSink;
 use self::trees::TreeCache;
 pub(crate) use self::wait::WithoutMajority;
 use crate::context::Context;
-use crate::location::LeafLock;
+use crate::location::{LeafLock, is_trusted_user};
 use crate::operations::{DEFAULT_BRANCH, migrate_unlanded_commits};
-use crate::{ApiError, ApiResult, ErrorCode, HubClient, LocalQueries};
+use crate::{ApiError, ApiResult, ErrorCode, HubClient, LocalQueries, PathContext};
+use std::os::unix::fs::MetadataExt;
+use weir_os::files::allow_absence;
 
 /// The store, network connection and working trees of one leaf.
 pub struct Leaf {
@@ -40,7 +42,10 @@ impl Leaf {
     /// Recovers the leaf that `lock` guards. Keep the lock until after [`Leaf::close`].
     pub fn open(lock: &LeafLock, connectivity: Connectivity, context: &Context) -> ApiResult<Self> {
         let directory = lock.get_leaf_directory().to_owned();
-        if !directory.join(LEAF_CONFIG_FILE).exists() {
+        let config_path = directory.join(LEAF_CONFIG_FILE);
+        let Some(config_metadata) =
+            allow_absence(config_path.metadata()).with_path(&config_path)?
+        else {
             let message = format!(
                 "{} has no {LEAF_CONFIG_FILE}, so it is not a leaf",
                 directory.display()
@@ -48,6 +53,16 @@ impl Leaf {
             return Err(ApiError::new(ErrorCode::NotARepository, message).with_hint(
                 "run the `weir clone` or `weir worktree add` that was interrupted again",
             ));
+        };
+        // The configuration names the hubs and the CA, so its owner decides who receives the token.
+        if context.environment.token.is_some() && !is_trusted_user(config_metadata.uid()) {
+            let message = format!(
+                "{} belongs to another user (uid {}), so WEIR_TOKEN is not sent to its hubs",
+                config_path.display(),
+                config_metadata.uid()
+            );
+            return Err(ApiError::new(ErrorCode::Forbidden, message)
+                .with_hint("unset WEIR_TOKEN, or run the command as that user"));
         }
         let node = LeafHandle::open(
             &directory,

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use weir_format::Id;
 
 use super::branch::check_branch_choice;
-use super::retry::{Attempt, RetryRecord};
+use super::record::OperationRecord;
 use super::revision::{CURRENT_REVISION, is_relative_to_current, wait_for_revision};
 use super::unlanded::UnlandedSet;
 use super::{Access, Operation, build_usage_error};
@@ -54,12 +54,12 @@ impl Operation for CheckoutRequest {
         Access::Network
     }
 
-    fn keeps_retry_record(&self) -> bool {
+    fn keeps_record(&self) -> bool {
         self.revision.as_deref().is_some_and(is_relative_to_current)
     }
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<CheckoutResult> {
-        let record = &RetryRecord::locate(self, session.tree_root, context);
+        let record = &OperationRecord::locate(self, session.tree_root, context);
         let new_branch = self.new_branch.as_deref();
 
         let Some(revision_text) = &self.revision else {
@@ -69,9 +69,10 @@ impl Operation for CheckoutRequest {
             return set_branch(branch, session, context);
         };
         let start_time = Instant::now();
-        let revision = match is_relative_to_current(revision_text) {
-            true => resolve_ancestor(revision_text, record, session, context)?,
-            false => wait_for_revision(revision_text, session, context)?,
+        let revision = if self.keeps_record() {
+            resolve_ancestor(revision_text, record, session, context)?
+        } else {
+            wait_for_revision(revision_text, session, context)?
         };
         if let Some(branch) = new_branch {
             check_branch_choice(branch, Some(revision.id), session, context)?;
@@ -90,8 +91,12 @@ impl Operation for CheckoutRequest {
                 .branch
                 .clone(),
         };
-        let file_count = update_tree(revision.id, Some(&branch), self.force, session, context)
-            .inspect_err(|error| record.remove_after(error))?;
+        let update = || update_tree(revision.id, Some(&branch), self.force, session, context);
+        let file_count = if self.keeps_record() {
+            record.run_attempt(Some(revision.id), session, context, |_| update())?
+        } else {
+            update()?
+        };
         if let Some(id) = previous_id
             && id != revision.id
             && let Some(target) = UnlandedSet::of_tree(session).find_branch(id)?
@@ -118,28 +123,19 @@ impl Operation for CheckoutRequest {
 /// Resolves `text`, such as `HEAD~1`, as the first attempt did, so that a retry goes no further back.
 fn resolve_ancestor(
     text: &str,
-    record: &RetryRecord,
+    record: &OperationRecord,
     session: &Session,
     context: &Context,
 ) -> ApiResult<Revision> {
-    let start_id = session.get_current_id(context)?;
-    if let Some(id) = start_id.filter(|_| {
-        record
-            .read_attempt()
-            .is_some_and(|attempt| attempt.target_id == start_id)
-    }) {
+    if let Some(id) = record.read_attempt()?.and_then(|attempt| attempt.target_id)
+        && session.get_current_id(context)? == Some(id)
+    {
         return Ok(Revision {
             id,
             head_count: None,
         });
     }
-    let revision = wait_for_revision(text, session, context)?;
-    session.leaf.check_caller(context)?;
-    record.write_attempt(Attempt {
-        start_id,
-        target_id: Some(revision.id),
-    })?;
-    Ok(revision)
+    wait_for_revision(text, session, context)
 }
 
 fn set_branch(branch: &str, session: &Session, context: &Context) -> ApiResult<CheckoutResult> {

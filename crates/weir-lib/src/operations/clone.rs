@@ -80,6 +80,12 @@ fn build_config(options: &CloneOptions, context: &Context) -> ApiResult<ClientCo
         )
         .with_hint("add one to the file, or set WEIR_TOKEN"));
     }
+    // The file's token may allow more than the one that replaces it.
+    if let Some(token) = &context.environment.token
+        && *token != config.token
+    {
+        config.token.clear();
+    }
     if let Some(hub_name) = &options.hub_name {
         config.preferred_hub = Some(config.find_hub(hub_name)?.name.clone());
     }

@@ -8,9 +8,8 @@ use weir_history::RecordSink;
 use weir_sync::is_landing_head;
 
 use super::branch::refresh_branch;
-use super::intent::CommitIntent;
 use super::outcome::{CommitOutcome, CommitResult};
-use super::retry::{Attempt, RetryRecord};
+use super::record::{Attempt, OperationRecord};
 use super::revision::{CURRENT_REVISION, wait_for_revision};
 use super::{Access, Operation};
 use crate::context::Context;
@@ -40,42 +39,20 @@ impl Operation for CloseRequest {
         }
     }
 
-    fn keeps_retry_record(&self) -> bool {
+    fn keeps_record(&self) -> bool {
         true
     }
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<CommitResult> {
-        let record = &RetryRecord::locate(self, session.tree_root, context);
-        let start_id = session.get_current_id(context)?;
-        // A retry must not close a head that the branch has gained since the first attempt.
-        let revision = match record
-            .read_attempt()
-            .filter(|attempt| attempt.start_id == start_id)
-        {
-            Some(Attempt {
-                target_id: Some(id),
-                ..
-            }) => {
-                context.report_notice(&format!(
-                    "finishing an interrupted run of this command, which chose {id:.12}"
-                ));
-                Revision {
-                    id,
-                    head_count: None,
-                }
-            }
-            _ => wait_for_revision(&self.revision, session, context)?,
-        };
+        let record = &OperationRecord::locate(self, session.tree_root, context);
+        let revision = select_head(&self.revision, record, session, context)?;
         if self.revision == CURRENT_REVISION {
             require_own_commit(revision.id, session, context)?;
         }
-        session.leaf.check_caller(context)?;
         let start_time = Instant::now();
-        let attempt = Attempt {
-            start_id,
-            target_id: Some(revision.id),
-        };
-        let id = record.run_attempt(attempt, || close_head(revision, session, context))?;
+        let id = record.run_attempt(Some(revision.id), session, context, |attempt| {
+            close_head(revision, attempt.time_microseconds, session, context)
+        })?;
         CommitOutcome {
             id,
             changed_file_count: 0,
@@ -83,6 +60,49 @@ impl Operation for CloseRequest {
         }
         .finish(self.push, session, context)
     }
+}
+
+/// Resolves `text`. A retry must not close a head that the branch has gained since the first attempt.
+fn select_head(
+    text: &str,
+    record: &OperationRecord,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<Revision> {
+    let start_id = session.get_current_id(context)?;
+    let attempt = record
+        .read_attempt()?
+        .filter(|attempt| attempt.start_id == start_id);
+    let Some(Attempt {
+        target_id: Some(id),
+        awaits_push,
+        ..
+    }) = attempt
+    else {
+        return wait_for_revision(text, session, context);
+    };
+    // The caller knows that the first close exists, so this may be a retry or a new command.
+    if awaits_push && let Some(closing_id) = session.leaf.queries.find_closing_manifest(id)? {
+        let head_id = wait_for_revision(text, session, context)?.id;
+        if head_id != id && head_id != closing_id {
+            session.push_manifest(closing_id, context)?;
+            record.remove_attempt()?;
+            let message = format!(
+                "an earlier run of this command has closed {id:.12}, and the branch has since \
+                 gained the head {head_id:.12}"
+            );
+            return Err(ApiError::new(ErrorCode::InvalidState, message)
+                .with_hint(format!("to close that too, run `weir close {head_id:.12}`"))
+                .with_detail("id", closing_id));
+        }
+    }
+    context.report_notice(&format!(
+        "finishing an interrupted run of this command, which chose {id:.12}"
+    ));
+    Ok(Revision {
+        id,
+        head_count: None,
+    })
 }
 
 /// Fails if `HEAD` is the commit from which the tree's branch starts, and so is another branch's head.
@@ -100,7 +120,12 @@ fn require_own_commit(id: Id, session: &Session, context: &Context) -> ApiResult
 }
 
 /// Returns the manifest that closes `revision`, and writes it if there is none.
-fn close_head(revision: Revision, session: &Session, context: &Context) -> ApiResult<Id> {
+fn close_head(
+    revision: Revision,
+    time_microseconds: i64,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<Id> {
     let queries = &session.leaf.queries;
     let branch = queries
         .history()
@@ -127,7 +152,7 @@ fn close_head(revision: Revision, session: &Session, context: &Context) -> ApiRe
     match queries.find_closing_manifest(revision.id)? {
         Some(id) => Ok(id),
         None if queries.store().is_head(revision.id)? => {
-            write_closing_manifest(revision.id, branch, session, context)
+            write_closing_manifest(revision.id, branch, time_microseconds, session, context)
         }
         None => {
             let message = format!(
@@ -142,18 +167,18 @@ fn close_head(revision: Revision, session: &Session, context: &Context) -> ApiRe
 fn write_closing_manifest(
     head_id: Id,
     branch: String,
+    time_microseconds: i64,
     session: &Session,
     context: &Context,
 ) -> ApiResult<Id> {
     let message = format!("Close {head_id:.12}");
-    let intent = CommitIntent::record(&message, session, context)?;
     let header = ManifestHeader {
         parents: vec![head_id],
         closed: true,
         branch,
         author: context.environment.author.clone(),
-        time_microseconds: intent.description.time_microseconds,
-        message: message.clone(),
+        time_microseconds,
+        message,
         ..ManifestHeader::default()
     };
     let manifest = session

@@ -8,12 +8,11 @@ use weir_format::path::is_within;
 
 use super::branch::{check_branch_choice, check_new_name};
 use super::history::load_merge_bases;
-use super::intent::{CommitIntent, check_message};
 use super::new_directory::is_incomplete;
 use super::outcome::{CommitOutcome, CommitResult};
-use super::retry::{Attempt, RetryRecord};
+use super::record::{Attempt, OperationRecord};
 use super::status::ChangeRecord;
-use super::{Access, Operation};
+use super::{Access, Operation, check_message};
 use crate::context::Context;
 use crate::leaf::Session;
 use crate::{ApiError, ApiResult, ErrorCode, LocalPath};
@@ -84,13 +83,13 @@ impl Operation for CommitRequest {
         }
     }
 
-    fn keeps_retry_record(&self) -> bool {
-        !self.push
+    fn keeps_record(&self) -> bool {
+        true
     }
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<CommitResult> {
         check_message(self.message.as_deref())?;
-        let record = &RetryRecord::locate(self, session.tree_root, context);
+        let record = &OperationRecord::locate(self, session.tree_root, context);
         let start_time = Instant::now();
         let state = session.get_tree_state(context)?;
         if let Some(branch) = &self.branch
@@ -103,48 +102,22 @@ impl Operation for CommitRequest {
         }
         let paths = session.to_tree_paths(&self.paths, context)?;
         // With `--push`, a repeat always has work to do, so it needs no record to be told from a new command.
-        let is_repeatable = self.push || record.read_attempt().is_some();
-        if !is_repeatable {
-            record.write_attempt(Attempt {
-                start_id: None,
-                target_id: None,
-            })?;
-        }
-        let result = select_message(self, session, context).and_then(|message| {
-            // The commit would be a new root with none of the repository's files, and the newest head of its branch.
-            if session.get_current_id(context)?.is_none() && is_incomplete(session.tree_root) {
-                return Err(ApiError::new(
-                    ErrorCode::InvalidState,
-                    "this working tree's first checkout has not finished",
-                )
-                .with_hint(
-                    "run the `weir clone` or `weir worktree add` that was interrupted again",
-                ));
+        let is_repeatable = self.push || record.read_attempt()?.is_some();
+        let (id, changed_file_count) = record.run_attempt(None, session, context, |attempt| {
+            match commit_tree(self, &paths, attempt, session, context) {
+                Ok(commit) => Ok((commit.id, commit.changes.len())),
+                Err(error)
+                    if is_repeatable
+                        && matches!(
+                            error.code,
+                            ErrorCode::NothingToCommit | ErrorCode::NotFound | ErrorCode::Usage
+                        ) =>
+                {
+                    find_repeated_commit(self, paths, session, context)?.ok_or(error)
+                }
+                Err(error) => Err(error),
             }
-            let intent = CommitIntent::record(&message, session, context)?;
-            let request = weir_worktree::CommitRequest {
-                description: intent.description,
-                branch: self.branch.as_deref(),
-                paths: &paths,
-            };
-            session.use_tree(context, "Reading files", |tree, tree_context| {
-                tree.commit(tree_context, request)
-            })
-        });
-        let (id, changed_file_count) = match result {
-            Ok(commit) => Ok((commit.id, commit.changes.len())),
-            Err(error)
-                if is_repeatable
-                    && matches!(
-                        error.code,
-                        ErrorCode::NothingToCommit | ErrorCode::NotFound | ErrorCode::Usage
-                    ) =>
-            {
-                find_repeated_commit(self, paths, session, context)?.ok_or(error)
-            }
-            Err(error) => Err(error),
-        }
-        .inspect_err(|error| record.remove_after(error))?;
+        })?;
         CommitOutcome {
             id,
             changed_file_count,
@@ -152,6 +125,32 @@ impl Operation for CommitRequest {
         }
         .finish(self.push, session, context)
     }
+}
+
+fn commit_tree(
+    request: &CommitRequest,
+    paths: &[Vec<u8>],
+    attempt: Attempt,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<weir_worktree::Commit> {
+    let message = select_message(request, session, context)?;
+    // The commit would be a new root with none of the repository's files, and the newest head of its branch.
+    if session.get_current_id(context)?.is_none() && is_incomplete(session.tree_root) {
+        return Err(ApiError::new(
+            ErrorCode::InvalidState,
+            "this working tree's first checkout has not finished",
+        )
+        .with_hint("run the `weir clone` or `weir worktree add` that was interrupted again"));
+    }
+    let request = weir_worktree::CommitRequest {
+        description: attempt.describe_commit(&message, context),
+        branch: request.branch.as_deref(),
+        paths,
+    };
+    session.use_tree(context, "Reading files", |tree, tree_context| {
+        tree.commit(tree_context, request)
+    })
 }
 
 fn select_message(

@@ -5,18 +5,16 @@ use std::time::Instant;
 use serde::{Deserialize, Serialize};
 use weir_format::{Id, validate_branch};
 use weir_protocol::{BranchRecord, LandingOutcome, LandingRequest, RefusalReason};
-
 use weir_worktree::{MergeCommit, MergeRequest};
 
 use super::checkout::update_tree;
 use super::history::merge_with_history;
-use super::intent::check_message;
 use super::merge::build_conflict_error;
 use super::outcome::CommitResult;
 use super::revision::require_current_id;
 use super::status::require_clean_tree;
 use super::unlanded::UnlandedSet;
-use super::{Access, DEFAULT_BRANCH, Operation};
+use super::{Access, DEFAULT_BRANCH, Operation, check_message};
 use crate::leaf::WithoutMajority;
 use crate::{ApiError, ApiResult, Context, ErrorCode, Session};
 

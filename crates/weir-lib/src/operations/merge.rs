@@ -9,12 +9,11 @@ use weir_worktree::{MergeCommit, MergeOutcome};
 
 use super::head_selection::select_heads;
 use super::history::merge_with_history;
-use super::intent::{CommitIntent, check_message};
 use super::outcome::{CommitOutcome, CommitResult};
-use super::retry::{Attempt, RetryRecord};
+use super::record::OperationRecord;
 use super::revision::wait_for_revision;
 use super::status::{ConflictRecord, format_conflicts};
-use super::{Access, Operation, build_usage_error};
+use super::{Access, Operation, build_usage_error, check_message};
 use crate::context::Context;
 use crate::leaf::Session;
 use crate::text::format_count;
@@ -80,12 +79,12 @@ impl Operation for MergeRequest {
         Access::Network
     }
 
-    fn keeps_retry_record(&self) -> bool {
+    fn keeps_record(&self) -> bool {
         true
     }
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<MergeResult> {
-        let record = &RetryRecord::locate(self, session.tree_root, context);
+        let record = &OperationRecord::locate(self, session.tree_root, context);
         if self.revisions.is_empty() && !self.all_heads {
             return Err(build_usage_error("`revisions` or `all_heads` is required"));
         }
@@ -113,19 +112,20 @@ impl Operation for MergeRequest {
         }
         let start_time = Instant::now();
         let previous_id = session.get_current_id(context)?;
-        let intent = record_intent(self.message.as_deref(), session, context)?;
-        let commit = if self.no_commit {
-            MergeCommit::Pending
-        } else {
-            select_merge_commit(intent.as_ref())
-        };
-        let request = weir_worktree::MergeRequest {
-            others: &others,
-            keep_all_parents,
-            branch: None,
-            commit,
-        };
-        let outcome = apply_merge(request, record, session, context)?;
+        let outcome = record.run_attempt(None, session, context, |attempt| {
+            let commit = match &self.message {
+                Some(message) => MergeCommit::Described(attempt.describe_commit(message, context)),
+                None if self.no_commit => MergeCommit::Pending,
+                None => MergeCommit::Deterministic,
+            };
+            let request = weir_worktree::MergeRequest {
+                others: &others,
+                keep_all_parents,
+                branch: None,
+                commit,
+            };
+            merge_with_history(request, session, context)
+        })?;
         self.build_result(outcome, previous_id, start_time, session, context)
     }
 }
@@ -180,28 +180,13 @@ impl Operation for AbortMergeRequest {
     }
 }
 
-pub(super) fn apply_merge(
-    request: weir_worktree::MergeRequest<'_>,
-    record: &RetryRecord,
-    session: &Session,
-    context: &Context,
-) -> ApiResult<MergeOutcome> {
-    record.run_attempt(
-        Attempt {
-            start_id: session.get_current_id(context)?,
-            target_id: None,
-        },
-        || merge_with_history(request, session, context),
-    )
-}
-
 /// Returns the outcome of an earlier attempt that left its result in the files, conflicted or uncommitted.
 pub(super) fn find_pending_outcome(
-    record: &RetryRecord,
+    record: &OperationRecord,
     session: &Session,
     context: &Context,
 ) -> ApiResult<Option<MergeOutcome>> {
-    let Some(attempt) = record.read_attempt() else {
+    let Some(attempt) = record.read_attempt()? else {
         return Ok(None);
     };
     let state = session.get_tree_state(context)?;
@@ -215,23 +200,6 @@ pub(super) fn find_pending_outcome(
             changed_file_count: merge.count_changed_files(),
             conflicts: merge.conflicts,
         }))
-}
-
-/// A merge without a message is deterministic, and has no time of its own.
-pub(super) fn record_intent<'a>(
-    message: Option<&'a str>,
-    session: &Session,
-    context: &'a Context,
-) -> ApiResult<Option<CommitIntent<'a>>> {
-    message
-        .map(|message| CommitIntent::record(message, session, context))
-        .transpose()
-}
-
-pub(super) fn select_merge_commit<'a>(intent: Option<&CommitIntent<'a>>) -> MergeCommit<'a> {
-    intent.map_or(MergeCommit::Deterministic, |intent| {
-        MergeCommit::Described(intent.description)
-    })
 }
 
 /// Returns `outcome` as a commit, or its conflicts as an error.

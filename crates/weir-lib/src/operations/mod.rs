@@ -14,7 +14,6 @@ pub mod git;
 mod head_selection;
 pub mod heads;
 mod history;
-mod intent;
 pub mod land;
 pub mod log;
 pub mod merge;
@@ -22,9 +21,9 @@ mod new_directory;
 mod outcome;
 pub mod pull;
 pub mod push;
+mod record;
 mod registry;
 pub mod restore;
-mod retry;
 pub mod revert;
 mod revision;
 pub mod scope;
@@ -41,10 +40,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_node::Connectivity;
 
-pub use self::intent::get_time_microseconds;
 pub use self::outcome::CommitResult;
+pub use self::record::{OperationRecord, get_time_microseconds};
 pub use self::registry::{OPERATION_NAMES, OperationVisitor, visit_operation};
-pub use self::retry::RetryRecord;
 pub use self::unlanded::UnlandedCommit;
 pub(crate) use self::unlanded::migrate_unlanded_commits;
 use crate::{ApiError, ApiResult, Context, ErrorCode, LocalPath, Session};
@@ -65,8 +63,8 @@ pub trait Operation: Serialize + DeserializeOwned {
     /// Returns what the operation uses.
     fn get_access(&self) -> Access;
 
-    /// Returns whether the operation writes a [`RetryRecord`], which its caller must remove.
-    fn keeps_retry_record(&self) -> bool {
+    /// Returns whether the operation writes an [`OperationRecord`], which its caller acknowledges.
+    fn keeps_record(&self) -> bool {
         false
     }
 
@@ -119,4 +117,15 @@ pub fn run_operation<R: Operation>(
 /// Returns the error for parameters that are incomplete or contradict each other.
 fn build_usage_error(message: &str) -> ApiError {
     ApiError::new(ErrorCode::Usage, message)
+}
+
+/// Fails if `message` is blank. That is usually an unset variable, and could never be amended.
+fn check_message(message: Option<&str>) -> ApiResult<()> {
+    if message.is_some_and(|text| text.trim().is_empty()) {
+        return Err(
+            ApiError::new(ErrorCode::Usage, "the message of -m is blank")
+                .with_hint("describe the change with `-m MESSAGE`"),
+        );
+    }
+    Ok(())
 }

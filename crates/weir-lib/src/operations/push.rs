@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use weir_format::{Id, escape_path};
 use weir_protocol::{LandingOutcome, LandingRequest};
 
+use super::record::OperationRecord;
 use super::unlanded::{UnlandedCommit, UnlandedSet};
 use super::{Access, Operation};
 use crate::leaf::WithoutMajority;
@@ -65,7 +66,12 @@ impl Operation for PushRequest {
             UnlandedSet::of_imports(session),
             UnlandedSet::of_tree(session),
         ];
-        push_and_land(&sets, session, context)
+        let records = OperationRecord::list_awaiting_push(session.tree_root)?;
+        let result = push_and_land(&sets, session, context)?;
+        for record in records {
+            record.remove_attempt()?;
+        }
+        Ok(result)
     }
 }
 

@@ -6,12 +6,11 @@ use serde::{Deserialize, Serialize};
 use weir_format::Id;
 
 use super::history::run_with_history;
-use super::intent::{CommitIntent, check_message};
 use super::merge::{find_pending_outcome, finish_merge};
 use super::outcome::{CommitOutcome, CommitResult};
-use super::retry::{Attempt, RetryRecord};
+use super::record::{Attempt, OperationRecord};
 use super::revision::wait_for_revision;
-use super::{Access, Operation};
+use super::{Access, Operation, check_message};
 use crate::context::Context;
 use crate::leaf::Session;
 use crate::{ApiError, ApiResult, ErrorCode};
@@ -25,6 +24,9 @@ pub struct RevertRequest {
     pub revision: String,
     /// The commit message. It has a default.
     pub message: Option<String>,
+    /// Whether to wait until two hubs have acknowledged the revert.
+    #[serde(default)]
+    pub push: bool,
 }
 
 impl Operation for RevertRequest {
@@ -35,27 +37,26 @@ impl Operation for RevertRequest {
         Access::Network
     }
 
-    fn keeps_retry_record(&self) -> bool {
+    fn keeps_record(&self) -> bool {
         true
     }
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<CommitResult> {
         check_message(self.message.as_deref())?;
-        let record = &RetryRecord::locate(self, session.tree_root, context);
+        let record = &OperationRecord::locate(self, session.tree_root, context);
 
         // This comes first, so that if `REV` already means an earlier attempt's revert, that attempt's record exists.
         let mut target_id = wait_for_revision(&self.revision, session, context)?.id;
         let start_time = Instant::now();
         let start_id = session.get_current_id(context)?;
-        // A daemon that was paused must not go on beside, or after, the retry of a caller that has timed out.
-        session.leaf.check_caller(context)?;
         if let Some(outcome) = find_pending_outcome(record, session, context)? {
-            return finish_merge(outcome, start_time, false, session, context);
+            return finish_merge(outcome, start_time, self.push, session, context);
         }
         if let Some(Attempt {
             start_id: earlier_start_id,
             target_id: Some(earlier_target_id),
-        }) = record.read_attempt()
+            ..
+        }) = record.read_attempt()?
         {
             let history = session.leaf.queries.history();
             if earlier_start_id == start_id {
@@ -75,23 +76,17 @@ impl Operation for RevertRequest {
                         changed_file_count,
                         start_time,
                     }
-                    .finish(false, session, context);
+                    .finish(self.push, session, context);
                 }
             }
         }
         let message = format_revert_message(self, target_id, session)?;
-        let intent = CommitIntent::record(&message, session, context)?;
-        let outcome = record.run_attempt(
-            Attempt {
-                start_id,
-                target_id: Some(target_id),
-            },
-            || {
-                run_with_history(session, context, |tree, tree_context| {
-                    tree.revert(tree_context, target_id, Some(intent.description))
-                })
-            },
-        );
+        let outcome = record.run_attempt(Some(target_id), session, context, |attempt| {
+            let description = attempt.describe_commit(&message, context);
+            run_with_history(session, context, |tree, tree_context| {
+                tree.revert(tree_context, target_id, Some(description))
+            })
+        });
         let outcome = outcome.map_err(|error| match error.code {
             ErrorCode::NothingToCommit => ApiError::new(
                 error.code,
@@ -100,7 +95,7 @@ impl Operation for RevertRequest {
             .with_hint("run `weir log` to see whether they are reverted already"),
             _ => error,
         })?;
-        finish_merge(outcome, start_time, false, session, context)
+        finish_merge(outcome, start_time, self.push, session, context)
     }
 }
 

@@ -104,7 +104,7 @@ pub fn run_leaf_command(command: LeafCommand, context: &Context) -> ApiResult<u8
         Ok(()) => 0,
         Err(error) => context.report_error(&error),
     };
-    client.acknowledge_outcome();
+    client.acknowledge_outcome()?;
     Ok(exit_status)
 }
 

@@ -16,6 +16,9 @@ pub struct RevertArguments {
     revision: String,
     #[command(flatten)]
     message: MessageOption,
+    /// Wait until two hubs have acknowledged the revert
+    #[arg(long)]
+    push: bool,
 }
 
 /// Runs `revert`.
@@ -27,6 +30,7 @@ pub fn run_revert(
     let request = RevertRequest {
         revision: arguments.revision,
         message: arguments.message.join_paragraphs(),
+        push: arguments.push,
     };
     context.print_output(&client.run(&request)?, |result| {
         format_commit("Reverted with", result)

@@ -187,6 +187,8 @@ impl<'a> DaemonClient<'a> {
                     caller.write_output(&read_payload(connection, byte_count)?)?
                 }
                 Reply::Committed(id) => state.committed_id = Some(id),
+                // The client locates the record itself, and deletes no path that a daemon names.
+                Reply::Record(_) => {}
                 Reply::Callback(callback) => {
                     let (payload, error) = match callbacks.run_callback(&callback) {
                         Ok(payload) => (payload, None),

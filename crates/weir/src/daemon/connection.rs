@@ -74,8 +74,9 @@ impl Connection {
         match *state {
             ConnectionState::Idle | ConnectionState::Running => *state = ConnectionState::Idle,
             ConnectionState::Closing | ConnectionState::Closed => {
-                *state = ConnectionState::Closed;
-                self.stream.shutdown(Shutdown::Both)?;
+                *state = ConnectionState::Idle;
+                drop(state);
+                self.close_when_idle();
             }
         }
         Ok(())

@@ -11,7 +11,8 @@ use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
 use weir_lib::location::{FileIdentity, Location, is_trusted_user};
 use weir_lib::operations::{
-    Access, OPERATION_NAMES, Operation, OperationVisitor, run_operation, visit_operation,
+    Access, OPERATION_NAMES, Operation, OperationRecord, OperationVisitor, run_operation,
+    visit_operation,
 };
 use weir_lib::{ApiError, ApiResult, Context, Environment, ErrorCode, Leaf, PathContext, Session};
 
@@ -20,7 +21,7 @@ use super::base_cache::BaseCacheSizer;
 use super::connection::Connection;
 use super::ownership::LeafOwnership;
 use super::protocol::{
-    DaemonStatus, Request, STATUS_OPERATION, STOP_OPERATION, VERSION, hash_token,
+    DaemonStatus, Reply, Request, STATUS_OPERATION, STOP_OPERATION, VERSION, hash_token,
 };
 use super::remote_caller::RemoteCaller;
 use crate::arguments::convert_seconds;
@@ -62,15 +63,29 @@ impl RequestHandler {
             };
             self.ownership.exit_if_replaced();
             connection.start_request()?;
-            let result = catch_unwind(AssertUnwindSafe(|| self.run_request(&request, connection)));
-            connection.finish_request(result.unwrap_or_else(|_| Err(build_panic_error())))?;
+            let mut record = None;
+            let result = catch_unwind(AssertUnwindSafe(|| {
+                self.run_request(&request, connection, &mut record)
+            }))
+            .unwrap_or_else(|_| Err(build_panic_error()));
+            let error_code = result.as_ref().err().map(|error| error.code);
+            // This precedes the reply, since the next request may come on another connection.
+            if let Some(record) = record
+                && !connection.is_disconnected()
+                && let Err(error) = record.acknowledge_outcome(error_code)
+            {
+                tracing::warn!(%error, "cannot update the record of an operation");
+            }
+            connection.finish_request(result)?;
         }
     }
 
+    /// Sets `record` if the daemon is to acknowledge the outcome for the client.
     fn run_request(
         &self,
         request: &Request,
         connection: &Arc<Connection>,
+        record: &mut Option<OperationRecord>,
     ) -> ApiResult<Box<RawValue>> {
         if request.operation == STOP_OPERATION {
             (&*self.stop_sender).write_all(&[0])?;
@@ -92,6 +107,7 @@ impl RequestHandler {
             leaf,
             request,
             connection,
+            record,
         };
         if request.operation == STATUS_OPERATION {
             call.check_token()?;
@@ -112,6 +128,7 @@ struct OperationCall<'a> {
     leaf: &'a Leaf,
     request: &'a Request,
     connection: &'a Arc<Connection>,
+    record: &'a mut Option<OperationRecord>,
 }
 
 impl OperationVisitor for OperationCall<'_> {
@@ -141,6 +158,15 @@ impl OperationVisitor for OperationCall<'_> {
         let tree_root = access.resolve_directory(tree)?;
         self.check_leaf(&tree_root)?;
         let context = self.build_context(&tree_root, access)?;
+        if operation.keeps_record() {
+            let record = OperationRecord::locate(&operation, &tree_root, &context);
+            if self.request.keep_record {
+                self.connection
+                    .send_reply(&Reply::Record(record.get_path().into()), &[])?;
+            } else {
+                *self.record = Some(record);
+            }
+        }
         let session = Session::new(self.leaf, &tree_root);
         Ok(encode_result(&run_operation(
             &operation, &session, &context,

@@ -48,6 +48,9 @@ pub struct Request {
     pub timeout_seconds: Option<f64>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub progress: bool,
+    /// Whether the client deletes the operation's record, instead of the daemon.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keep_record: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub caller: Option<weir_worktree::Caller>,
     /// The [`VERSION`] that the daemon must have.
@@ -69,6 +72,8 @@ pub enum Reply<T = ()> {
     },
     /// The operation has made this manifest durable.
     Committed(Id),
+    /// The path of the operation's record, for a request with `keep_record`.
+    Record(LocalPath),
     /// The operation continues when the client has sent a [`CallbackResult`].
     Callback(Callback),
     /// The last reply to a request that succeeded.

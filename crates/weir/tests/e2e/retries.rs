@@ -188,3 +188,50 @@ fn retry_reports_the_conflicts_that_the_first_attempt_left() {
         agent.run_json(&["merge", "--abort"]);
     }
 }
+
+#[test]
+fn close_after_one_that_timed_out_never_succeeds_with_a_head_left_open() {
+    let cluster = Cluster::start(2);
+    let [alice, bob] = ["alice", "bob"].map(|name| cluster.clone_agent(name, &[]));
+    let root_id = commit_file(&alice, "file", "root");
+    for branch in ["pushed", "not-pushed"] {
+        bob.run_json(&["checkout", &root_id, "--new-branch", branch]);
+        alice.run_json(&["wait", &commit_file(&bob, "file", "first")]);
+        let arguments = ["close", branch, "--push"];
+        cluster.stop();
+        alice
+            .try_json(&["close", branch, "--push", "--timeout", "0.2"])
+            .expect_error(4, "outcome_unknown");
+        cluster.restart();
+        alice.run_json(&["wait", &commit_file(&bob, "file", "second")]);
+        let count_open_heads = || {
+            let heads = alice.run_json(&["leaves", "--open", "--branch", branch]);
+            collect_field(&heads["leaves"], "id").len()
+        };
+        if branch == "pushed" {
+            alice.run_json(&["push"]);
+        } else {
+            alice.try_json(&arguments).expect_error(1, "invalid_state");
+        }
+        assert_eq!(count_open_heads(), 1);
+        alice.run_json(&arguments);
+        assert_eq!(count_open_heads(), 0);
+    }
+}
+
+#[test]
+fn revert_whose_push_timed_out_is_finished_by_the_same_command() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    commit_file(&agent, "file", "good");
+    commit_file(&agent, "file", "bad");
+    cluster.stop();
+    let error = agent
+        .try_json(&["revert", "HEAD", "--push", "--timeout", "0.2"])
+        .expect_error(4, "outcome_unknown");
+    cluster.restart();
+    let document = agent.run_json(&["revert", "HEAD", "--push"]);
+    assert_eq!(document["id"], error["id"]);
+    assert_eq!(document["acknowledged_by"].as_array().unwrap().len(), 2);
+    assert_eq!(agent.read_file("file"), "good");
+}

@@ -1,0 +1,255 @@
+//! What an operation remembers until its caller has seen its outcome, so that a retry has its effect
+//! only once.
+//!
+//! Some operations change the meaning of their own parameters: after `revert HEAD`, `HEAD` is the
+//! revert. And a leaf sends a commit to a hub while its own write runs, so after a failure the hubs
+//! may have a commit that the leaf lacks; with the same time, the retry makes the same manifest.
+//!
+//! The process that runs an operation writes the record, and the caller deletes it. So an operation
+//! that finds its record is a retry, whichever process was killed and when.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use serde_json::{Value, json};
+use weir_format::{Id, Kind};
+use weir_node::LEAF_DIRECTORY;
+use weir_os::files::allow_absence;
+use weir_worktree::Description;
+
+use super::Operation;
+use crate::{ApiError, ApiResult, Context, ErrorCode, PathContext, Session};
+
+const LINK_PREFIX: &str = "operation-";
+
+/// Returns the wall clock as a manifest's time.
+pub fn get_time_microseconds() -> i64 {
+    SystemTime::UNIX_EPOCH
+        .elapsed()
+        .unwrap_or_default()
+        .as_micros() as i64
+}
+
+/// The record of one request by one author in one working tree. It is a symlink whose target is an
+/// encoded attempt, since one system call creates that whole.
+pub struct OperationRecord {
+    link_path: PathBuf,
+}
+
+/// What an attempt has decided.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Attempt {
+    /// The manifest that was checked out.
+    pub start_id: Option<Id>,
+    /// What the `revision` of `revert`, `close` or `checkout` meant.
+    pub target_id: Option<Id>,
+    /// The time of its commit.
+    pub time_microseconds: i64,
+    /// Whether the caller has been told that the commit exists, and that only its push remains.
+    pub awaits_push: bool,
+}
+
+impl OperationRecord {
+    /// Locates the record of `request`. Another timeout does not make it another request.
+    pub fn locate<R: Operation>(request: &R, tree_root: &Path, context: &Context) -> Self {
+        let key = compute_key(request, &context.environment.author);
+        let name = format!("{LINK_PREFIX}{key:.16}");
+        OperationRecord {
+            link_path: tree_root.join(LEAF_DIRECTORY).join(name),
+        }
+    }
+
+    /// Returns the path of the record, which need not exist.
+    pub fn get_path(&self) -> &Path {
+        &self.link_path
+    }
+
+    /// Records that the caller has the outcome, which is a success or else `error_code`. After a
+    /// final one, the same request is a new operation.
+    pub fn acknowledge_outcome(&self, error_code: Option<ErrorCode>) -> ApiResult<()> {
+        match error_code {
+            None | Some(ErrorCode::MergeConflict) => self.remove_attempt(),
+            Some(ErrorCode::OutcomeUnknown) => match self.read_attempt()? {
+                Some(attempt) => self.write_attempt(Attempt {
+                    awaits_push: true,
+                    ..attempt
+                }),
+                None => Ok(()),
+            },
+            Some(_) => Ok(()),
+        }
+    }
+
+    /// Returns the records of a working tree whose operations a push completes.
+    pub(super) fn list_awaiting_push(tree_root: &Path) -> ApiResult<Vec<Self>> {
+        let directory = tree_root.join(LEAF_DIRECTORY);
+        let mut records = Vec::new();
+        for entry in fs::read_dir(&directory).with_path(&directory)? {
+            let name = entry.with_path(&directory)?.file_name();
+            let link_path = directory.join(&name);
+            let record = OperationRecord { link_path };
+            if name.as_encoded_bytes().starts_with(LINK_PREFIX.as_bytes())
+                && record
+                    .read_attempt()?
+                    .is_some_and(|attempt| attempt.awaits_push)
+            {
+                records.push(record);
+            }
+        }
+        Ok(records)
+    }
+
+    /// Returns the earlier attempt whose final outcome the caller has not seen, if there is one.
+    pub(super) fn read_attempt(&self) -> ApiResult<Option<Attempt>> {
+        let target = allow_absence(fs::read_link(&self.link_path)).with_path(&self.link_path)?;
+        // Only a record that was never fsynced can be malformed, and it may as well be absent.
+        Ok(target.and_then(|target| Attempt::decode(target.to_str()?)))
+    }
+
+    /// Records an attempt from the checked-out manifest, and calls `make_change` with it. An error
+    /// names the commit that the attempt may have published.
+    pub(super) fn run_attempt<T>(
+        &self,
+        target_id: Option<Id>,
+        session: &Session,
+        context: &Context,
+        make_change: impl FnOnce(Attempt) -> ApiResult<T>,
+    ) -> ApiResult<T> {
+        context.get_caller().check_tree_access(session.tree_root)?;
+        let start_id = session.get_current_id(context)?;
+        // A daemon that was paused must not go on beside the retry of a caller that has timed out.
+        session.leaf.check_caller(context)?;
+        let attempt = match self.read_attempt()? {
+            Some(earlier) if earlier.start_id == start_id && earlier.target_id == target_id => {
+                earlier
+            }
+            _ => {
+                let attempt = Attempt {
+                    start_id,
+                    target_id,
+                    time_microseconds: get_time_microseconds(),
+                    awaits_push: false,
+                };
+                self.write_attempt(attempt)?;
+                attempt
+            }
+        };
+        self.sync_attempt(attempt)?;
+        make_change(attempt).or_else(|error| {
+            if let Some(id) = session.sink.get_last_manifest_id() {
+                return Err(describe_partial_failure(error, id));
+            }
+            if !error.retryable && !matches!(error.code, ErrorCode::Io | ErrorCode::DiskFull) {
+                self.remove_attempt()?;
+            }
+            Err(error)
+        })
+    }
+
+    /// Deletes the record.
+    pub(super) fn remove_attempt(&self) -> ApiResult<()> {
+        let Some(attempt) = self.read_attempt()? else {
+            return Ok(());
+        };
+        allow_absence(fs::remove_file(&self.link_path)).with_path(&self.link_path)?;
+        self.sync_attempt(attempt)
+    }
+
+    fn write_attempt(&self, attempt: Attempt) -> ApiResult<()> {
+        match symlink(attempt.encode(), &self.link_path) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                let suffix = get_time_microseconds().to_string();
+                let new_path = self.link_path.with_extension(suffix);
+                symlink(attempt.encode(), &new_path).with_path(&new_path)?;
+                fs::rename(&new_path, &self.link_path).with_path(&self.link_path)
+            }
+            result => result.with_path(&self.link_path),
+        }
+    }
+
+    /// Losing the record of a commit or a merge costs at most a duplicate, so it gets no fsync.
+    fn sync_attempt(&self, attempt: Attempt) -> ApiResult<()> {
+        if attempt.target_id.is_none() {
+            return Ok(());
+        }
+        let directory = self.link_path.parent().expect("the record is in `.weir`");
+        weir_os::files::sync_directory(directory).with_path(directory)
+    }
+}
+
+impl Attempt {
+    /// Returns the description of the attempt's commit.
+    pub(super) fn describe_commit<'a>(
+        self,
+        message: &'a str,
+        context: &'a Context,
+    ) -> Description<'a> {
+        Description {
+            author: &context.environment.author,
+            message,
+            time_microseconds: self.time_microseconds,
+        }
+    }
+
+    fn encode(self) -> String {
+        let [start_id, target_id] = [self.start_id, self.target_id]
+            .map(|id| id.map(|id| id.to_string()).unwrap_or_default());
+        format!(
+            "{start_id}:{target_id}:{}:{}",
+            self.time_microseconds, self.awaits_push
+        )
+    }
+
+    fn decode(text: &str) -> Option<Self> {
+        let mut fields = text.split(':');
+        Some(Attempt {
+            start_id: fields.next()?.parse().ok(),
+            target_id: fields.next()?.parse().ok(),
+            time_microseconds: fields.next()?.parse().ok()?,
+            awaits_push: fields.next()?.parse().ok()?,
+        })
+    }
+}
+
+/// Hashes the request as the socket API spells it. Parameters that are unset are left out, so the key
+/// stays the same in a version that has more of them.
+fn compute_key<R: Operation>(request: &R, author: &str) -> Id {
+    let mut parameters = json!(request);
+    if let Value::Object(fields) = &mut parameters {
+        fields.retain(|_, value| ![json!(null), json!(false), json!([])].contains(value));
+        fields.sort_keys();
+    }
+    let text = json!([author, R::NAME, parameters]).to_string();
+    Id::compute(Kind::Blob, text.as_bytes())
+}
+
+fn describe_partial_failure(error: ApiError, id: Id) -> ApiError {
+    error
+        .with_context(format!(
+            "{id:.12} may be published, but is not finished here"
+        ))
+        .with_hint("fix the cause and run the same command again, which finishes that commit")
+        .with_detail("id", id)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::operations::revert::RevertRequest;
+
+    #[test]
+    fn key_depends_only_on_the_documented_names_of_the_parameters_that_are_set() {
+        let request = RevertRequest {
+            revision: "HEAD".to_owned(),
+            ..RevertRequest::default()
+        };
+        let expected_text = br#"["agent","revert",{"revision":"HEAD"}]"#;
+        assert_eq!(
+            compute_key(&request, "agent"),
+            Id::compute(Kind::Blob, expected_text)
+        );
+    }
+}
