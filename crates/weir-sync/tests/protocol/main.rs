@@ -7,6 +7,7 @@ mod codec;
 mod failover;
 mod grouped_batches;
 mod healing;
+mod landing;
 mod lost_batches;
 mod measurements;
 mod recovery;

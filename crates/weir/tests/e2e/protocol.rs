@@ -35,7 +35,10 @@ async fn send_until_closed(mut client: WireClient, frames: &[Bytes]) -> NodeErro
             Ok(message) => assert!(
                 matches!(
                     message,
-                    Message::Welcome { .. } | Message::Progress(_) | Message::HubChanges(_)
+                    Message::Welcome { .. }
+                        | Message::Progress(_)
+                        | Message::HubChanges(_)
+                        | Message::Branch(_)
                 ),
                 "{message:?}"
             ),

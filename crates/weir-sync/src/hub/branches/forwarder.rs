@@ -20,8 +20,8 @@ const MAX_PENDING_BYTES: usize = 32 << 20;
 const REQUEST_BYTES: usize = 1024;
 /// The delay before a request goes again to a hub that is elected but does not accept proposals yet.
 const REDIRECTION_DELAY: Duration = Duration::from_millis(10);
-/// How long this hub must have lacked a leader before it fails requests, if it hears no majority of the voters.
-const MINORITY_TIMEOUT: Duration = Duration::from_millis(600);
+/// How long a request waits while this hub hears no majority of the voters. The failover timeout precedes it.
+const MINORITY_TIMEOUT: Duration = Duration::from_millis(400);
 /// How long a request waits for an election among voters that this hub hears.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -54,6 +54,8 @@ struct PendingRequest {
     caller: Caller,
     request: BranchRequest,
     start_time: Time,
+    /// Since when the request has had no leader that accepts it.
+    waiting_start_time: Option<Time>,
 }
 
 impl PendingRequest {
@@ -67,18 +69,16 @@ impl PendingRequest {
     }
 }
 
-enum Destination {
-    Leader { name: String, route: Route },
-    Unknown { start_time: Time },
-}
-
 pub(super) struct Forwarder {
     /// By number, which is the order of arrival.
     requests: BTreeMap<u64, PendingRequest>,
     pending_bytes: usize,
     /// It starts at random, so that an answer to an earlier process of this hub matches no request.
     last_number: u64,
-    destination: Destination,
+    /// The leader, if this hub hears one.
+    destination: Option<(String, Route)>,
+    /// Since when this hub has heard too few hubs for a leader to work.
+    minority_start_time: Option<Time>,
     /// The requests that the destination does not have.
     unsent_numbers: BTreeSet<u64>,
     next_send_time: Time,
@@ -93,9 +93,8 @@ impl Forwarder {
             requests: BTreeMap::new(),
             pending_bytes: 0,
             last_number: replica.random.random::<u64>() >> 1,
-            destination: Destination::Unknown {
-                start_time: replica.now,
-            },
+            destination: None,
+            minority_start_time: None,
             unsent_numbers: BTreeSet::new(),
             next_send_time: replica.now,
             next_expiry_time: replica.now,
@@ -121,6 +120,7 @@ impl Forwarder {
             caller,
             request,
             start_time: replica.now,
+            waiting_start_time: None,
         };
         self.pending_bytes += pending.estimate_bytes();
         self.last_number += 1;
@@ -129,13 +129,13 @@ impl Forwarder {
     }
 
     pub(super) fn cancel_connection(&mut self, id: ConnectionId) {
-        self.extract_requests(
+        self.remove_requests(
             |pending| matches!(pending.caller, Caller::Client(other, _) if other == id),
         );
     }
 
     pub(super) fn cancel_local_request(&mut self, request_id: u64) {
-        self.extract_requests(|pending| pending.caller == Caller::Local(request_id));
+        self.remove_requests(|pending| pending.caller == Caller::Local(request_id));
         self.held_replies.retain(|&(other, _)| other != request_id);
     }
 
@@ -162,9 +162,13 @@ impl Forwarder {
 
     /// Takes the statement of `hub` that it does not lead.
     pub(super) fn handle_redirection(&mut self, replica: &Replica, hub: &str, number: u64) {
-        if matches!(&self.destination, Destination::Leader { name, .. } if name == hub)
-            && self.requests.contains_key(&number)
+        if self
+            .destination
+            .as_ref()
+            .is_some_and(|(leader, _)| leader == hub)
+            && let Some(pending) = self.requests.get_mut(&number)
         {
+            pending.waiting_start_time.get_or_insert(replica.now);
             self.unsent_numbers.insert(number);
             self.next_send_time = replica.now + REDIRECTION_DELAY;
         }
@@ -172,48 +176,30 @@ impl Forwarder {
 
     pub(super) fn poll(&mut self, replica: &mut Replica, consensus: &Consensus, mesh: &mut Mesh) {
         self.update_destination(replica, consensus, mesh);
-        if self.requests.is_empty() {
-            return;
-        }
-        match &self.destination {
-            Destination::Unknown { start_time } => {
-                self.fail_without_leader(replica, consensus, mesh, *start_time)
-            }
-            Destination::Leader { .. } if replica.now < self.next_send_time => {
-                replica.wake_at(self.next_send_time)
-            }
-            Destination::Leader { name, .. } => {
-                for request_id in std::mem::take(&mut self.unsent_numbers) {
-                    let request = self.requests[&request_id].request.clone();
-                    // It only saves a round trip: the leader asks each voter that has not said so.
-                    let is_source_visible = matches!(&request, BranchRequest::Land(request)
-                        if matches!(replica.store.is_visible(request.source), Ok(true)));
-                    mesh.send(
-                        replica,
-                        name,
-                        OrderingMessage::Forward {
-                            request_id,
-                            request,
-                            is_source_visible,
-                        },
-                    );
-                }
-            }
-        }
-        // A landing has no such limit, because its merge may be slow.
         if replica.now >= self.next_expiry_time {
-            self.next_expiry_time = replica.now + replica.tuning.heartbeat_interval;
-            let timeout = replica.tuning.connection_timeout;
-            for pending in self.extract_requests(|pending| {
-                pending.request == BranchRequest::ConfirmTips
-                    && replica.get_age(pending.start_time) >= timeout
-            }) {
-                let message = format!("the leader did not confirm the tips within {timeout:?}");
-                pending.caller.reply(
-                    replica,
-                    Err(SyncError::new(ErrorCode::Unavailable, message)),
-                );
-            }
+            self.next_expiry_time = replica.now + replica.tuning.heartbeat_interval / 2;
+            self.fail_overdue_requests(replica, consensus, mesh);
+        }
+        let Some((leader, _)) = &self.destination else {
+            return;
+        };
+        if replica.now < self.next_send_time {
+            return replica.wake_at(self.next_send_time);
+        }
+        for request_id in std::mem::take(&mut self.unsent_numbers) {
+            let request = self.requests[&request_id].request.clone();
+            // It only saves a round trip: the leader asks each voter that has not said so.
+            let is_source_visible = matches!(&request, BranchRequest::Land(request)
+                if matches!(replica.store.is_visible(request.source), Ok(true)));
+            mesh.send(
+                replica,
+                leader,
+                OrderingMessage::Forward {
+                    request_id,
+                    request,
+                    is_source_visible,
+                },
+            );
         }
     }
 
@@ -240,70 +226,61 @@ impl Forwarder {
         let leader = consensus
             .get_leader()
             .and_then(|name| Some((name, mesh.find_responsive_route(replica, name)?)));
-        let previous_leader = match &self.destination {
-            Destination::Leader { name, route } => Some((name.as_str(), *route)),
-            Destination::Unknown { .. } => None,
-        };
-        if leader == previous_leader {
+        if leader
+            == self
+                .destination
+                .as_ref()
+                .map(|(name, route)| (name.as_str(), *route))
+        {
             return;
         }
-        self.destination = match leader {
-            Some((name, route)) => Destination::Leader {
-                name: name.to_owned(),
-                route,
-            },
-            None => Destination::Unknown {
-                start_time: replica.now,
-            },
-        };
-        self.unsent_numbers = self.requests.keys().copied().collect();
+        self.destination = leader.map(|(name, route)| (name.to_owned(), route));
         self.next_send_time = replica.now;
+        for (&number, pending) in &mut self.requests {
+            pending.waiting_start_time = None;
+            self.unsent_numbers.insert(number);
+        }
     }
 
-    /// Fails the requests that should wait no longer for the leader that has been absent since `start_time`.
-    fn fail_without_leader(
-        &mut self,
-        replica: &mut Replica,
-        consensus: &Consensus,
-        mesh: &Mesh,
-        start_time: Time,
-    ) {
-        if replica.get_age(start_time) < MINORITY_TIMEOUT {
-            return;
-        }
-        let status = consensus.get_status();
-        let is_silent = |hub: &&String| mesh.find_responsive_route(replica, hub).is_none();
-        let silent_voters: Vec<String> = status.voters.iter().filter(is_silent).cloned().collect();
-        let is_in_minority =
-            !silent_voters.is_empty() && 2 * silent_voters.len() >= status.voters.len();
-        let (timeout, cause) = if is_in_minority {
-            (
-                Duration::ZERO,
-                format!(
-                    "it reaches no majority of the voters, without {}",
-                    silent_voters.join(", ")
-                ),
-            )
-        } else if status.awaited_hubs.iter().any(|hub| is_silent(&hub)) {
-            (
-                MINORITY_TIMEOUT,
-                format!("it is waiting for {}", status.awaited_hubs.join(", ")),
-            )
-        } else {
-            (
-                ELECTION_TIMEOUT,
-                "no majority of the voters has elected one".to_owned(),
-            )
+    /// A landing that the leader has accepted is never overdue, because its merge may be slow.
+    fn fail_overdue_requests(&mut self, replica: &mut Replica, consensus: &Consensus, mesh: &Mesh) {
+        let minority = describe_minority(replica, consensus, mesh);
+        self.minority_start_time = minority
+            .as_ref()
+            .map(|_| self.minority_start_time.unwrap_or(replica.now));
+        let has_lasted = |start_time: Option<Time>, timeout| {
+            start_time.is_some_and(|time| replica.get_age(time) >= timeout)
         };
-        while let Some((&number, pending)) = self.requests.first_key_value()
-            && replica.get_age(pending.start_time) >= timeout
-        {
-            let message = format!("{} has no leader: {cause}", replica.name);
-            self.handle_answer(
-                replica,
+        let mut failures = Vec::new();
+        for (&number, pending) in &mut self.requests {
+            if self.destination.is_none() {
+                pending.waiting_start_time.get_or_insert(replica.now);
+            }
+            let age = replica.get_age(pending.start_time);
+            let cause = if let Some(minority) = &minority
+                && has_lasted(self.minority_start_time, MINORITY_TIMEOUT)
+                && (self.destination.is_none()
+                    || (pending.request == BranchRequest::ConfirmTips && age >= MINORITY_TIMEOUT))
+            {
+                minority
+            } else if self.unsent_numbers.contains(&number)
+                && has_lasted(pending.waiting_start_time, ELECTION_TIMEOUT)
+            {
+                "knows no leader that accepts landings"
+            } else if pending.request == BranchRequest::ConfirmTips
+                && age >= replica.tuning.connection_timeout
+            {
+                "got no confirmation of the tips from the leader"
+            } else {
+                continue;
+            };
+            failures.push((
                 number,
-                Err(SyncError::new(ErrorCode::Unavailable, message)),
-            );
+                SyncError::new(ErrorCode::Unavailable, format!("{} {cause}", replica.name)),
+            ));
+        }
+        for (number, error) in failures {
+            self.handle_answer(replica, number, Err(error));
         }
     }
 
@@ -314,21 +291,40 @@ impl Forwarder {
         Some(pending)
     }
 
-    fn extract_requests(
-        &mut self,
-        predicate: impl Fn(&PendingRequest) -> bool,
-    ) -> Vec<PendingRequest> {
-        let numbers: Vec<u64> = self
+    fn remove_requests(&mut self, predicate: impl Fn(&PendingRequest) -> bool) {
+        for (number, pending) in self
             .requests
-            .iter()
-            .filter(|(_, pending)| predicate(pending))
-            .map(|(&number, _)| number)
-            .collect();
-        numbers
-            .into_iter()
-            .filter_map(|number| self.remove_request(number))
-            .collect()
+            .extract_if(.., |_, pending| predicate(pending))
+        {
+            self.pending_bytes -= pending.estimate_bytes();
+            self.unsent_numbers.remove(&number);
+        }
     }
+}
+
+/// Says which silent hubs keep this one from having a leader, if any do.
+fn describe_minority(replica: &Replica, consensus: &Consensus, mesh: &Mesh) -> Option<String> {
+    let status = consensus.get_status();
+    let list_silent = |mut hubs: Vec<String>| {
+        hubs.retain(|hub| mesh.find_responsive_route(replica, hub).is_none());
+        hubs
+    };
+    let voter_count = status.voters.len();
+    let silent_voters = list_silent(status.voters);
+    if voter_count > 0 && 2 * silent_voters.len() >= voter_count {
+        return Some(format!(
+            "reaches no majority of the voters: it does not hear {}",
+            silent_voters.join(", ")
+        ));
+    }
+    let awaited_hubs = list_silent(status.awaited_hubs);
+    if status.leader.is_none() && !awaited_hubs.is_empty() {
+        return Some(format!(
+            "has no leader: it is waiting for {}",
+            awaited_hubs.join(", ")
+        ));
+    }
+    None
 }
 
 fn list_records(response: &BranchResponse) -> &[BranchRecord] {

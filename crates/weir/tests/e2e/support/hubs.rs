@@ -44,6 +44,7 @@ pub fn damage_stored_blob(directory: &Path, content: &[u8], damage: fn(&mut [u8]
     for path in fs::read_dir(directory)
         .unwrap()
         .map(|entry| entry.unwrap().path())
+        .filter(|path| path.is_file())
     {
         let mut bytes = fs::read(&path).unwrap();
         while let Some(offset) = bytes

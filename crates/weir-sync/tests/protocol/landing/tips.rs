@@ -1,0 +1,116 @@
+//! The tips that hubs show, confirm and announce (I11).
+
+use weir_protocol::BranchMessage;
+use weir_sync::{JobKind, Message};
+
+use crate::support::{Cluster, READ_TOKEN, make_blob, make_manifest, seconds};
+
+#[test]
+fn deposed_leader_confirms_no_old_tip() {
+    let (mut cluster, root) = Cluster::start_with_root(3);
+    let (leader, followers) = cluster.find_roles("hub-a");
+    let source = cluster.push_task(&leader, root);
+    // The followers have answered this read when the leader pauses, and a later request must not join it.
+    let early_request = cluster.begin_confirmation(&leader);
+    cluster.run_for(seconds(0.0015));
+    cluster.network.get_node(&leader).is_paused = true;
+    let (landing, _) = cluster.land(&followers[0], source);
+
+    let late_request = cluster.begin_confirmation(&leader);
+    cluster.network.get_node(&leader).is_paused = false;
+    assert_eq!(
+        cluster.finish_confirmation(&leader, late_request),
+        Ok(Some(landing))
+    );
+    cluster.finish_confirmation(&leader, early_request).unwrap();
+}
+
+#[test]
+fn learner_confirms_a_tip_only_once_it_shows_it() {
+    let (mut cluster, root) = Cluster::start_with_root(6);
+    let (leader, others) = cluster.find_roles("hub-a");
+    let learner = &others[4];
+    let source = cluster.push_task(&leader, root);
+    cluster.network.get_node(learner).hung_job_kind = Some(JobKind::StoreFlush);
+    let (landing, _) = cluster.land(&leader, source);
+    let request_id = cluster.begin_confirmation(learner);
+    cluster.run_for(seconds(0.5));
+    assert!(!cluster.has_reply(learner, request_id));
+    assert_eq!(cluster.get_shown_tip(learner), Some(root));
+    cluster.network.get_node(learner).hung_job_kind = None;
+    assert_eq!(
+        cluster.finish_confirmation(learner, request_id),
+        Ok(Some(landing))
+    );
+    assert_eq!(cluster.get_shown_tip(learner), Some(landing));
+}
+
+#[test]
+fn restarted_or_rolled_back_hub_answers_with_no_older_tip_even_without_a_majority() {
+    for is_rolled_back in [false, true] {
+        let (mut cluster, root) = Cluster::start_with_root(5);
+        let node = cluster.network.get_node("hub-a");
+        let (old_disk, old_position) = (node.disk.snapshot(1), node.recorded_position.clone());
+        let source = cluster.push_task("hub-a", root);
+        let (landing, _) = cluster.land("hub-a", source);
+        if is_rolled_back {
+            cluster.run_for(seconds(0.1));
+        }
+        for hub in ["hub-a", "hub-b", "hub-c", "hub-d", "hub-e"] {
+            cluster.network.kill(hub);
+        }
+        if is_rolled_back {
+            let node = cluster.network.get_node("hub-a");
+            node.disk = old_disk;
+            node.recorded_position = old_position;
+        }
+        cluster.start_hub("hub-a");
+        cluster.start_hub("hub-b");
+        cluster.wait_until_recovered("hub-a");
+        assert_eq!(cluster.get_shown_tip("hub-a"), Some(landing));
+        assert!(cluster.confirm_tip("hub-a").is_err());
+    }
+}
+
+#[test]
+fn client_gets_all_records_after_the_welcome_and_then_few_messages_for_many_tips() {
+    let (mut cluster, root) = Cluster::start_with_root(3);
+    cluster.connect_client("client", "hub-b", READ_TOKEN);
+    let expected = BranchMessage::Records(vec![cluster.get_shown_record("hub-b").unwrap()]);
+    assert_eq!(cluster.receive("client", Some), Message::Branch(expected));
+    let start_time = cluster.network.now;
+    for _ in 0..50 {
+        let source = cluster.push_task("hub-a", root);
+        cluster.land("hub-a", source);
+    }
+    let duration = cluster.network.now - start_time;
+    cluster.run_for(seconds(0.2));
+    let mut messages = std::mem::take(&mut cluster.network.get_node("client").inbox);
+    messages.retain(|message| matches!(message, Message::Branch(_)));
+    assert!(messages.len() as u128 <= duration.as_millis() / 100 + 2 && messages.len() < 25);
+    let expected = BranchMessage::Records(vec![cluster.get_shown_record("hub-a").unwrap()]);
+    assert_eq!(messages.pop(), Some(Message::Branch(expected)));
+}
+
+#[test]
+fn first_group_lands_the_heads_that_main_already_has() {
+    // The group commits nothing while the heads are pushed.
+    let mut cluster = Cluster::start(3);
+    cluster.network.get_node("hub-a").hung_job_kind = Some(JobKind::TipLogFlush);
+    cluster.network.get_node("hub-b").hung_job_kind = Some(JobKind::TipLogFlush);
+    let root = make_manifest("main", &[], None, &[]);
+    let blobs = [1, 2, 3].map(|seed| make_blob(seed, 100));
+    let heads = blobs
+        .each_ref()
+        .map(|blob| make_manifest("main", &[root.id], Some(root.id), &[blob.reference()]));
+    cluster
+        .push_to_hub("hub-a", &[&[root][..], &blobs, &heads].concat())
+        .unwrap();
+    cluster.network.get_node("hub-a").hung_job_kind = None;
+    cluster.network.get_node("hub-b").hung_job_kind = None;
+    cluster.run_for(seconds(2.0));
+    let tip = cluster.confirm_tip("hub-c").unwrap().unwrap();
+    assert_eq!(cluster.list_open_heads("hub-c"), [tip]);
+    let history = weir_history::History::new(std::sync::Arc::new(cluster.get_store("hub-c")));
+    assert_eq!(history.load_tree(tip).unwrap().iterate_files().count(), 3);
+}
