@@ -9,6 +9,7 @@ pub mod handoff;
 pub mod history;
 pub mod http;
 pub mod landing_loop;
+pub mod landing_throughput;
 pub mod process;
 pub mod small_push;
 pub mod statistics;

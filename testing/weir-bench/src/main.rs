@@ -13,7 +13,7 @@ use weir_bench::process::{LocalCluster, Weir, confine_to_cores};
 use weir_bench::small_push::{SmallPushOptions, run_small_pushes};
 use weir_bench::{
     catch_up, command_line, deferred_designs, deferred_hub, feed_replay, history, http,
-    landing_loop, store_scale, tip_log, wire_bytes, working_loop,
+    landing_loop, landing_throughput, store_scale, tip_log, wire_bytes, working_loop,
 };
 use weir_node::ClientConfig;
 
@@ -41,6 +41,8 @@ enum Benchmark {
     },
     /// Land tasks from agents with scoped leaves, on a temporary cluster
     LandingLoop(landing_loop::Arguments),
+    /// Measure landings a second on one branch, from wire clients on a temporary cluster
+    LandingThroughput(landing_throughput::Arguments),
     /// Measure small pushes straight to the hubs, of a temporary cluster or of an existing one
     SmallPush {
         /// Use this cluster instead of a temporary one
@@ -174,6 +176,7 @@ fn main() -> Result<()> {
             print_small_pushes(&cluster.get_client_config(), &load)
         }
         Benchmark::LandingLoop(arguments) => landing_loop::run(arguments),
+        Benchmark::LandingThroughput(arguments) => landing_throughput::run(arguments),
         Benchmark::CatchUp(arguments) => catch_up::run(arguments),
         Benchmark::CommandLine(arguments) => command_line::run(arguments),
         Benchmark::DeferredDesigns(arguments) => deferred_designs::run(arguments),

@@ -1,0 +1,133 @@
+//! A connection to a hub that many tasks share.
+
+use std::collections::HashMap;
+
+use anyhow::{Context, Result, bail};
+use tokio::sync::{mpsc, oneshot};
+use weir_format::{Id, Lane, Record, Reference, encode_records, parse_records};
+use weir_node::{ClientConfig, WireClient};
+use weir_protocol::{
+    BranchMessage, BranchRecord, BranchRequest, BranchResponse, HubAddress, LandingOutcome,
+    LandingRequest, Message,
+};
+
+/// A request with its id, and the receiver of its answer.
+type Call = (u64, Message, oneshot::Sender<Message>);
+
+#[derive(Clone)]
+pub(super) struct Connection(mpsc::UnboundedSender<Call>);
+
+impl Connection {
+    pub(super) async fn open(config: &ClientConfig, hub: &HubAddress) -> Result<Self> {
+        let (client, _) = WireClient::connect(config, hub, "agent", Lane::Small).await?;
+        let (sender, calls) = mpsc::unbounded_channel();
+        tokio::spawn(async move {
+            if let Err(error) = serve_calls(client, calls).await {
+                eprintln!("a connection failed: {error:#}");
+            }
+        });
+        Ok(Self(sender))
+    }
+
+    pub(super) async fn push(&self, records: &[Record]) -> Result<()> {
+        let records = encode_records(records);
+        match self
+            .call(|request_id| Message::Push {
+                request_id,
+                require_visible: true,
+                records,
+            })
+            .await?
+        {
+            Message::Acknowledged { hubs, .. } if hubs[0] != hubs[1] => Ok(()),
+            message => bail!("a push got {message:?}"),
+        }
+    }
+
+    pub(super) async fn land(&self, source: Id) -> Result<LandingOutcome> {
+        let request = LandingRequest {
+            source,
+            branch: "main".to_owned(),
+            message: None,
+        };
+        match self.request(BranchRequest::Land(request)).await? {
+            BranchResponse::Landing(outcome) => Ok(outcome),
+            response => bail!("a landing got {response:?}"),
+        }
+    }
+
+    pub(super) async fn confirm_tips(&self) -> Result<Vec<BranchRecord>> {
+        match self.request(BranchRequest::ConfirmTips).await? {
+            BranchResponse::ConfirmedTips(records) => Ok(records),
+            response => bail!("a confirmation got {response:?}"),
+        }
+    }
+
+    /// Returns those of the manifests `ids` that the hub has, as far as they fit one reply.
+    pub(super) async fn fetch_manifests(&self, ids: &[Id]) -> Result<Vec<Record>> {
+        let references = ids.iter().copied().map(Reference::manifest).collect();
+        match self
+            .call(|request_id| Message::Fetch {
+                request_id,
+                references,
+            })
+            .await?
+        {
+            Message::Artifacts { records, .. } => Ok(parse_records(records)?),
+            message => bail!("a fetch got {message:?}"),
+        }
+    }
+
+    async fn request(&self, request: BranchRequest) -> Result<BranchResponse> {
+        match self
+            .call(|request_id| {
+                Message::Branch(BranchMessage::Request {
+                    request_id,
+                    request,
+                })
+            })
+            .await?
+        {
+            Message::Branch(BranchMessage::Response { response, .. }) => Ok(response),
+            message => bail!("a request got {message:?}"),
+        }
+    }
+
+    async fn call(&self, make_message: impl FnOnce(u64) -> Message) -> Result<Message> {
+        let request_id = rand::random();
+        let (sender, answer) = oneshot::channel();
+        self.0
+            .send((request_id, make_message(request_id), sender))
+            .context("the connection has failed")?;
+        answer.await.context("the connection has failed")
+    }
+}
+
+async fn serve_calls(
+    mut client: WireClient,
+    mut calls: mpsc::UnboundedReceiver<Call>,
+) -> Result<()> {
+    let mut callers = HashMap::new();
+    loop {
+        let message = tokio::select! {
+            call = calls.recv() => {
+                let Some((request_id, message, caller)) = call else { return Ok(()) };
+                callers.insert(request_id, caller);
+                client.sender.send(&message).await?;
+                continue;
+            }
+            message = client.receiver.receive() => message?,
+        };
+        if let Message::Acknowledged { request_id, .. }
+        | Message::Rejected { request_id, .. }
+        | Message::Artifacts { request_id, .. }
+        | Message::Branch(
+            BranchMessage::Response { request_id, .. } | BranchMessage::Rejected { request_id, .. },
+        ) = message
+            && let Some(caller) = callers.remove(&request_id)
+        {
+            // A caller that has timed out reports that itself.
+            let _ = caller.send(message);
+        }
+    }
+}

@@ -1,0 +1,247 @@
+//! Landings a second on one branch: wire clients push the fleet's tasks and land them, in an open loop.
+
+mod checker;
+mod connection;
+mod model;
+mod task;
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use parking_lot::RwLock;
+use rustix::thread::CpuSet;
+use serde::Serialize;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until, timeout_at};
+use weir_format::Lane;
+use weir_node::{ClientConfig, WireClient};
+use weir_protocol::{BranchRecord, LandingOutcome};
+
+use self::checker::Checker;
+use self::connection::Connection;
+use self::model::Model;
+use self::task::{Task, TaskGenerator};
+use crate::process::{LocalCluster, Weir, confine_to_cores};
+use crate::statistics::{Summary, summarize_samples, to_milliseconds};
+use crate::workload::{generate_arrivals, make_random};
+
+/// A landing that has no answer this long after its scheduled start fails the run.
+const LANDING_TIMEOUT: Duration = Duration::from_secs(30);
+const CONNECTIONS_PER_HUB: usize = 8;
+
+/// Shapes the load.
+#[derive(Args, Clone, Debug)]
+pub struct Arguments {
+    /// Where to put the temporary cluster; it must be on a real disk
+    #[arg(long, default_value = ".")]
+    directory: PathBuf,
+    /// The number of hubs
+    #[arg(long, default_value_t = 3)]
+    hubs: usize,
+    /// Confine the hubs to this many cores, and the clients to the others
+    #[arg(long)]
+    hub_cores: Option<usize>,
+    /// Landings a second; each of several rates is a separate run on the same cluster
+    #[arg(long, value_delimiter = ',', default_value = "2000")]
+    rates: Vec<f64>,
+    /// Seconds for which tasks start, at each rate
+    #[arg(long, default_value_t = 60.0)]
+    duration: f64,
+    /// The files of the initial tree
+    #[arg(long, default_value_t = 60_000)]
+    files: usize,
+    /// The mean number of landings between a task's fork and its own landing
+    #[arg(long, default_value_t = 500.0)]
+    lag: f64,
+    /// The commits of each task
+    #[arg(long, default_value_t = 1)]
+    commits: usize,
+    /// The seed of the tree, the arrivals and the tasks
+    #[arg(long)]
+    seed: u64,
+}
+
+/// The result at one rate.
+#[derive(Serialize)]
+struct Report {
+    offered_per_second: f64,
+    /// Successful landings, over the time from the first request to the last answer.
+    landed_per_second: f64,
+    conflict_count: usize,
+    /// From each request's scheduled start to its answer.
+    landing_ms: Summary,
+    /// Each hub's CPU time for a task, with its push and its closing manifest.
+    hub_cpu_microseconds: Vec<u128>,
+}
+
+/// Runs the load at each rate on a temporary cluster, and fails if any answer differs from the model's.
+pub fn run(arguments: Arguments) -> Result<()> {
+    ensure!(arguments.files >= 200, "--files must be at least 200");
+    ensure!(arguments.commits > 0, "--commits must be at least 1");
+    let directory = tempfile::Builder::new()
+        .prefix("weir-bench-")
+        .tempdir_in(&arguments.directory)?;
+    if let Some(count) = arguments.hub_cores {
+        confine_to_cores(0..count)?;
+    }
+    let cluster = LocalCluster::start(&Weir::find()?, directory.path(), arguments.hubs)?;
+    if let Some(count) = arguments.hub_cores {
+        confine_to_cores(count..CpuSet::MAX_CPU)?;
+    }
+    let config = ClientConfig::load(&cluster.get_client_config())?;
+    let runtime = tokio::runtime::Runtime::new()?;
+    let generator = Arc::new(TaskGenerator::new(
+        arguments.seed,
+        arguments.files,
+        arguments.commits,
+    ));
+    let (model, record) = runtime.block_on(land_initial_tree(&config, &generator))?;
+    let model = Arc::new(RwLock::new(model));
+    let mut checker = Checker::new(model.clone(), record);
+
+    for (run_index, &rate) in (1..).zip(&arguments.rates) {
+        let connections = runtime.block_on(connect_to_hubs(&config))?;
+        let start_cpu_times = read_cpu_times(directory.path(), &config)?;
+        let (sender, answers) = mpsc::channel();
+        let load = Load {
+            seed: arguments.seed.wrapping_mul(1000).wrapping_add(run_index),
+            task_duration: Duration::from_secs_f64(arguments.lag / rate),
+            generator: generator.clone(),
+            model: model.clone(),
+            connections: connections.clone(),
+            answers: sender,
+        };
+        let run = runtime.spawn(Arc::new(load).run_tasks(rate, arguments.duration));
+        let conflict_count = checker.check_answers(answers, &connections[0], runtime.handle())?;
+        let (latencies_ms, elapsed) = runtime.block_on(run)??;
+        let cpu_times = read_cpu_times(directory.path(), &config)?;
+        runtime.block_on(checker.check_final_tips(&connections[..config.hubs.len()]))?;
+        let task_count = latencies_ms.len();
+        ensure!(task_count > 0, "the run has no landing");
+        let report = Report {
+            offered_per_second: rate,
+            landed_per_second: ((task_count - conflict_count) as f64 / elapsed.as_secs_f64())
+                .round(),
+            conflict_count,
+            landing_ms: summarize_samples(latencies_ms),
+            hub_cpu_microseconds: (cpu_times.into_iter().zip(start_cpu_times))
+                .map(|(end, start)| (end - start).as_micros() / task_count as u128)
+                .collect(),
+        };
+        println!("{}", serde_json::to_string(&report)?);
+    }
+    Ok(())
+}
+
+async fn land_initial_tree(
+    config: &ClientConfig,
+    generator: &TaskGenerator,
+) -> Result<(Model, BranchRecord)> {
+    let (model, records) = generator.create_initial_tree()?;
+    let (mut client, _) = WireClient::connect(config, &config.hubs[0], "setup", Lane::Bulk).await?;
+    for part in records.chunks(1000) {
+        client.push(part, true).await?;
+    }
+    let root = model.tree.id().context("the initial tree is empty")?;
+    match Connection::open(config, &config.hubs[0])
+        .await?
+        .land(root)
+        .await?
+    {
+        LandingOutcome::Landed { id, record, .. } if id == root => Ok((model, record)),
+        outcome => anyhow::bail!("the initial tree got {outcome:?}"),
+    }
+}
+
+/// Returns connections that alternate between the hubs.
+async fn connect_to_hubs(config: &ClientConfig) -> Result<Vec<Connection>> {
+    let mut connections = Vec::new();
+    for hub in config
+        .hubs
+        .iter()
+        .cycle()
+        .take(CONNECTIONS_PER_HUB * config.hubs.len())
+    {
+        connections.push(Connection::open(config, hub).await?);
+    }
+    Ok(connections)
+}
+
+/// Returns the user and system time of each hub of the cluster in `directory`.
+fn read_cpu_times(directory: &Path, config: &ClientConfig) -> Result<Vec<Duration>> {
+    let mut times = Vec::new();
+    for hub in &config.hubs {
+        let pid = std::fs::read_to_string(directory.join(format!("{}.pid", hub.name)))?;
+        let text = std::fs::read_to_string(format!("/proc/{}/stat", pid.trim()))?;
+        let (_, fields) = text.rsplit_once(") ").context("a process has no name")?;
+        let tick_counts = fields.split(' ').skip(11).take(2).map(str::parse::<u64>);
+        // Linux reports these times in hundredths of a second.
+        times.push(Duration::from_millis(
+            10 * tick_counts.sum::<Result<u64, _>>()?,
+        ));
+    }
+    Ok(times)
+}
+
+/// The tasks of one run.
+struct Load {
+    seed: u64,
+    /// The time from a task's fork to its landing.
+    task_duration: Duration,
+    generator: Arc<TaskGenerator>,
+    model: Arc<RwLock<Model>>,
+    connections: Vec<Connection>,
+    answers: mpsc::Sender<(Task, LandingOutcome)>,
+}
+
+impl Load {
+    /// Returns the latency of each landing, and the time from the first request to the last answer.
+    async fn run_tasks(
+        self: Arc<Self>,
+        rate: f64,
+        duration_seconds: f64,
+    ) -> Result<(Vec<f64>, Duration)> {
+        let arrivals = generate_arrivals(
+            &mut make_random(self.seed, u64::MAX),
+            rate,
+            duration_seconds,
+        );
+        let start_time = Instant::now();
+        let mut tasks = JoinSet::new();
+        for (index, offset) in arrivals.into_iter().enumerate() {
+            sleep_until(start_time + offset).await;
+            let landing_time = start_time + offset + self.task_duration;
+            tasks.spawn(timeout_at(
+                landing_time + LANDING_TIMEOUT,
+                self.clone().run_task(index, landing_time),
+            ));
+        }
+        let mut latencies_ms = Vec::new();
+        while let Some(result) = tasks.join_next().await {
+            latencies_ms.push(result?.context("a landing got no answer")??);
+        }
+        Ok((latencies_ms, (start_time + self.task_duration).elapsed()))
+    }
+
+    async fn run_task(self: Arc<Self>, index: usize, landing_time: Instant) -> Result<f64> {
+        let load = self.clone();
+        let (task, records) = tokio::task::spawn_blocking(move || {
+            load.generator
+                .create_task(&mut make_random(load.seed, index as u64), &load.model)
+        })
+        .await??;
+        let connection = &self.connections[index % self.connections.len()];
+        connection.push(&records).await?;
+        sleep_until(landing_time).await;
+        let outcome = connection.land(task.source).await?;
+        let latency_ms = to_milliseconds(landing_time.elapsed());
+        ensure!(
+            self.answers.send((task, outcome)).is_ok(),
+            "the checker has failed"
+        );
+        Ok(latency_ms)
+    }
+}
