@@ -1,6 +1,7 @@
 //! `verify`.
 
-use std::path::Path;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
 
 use serde_json::json;
 use weir_format::Id;
@@ -15,7 +16,7 @@ use crate::output::{PathContext, format_count};
 /// The most violations in the error's message. Its `violations` field has all of them.
 const LISTED_VIOLATION_COUNT: usize = 20;
 
-/// Runs `verify`. It only reads the log, so it needs no lock and works on a store that does not open.
+/// Runs `verify`. It reads only the log, so it needs no lock and works on a store that does not open.
 pub fn run_verify(data_directory: Option<&Path>, context: &Context) -> ApiResult<()> {
     let directory = match data_directory {
         Some(directory) => context.resolve_path(directory),
@@ -26,16 +27,17 @@ pub fn run_verify(data_directory: Option<&Path>, context: &Context) -> ApiResult
         directory.join(LEAF_STORE_DIRECTORY),
         directory,
     ];
-    let Some(store_directory) = candidates.iter().find(|candidate| candidate.is_dir()) else {
-        return Err(ApiError::new(
-            ErrorCode::NotFound,
-            format!("{} is not a directory", candidates[2].display()),
-        )
-        .with_hint("`weir cluster status` lists each hub's data directory"));
-    };
-    let report =
-        weir_store::verify_log(&FileDisk::open(store_directory).with_path(store_directory)?)?;
+    let store_directory = find_directory(&candidates)?;
+    let disk = FileDisk::open_read_only(store_directory).with_path(store_directory)?;
+    weir_store::check_restore_finished(&disk)?;
+    let report = weir_store::verify_log(&disk)?;
     if !report.violations.is_empty() {
+        let request_repair =
+            || ApiResult::Ok(report.request_repair(&FileDisk::open(store_directory)?)?);
+        let hint = match request_repair() {
+            Ok(()) => "the store's node fetches good copies once it runs and is connected; verify again after that".to_owned(),
+            Err(error) => format!("the store's node was not told of the damage: {error}"),
+        };
         let mut lines = vec![format!(
             "found {}",
             format_count(report.violations.len(), "violation")
@@ -47,11 +49,11 @@ pub fn run_verify(data_directory: Option<&Path>, context: &Context) -> ApiResult
                 .take(LISTED_VIOLATION_COUNT)
                 .map(|line| format!("  {line}")),
         );
-        return Err(ApiError::new(ErrorCode::VerificationFailed, lines.join("\n"))
-            .with_hint(
-                "a running, connected node fetches damaged artifacts again; verify once more after that",
-            )
-            .with_detail("violations", report.violations));
+        return Err(
+            ApiError::new(ErrorCode::VerificationFailed, lines.join("\n"))
+                .with_hint(hint)
+                .with_detail("violations", report.violations),
+        );
     }
     let document = json!({
         "artifact_count": report.artifact_count,
@@ -68,4 +70,24 @@ pub fn run_verify(data_directory: Option<&Path>, context: &Context) -> ApiResult
             report.deferred_count
         )
     })
+}
+
+/// Returns the first of `candidates` that is a directory.
+fn find_directory(candidates: &[PathBuf; 3]) -> ApiResult<&Path> {
+    for candidate in candidates {
+        match candidate.metadata() {
+            Err(error)
+                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {}
+            result => {
+                if result.with_path(candidate)?.is_dir() {
+                    return Ok(candidate);
+                }
+            }
+        }
+    }
+    Err(ApiError::new(
+        ErrorCode::NotFound,
+        format!("{} is not a directory", candidates[2].display()),
+    )
+    .with_hint("`weir cluster status` lists each hub's data directory"))
 }

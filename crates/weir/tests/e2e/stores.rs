@@ -130,3 +130,19 @@ fn cluster_down_fails_for_hubs_in_another_pid_namespace() {
         .expect_error(1, "invalid_state");
     }
 }
+
+#[test]
+fn a_running_hub_repairs_the_damage_that_verify_reports() {
+    let cluster = Cluster::start(2);
+    let check_in = cluster.push_check_in("hub-1", "content");
+    cluster.signal_hub("hub-1", Signal::STOP);
+    let data_directory = cluster.get_hub("hub-1").data_directory;
+    damage_stored_blob(&data_directory, &check_in.files[0].1, flip_bit);
+    let verify = || run_in_root(&cluster, "verify --data-directory cluster/hub-1.data");
+    verify().expect_error(1, "verification_failed");
+    assert!(data_directory.join("damage-report").exists());
+    cluster.signal_hub("hub-1", Signal::CONT);
+    crate::support::wait_until("the hub has repaired it", || {
+        verify().exit_status == Some(0)
+    });
+}
