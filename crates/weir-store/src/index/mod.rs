@@ -202,7 +202,7 @@ impl Layers {
     }
 
     /// Returns an upper bound of the number of keys in `table`.
-    fn count_entries(&self, table: Table) -> usize {
+    pub fn count_entries(&self, table: Table) -> usize {
         let frozen_count: usize = self
             .frozen
             .iter()

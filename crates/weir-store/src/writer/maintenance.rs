@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::jobs::{BackgroundJob, CheckpointTask, JobResult, Outcome, Task};
 use super::scrub::ScrubPosition;
 use crate::checkpoint::Checkpoint;
-use crate::index::{Layers, Memtable, Run};
+use crate::index::{Layers, Memtable, Run, Table};
 use crate::log::Tail;
 use crate::{Store, StoreError};
 
@@ -17,6 +17,9 @@ const RETRY_FLUSH_COUNT: u32 = 64;
 const MAX_REPLACED_BYTES: u64 = 64 << 20;
 /// The summary bytes that count as one index entry toward a checkpoint, so that large manifests bound a replay too.
 const SUMMARY_BYTES_PER_ENTRY: u64 = 256;
+/// A retired head is an insertion and a deletion, which scans pass over until their runs merge. Past this many
+/// entries, about a millisecond of scanning, all runs are merged.
+const MAX_RETIRED_HEAD_ENTRY_COUNT: usize = 1 << 18;
 /// The most damaged references in a checkpoint. The scrub finds the others again.
 const MAX_CHECKPOINTED_DAMAGE_COUNT: usize = 1 << 16;
 
@@ -281,12 +284,20 @@ impl Maintenance {
                 .iter()
                 .any(|inputs| inputs.contains(&run.number()))
         };
-        let runs = store
-            .shared
-            .state
-            .read()
-            .layers
-            .select_merge(is_available)?;
+        let state = store.shared.state.read();
+        let layers = &state.layers;
+        let retired_count = layers
+            .count_entries(Table::Heads)
+            .saturating_sub(state.checkpoint_state.visible.head_count as usize);
+        let runs = if retired_count > MAX_RETIRED_HEAD_ENTRY_COUNT
+            && layers.runs.len() > 1
+            && self.running_merges.is_empty()
+        {
+            layers.runs.clone()
+        } else {
+            layers.select_merge(is_available)?
+        };
+        drop(state);
         let input_numbers: Vec<_> = runs.iter().map(|run| run.number()).collect();
         self.running_merges.push(input_numbers.clone());
         Some(Task::Merge {
