@@ -50,15 +50,30 @@ The draining hub dials every member, whatever the order of their names, because 
 It pulls from every serving hub in turn, since an acknowledged push need not be on any given one yet. A restored hub
 looks like one with an old disk, which I9 already handles.
 
+Hash-checking on arrival was not enough. One flipped bit in an older part left every later `backup create` at exit status 0, and
+the restore refused the backup on the day that the hubs were gone. A leaf's scrub would need years to cover 2 TB in the minutes that
+updates run. A pass over the frames' CRCs would be cheaper than a verification, but it is not the test that a restore applies, so
+`create` runs that very test and repairs from the hubs while they still exist. The price is a read of the whole backup in each run.
+
+A restore that was killed left files that blocked its repeat, and a hub would have opened them. Copying into a temporary directory
+and renaming it fails on a mount point. Copying the format file last stops a hub, but does not tell a repeat whose files these are.
+A marker file does both. A repeat skips a file by size and modification time: size alone is wrong once the backup has been
+updated, because a pre-written segment fills without growing, and run numbers are used again.
+
 Writing the restore raised the question of a directory from the wrong cluster. Connections carried the repository id, but
 stores did not, so such a hub would have replicated foreign history that can never be removed. A store now records its
 repository.
 
-## Two faults that only real processes showed
+## Faults that only real processes showed
 
 - **Ports.** `cluster up` probed random free ports and released them for the hubs. I judged a collision negligible. With
   30 test clusters starting together, one happened in the third run: 90 ports among 22,768 collide 16% of the time. The
-  probe now leaves a connection in `TIME_WAIT`, which fails other probes for a minute but not the hub's own bind.
+  first fix left a connection in `TIME_WAIT`, which on Linux fails other probes but not the hub's own bind. Under gVisor it
+  fails the hub's too, in 4 of 4 starts. The probe now holds an abstract socket named after the port until the command exits.
+  Such names belong to the network namespace, exactly as ports do; a lock file would have needed a directory that all users share.
+- **The lock on the pid file** is not quite "the hub runs". A killed hub holds it for some milliseconds more, so `cluster up`
+  skipped that hub in 2 of 3 tries; it now checks again while it waits. And a holder in another PID namespace has the id 0,
+  which read as no holder, so `cluster down` reported running hubs as stopped.
 - **The position file** was written once a second. The test that stops a hub, rolls its disk back and starts it again
   found it serving at once: the last second was not recorded. A clean stop now records it. After a crash that second is still
   known only to peers.

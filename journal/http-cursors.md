@@ -57,3 +57,19 @@ P4 wants the exact missing set of each deferred manifest. In a chain of *n* mani
 
 Truncating each list was the alternative, but then `missing` would no longer be exact. Instead a page ends at the record that takes
 it to 16 MiB, and always holds at least one whole record.
+
+## The log of a part of the history
+
+Two faults came from treating a scoped leaf's store as a full one.
+
+**Order.** The walk took stored generations as its order. A manifest's generation is fixed when it becomes visible, so after three
+widenings parents were listed before their children. Rewriting the descendants' generations when an ancestor arrives would make the
+timeline mutable, for one query. The walk now computes depths again over the manifests whose history is incomplete, which is none on a full
+leaf. For `log --all`, depths put an old, long fragment before a new tip that has no parents here, so it orders by time, raised above each parent's.
+
+**Paths.** `log -- PATH` named the commit at the horizon as the one that added every file. It now leaves out a commit whose parent is absent,
+and marks the list `truncated`. That is true but useless at depth 1, so the leaf first asks a hub, and lists by itself only if none can answer.
+
+With hundreds of concurrent branches the pending ids never fall to 64, so every page counted from the start: 100,000 records took 2.8 s and
+a million over 200 s. Pending ordinals would fit a cursor, but mean nothing on another hub. The cursor is unchanged, and a node keeps its last
+16 walks, so only a page that moves to another process counts.
