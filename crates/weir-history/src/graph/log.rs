@@ -1,21 +1,32 @@
 //! The ancestry log and a path's history.
 
-use std::collections::{BinaryHeap, HashSet};
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
 
 use weir_format::path::is_within;
 use weir_format::{Id, Manifest};
 
 use crate::baseline::find_skip_target;
 use crate::tree::touches_path;
-use crate::{History, Result, Tree};
+use crate::{GraphNode, History, Result, Tree};
 
 /// Manifests with children before their parents, read as they are requested. It ends at a scoped leaf's horizon.
+#[derive(Clone)]
 pub struct Log {
     history: History,
     paths: Vec<Vec<u8>>,
-    /// Generation, time and id.
-    queue: BinaryHeap<(u64, i64, Id)>,
-    seen_ids: HashSet<Id>,
+    /// Rank, time and id. A manifest's rank exceeds those of its visible parents.
+    queue: BTreeSet<(i64, i64, Id)>,
+    /// The ranks that are not stored generations.
+    ranks: Arc<HashMap<Id, i64>>,
+    is_truncated: bool,
+}
+
+/// The order of the manifests of a log that do not descend from each other.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum LogOrder {
+    Generation,
+    Time,
 }
 
 impl History {
@@ -25,15 +36,57 @@ impl History {
     /// As in `git log -- PATH`, a merge that takes the paths unchanged from one parent is left out, and only that
     /// parent is followed.
     pub fn iterate_path_log(&self, heads: &[Id], paths: Vec<Vec<u8>>) -> Result<Log> {
+        self.start_log(heads, paths, LogOrder::Generation)
+    }
+
+    /// As [`History::iterate_path_log`], with the newest first where ancestry allows. Generations cannot order the
+    /// separate parts of history that a scoped leaf holds. It visits every ancestor before it returns.
+    pub fn iterate_log_by_time(&self, heads: &[Id], paths: Vec<Vec<u8>>) -> Result<Log> {
+        self.start_log(heads, paths, LogOrder::Time)
+    }
+
+    /// A stored generation is too low if an ancestor arrived later, so this computes those that may be again.
+    fn compute_ranks(&self, heads: &[Id], order: LogOrder) -> Result<HashMap<Id, i64>> {
+        let mut ranks = HashMap::new();
+        // An entry that has its node is waiting for the ranks of its parents.
+        let mut stack: Vec<(Id, Option<GraphNode>)> = heads.iter().map(|&id| (id, None)).collect();
+        while let Some((id, node)) = stack.pop() {
+            if let Some(node) = node {
+                let least_rank = match order {
+                    LogOrder::Generation => 1,
+                    LogOrder::Time => node.time_microseconds,
+                };
+                let parent_ranks = node.parents.iter().filter_map(|parent| ranks.get(parent));
+                ranks.insert(
+                    id,
+                    parent_ranks.map(|rank| rank + 1).fold(least_rank, i64::max),
+                );
+            } else if !ranks.contains_key(&id)
+                && let Some(node) = self.repository().get_graph_node(id)?
+            {
+                if node.has_complete_history && order == LogOrder::Generation {
+                    ranks.insert(id, node.generation as i64);
+                } else {
+                    let parents = node.parents.clone();
+                    stack.push((id, Some(node)));
+                    stack.extend(parents.into_iter().map(|parent| (parent, None)));
+                }
+            }
+        }
+        Ok(ranks)
+    }
+
+    fn start_log(&self, heads: &[Id], paths: Vec<Vec<u8>>, order: LogOrder) -> Result<Log> {
         let mut log = Log {
             history: self.clone(),
             paths,
-            queue: BinaryHeap::new(),
-            seen_ids: HashSet::new(),
+            queue: BTreeSet::new(),
+            ranks: Arc::new(self.compute_ranks(heads, order)?),
+            is_truncated: false,
         };
         for &head in heads {
             self.get_visible_node(head)?;
-            log.enqueue(head)?;
+            log.enqueue(head, i64::MAX)?;
         }
         Ok(log)
     }
@@ -44,6 +97,8 @@ enum PathEffect {
     Changed,
     /// It has the paths as this ancestor has them, with no change on the way. `None` for a root that lacks them.
     Inherited(Option<Id>),
+    /// It may have the paths from a parent that is beyond a scoped leaf's horizon.
+    Unknown,
 }
 
 impl History {
@@ -64,11 +119,16 @@ impl History {
         {
             return Ok(PathEffect::Inherited(Some(baseline)));
         }
+        self.compare_with_parents(manifest, paths)
+    }
+
+    fn compare_with_parents(&self, manifest: &Manifest, paths: &[Vec<u8>]) -> Result<PathEffect> {
         let tree = self.load_tree(manifest.id())?;
+        let mut effect = PathEffect::Changed;
         for &parent in &manifest.header().parents {
-            if self.repository().get_graph_node(parent)?.is_some()
-                && !has_changes(&self.load_tree(parent)?, &tree, paths)
-            {
+            if self.repository().get_graph_node(parent)?.is_none() {
+                effect = PathEffect::Unknown;
+            } else if !has_changes(&self.load_tree(parent)?, &tree, paths) {
                 return Ok(PathEffect::Inherited(Some(parent)));
             }
         }
@@ -77,7 +137,7 @@ impl History {
         Ok(if is_empty_root {
             PathEffect::Inherited(None)
         } else {
-            PathEffect::Changed
+            effect
         })
     }
 }
@@ -101,31 +161,57 @@ impl Log {
         self.queue.iter().map(|&(_, _, id)| id).collect()
     }
 
-    fn enqueue(&mut self, id: Id) -> Result<()> {
-        if self.seen_ids.insert(id)
-            && let Some(node) = self.history.repository().get_graph_node(id)?
-        {
-            self.queue
-                .push((node.generation, node.time_microseconds, id));
-        }
-        Ok(())
+    /// Whether the log has so far left out something that is beyond a scoped leaf's horizon.
+    pub fn is_truncated(&self) -> bool {
+        self.is_truncated
+    }
+
+    /// Returns `None` for a manifest that the heads did not reach when the log began.
+    fn find_queue_key(&self, id: Id) -> Result<Option<(i64, i64, Id)>> {
+        let Some(node) = self.history.repository().get_graph_node(id)? else {
+            return Ok(None);
+        };
+        let rank = match self.ranks.get(&id) {
+            Some(&rank) => rank,
+            None if node.has_complete_history => node.generation as i64,
+            None => return Ok(None),
+        };
+        Ok(Some((rank, node.time_microseconds, id)))
+    }
+
+    /// Queues `id` if it is known to follow a manifest of `child_rank`, and returns whether it is.
+    fn enqueue(&mut self, id: Id, child_rank: i64) -> Result<bool> {
+        let key = self
+            .find_queue_key(id)?
+            .filter(|&(rank, ..)| rank < child_rank);
+        self.queue.extend(key);
+        Ok(key.is_some())
     }
 
     fn find_next(&mut self) -> Result<Option<Manifest>> {
-        while let Some((_, _, id)) = self.queue.pop() {
+        while let Some((rank, _, id)) = self.queue.pop_last() {
             let manifest = self.history.read_manifest(id)?;
-            match self.history.find_path_effect(&manifest, &self.paths)? {
-                PathEffect::Inherited(ancestor) => {
-                    ancestor.map_or(Ok(()), |ancestor| self.enqueue(ancestor))?
+            let mut effect = self.history.find_path_effect(&manifest, &self.paths)?;
+            if let PathEffect::Inherited(Some(ancestor)) = effect {
+                if self.enqueue(ancestor, rank)? {
+                    continue;
                 }
-                PathEffect::Changed => {
-                    manifest
-                        .header()
-                        .parents
-                        .iter()
-                        .try_for_each(|&parent| self.enqueue(parent))?;
-                    return Ok(Some(manifest));
+                // It is a baseline on the other side of a gap in the history.
+                effect = self.history.compare_with_parents(&manifest, &self.paths)?;
+            }
+            match effect {
+                PathEffect::Inherited(None) => {}
+                PathEffect::Inherited(Some(parent)) => {
+                    self.is_truncated |= !self.enqueue(parent, rank)?
                 }
+                PathEffect::Changed | PathEffect::Unknown => {
+                    for &parent in &manifest.header().parents {
+                        self.is_truncated |= !self.enqueue(parent, rank)?;
+                    }
+                }
+            }
+            if matches!(effect, PathEffect::Changed) {
+                return Ok(Some(manifest));
             }
         }
         Ok(None)

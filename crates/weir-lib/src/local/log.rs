@@ -1,9 +1,12 @@
 //! The timeline and the ancestry log.
 
+use std::collections::VecDeque;
 use std::fmt;
 use std::str::FromStr;
 
+use parking_lot::Mutex;
 use weir_format::{Id, Manifest, unescape_path, validate_path};
+use weir_history::Log;
 use weir_store::ManifestInfo;
 
 use super::cursor::{create_malformed_cursor_error, decode_cursor, encode_cursor};
@@ -14,6 +17,46 @@ use crate::{ApiError, ApiResult, ErrorCode, LogPage, LogQuery, ManifestRecord, P
 const PATH_SCAN_COUNT: usize = 10_000;
 /// The most pending ids in an ancestry cursor, which keeps it under 3 KB.
 const MAX_CURSOR_ID_COUNT: usize = 64;
+const MAX_SUSPENDED_LOG_COUNT: usize = 16;
+
+/// A page of a log.
+pub(crate) struct LocalLogPage {
+    pub page: LogPage,
+    /// Whether this page or an earlier one has reached a scoped leaf's horizon.
+    pub is_truncated: bool,
+}
+
+/// The walks behind the latest cursors that hold a count, so that the next page need not repeat them.
+#[derive(Default)]
+pub(super) struct SuspendedLogs(Mutex<VecDeque<(LogQuery, String, Log)>>);
+
+impl SuspendedLogs {
+    fn insert(&self, query: &LogQuery, cursor: &str, log: Log) {
+        let mut logs = self.0.lock();
+        logs.truncate(MAX_SUSPENDED_LOG_COUNT - 1);
+        logs.push_front((query.clone(), cursor.to_owned(), log));
+    }
+
+    /// Returns the walk behind `cursor`, which is that of `start_log` after `skip_count` manifests.
+    fn resume(
+        &self,
+        query: &LogQuery,
+        cursor: Option<&str>,
+        skip_count: u64,
+        start_log: impl FnOnce() -> ApiResult<Log>,
+    ) -> ApiResult<Log> {
+        for (suspended_query, suspended_cursor, log) in &*self.0.lock() {
+            if suspended_query == query && Some(suspended_cursor.as_str()) == cursor {
+                return Ok(log.clone());
+            }
+        }
+        let mut log = start_log()?;
+        for manifest in log.by_ref().take(skip_count as usize) {
+            manifest?;
+        }
+        Ok(log)
+    }
+}
 
 /// The set of the first `ordinal` manifests in a node's timeline. Its text form is a cursor.
 ///
@@ -122,7 +165,11 @@ impl LocalQueries {
             .unwrap_or_default())
     }
 
-    pub(super) fn read_log_page(&self, query: &LogQuery, page: &PageRequest) -> ApiResult<LogPage> {
+    pub(crate) fn read_log_page(
+        &self,
+        query: &LogQuery,
+        page: &PageRequest,
+    ) -> ApiResult<LocalLogPage> {
         let paths: Vec<Vec<u8>> = query
             .path
             .iter()
@@ -131,8 +178,14 @@ impl LocalQueries {
         paths.iter().try_for_each(|path| validate_path(path))?;
         let (limit, cursor) = (page.get_limit()?, page.cursor.as_deref());
         match query.start {
-            None => self.read_timeline_page(&paths, limit, cursor),
-            Some(start) => self.read_ancestry_page(start, paths, limit, cursor),
+            None if self.store.is_scoped() => {
+                self.read_scoped_timeline_page(query, paths, limit, cursor)
+            }
+            None => Ok(LocalLogPage {
+                page: self.read_timeline_page(&paths, limit, cursor)?,
+                is_truncated: false,
+            }),
+            Some(start) => self.read_ancestry_page(query, start, paths, limit, cursor),
         }
     }
 
@@ -172,51 +225,103 @@ impl LocalQueries {
         })
     }
 
+    /// A scoped leaf receives old history late, so its timeline must be sorted. The cursor is a count and a position.
+    fn read_scoped_timeline_page(
+        &self,
+        query: &LogQuery,
+        paths: Vec<Vec<u8>>,
+        limit: usize,
+        cursor: Option<&str>,
+    ) -> ApiResult<LocalLogPage> {
+        let (skip_count, position): (u64, TimelinePosition) = match cursor {
+            None => (0, self.get_timeline_end()?),
+            Some(cursor) => cursor
+                .split_once('.')
+                .and_then(|(count, position)| Some((count.parse().ok()?, position.parse().ok()?)))
+                .ok_or_else(|| create_malformed_cursor_error(cursor))?,
+        };
+        self.check_timeline_position(position)?;
+        let log = self.suspended_logs.resume(query, cursor, skip_count, || {
+            let infos = self
+                .store
+                .list_timeline_after(0, position.ordinal as usize)?;
+            let ids: Vec<Id> = infos.iter().map(|info| info.id).collect();
+            Ok(self.history.iterate_log_by_time(&ids, paths)?)
+        })?;
+        self.read_walk_page(query, log, limit, |listed_count, _| {
+            format!("{}.{position}", skip_count + listed_count)
+        })
+    }
+
     fn read_ancestry_page(
         &self,
+        query: &LogQuery,
         start: Id,
         paths: Vec<Vec<u8>>,
         limit: usize,
         cursor: Option<&str>,
-    ) -> ApiResult<LogPage> {
+    ) -> ApiResult<LocalLogPage> {
         self.require_visible(start)?;
-        let mut cursor = match cursor {
+        let AncestryCursor { skip_count, heads } = match cursor {
             None => AncestryCursor {
                 skip_count: 0,
                 heads: vec![start],
             },
             Some(cursor) => AncestryCursor::decode(cursor)?,
         };
-        let mut log = self.history.iterate_path_log(&cursor.heads, paths)?;
-        log.by_ref()
-            .take(cursor.skip_count as usize)
-            .try_for_each(|manifest| manifest.map(drop))?;
+        let log = self.suspended_logs.resume(query, cursor, skip_count, || {
+            Ok(self.history.iterate_path_log(&heads, paths)?)
+        })?;
+        let has_complete_history = self.has_complete_history(start)?;
+        self.read_walk_page(query, log, limit, |listed_count, pending_ids| {
+            // A walk from the pending ids would not know that an earlier page reached the horizon.
+            let cursor = if pending_ids.len() <= MAX_CURSOR_ID_COUNT && has_complete_history {
+                AncestryCursor {
+                    skip_count: 0,
+                    heads: pending_ids,
+                }
+            } else {
+                AncestryCursor {
+                    skip_count: skip_count + listed_count,
+                    heads,
+                }
+            };
+            cursor.encode()
+        })
+    }
+
+    /// Whether the manifest `id` is visible, and all its ancestors were before it.
+    pub(crate) fn has_complete_history(&self, id: Id) -> ApiResult<bool> {
+        Ok(self
+            .store
+            .get_manifest_info(id)?
+            .is_some_and(|info| info.has_complete_history))
+    }
+
+    /// `make_cursor` takes the number of manifests in the page, and the walk's pending ids.
+    fn read_walk_page(
+        &self,
+        query: &LogQuery,
+        mut log: Log,
+        limit: usize,
+        make_cursor: impl FnOnce(u64, Vec<Id>) -> String,
+    ) -> ApiResult<LocalLogPage> {
         let records = log.by_ref().map(|manifest| Ok(create_record(&manifest?)));
         let manifests = fill_page(records, limit, count_record_bytes)?;
-
+        let is_truncated = log.is_truncated();
         let pending_ids = log.list_pending();
-        if pending_ids.is_empty() {
-            return Ok(LogPage {
+        let mut next_cursor = None;
+        if !pending_ids.is_empty() {
+            let cursor = make_cursor(manifests.len() as u64, pending_ids);
+            self.suspended_logs.insert(query, &cursor, log);
+            next_cursor = Some(cursor);
+        }
+        Ok(LocalLogPage {
+            page: LogPage {
                 manifests,
-                next_cursor: None,
-            });
-        }
-        let has_complete_history = self
-            .store
-            .get_manifest_info(start)?
-            .is_some_and(|info| info.has_complete_history);
-        // A walk from the pending ids repeats nothing only if generations are exact.
-        if pending_ids.len() <= MAX_CURSOR_ID_COUNT && has_complete_history {
-            cursor = AncestryCursor {
-                skip_count: 0,
-                heads: pending_ids,
-            };
-        } else {
-            cursor.skip_count += manifests.len() as u64;
-        }
-        Ok(LogPage {
-            manifests,
-            next_cursor: Some(cursor.encode()),
+                next_cursor,
+            },
+            is_truncated,
         })
     }
 }

@@ -32,6 +32,7 @@ pub struct LocalQueries {
     store: Store,
     history: History,
     shared_state: SharedState,
+    suspended_logs: std::sync::Arc<log::SuspendedLogs>,
 }
 
 impl LocalQueries {
@@ -41,6 +42,7 @@ impl LocalQueries {
             store,
             history,
             shared_state,
+            suspended_logs: Default::default(),
         }
     }
 
@@ -99,7 +101,7 @@ impl Queries for LocalQueries {
     }
 
     fn list_manifests(&self, query: &LogQuery, page: &PageRequest) -> ApiResult<LogPage> {
-        self.read_log_page(query, page)
+        Ok(self.read_log_page(query, page)?.page)
     }
 
     fn list_heads(&self, query: &HeadsQuery, page: &PageRequest) -> ApiResult<HeadsPage> {

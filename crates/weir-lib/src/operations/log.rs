@@ -1,11 +1,22 @@
 //! `log`.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use weir_format::escape_path;
 
 use super::revision::resolve_revision;
 use super::{Access, Operation};
-use crate::{ApiResult, Context, LocalPath, LogPage, LogQuery, PageRequest, Revision, Session};
+use crate::{
+    ApiError, ApiResult, Context, ErrorCode, HubClient, LocalPath, LogPage, LogQuery, PageRequest,
+    Queries, Revision, Session,
+};
+
+/// Marks the cursors of a path's history that a scoped leaf began to list by itself, and not through a hub.
+const LOCAL_CURSOR_PREFIX: &str = "local.";
+/// How many hubs a scoped leaf tries for a path's history, and how long it waits for each.
+const MAX_ASKED_HUB_COUNT: usize = 3;
+const HUB_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Lists one page of the timeline.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -35,6 +46,9 @@ pub struct LogResult {
     /// Where the list starts. Pass its id as the `revision` of later pages.
     #[serde(flatten)]
     pub revision: Option<Revision>,
+    /// Whether the list lacks commits that are outside this leaf's scope.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub truncated: bool,
 }
 
 impl Operation for LogRequest {
@@ -60,6 +74,7 @@ impl Operation for LogRequest {
             return Ok(LogResult {
                 page: LogPage::default(),
                 revision,
+                truncated: false,
             });
         }
         let query = LogQuery {
@@ -67,22 +82,98 @@ impl Operation for LogRequest {
             path: paths.first().map(|path| escape_path(path).into_owned()),
         };
         let read_page = |cursor| {
-            queries.list_manifests(
-                &query,
-                &PageRequest {
-                    limit: self.limit,
-                    cursor,
-                },
-            )
+            let request = PageRequest {
+                limit: self.limit,
+                cursor,
+            };
+            match self.hub {
+                Some(_) => Ok((queries.list_manifests(&query, &request)?, false)),
+                None => read_leaf_page(&query, request, session, context),
+            }
         };
-        let mut page = read_page(self.cursor.clone())?;
+        let (mut page, mut truncated) = read_page(self.cursor.clone())?;
         while page.manifests.is_empty() && page.next_cursor.is_some() {
             session.leaf.check_caller(context)?;
-            page = read_page(page.next_cursor)?;
+            (page, truncated) = read_page(page.next_cursor)?;
         }
         if page.manifests.is_empty() && self.cursor.is_none() {
             session.refuse_patterns(&paths)?;
         }
-        Ok(LogResult { page, revision })
+        Ok(LogResult {
+            page,
+            revision,
+            truncated,
+        })
     }
+}
+
+/// Returns a page, and whether the list is truncated. Which commit last changed a path cannot be told from a part of
+/// the history, so a scoped leaf asks a hub for that.
+fn read_leaf_page(
+    query: &LogQuery,
+    mut request: PageRequest,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<(LogPage, bool)> {
+    let queries = &session.leaf.queries;
+    let prefers_hub = match query.start {
+        Some(start) if query.path.is_some() => {
+            queries.store().is_scoped() && !queries.has_complete_history(start)?
+        }
+        _ => false,
+    };
+    if prefers_hub {
+        match request
+            .cursor
+            .as_deref()
+            .map(|cursor| cursor.strip_prefix(LOCAL_CURSOR_PREFIX))
+        {
+            Some(Some(local_cursor)) => request.cursor = Some(local_cursor.to_owned()),
+            Some(None) => return Ok((ask_hubs(query, &request, session, context)?, false)),
+            None => match ask_hubs(query, &request, session, context) {
+                Ok(page) => return Ok((page, false)),
+                Err(error) => tracing::debug!(%error, "no hub lists the path's history"),
+            },
+        }
+    }
+    let mut local = queries.read_log_page(query, &request)?;
+    if prefers_hub && let Some(cursor) = &mut local.page.next_cursor {
+        cursor.insert_str(0, LOCAL_CURSOR_PREFIX);
+    }
+    Ok((local.page, local.is_truncated))
+}
+
+/// Asks the leaf's own hub first.
+fn ask_hubs(
+    query: &LogQuery,
+    request: &PageRequest,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<LogPage> {
+    let mut config = session.leaf.node.get_config();
+    if let Some(token) = &context.environment.token {
+        config.token.clone_from(token);
+    }
+    let own_hub = session
+        .leaf
+        .node
+        .get_status()?
+        .hub
+        .or(config.preferred_hub.clone());
+    config
+        .hubs
+        .sort_by_key(|hub| Some(&hub.name) != own_hub.as_ref());
+    let timeout = context.explicit_timeout.unwrap_or(HUB_TIMEOUT);
+    let mut result = Err(ApiError::new(
+        ErrorCode::Unavailable,
+        "this leaf knows no hub",
+    ));
+    for hub in config.hubs.iter().take(MAX_ASKED_HUB_COUNT) {
+        result = HubClient::connect(&config, &hub.name, timeout)
+            .and_then(|client| client.list_manifests(query, request));
+        if !result.as_ref().is_err_and(|error| error.retryable) {
+            break;
+        }
+    }
+    result
 }

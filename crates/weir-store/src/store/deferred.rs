@@ -49,7 +49,8 @@ impl Store {
             .find(|reference| !self.shared.damaged.read().contains(reference))
     }
 
-    fn is_scoped(&self) -> bool {
+    /// Whether the store has a scope record, so that a manifest may have become visible before its parent.
+    pub fn is_scoped(&self) -> bool {
         self.shared.state.read().checkpoint_state.scope_record_count > 0
     }
 }

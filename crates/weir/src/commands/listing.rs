@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use serde::Serialize;
-use serde_json::Value;
+use serde_json::{Map, Value};
 use weir_format::limits::MAX_PAGE_SIZE;
 use weir_lib::{ApiResult, Page, PageRequest, Revision};
 
@@ -32,10 +32,26 @@ impl<R: Serialize> Listing<'_, R> {
         context: &Context,
         mut fetch_page: impl FnMut(PageRequest) -> ApiResult<(P, Option<Revision>)>,
     ) -> ApiResult<()> {
+        self.print_with_fields(options, context, |request| {
+            let (page, revision) = fetch_page(request)?;
+            Ok((
+                page,
+                revision.as_ref().map(to_json_object).unwrap_or_default(),
+            ))
+        })
+    }
+
+    /// As [`Listing::print`]. The document also has the first value of each field that comes with a page.
+    pub fn print_with_fields<P: Page<Record = R>>(
+        self,
+        options: &PageOptions,
+        context: &Context,
+        mut fetch_page: impl FnMut(PageRequest) -> ApiResult<(P, Map<String, Value>)>,
+    ) -> ApiResult<()> {
         let limit = options.limit.map_or(usize::MAX, |limit| limit as usize);
         let mut cursor = options.cursor.clone();
         let mut printed_count = 0;
-        let mut first_revision = None;
+        let mut fields = Map::new();
         let mut page_size = if context.json {
             MAX_PAGE_SIZE
         } else {
@@ -52,8 +68,10 @@ impl<R: Serialize> Listing<'_, R> {
                 cursor,
             };
             page_size = MAX_PAGE_SIZE.min(page_size * PAGE_GROWTH_FACTOR);
-            let (page, revision) = fetch_page(request)?;
-            first_revision = first_revision.or(revision);
+            let (page, page_fields) = fetch_page(request)?;
+            for (name, value) in page_fields {
+                fields.entry(name).or_insert(value);
+            }
             let (records, next_cursor) = page.into_parts();
             cursor = next_cursor;
             for record in &records {
@@ -74,10 +92,6 @@ impl<R: Serialize> Listing<'_, R> {
                 .write_all(&std::mem::take(&mut output))?;
         }
         if context.json {
-            let mut fields = first_revision
-                .as_ref()
-                .map(to_json_object)
-                .unwrap_or_default();
             fields.insert("next_cursor".to_owned(), cursor.into());
             writeln!(output, "],{}", &Value::Object(fields).to_string()[1..])?;
         }

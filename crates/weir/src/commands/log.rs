@@ -11,6 +11,7 @@ use super::listing::Listing;
 use super::options::{HubOption, PageOptions, unescape_argument};
 use crate::client::LeafClient;
 use crate::context::Context;
+use crate::output::to_json_object;
 
 #[derive(Debug, Args)]
 pub struct LogArguments {
@@ -36,7 +37,8 @@ pub fn run_log(arguments: LogArguments, client: &LeafClient, context: &Context) 
         field: "manifests",
         format_record: &format_manifest,
     };
-    listing.print(&arguments.page, context, |page| {
+    let mut is_truncated = false;
+    listing.print_with_fields(&arguments.page, context, |page| {
         let result = client.run(&LogRequest {
             revision: revision.take(),
             all: arguments.all,
@@ -47,8 +49,21 @@ pub fn run_log(arguments: LogArguments, client: &LeafClient, context: &Context) 
         })?;
         // A branch may move between two pages.
         revision = result.revision.as_ref().map(|start| start.id.to_string());
-        Ok((result.page, result.revision))
-    })
+        let mut fields = result
+            .revision
+            .as_ref()
+            .map(to_json_object)
+            .unwrap_or_default();
+        if result.truncated {
+            is_truncated = true;
+            fields.insert("truncated".to_owned(), true.into());
+        }
+        Ok((result.page, fields))
+    })?;
+    if is_truncated {
+        context.print_notice("notice: this list lacks commits outside this leaf's scope; `weir log --hub NAME` lists them, and `weir scope widen --depth N` fetches them");
+    }
+    Ok(())
 }
 
 fn format_manifest(manifest: &ManifestRecord) -> String {

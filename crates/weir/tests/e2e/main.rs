@@ -19,6 +19,7 @@ mod protocol;
 mod recovery;
 mod retries;
 mod scope;
+mod scoped_log;
 mod secrets;
 mod shared_leaf;
 mod snapshots;
