@@ -1,9 +1,8 @@
 //! [`Repository`] and [`RecordSink`] for a store.
 
 use parking_lot::Mutex;
-use weir_format::{Artifact, Id, Origin, Record, Reference};
-use weir_store::gate::Lookup;
-use weir_store::{Arrival, Store, StoreError, StoreWriter};
+use weir_format::{Artifact, Id, Kind, Origin, Record, Reference};
+use weir_store::{Arrival, Presence, Store, StoreError, StoreWriter};
 
 use crate::{GraphNode, HistoryError, RecordSink, Repository, Result};
 
@@ -16,7 +15,18 @@ impl Repository for Store {
     }
 
     fn contains_artifact(&self, reference: Reference) -> Result<bool> {
-        Ok(self.is_durable(reference))
+        // Damaged content counts as absent, so that writing it again repairs it.
+        if self.get_presence(reference)? != Presence::Durable {
+            return Ok(false);
+        }
+        if reference.kind == Kind::ChunkList && !self.list_damaged(None, 1).is_empty() {
+            for chunk in Repository::read_artifact(self, reference)?.references() {
+                if self.get_presence(chunk)? == Presence::Damaged {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
     }
 
     fn get_graph_node(&self, id: Id) -> Result<Option<GraphNode>> {

@@ -11,6 +11,8 @@ use weir_sync::SyncError;
 use crate::{ApiError, ErrorCode};
 
 const DISK_FULL_HINT: &str = "free disk space, then retry";
+const DAMAGED_WRITE_HINT: &str = "commits that do not need it are pushed; `weir blob put FILE` with the \
+     intact file repairs a blob, and otherwise commit the files again in a new clone";
 const DAMAGE_HINT: &str = "retry: the node is fetching a good copy";
 
 impl From<io::Error> for ApiError {
@@ -77,6 +79,8 @@ impl From<SyncError> for ApiError {
             SyncCode::Unavailable | SyncCode::Overloaded | SyncCode::StorageFailure => {
                 create_error(ErrorCode::Unavailable).with_hint("retry, here or at another hub")
             }
+            SyncCode::DiskFull => create_error(ErrorCode::DiskFull).with_hint(DISK_FULL_HINT),
+            SyncCode::DamagedWrite => create_error(ErrorCode::VerificationFailed).with_hint(DAMAGED_WRITE_HINT),
             SyncCode::NotFound => create_error(ErrorCode::UnknownId),
             SyncCode::QuotaExceeded => create_error(ErrorCode::QuotaExceeded)
                 .with_hint("run `weir deferred`, and supply what is missing with `weir blob put`"),

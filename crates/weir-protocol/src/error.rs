@@ -25,17 +25,21 @@ pub enum ErrorCode {
     Unavailable = 7,
     /// The hub holds too much unacknowledged data.
     Overloaded = 8,
-    /// The disk is full or has failed.
+    /// The disk has failed.
     StorageFailure = 9,
     /// The artifact exists on no node that was asked.
     NotFound = 10,
     /// The token has too many deferred manifests.
     QuotaExceeded = 11,
+    /// The disk is full.
+    DiskFull = 12,
+    /// A leaf cannot read one of its own writes, which no hub has.
+    DamagedWrite = 13,
 }
 
 impl ErrorCode {
     /// Every code, indexed by its discriminant.
-    pub(crate) const ALL: [Self; 12] = [
+    pub(crate) const ALL: [Self; 14] = [
         Self::UnsupportedVersion,
         Self::WrongRepository,
         Self::Unauthenticated,
@@ -48,6 +52,8 @@ impl ErrorCode {
         Self::StorageFailure,
         Self::NotFound,
         Self::QuotaExceeded,
+        Self::DiskFull,
+        Self::DamagedWrite,
     ];
 
     /// Whether the same request may succeed later or at another hub.
@@ -59,6 +65,7 @@ impl ErrorCode {
                 | Self::Overloaded
                 | Self::StorageFailure
                 | Self::NotFound
+                | Self::DiskFull
         )
     }
 }
@@ -96,6 +103,7 @@ impl From<weir_store::StoreError> for SyncError {
             weir_store::StoreError::Invalid(_) => ErrorCode::InvalidInput,
             weir_store::StoreError::MissingBase(_) => ErrorCode::MissingBase,
 
+            weir_store::StoreError::DiskFull => ErrorCode::DiskFull,
             _ => ErrorCode::StorageFailure,
         };
         Self::new(code, error)

@@ -77,6 +77,8 @@ pub(crate) enum Output {
         entries: Vec<AbsentReferences>,
     },
     Hub(HubOutput),
+    /// A leaf's acknowledged writes, to ask a hub about.
+    AuditPageRead(crate::leaf::AuditPage),
     /// A write in a leaf's outbox was read back.
     OutboxRead {
         lane: Lane,

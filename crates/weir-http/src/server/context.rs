@@ -173,6 +173,11 @@ impl Context {
                 .with_hint(
                     "send the same request again, here or at another hub: pushes are idempotent",
                 ),
+                // Another hub may have space.
+                NodeError::Refused(error) if error.code == weir_sync::ErrorCode::DiskFull => {
+                    ApiError::new(ErrorCode::Unavailable, error.message)
+                        .with_hint("retry at another hub")
+                }
                 error => error.into(),
             })
     }

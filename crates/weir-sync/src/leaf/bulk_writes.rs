@@ -31,11 +31,8 @@ pub(super) struct BulkWrites {
 }
 
 impl BulkWrites {
-    pub fn from_recovered(sequences: impl Iterator<Item = u64>) -> Self {
-        Self {
-            recovered: sequences.collect(),
-            ..Self::default()
-        }
+    pub fn add_recovered(&mut self, sequence: u64) {
+        self.recovered.insert(sequence);
     }
 
     /// Takes the write `sequence` if it belongs in the bulk lane, and returns whether it does.

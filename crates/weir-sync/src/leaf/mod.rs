@@ -4,8 +4,10 @@ mod branches;
 mod bulk_writes;
 mod failover;
 mod feed;
+mod loss_recovery;
 mod metadata;
 mod outbox;
+mod outbox_audit;
 mod pulls;
 mod relay;
 mod scope;
@@ -15,6 +17,8 @@ use std::time::Duration;
 use weir_store::{Store, StoreError, StoreWriter};
 
 pub use self::failover::load_membership;
+use self::loss_recovery::LossRecovery;
+pub(crate) use self::outbox_audit::AuditPage;
 use self::scope::{Lookup, ScopeOutput};
 use crate::job::Output;
 use crate::replica::{BulkSender, Event, Replica, Role};
@@ -35,11 +39,13 @@ pub struct Leaf {
     scope: Option<scope::ScopedSync>,
     pulls: pulls::Pulls,
     feed: feed::FeedSubscription,
+    loss_recovery: LossRecovery,
 }
 
 impl Leaf {
     /// Starts a leaf.
     pub fn new(now: Time, options: LeafOptions, writer: StoreWriter) -> Result<Self, StoreError> {
+        let has_lost_entries = writer.has_lost_entries();
         let mut replica = Replica::new(
             now,
             &options.name,
@@ -51,6 +57,7 @@ impl Leaf {
         replica.unix_time = options.unix_time;
         replica.bulk_sender = BulkSender::for_leaf(now, &options.tuning);
         replica.set_state(NodeState::Isolated);
+        let loss_recovery = LossRecovery::load(&mut replica, has_lost_entries);
         // As a relay, the leaf also serves what its earlier processes received.
         for (origin, sequence) in replica.storage.staged.iter() {
             replica.feed.raise_limit(origin, sequence);
@@ -68,6 +75,7 @@ impl Leaf {
             token: options.token,
             pulls: pulls::Pulls::default(),
             feed: feed::FeedSubscription::default(),
+            loss_recovery,
         })
     }
 
@@ -99,7 +107,12 @@ impl Leaf {
                     lane,
                     sequence,
                     result,
-                }) => self.finish_outbox_read(lane, sequence, result),
+                }) => self
+                    .outbox
+                    .finish_read(&mut self.replica, lane, sequence, result),
+                Event::JobFinished(Output::AuditPageRead(page)) => {
+                    self.outbox.finish_audit_read(&mut self.replica, page)
+                }
                 Event::JobFinished(output) => {
                     unreachable!("a leaf starts no job that returns {output:?}")
                 }
@@ -153,9 +166,23 @@ impl Leaf {
             }
             _ if self.relay.has_connection(id) => self.replica.refuse_message(id),
             Message::Acknowledged { request_id, hubs } => {
-                self.handle_acknowledged(request_id, hubs)
+                if let Some(latency) =
+                    self.outbox
+                        .handle_acknowledged(&mut self.replica, request_id, hubs)
+                {
+                    self.hubs.record_answer_latency(&self.replica, latency);
+                }
             }
-            Message::Rejected { request_id, error } => self.handle_rejected(request_id, error),
+            Message::Rejected { request_id, error } => {
+                self.outbox
+                    .handle_rejected(&mut self.replica, request_id, error)
+            }
+            Message::Absent {
+                request_id,
+                references,
+            } => self
+                .outbox
+                .handle_absent(&mut self.replica, request_id, &references),
             Message::Position { request_id, vector } => {
                 self.pulls.handle_position(request_id, vector)
             }
@@ -190,10 +217,23 @@ impl Leaf {
             scope.record_request(self.replica.now);
         }
         match (request, &mut self.scope) {
-            (Request::Write { records }, _) => self.write_to_outbox(request_id, records),
-            (Request::WaitUntilAcknowledged, _) => self.wait_until_acknowledged(request_id),
+            (Request::Write { records }, scope) => {
+                let manifest_ids = self.outbox.write(
+                    &mut self.replica,
+                    request_id,
+                    records,
+                    self.hubs.is_serving(),
+                );
+                if let Some(scope) = scope {
+                    scope.record_write(manifest_ids);
+                }
+            }
+            (Request::WaitUntilAcknowledged, _) => {
+                self.outbox.add_waiter(&mut self.replica, request_id, None)
+            }
             (Request::WaitUntilManifestAcknowledged { id }, _) => {
-                self.wait_until_manifest_acknowledged(request_id, id)
+                self.outbox
+                    .add_waiter(&mut self.replica, request_id, Some(id))
             }
             (Request::Pull, None) => self.pulls.begin(request_id),
             (Request::Pull, Some(scope)) => scope.begin_pull(&mut self.replica, request_id),
@@ -244,7 +284,7 @@ impl Leaf {
 
     /// Starts again, at the next hub, everything that the previous one had not finished.
     fn reset_hub_requests(&mut self) {
-        self.outbox.requeue_sent();
+        self.outbox.reset_hub(&self.replica);
         self.branches.reset_hub();
         if let Some(scope) = &mut self.scope {
             scope.reset_hub();
@@ -254,7 +294,7 @@ impl Leaf {
 
     /// Fails every request that needs a hub.
     fn fail_hub_requests(&mut self, error: &SyncError) {
-        self.fail_acknowledgement_waiters(0, error);
+        self.outbox.fail_waiters(&mut self.replica, 0, error);
         self.branches.fail_requests(&mut self.replica, error);
         if let Some(scope) = &mut self.scope {
             scope.fail_barriers(&mut self.replica, error);
@@ -379,17 +419,26 @@ impl StateMachine for Leaf {
     fn poll_actions(&mut self, now: Time, actions: &mut Vec<Action>) {
         self.replica.begin_poll(now);
         self.handle_events();
+        if let Some(request_id) = self.loss_recovery.poll_pull(now) {
+            self.handle_request(request_id, Request::Pull);
+        }
         self.update_connections();
-        self.replica.set_state(if self.has_live_feed() {
-            NodeState::Serving
-        } else {
-            NodeState::Isolated
-        });
+        self.replica
+            .set_state(if self.loss_recovery != LossRecovery::Complete {
+                NodeState::Recovering
+            } else if self.has_live_feed() {
+                NodeState::Serving
+            } else {
+                NodeState::Isolated
+            });
         self.replica
             .bulk_sender
             .probe_connections
             .splice(.., self.hubs.get_connections()[0]);
-        self.send_outbox();
+        if self.hubs.is_serving() {
+            self.outbox
+                .send(&mut self.replica, self.hubs.get_connections());
+        }
         self.advance_pulls();
         self.advance_branches();
 
@@ -404,6 +453,7 @@ impl StateMachine for Leaf {
                     .is_some_and(scope::ScopedSync::has_requests),
         );
         self.replica.take_actions(actions);
+        self.loss_recovery.take_reply(&mut self.replica, actions);
     }
 
     fn get_next_timeout(&self) -> Time {

@@ -7,12 +7,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_format::{Id, Kind, Lane, Origin};
+use weir_format::{Id, Kind, Lane, Origin, Reference};
 use weir_store::{StoreError, VerifiedRecords};
 
-use super::Leaf;
 use super::bulk_writes::BulkWrites;
 use super::metadata::AcknowledgedWrites;
+use super::outbox_audit::{AuditPage, OutboxAudit};
 use crate::inbound::check_push_size;
 use crate::job::Output;
 use crate::replica::{Replica, compute_backoff};
@@ -28,6 +28,8 @@ const READ_AHEAD_COUNT: usize = 8;
 const RECENT_MANIFEST_COUNT: usize = 256;
 /// The lowest rate at which a hub is expected to take pushes. It extends the timeout of large ones.
 const MIN_BYTES_PER_SECOND: f64 = 4e6;
+/// How often a damaged write is read for a waiter before that fails. Meanwhile a hub may supply a good copy.
+const DAMAGED_READ_COUNT: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Outbox {
@@ -37,10 +39,14 @@ pub(super) struct Outbox {
     /// The rejected writes, by the time of their next attempt.
     retries: BTreeSet<(Time, u64)>,
     bulk_writes: BulkWrites,
+    /// Until it ends, the acknowledgements from before the current connection are not trusted.
+    audit: Option<OutboxAudit>,
     waiters: Vec<Waiter>,
     /// The latest acknowledged manifests, with their hubs.
     recent_manifests: VecDeque<(Id, [String; 2])>,
     last_hubs: Vec<String>,
+    /// The end of the acknowledged prefix in the note.
+    recorded_sequence: u64,
     last_error: Option<SyncError>,
 }
 
@@ -57,7 +63,20 @@ struct Write {
     /// The last manifest in it, unless it is from before this start.
     manifest_id: Option<Id>,
     body: Option<Bytes>,
+    /// The failed attempts since the last waiter came.
     rejection_count: u32,
+    /// Why the last attempt could not read it, if that is damage.
+    damage: Option<Damage>,
+    /// Whether the hub last rejected it for a missing reference or delta base.
+    lacks_dependency: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Damage {
+    /// Writing this artifact again repairs it.
+    Artifact(Reference),
+    /// Both files have lost its frame.
+    LostFrame,
 }
 
 #[derive(Default)]
@@ -75,17 +94,20 @@ struct LaneQueue {
 }
 
 impl Outbox {
-    pub fn load(replica: &mut Replica) -> Self {
+    pub(super) fn load(replica: &mut Replica) -> Self {
         let mut outbox = Self::default();
         let last_sequence = replica.storage.get_last_sequence(Origin::OUTBOX);
-        let mut acknowledged_sequence = 0;
         if let Some(Ok(AcknowledgedWrites { sequence, hubs })) = replica
             .store
             .get_metadata(METADATA_KEY)
             .map(|value| AcknowledgedWrites::decode(&value))
         {
-            (acknowledged_sequence, outbox.last_hubs) =
-                (sequence.min(last_sequence), hubs.to_vec());
+            outbox.recorded_sequence = sequence.min(last_sequence);
+            outbox.last_hubs = hubs
+                .iter()
+                .filter(|name| !name.is_empty())
+                .cloned()
+                .collect();
             // If the log lost writes, their sequence numbers are used again and must not count as acknowledged.
             if sequence > last_sequence {
                 replica.set_metadata(
@@ -98,9 +120,18 @@ impl Outbox {
                 );
             }
         }
-        let sequences = acknowledged_sequence + 1..=last_sequence;
+        outbox.insert_stored_writes(
+            replica,
+            Vec::from_iter(outbox.recorded_sequence + 1..=last_sequence),
+        );
+        outbox.restart_audit(replica);
+        outbox
+    }
+
+    /// Makes writes that are only in the log due to be sent.
+    fn insert_stored_writes(&mut self, replica: &Replica, sequences: Vec<u64>) {
         let mut total_bytes = 0;
-        let is_bulk = sequences.clone().any(|sequence| {
+        let is_bulk = sequences.iter().any(|&sequence| {
             let batch = replica
                 .store
                 .read_batch(Origin::OUTBOX, sequence)
@@ -109,16 +140,24 @@ impl Outbox {
             total_bytes += batch.map_or(0, |batch| batch.body.len());
             total_bytes > replica.tuning.bulk_threshold_bytes
         });
-        outbox.bulk_writes = BulkWrites::from_recovered(sequences.clone().filter(|_| is_bulk));
-        sequences.for_each(|sequence| {
-            outbox.insert(
-                sequence,
-                if is_bulk { Lane::Bulk } else { Lane::Small },
-                None,
-                None,
-            )
-        });
-        outbox
+        let lane = if is_bulk { Lane::Bulk } else { Lane::Small };
+        for sequence in sequences {
+            if is_bulk {
+                self.bulk_writes.add_recovered(sequence);
+            }
+            self.insert(sequence, lane, None, None);
+        }
+    }
+
+    fn restart_audit(&mut self, replica: &Replica) {
+        self.recent_manifests.clear();
+        match &mut self.audit {
+            Some(audit) => audit.restart(),
+            None => {
+                let last_sequence = replica.storage.get_last_sequence(Origin::OUTBOX);
+                self.audit = OutboxAudit::new(last_sequence, self.writes.keys().copied().collect());
+            }
+        }
     }
 
     fn insert(&mut self, sequence: u64, lane: Lane, manifest_id: Option<Id>, body: Option<Bytes>) {
@@ -130,12 +169,25 @@ impl Outbox {
                 manifest_id,
                 body,
                 rejection_count: 0,
+                damage: None,
+                lacks_dependency: false,
             },
         );
         self.lanes[lane as usize].unsent.insert(sequence);
     }
 
-    pub fn count_unacknowledged(&self) -> usize {
+    fn remove_write(&mut self, sequence: u64) -> Option<Write> {
+        let write = self.writes.remove(&sequence)?;
+        self.lanes[write.lane as usize].unsent.remove(&sequence);
+        self.bulk_writes.remove_write(sequence);
+        if self.writes.is_empty() {
+            self.retries.clear();
+            self.last_error = None;
+        }
+        Some(write)
+    }
+
+    pub(super) fn count_unacknowledged(&self) -> usize {
         self.writes.len()
     }
 
@@ -145,19 +197,20 @@ impl Outbox {
             .map_or(u64::MAX, |(&sequence, _)| sequence)
     }
 
-    pub fn describe_problem(&self) -> Option<String> {
+    pub(super) fn describe_problem(&self) -> Option<String> {
         self.last_error
             .as_ref()
             .map(|error| format!("a push failed and will be retried: {error}"))
     }
 
-    pub fn cancel_wait(&mut self, request_id: u64) {
+    pub(super) fn cancel_wait(&mut self, request_id: u64) {
         self.waiters
             .retain(|waiter| waiter.request_id != request_id);
     }
 
-    /// Makes every unacknowledged write due to be sent.
-    pub fn requeue_sent(&mut self) {
+    /// Makes every unacknowledged write due to be sent to the next hub, and the others due to be audited there.
+    pub(super) fn reset_hub(&mut self, replica: &Replica) {
+        self.restart_audit(replica);
         for lane in &mut self.lanes {
             lane.unsent
                 .extend(std::mem::take(&mut lane.sent).into_keys());
@@ -175,7 +228,11 @@ impl Outbox {
     }
 
     /// Whether a lane has had no answer for `timeout`, plus the time that its oldest push may take to arrive.
-    pub fn is_overdue(&self, now: Time, timeout: Duration) -> bool {
+    pub(super) fn is_overdue(&self, now: Time, timeout: Duration) -> bool {
+        let audit_time = self.audit.as_ref().and_then(OutboxAudit::get_send_time);
+        if audit_time.is_some_and(|time| now >= time + timeout) {
+            return true;
+        }
         self.lanes.iter().zip([1, 8]).any(|(lane, factor)| {
             lane.sent
                 .first_key_value()
@@ -194,32 +251,45 @@ impl Outbox {
         (lane.sent_bytes, lane.progress_time) = (lane.sent_bytes - byte_count, now);
         Some(send_time)
     }
-}
 
-impl Leaf {
-    pub(super) fn write_to_outbox(&mut self, request_id: u64, records: VerifiedRecords) {
-        let result = if records.records().is_empty() {
-            Ok(())
-        } else {
-            self.append_write(records)
-        };
-        match result {
-            Ok(()) => self.replica.request_flush(request_id),
-            Err(error) => self.replica.reply(request_id, Err(error)),
+    /// Appends `records`, and answers `request_id` once they are durable. Returns the ids of their manifests.
+    pub(super) fn write(
+        &mut self,
+        replica: &mut Replica,
+        request_id: u64,
+        records: VerifiedRecords,
+        is_hub_serving: bool,
+    ) -> Vec<Id> {
+        let mut manifest_ids = Vec::new();
+        if !records.records().is_empty() {
+            match self.append_write(replica, records, is_hub_serving) {
+                Ok(ids) => manifest_ids = ids,
+                Err(error) => {
+                    replica.reply(request_id, Err(error));
+                    return manifest_ids;
+                }
+            }
         }
+        replica.request_flush(request_id);
+        manifest_ids
     }
 
-    fn append_write(&mut self, records: VerifiedRecords) -> Result<(), SyncError> {
+    fn append_write(
+        &mut self,
+        replica: &mut Replica,
+        records: VerifiedRecords,
+        is_hub_serving: bool,
+    ) -> Result<Vec<Id>, SyncError> {
         check_push_size(&records)?;
-        let (outbox, tuning) = (&mut self.outbox, &self.replica.tuning);
+        let tuning = &replica.tuning;
         let manifests = records
             .records()
             .iter()
             .filter(|record| record.kind == Kind::Manifest);
         let manifest_ids: Vec<Id> = manifests.map(|record| record.id).collect();
-        let sequence = self.replica.storage.get_last_sequence(Origin::OUTBOX) + 1;
-        let is_bulk = outbox.bulk_writes.admit_write(
-            self.replica.now,
+        let sequence = replica.storage.get_last_sequence(Origin::OUTBOX) + 1;
+        let is_bulk = self.bulk_writes.admit_write(
+            replica.now,
             sequence,
             &records,
             !manifest_ids.is_empty(),
@@ -227,127 +297,132 @@ impl Leaf {
         );
         let lane = if is_bulk { Lane::Bulk } else { Lane::Small };
         let has_capacity =
-            outbox.lanes[lane as usize].retained_bytes < tuning.window_bytes[lane as usize];
-        let body = (has_capacity && self.hubs.is_serving()).then(|| records.body().clone());
-        self.replica
-            .append(Origin::OUTBOX, records, self.replica.name.clone())
-            .inspect_err(|_| outbox.bulk_writes.remove_write(sequence))?;
-        outbox.insert(sequence, lane, manifest_ids.last().copied(), body);
-        if let Some(scope) = &mut self.scope {
-            scope.record_write(manifest_ids);
-        }
-        Ok(())
+            self.lanes[lane as usize].retained_bytes < tuning.window_bytes[lane as usize];
+        let body = (has_capacity && is_hub_serving).then(|| records.body().clone());
+        replica
+            .append(Origin::OUTBOX, records, replica.name.clone())
+            .inspect_err(|_| self.bulk_writes.remove_write(sequence))?;
+        self.insert(sequence, lane, manifest_ids.last().copied(), body);
+        Ok(manifest_ids)
     }
 
-    pub(super) fn wait_until_acknowledged(&mut self, request_id: u64) {
-        self.add_waiter(request_id, None);
-    }
-
-    pub(super) fn wait_until_manifest_acknowledged(&mut self, request_id: u64, id: Id) {
-        match self
-            .outbox
+    /// Answers `request_id` once every write so far is acknowledged, or as soon as `manifest_id` is.
+    pub(super) fn add_waiter(
+        &mut self,
+        replica: &mut Replica,
+        request_id: u64,
+        manifest_id: Option<Id>,
+    ) {
+        if let Some((_, hubs)) = self
             .recent_manifests
             .iter()
-            .find(|(recent_id, _)| *recent_id == id)
+            .find(|(id, _)| Some(*id) == manifest_id)
         {
-            Some((_, hubs)) => self.replica.reply(
+            return replica.reply(
                 request_id,
                 Ok(Response::Acknowledged {
                     hubs: hubs.to_vec(),
                 }),
-            ),
-            None => self.add_waiter(request_id, Some(id)),
+            );
         }
-    }
-
-    fn add_waiter(&mut self, request_id: u64, manifest_id: Option<Id>) {
-        let sequence = self.replica.storage.get_last_sequence(Origin::OUTBOX);
-        self.outbox.waiters.push(Waiter {
+        let sequence = replica.storage.get_last_sequence(Origin::OUTBOX);
+        self.waiters.push(Waiter {
             request_id,
             sequence,
             manifest_id,
         });
-        self.outbox.requeue_retries(Time::MAX);
-        self.answer_acknowledgement_waiters();
+        for (_, sequence) in &self.retries {
+            if let Some(write) = self.writes.get_mut(sequence) {
+                write.rejection_count = 0;
+            }
+        }
+        self.requeue_retries(Time::MAX);
+        self.answer_waiters(replica);
     }
 
-    fn answer_acknowledgement_waiters(&mut self) {
-        let first_sequence = self.outbox.get_first_unacknowledged();
+    fn answer_waiters(&mut self, replica: &mut Replica) {
+        if self.audit.is_some() {
+            return;
+        }
+        let first_sequence = self.get_first_unacknowledged();
         for Waiter { request_id, .. } in self
-            .outbox
             .waiters
             .extract_if(.., |waiter| waiter.sequence < first_sequence)
         {
-            self.replica.reply(
+            replica.reply(
                 request_id,
                 Ok(Response::Acknowledged {
-                    hubs: self.outbox.last_hubs.clone(),
+                    hubs: self.last_hubs.clone(),
                 }),
             );
         }
     }
 
     /// Fails the requests that wait for the write `first_sequence` or a later one.
-    pub(super) fn fail_acknowledgement_waiters(&mut self, first_sequence: u64, error: &SyncError) {
+    pub(super) fn fail_waiters(
+        &mut self,
+        replica: &mut Replica,
+        first_sequence: u64,
+        error: &SyncError,
+    ) {
         for Waiter { request_id, .. } in self
-            .outbox
             .waiters
             .extract_if(.., |waiter| waiter.sequence >= first_sequence)
         {
-            self.replica.reply(request_id, Err(error.clone()));
+            replica.reply(request_id, Err(error.clone()));
         }
     }
 
-    pub(super) fn send_outbox(&mut self) {
-        if self.outbox.writes.is_empty() {
+    /// Sends what is due to a serving hub, which has one of `connections` for each lane.
+    pub(super) fn send(&mut self, replica: &mut Replica, connections: [Option<ConnectionId>; 2]) {
+        if self.writes.is_empty() && self.waiters.is_empty() {
             return;
         }
-        self.outbox.requeue_retries(self.replica.now);
-        for (lane, id) in [Lane::Small, Lane::Bulk]
-            .into_iter()
-            .zip(self.hubs.get_connections())
+        if let Some(audit) = &mut self.audit
+            && let Some(connection) = connections[Lane::Small as usize]
         {
-            if let Some(id) =
-                id.filter(|&id| self.replica.is_established(id) && self.hubs.is_serving())
+            audit.advance(replica, connection);
+        }
+        self.requeue_retries(replica.now);
+        for (lane, connection) in [Lane::Small, Lane::Bulk].into_iter().zip(connections) {
+            if let Some(id) = connection
+                && replica.is_established(id)
             {
-                self.send_lane(lane, id);
+                self.send_lane(replica, lane, id);
             }
         }
     }
 
-    fn send_lane(&mut self, lane: Lane, id: ConnectionId) {
-        let queue = &mut self.outbox.lanes[lane as usize];
-        let window_bytes = self.replica.tuning.window_bytes[lane as usize];
+    fn send_lane(&mut self, replica: &mut Replica, lane: Lane, id: ConnectionId) {
+        let queue = &mut self.lanes[lane as usize];
+        let window_bytes = replica.tuning.window_bytes[lane as usize];
         while queue.sent_bytes < window_bytes
             && queue.sent.len() < MAX_IN_FLIGHT_COUNT
             // An expedited write cannot overtake those that the bulk sender has queued.
-            && self.replica.bulk_sender.count_queued_bytes(id) <= self.replica.tuning.bulk_threshold_bytes
+            && replica.bulk_sender.count_queued_bytes(id) <= replica.tuning.bulk_threshold_bytes
             && let Some(sequence) = match lane {
                 Lane::Small => queue.unsent.first().copied(),
-                Lane::Bulk => self.outbox.bulk_writes.choose_write(&queue.unsent),
+                Lane::Bulk => self.bulk_writes.choose_write(&queue.unsent),
             }
         {
             let Some(records) = self
-                .outbox
                 .writes
                 .get_mut(&sequence)
                 .and_then(|write| write.body.take())
             else {
-                return self.read_writes(lane, Some(sequence));
+                return self.read_writes(replica, lane, Some(sequence));
             };
             if queue.sent.is_empty() {
-                queue.progress_time = self.replica.now;
+                queue.progress_time = replica.now;
             }
             if lane == Lane::Bulk {
-                self.outbox.bulk_writes.record_send();
+                self.bulk_writes.record_send();
             }
             queue.unsent.remove(&sequence);
-            queue
-                .sent
-                .insert(sequence, (records.len(), self.replica.now));
+            queue.sent.insert(sequence, (records.len(), replica.now));
             queue.sent_bytes += records.len();
             queue.retained_bytes -= records.len();
-            self.replica.send(
+            replica.send(
                 id,
                 &Message::Push {
                     request_id: sequence,
@@ -356,23 +431,22 @@ impl Leaf {
                 },
             );
         }
-        self.read_writes(lane, None);
+        self.read_writes(replica, lane, None);
     }
 
     /// Starts to read the bodies that are not in memory: those of `next_sequence` and of the oldest unsent writes.
-    fn read_writes(&mut self, lane: Lane, next_sequence: Option<u64>) {
-        let queue = &mut self.outbox.lanes[lane as usize];
+    fn read_writes(&mut self, replica: &mut Replica, lane: Lane, next_sequence: Option<u64>) {
+        let queue = &mut self.lanes[lane as usize];
         for sequence in next_sequence
             .into_iter()
             .chain(queue.unsent.iter().copied().take(READ_AHEAD_COUNT))
         {
             let lacks_body = self
-                .outbox
                 .writes
                 .get(&sequence)
                 .is_some_and(|write| write.body.is_none());
             if lacks_body && queue.reading.insert(sequence) {
-                self.replica.spawn_job(move |store| {
+                replica.spawn_job(move |store| {
                     let result = store
                         .read_batch(Origin::OUTBOX, sequence)
                         .map(|batch| batch.map(|batch| batch.body));
@@ -386,14 +460,15 @@ impl Leaf {
         }
     }
 
-    pub(super) fn finish_outbox_read(
+    pub(super) fn finish_read(
         &mut self,
+        replica: &mut Replica,
         lane: Lane,
         sequence: u64,
         result: Result<Option<Bytes>, StoreError>,
     ) {
-        self.outbox.lanes[lane as usize].reading.remove(&sequence);
-        let Some(write) = self.outbox.writes.get_mut(&sequence) else {
+        self.lanes[lane as usize].reading.remove(&sequence);
+        let Some(write) = self.writes.get_mut(&sequence) else {
             return;
         };
         match result.and_then(|body| {
@@ -403,93 +478,183 @@ impl Leaf {
             })
         }) {
             Ok(body) => {
-                self.outbox.lanes[lane as usize].retained_bytes += body.len();
+                self.lanes[lane as usize].retained_bytes += body.len();
                 write.body = Some(body);
+                write.damage = None;
             }
             Err(error) => {
-                self.outbox.lanes[lane as usize].unsent.remove(&sequence);
-                self.schedule_retry(sequence, error.into());
+                write.damage = match error {
+                    StoreError::Damaged(reference) => Some(Damage::Artifact(reference)),
+                    StoreError::UnreadableBatch { .. } => Some(Damage::LostFrame),
+                    _ => None,
+                };
+                self.lanes[lane as usize].unsent.remove(&sequence);
+                self.schedule_retry(replica, sequence, error.into());
             }
         }
     }
 
-    pub(super) fn handle_acknowledged(&mut self, sequence: u64, hubs: [String; 2]) {
-        let Some(send_time) = self.outbox.finish_push(sequence, self.replica.now) else {
-            return;
-        };
-        let latency = self.replica.get_age(send_time);
-        self.replica.counters.record_acknowledgement(latency);
-        self.hubs.record_answer_latency(&self.replica, latency);
-        let outbox = &mut self.outbox;
-        let is_first = outbox.get_first_unacknowledged() == sequence;
-        if let Some(id) = outbox
-            .writes
-            .remove(&sequence)
+    /// Returns the latency of the push, unless it was not in flight.
+    pub(super) fn handle_acknowledged(
+        &mut self,
+        replica: &mut Replica,
+        sequence: u64,
+        hubs: [String; 2],
+    ) -> Option<Duration> {
+        let send_time = self.finish_push(sequence, replica.now)?;
+        let latency = replica.get_age(send_time);
+        replica.counters.record_acknowledgement(latency);
+        let is_first = self.get_first_unacknowledged() == sequence;
+        if let Some(id) = self
+            .remove_write(sequence)
             .and_then(|write| write.manifest_id)
         {
-            for waiter in outbox
+            for waiter in self
                 .waiters
                 .extract_if(.., |waiter| waiter.manifest_id == Some(id))
             {
-                self.replica.reply(
+                replica.reply(
                     waiter.request_id,
                     Ok(Response::Acknowledged {
                         hubs: hubs.to_vec(),
                     }),
                 );
             }
-            outbox.recent_manifests.truncate(RECENT_MANIFEST_COUNT - 1);
-            outbox.recent_manifests.push_front((id, hubs.clone()));
+            self.recent_manifests.truncate(RECENT_MANIFEST_COUNT - 1);
+            self.recent_manifests.push_front((id, hubs.clone()));
         }
-        outbox.last_hubs = hubs.to_vec();
-        outbox.bulk_writes.remove_write(sequence);
-        if outbox.retries.is_empty() {
-            outbox.last_error = None;
+        self.last_hubs = hubs.to_vec();
+        if self.retries.is_empty() {
+            self.last_error = None;
         }
         if is_first {
-            let last_sequence = self.replica.storage.get_last_sequence(Origin::OUTBOX);
-            let request_id = last_sequence.min(outbox.get_first_unacknowledged() - 1);
-            self.replica.set_metadata(
-                METADATA_KEY,
-                AcknowledgedWrites {
-                    sequence: request_id,
-                    hubs,
-                }
-                .encode(),
-            );
-            self.answer_acknowledgement_waiters();
+            self.record_acknowledged_prefix(replica);
+        }
+        Some(latency)
+    }
+
+    /// Stages the end of the acknowledged prefix if it has moved, and answers those who wait for it.
+    fn record_acknowledged_prefix(&mut self, replica: &mut Replica) {
+        // A start audits from the recorded end, so that must not pass writes that may be absent.
+        if self.audit.is_some() {
+            return;
+        }
+        let last_sequence = replica.storage.get_last_sequence(Origin::OUTBOX);
+        let sequence = last_sequence.min(self.get_first_unacknowledged() - 1);
+        if sequence != self.recorded_sequence {
+            let hubs = self.last_hubs.clone().try_into().unwrap_or_default();
+            replica.set_metadata(METADATA_KEY, AcknowledgedWrites { sequence, hubs }.encode());
+            self.recorded_sequence = sequence;
+        }
+        self.answer_waiters(replica);
+    }
+
+    pub(super) fn finish_audit_read(&mut self, replica: &mut Replica, page: AuditPage) {
+        if let Some(audit) = &mut self.audit {
+            audit.send_page(replica, page);
         }
     }
 
-    pub(super) fn handle_rejected(&mut self, sequence: u64, error: SyncError) {
-        if self
-            .outbox
-            .finish_push(sequence, self.replica.now)
-            .is_some()
-        {
-            self.replica.counters.rejected_push_count += 1;
-            self.schedule_retry(sequence, error);
-        }
-    }
-
-    /// Sends a write again after a delay. It is never dropped, whatever the error.
-    fn schedule_retry(&mut self, sequence: u64, error: SyncError) {
-        let Some(write) = self.outbox.writes.get_mut(&sequence) else {
+    pub(super) fn handle_absent(
+        &mut self,
+        replica: &mut Replica,
+        request_id: u64,
+        references: &[Reference],
+    ) {
+        let audit = self.audit.as_mut();
+        let Some(sequences) = audit.and_then(|audit| audit.handle_answer(request_id, references))
+        else {
             return;
         };
-        let tuning = &self.replica.tuning;
+        if !sequences.is_empty() {
+            replica.log_info(format!(
+                "pushing {} acknowledged writes again, which the hub lacks",
+                sequences.len()
+            ));
+        }
+        self.audit = None;
+        self.insert_stored_writes(replica, sequences);
+        self.record_acknowledged_prefix(replica);
+    }
+
+    pub(super) fn handle_rejected(
+        &mut self,
+        replica: &mut Replica,
+        sequence: u64,
+        error: SyncError,
+    ) {
+        if self.finish_push(sequence, replica.now).is_some() {
+            replica.counters.rejected_push_count += 1;
+            self.schedule_retry(replica, sequence, error);
+        }
+    }
+
+    /// Sends a write again after a delay, whatever the error.
+    fn schedule_retry(&mut self, replica: &mut Replica, sequence: u64, error: SyncError) {
+        let Some(write) = self.writes.get_mut(&sequence) else {
+            return;
+        };
+        let tuning = &replica.tuning;
         let delay = compute_backoff(
             tuning.heartbeat_interval / 2,
             write.rejection_count,
             tuning.connection_timeout,
         );
         write.rejection_count = write.rejection_count.saturating_add(1);
-        self.outbox
-            .retries
-            .insert((self.replica.now + delay, sequence));
+        write.lacks_dependency =
+            matches!(error.code, ErrorCode::Incomplete | ErrorCode::MissingBase);
+        self.retries.insert((replica.now + delay, sequence));
         if !error.code.is_retryable() && error.code != ErrorCode::MissingBase {
-            self.fail_acknowledgement_waiters(sequence, &error);
+            self.fail_waiters(replica, sequence, &error);
         }
-        self.outbox.last_error = Some(error);
+        self.last_error = Some(error);
+        self.fail_blocked_waiters(replica);
+    }
+
+    /// Fails the waiters for which only a damaged write remains, and writes that the hub rejects without it.
+    fn fail_blocked_waiters(&mut self, replica: &mut Replica) {
+        let mut first_damage = None;
+        let mut first_live_sequence = u64::MAX;
+        for (&sequence, write) in &self.writes {
+            if write.rejection_count == 0 || !(write.lacks_dependency || write.damage.is_some()) {
+                first_live_sequence = sequence;
+                break;
+            }
+            if write.rejection_count >= DAMAGED_READ_COUNT && first_damage.is_none() {
+                first_damage = write.damage.map(|damage| (sequence, damage));
+            }
+        }
+        let Some((damaged_sequence, damage)) = first_damage else {
+            return;
+        };
+        let message = match damage {
+            Damage::Artifact(reference) => {
+                format!("{reference} is damaged on this leaf, and was never pushed")
+            }
+            Damage::LostFrame => format!(
+                "this leaf's disk has lost its write {damaged_sequence}, which was never pushed"
+            ),
+        };
+        let is_blocked = |waiter: &mut Waiter| {
+            (damaged_sequence..first_live_sequence).contains(&waiter.sequence)
+        };
+        let mut is_reported = false;
+        for waiter in self.waiters.extract_if(.., is_blocked) {
+            replica.reply(
+                waiter.request_id,
+                Err(SyncError::new(ErrorCode::DamagedWrite, &message)),
+            );
+            is_reported = true;
+        }
+        // Nothing can repair it, and the leaf shows nothing of it, so one report is all that is left to do.
+        if is_reported
+            && replica
+                .store
+                .get_batch_position(Origin::OUTBOX, damaged_sequence)
+                == Ok(None)
+        {
+            self.remove_write(damaged_sequence);
+            self.record_acknowledged_prefix(replica);
+        }
     }
 }

@@ -122,7 +122,10 @@ impl Storage {
 
     /// Returns the error for a request that a storage fault prevents.
     pub fn get_fault_error(&self) -> Option<SyncError> {
-        let code = ErrorCode::StorageFailure;
+        let code = match self.get_fault()? {
+            NodeState::DiskFull => ErrorCode::DiskFull,
+            _ => ErrorCode::StorageFailure,
+        };
         Some(SyncError::new(code, self.describe_fault()?))
     }
 

@@ -177,8 +177,16 @@ fn the_outbox_survives_a_restart_and_remembers_its_acknowledgement() {
     assert!(cluster.is_visible("hub-a", id));
     cluster.request("writer", Request::Flush).unwrap();
     cluster.network.kill("writer");
-    cluster.start_leaf_with("writer", "hub-a", |options| options.hubs.clear());
+    cluster.start_leaf_with("writer", "hub-a", |_| {});
+    assert_eq!(cluster.get_status("writer").unacknowledged_count, 0);
     assert_eq!(cluster.push("writer"), hubs);
+    assert_eq!(
+        cluster
+            .get_status("writer")
+            .counters
+            .acknowledged_push_count,
+        0
+    );
 }
 
 #[test]

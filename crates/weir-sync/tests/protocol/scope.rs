@@ -330,10 +330,7 @@ fn a_widening_that_is_retried_after_a_full_disk_survives_a_restart() {
             },
         )
     };
-    assert_eq!(
-        widen(&mut cluster).unwrap_err().code,
-        ErrorCode::StorageFailure
-    );
+    assert_eq!(widen(&mut cluster).unwrap_err().code, ErrorCode::DiskFull);
     cluster.network.get_node("scoped").disk.set_capacity(None);
     cluster.run_for(seconds(1.0));
     assert_eq!(widen(&mut cluster), Ok(Response::Done));

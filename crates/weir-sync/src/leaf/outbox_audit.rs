@@ -1,0 +1,184 @@
+//! Finds the acknowledged writes that the hubs no longer hold, as after their restore from a backup.
+//!
+//! Hubs can lose a write only while the leaf is disconnected, and a backup lacks the latest ones. So on each connection
+//! the leaf asks for the last artifact of its latest writes, and goes on backwards until a whole page is present.
+
+use std::collections::BTreeSet;
+
+use weir_format::{Origin, Reference};
+use weir_store::{Store, StoreError};
+
+use crate::job::Output;
+use crate::replica::Replica;
+use crate::{ConnectionId, Message, Time};
+
+/// A page ends at this many writes, or once it has read this many bytes of them.
+const PAGE_WRITE_COUNT: usize = 16;
+const PAGE_BYTES: usize = 256 << 10;
+
+/// One unfinished audit.
+pub(super) struct OutboxAudit {
+    /// It covers the writes up to this one, but for those that were unacknowledged when it began.
+    last_sequence: u64,
+    unacknowledged: BTreeSet<u64>,
+    /// The latest write that no answer has covered.
+    next_sequence: u64,
+    first_absent_sequence: Option<u64>,
+    stage: Stage,
+}
+
+enum Stage {
+    Idle,
+    Reading {
+        request_id: u64,
+        connection: ConnectionId,
+    },
+    Asking {
+        page: AuditPage,
+        send_time: Time,
+    },
+}
+
+/// Some acknowledged writes, latest first.
+#[derive(Debug, Default)]
+pub(crate) struct AuditPage {
+    request_id: u64,
+    /// The earliest write that it covers.
+    first_sequence: u64,
+    /// The last artifact of each write, or `None` after a read error that may pass. Damaged writes are left out.
+    writes: Vec<(u64, Option<Reference>)>,
+}
+
+impl OutboxAudit {
+    /// Returns `None` if no write up to `last_sequence` is acknowledged.
+    pub(super) fn new(last_sequence: u64, unacknowledged: BTreeSet<u64>) -> Option<Self> {
+        let audit = Self {
+            last_sequence,
+            unacknowledged,
+            next_sequence: last_sequence,
+            first_absent_sequence: None,
+            stage: Stage::Idle,
+        };
+        (!audit.list_next_page().is_empty()).then_some(audit)
+    }
+
+    /// Starts again from the latest write, for another hub.
+    pub(super) fn restart(&mut self) {
+        self.next_sequence = self.last_sequence;
+        self.first_absent_sequence = None;
+        self.stage = Stage::Idle;
+    }
+
+    /// Returns when the unanswered request was sent.
+    pub(super) fn get_send_time(&self) -> Option<Time> {
+        match self.stage {
+            Stage::Asking { send_time, .. } => Some(send_time),
+            Stage::Idle | Stage::Reading { .. } => None,
+        }
+    }
+
+    /// Starts to read the next page for the hub on `connection`, unless one is in progress.
+    pub(super) fn advance(&mut self, replica: &mut Replica, connection: ConnectionId) {
+        if matches!(self.stage, Stage::Idle) {
+            let request_id = replica.allocate_number();
+            let sequences = self.list_next_page();
+            self.stage = Stage::Reading {
+                request_id,
+                connection,
+            };
+            replica.spawn_job(move |store| {
+                Output::AuditPageRead(read_page(store, request_id, sequences))
+            });
+        }
+    }
+
+    /// Asks the hub about `page`, unless that was read for an earlier hub.
+    pub(super) fn send_page(&mut self, replica: &mut Replica, page: AuditPage) {
+        if let Stage::Reading {
+            request_id,
+            connection,
+        } = self.stage
+            && request_id == page.request_id
+        {
+            let references = page
+                .writes
+                .iter()
+                .filter_map(|&(_, reference)| reference)
+                .collect();
+            replica.send(
+                connection,
+                &Message::FindAbsent {
+                    request_id,
+                    references,
+                },
+            );
+            self.stage = Stage::Asking {
+                page,
+                send_time: replica.now,
+            };
+        }
+    }
+
+    /// Takes the hub's answer. If that ends the audit, returns the writes to push again, in order.
+    pub(super) fn handle_answer(
+        &mut self,
+        request_id: u64,
+        absent: &[Reference],
+    ) -> Option<Vec<u64>> {
+        let page = match &self.stage {
+            Stage::Asking { page, .. } if page.request_id == request_id => page,
+            _ => return None,
+        };
+        let first_absent_write = page
+            .writes
+            .iter()
+            .rfind(|(_, reference)| reference.is_none_or(|reference| absent.contains(&reference)));
+        if let Some(&(sequence, _)) = first_absent_write {
+            self.first_absent_sequence = Some(sequence);
+            self.next_sequence = page.first_sequence - 1;
+            if !self.list_next_page().is_empty() {
+                self.stage = Stage::Idle;
+                return None;
+            }
+        }
+        let first_sequence = self.first_absent_sequence.unwrap_or(self.last_sequence + 1);
+        Some(
+            (first_sequence..=self.last_sequence)
+                .filter(|sequence| !self.unacknowledged.contains(sequence))
+                .collect(),
+        )
+    }
+
+    fn list_next_page(&self) -> Vec<u64> {
+        (1..=self.next_sequence)
+            .rev()
+            .filter(|sequence| !self.unacknowledged.contains(sequence))
+            .take(PAGE_WRITE_COUNT)
+            .collect()
+    }
+}
+
+fn read_page(store: &Store, request_id: u64, sequences: Vec<u64>) -> AuditPage {
+    let mut page = AuditPage {
+        request_id,
+        ..AuditPage::default()
+    };
+    let mut read_bytes = 0;
+    for sequence in sequences {
+        page.first_sequence = sequence;
+        match store.read_batch(Origin::OUTBOX, sequence) {
+            Ok(Some(batch)) => {
+                read_bytes += batch.body.len();
+                let records = batch.parse_records().unwrap_or_default();
+                page.writes
+                    .push((sequence, records.last().map(|record| record.reference())));
+            }
+            Ok(None) | Err(StoreError::Damaged(_) | StoreError::UnreadableBatch { .. }) => {}
+            Err(_) => page.writes.push((sequence, None)),
+        }
+        if read_bytes >= PAGE_BYTES {
+            break;
+        }
+    }
+    page
+}
