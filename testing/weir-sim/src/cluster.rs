@@ -6,9 +6,10 @@ use std::hash::{DefaultHasher, Hash};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use rand::Rng;
-use weir_format::{Batch, Id};
+use weir_consensus::{ConsensusStatus, MessageKind, get_message_kind};
+use weir_format::{Batch, Id, Reference};
+use weir_protocol::OrderingMessage;
 use weir_store::disk::DiskOperation;
 use weir_store::{StoreError, StoreWriter};
 use weir_sync::{
@@ -32,6 +33,11 @@ const START_UNIX_TIME: u64 = 1_800_000_000;
 const MAX_POLL_DELAY: Duration = Duration::from_micros(500);
 /// The time after which a supervisor restarts a process that stopped by itself.
 const RESTART_DELAY: Duration = Duration::from_millis(200);
+
+const SNAPSHOT_STATISTIC: &str = "snapshots of the tip log delivered";
+
+/// Whether to drop a consensus message, by its sender, receiver and kind.
+type ConsensusFilter = Box<dyn Fn(NodeIndex, NodeIndex, MessageKind) -> bool>;
 
 /// Something that happened to a node, which the checkers and the workload must learn of.
 #[derive(Debug)]
@@ -74,6 +80,9 @@ pub struct Cluster {
     pub are_faults_ended: bool,
     pub statistics: Statistics,
     pub trace_hasher: DefaultHasher,
+    /// The rebuilds of the consensus group that the operator has requested.
+    pub rebuild_count: usize,
+    pub consensus_filter: Option<ConsensusFilter>,
     is_tracing: bool,
     observations: VecDeque<(NodeIndex, Observation)>,
     last_request_id: u64,
@@ -103,6 +112,8 @@ impl Cluster {
             are_faults_ended: false,
             statistics: Statistics::default(),
             trace_hasher: DefaultHasher::new(),
+            rebuild_count: 0,
+            consensus_filter: None,
             is_tracing,
             observations: VecDeque::new(),
             last_request_id: 0,
@@ -151,6 +162,31 @@ impl Cluster {
         request_id
     }
 
+    /// Adds a manifest to the model if a leader made it. Returns false if no running node can supply all of it.
+    pub fn import_manifest(&mut self, id: Id) -> bool {
+        let reference = Reference::manifest(id);
+        self.model.contains(reference) || {
+            let stores: Vec<_> = self.nodes.iter().filter_map(Node::get_store).collect();
+            self.model.import_artifact(&stores, reference)
+        }
+    }
+
+    pub fn get_consensus_status(&self, node_index: NodeIndex) -> Option<ConsensusStatus> {
+        let process = self.nodes[node_index].process.as_ref()?;
+        process
+            .machine
+            .get_status(self.scheduler.now - process.start_time)
+            .consensus
+    }
+
+    pub fn count_snapshots(&self) -> u64 {
+        self.statistics
+            .0
+            .get(SNAPSHOT_STATISTIC)
+            .copied()
+            .unwrap_or(0)
+    }
+
     /// Stops a machine permanently.
     pub fn retire_node(&mut self, node_index: NodeIndex) {
         self.nodes[node_index].is_retired = true;
@@ -180,6 +216,7 @@ impl Cluster {
             inbox: VecDeque::new(),
             poll_time: None,
             paused_events: None,
+            freeze_time: None,
             last_unix_time: 0,
         });
         self.schedule_poll(node_index, Duration::ZERO);
@@ -335,7 +372,7 @@ impl Cluster {
         result
     }
 
-    fn get_unix_time(&self, node_index: NodeIndex) -> u64 {
+    pub fn get_unix_time(&self, node_index: NodeIndex) -> u64 {
         START_UNIX_TIME + (self.scheduler.now + self.nodes[node_index].clock_offset).as_secs()
     }
 
@@ -423,10 +460,9 @@ impl Cluster {
                     .machine
                     .handle_input(now, Input::WallClock { unix_time });
             }
-            process
-                .inbox
-                .drain(..)
-                .for_each(|input| process.machine.handle_input(now, input));
+            for input in process.inbox.drain(..) {
+                process.machine.handle_input(now, input);
+            }
             let mut actions = Vec::new();
             process.machine.poll_actions(now, &mut actions);
             (
@@ -548,9 +584,28 @@ impl Cluster {
             (Packet::Frame(body), Some(connection)) => {
                 let mut frames = Vec::new();
                 for body in std::iter::once(body).chain(later_frames) {
-                    self.trace_frame(sender, receiver, direction, &body);
+                    let message = Message::decode(&body).expect("a node sends valid frames");
+                    let kind = find_consensus_kind(&message);
+                    let is_dropped = kind
+                        .zip(self.consensus_filter.as_ref())
+                        .is_some_and(|(kind, is_dropped)| is_dropped(sender, receiver, kind));
+                    if is_dropped {
+                        continue;
+                    }
+                    if self.is_tracing {
+                        let (sender, receiver) =
+                            (&self.nodes[sender].name, &self.nodes[receiver].name);
+                        self.trace(format_args!(
+                            "{receiver} <- {sender} #{} {}",
+                            direction.connection_number,
+                            format_message(&message)
+                        ));
+                    }
+                    if kind == Some(MessageKind::Snapshot) {
+                        self.statistics.count(SNAPSHOT_STATISTIC);
+                    }
                     if !self.nodes[receiver].is_hub()
-                        && let Ok(Message::Batch(batch)) = Message::decode(&body)
+                        && let Message::Batch(batch) = message
                     {
                         self.push_observation(receiver, Observation::FeedBatch(batch));
                     }
@@ -578,30 +633,34 @@ impl Cluster {
         ));
         self.queue_input(receiver, input);
     }
+}
 
-    fn trace_frame(
-        &self,
-        sender: NodeIndex,
-        receiver: NodeIndex,
-        direction: Direction,
-        body: &Bytes,
-    ) {
-        let Some(Ok(message)) = self.is_tracing.then(|| Message::decode(body)) else {
-            return;
+fn find_consensus_kind(message: &Message) -> Option<MessageKind> {
+    let Message::Ordering(body) = message else {
+        return None;
+    };
+    let Ok(OrderingMessage::Consensus(payload)) = OrderingMessage::decode(body) else {
+        return None;
+    };
+    get_message_kind(&payload).ok()
+}
+
+/// Describes `message` for a trace, with summaries in place of its encoded parts.
+fn format_message(message: &Message) -> String {
+    if let Message::Ordering(body) = message {
+        return match find_consensus_kind(message) {
+            Some(kind) => format!("Consensus({kind:?}, {} bytes)", body.len()),
+            None => format!("Ordering({:?})", OrderingMessage::decode(body)),
         };
-        let mut text = format!("{message:?}");
-        if let Some(bytes) = message.get_records() {
-            let records = weir_format::parse_records(bytes.clone()).unwrap_or_default();
-            let summary: Vec<_> = records
-                .iter()
-                .map(|record| (record.kind, record.id, record.base()))
-                .collect();
-            text = text.replace(&format!("{bytes:?}"), &format!("{summary:?}"));
-        }
-        let (sender, receiver) = (&self.nodes[sender].name, &self.nodes[receiver].name);
-        self.trace(format_args!(
-            "{receiver} <- {sender} #{} {text}",
-            direction.connection_number
-        ));
     }
+    let text = format!("{message:?}");
+    let Some(bytes) = message.get_records() else {
+        return text;
+    };
+    let records = weir_format::parse_records(bytes.clone()).unwrap_or_default();
+    let summary: Vec<_> = records
+        .iter()
+        .map(|record| (record.kind, record.id, record.base()))
+        .collect();
+    text.replace(&format!("{bytes:?}"), &format!("{summary:?}"))
 }

@@ -1,11 +1,12 @@
 //! A deterministic simulator that runs the production store and replication code over a simulated
-//! network and disk, and checks P1 to P5. docs/simulator.md describes its use and its fault model.
+//! network and disk, and checks P1 to P6. docs/simulator.md describes its use and its fault model.
 //!
 //! A run is a function of its [`Scenario`] alone: one thread, virtual time, one seeded generator.
 
 mod checkers;
 mod cluster;
 mod faults;
+mod group;
 mod model;
 mod network;
 mod node;
@@ -13,6 +14,7 @@ mod operator;
 mod report;
 mod scenario;
 mod scheduler;
+mod scripts;
 mod simulation;
 mod workload;
 

@@ -8,7 +8,7 @@ use clap::{Parser, ValueEnum};
 use rayon::prelude::*;
 use weir_sim::{Report, Scenario, ScenarioProfile, Statistics, list_crash_scenarios, run_scenario};
 
-/// Runs weir's store and replication code over a simulated network and disk, and checks P1 to P5.
+/// Runs weir's store and replication code over a simulated network and disk, and checks P1 to P6.
 #[derive(Parser)]
 enum Command {
     /// Runs a range of seeds with random faults, on all cores (or RAYON_NUM_THREADS)
@@ -84,10 +84,9 @@ impl Summary {
                 report.end_time
             );
         }
-        self.statistics
-            .0
-            .iter()
-            .for_each(|(name, count)| println!("{count:>12} {name}"));
+        for (name, count) in &self.statistics.0 {
+            println!("{count:>12} {name}");
+        }
         self.convergence_times.sort();
         if let Some(last_index) = self.convergence_times.len().checked_sub(1) {
             let percentiles = [500, 990, 999, 1000].map(|permille| {

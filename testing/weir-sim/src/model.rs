@@ -1,8 +1,9 @@
-//! The ground truth: every artifact that the workload made, and naive closure over any subset.
+//! The ground truth: every artifact that the workload or a leader made, and naive closure over any subset.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use weir_format::{Artifact, Id, Kind, Manifest, Reference};
+use weir_store::Store;
 
 /// The content of each path of a check-in.
 pub type Tree = BTreeMap<String, Reference>;
@@ -13,6 +14,8 @@ pub struct Model {
     /// Every artifact, after all that it references.
     creation_order: Vec<Reference>,
     trees: BTreeMap<Id, Tree>,
+    /// The manifests that leaders made, in the order of their import.
+    leader_manifests: Vec<Id>,
 }
 
 impl Model {
@@ -27,6 +30,72 @@ impl Model {
     pub fn add_manifest(&mut self, manifest: Manifest, tree: Tree) -> Reference {
         self.trees.insert(manifest.id(), tree);
         self.add_artifact(Artifact::Manifest(manifest))
+    }
+
+    /// Adds an artifact that a leader made, with all that it references. Returns false if no store can supply some of it.
+    pub fn import_artifact(&mut self, stores: &[Store], reference: Reference) -> bool {
+        if self.contains(reference) {
+            return true;
+        }
+        let Some(artifact) = stores
+            .iter()
+            .find_map(|store| store.read_artifact(reference).ok()?)
+        else {
+            return false;
+        };
+        if !artifact
+            .references()
+            .all(|needed| self.import_artifact(stores, needed))
+        {
+            return false;
+        }
+        if let Artifact::Manifest(manifest) = &artifact {
+            let baseline = manifest.header().baseline;
+            let mut tree = baseline
+                .map(|id| self.get_tree(id).clone())
+                .unwrap_or_default();
+            for entry in manifest.entries() {
+                let path = String::from_utf8_lossy(entry.path).into_owned();
+                match entry.file {
+                    Some(file) => tree.insert(path, file.content),
+                    None => tree.remove(&path),
+                };
+            }
+            self.trees.insert(reference.id, tree);
+            self.leader_manifests.push(reference.id);
+        }
+        self.add_artifact(artifact) == reference
+    }
+
+    pub fn list_leader_manifests(&self) -> &[Id] {
+        &self.leader_manifests
+    }
+
+    /// Returns `id`, its first parent, and so on.
+    pub fn list_first_parents(&self, id: Id) -> impl Iterator<Item = Id> {
+        std::iter::successors(Some(id), |&id| {
+            self.get_manifest(id).header().parents.first().copied()
+        })
+    }
+
+    /// Returns `id` and its ancestors.
+    pub fn list_ancestors(&self, id: Id) -> BTreeSet<Id> {
+        let (mut ancestors, mut stack) = (BTreeSet::new(), vec![id]);
+        while let Some(id) = stack.pop() {
+            if ancestors.insert(id) {
+                stack.extend(&self.get_manifest(id).header().parents);
+            }
+        }
+        ancestors
+    }
+
+    /// Returns the common ancestors that are no parent of another.
+    pub fn find_merge_bases(&self, first: Id, second: Id) -> Vec<Id> {
+        let common = &self.list_ancestors(first) & &self.list_ancestors(second);
+        let parents = common
+            .iter()
+            .flat_map(|&id| self.get_manifest(id).header().parents.clone());
+        common.difference(&parents.collect()).copied().collect()
     }
 
     pub fn contains(&self, reference: Reference) -> bool {
@@ -108,9 +177,10 @@ impl Model {
         closed.map(|(owner, _)| owner.id).collect()
     }
 
-    /// Whether a scoped leaf holds `id` when it is a head of one of the leaf's branches.
+    /// Whether a scoped leaf holds `id` when it is a head of one of the leaf's branches, even if it is no tip.
     pub fn is_followed_by_scopes(&self, id: Id) -> bool {
-        !self.get_manifest(id).header().closed
+        let header = self.get_manifest(id).header();
+        !header.closed && header.get_landing_term().is_none()
     }
 
     /// Returns `id`, and each manifest that descends from it without leaving its branch.

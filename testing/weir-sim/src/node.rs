@@ -32,6 +32,8 @@ pub struct Process {
     pub poll_time: Option<Time>,
     /// The events that came due while the process was paused, if it is.
     pub paused_events: Option<Vec<ProcessEvent>>,
+    /// When the monotonic clock of a paused process stopped, if it did.
+    pub freeze_time: Option<Time>,
     pub last_unix_time: u64,
 }
 

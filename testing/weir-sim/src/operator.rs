@@ -1,4 +1,4 @@
-//! An operator who adds and removes hubs, one change at a time.
+//! An operator who adds and removes hubs, one change at a time, and rebuilds a group that asks for it.
 
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -11,6 +11,8 @@ use crate::node::{Node, NodeIndex, Role};
 
 use crate::cluster::{Cluster, Observation};
 use crate::faults::detect_repairs;
+use crate::group::{are_hubs_settled, is_group_settled};
+use crate::report::{CheckResult, require};
 use crate::scenario::choose;
 use crate::scheduler::Event;
 use crate::workload::Clients;
@@ -36,6 +38,8 @@ pub fn make_hub_address(node_index: NodeIndex) -> HubAddress {
 #[derive(Default)]
 pub struct Operator {
     membership_change: Option<MembershipChange>,
+    /// The `min_epoch` of the last rebuild.
+    min_epoch: u64,
 }
 
 impl Operator {
@@ -113,6 +117,42 @@ impl Operator {
         clients.schedule_push(cluster, vec![reference], Duration::ZERO);
     }
 
+    /// Rebuilds the consensus group if a hub says that it needs that. One lost disk explains it only among two voters.
+    pub fn rebuild_lost_group(
+        &mut self,
+        cluster: &mut Cluster,
+        clients: &mut Clients,
+    ) -> CheckResult {
+        for node_index in cluster.select_nodes(Node::is_hub) {
+            let Some(status) = cluster.get_consensus_status(node_index) else {
+                continue;
+            };
+            if status.needs_rebuild && status.epoch >= self.min_epoch {
+                let has_lost_data = cluster
+                    .nodes
+                    .iter()
+                    .any(|node| node.is_hub() && node.is_degraded);
+                require!(
+                    has_lost_data && status.voters.len() == 2,
+                    Liveness,
+                    "{} needs a rebuild: {status:?}",
+                    cluster.nodes[node_index].name
+                );
+                cluster.statistics.count("rebuilds of the group");
+                cluster.rebuild_count += 1;
+                self.min_epoch = cluster.get_unix_time(node_index).max(status.epoch + 1);
+                self.publish_change(
+                    cluster,
+                    clients,
+                    &AdminChange::RebuildGroup {
+                        min_epoch: self.min_epoch,
+                    },
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// Finishes the change in progress if it is complete, and returns whether that removed a hub.
     pub fn advance_membership_change(
         &mut self,
@@ -122,7 +162,8 @@ impl Operator {
         let is_removal = matches!(self.membership_change, Some(MembershipChange::Remove(_)));
         match self.membership_change {
             Some(MembershipChange::Add(index))
-                if cluster.nodes[index].get_state() == Some(NodeState::Serving) =>
+                if cluster.nodes[index].get_state() == Some(NodeState::Serving)
+                    && is_group_settled(cluster) =>
             {
                 self.membership_change = None;
             }
@@ -166,11 +207,12 @@ impl Operator {
                 && !machine.shared().get_membership().is_member(&removed.name);
             is_ready.then(|| machine.store().get_vector())
         };
-        let others = cluster
-            .select_nodes(Node::is_hub)
-            .into_iter()
-            .filter(|&index| index != node_index);
-        let vectors: Vec<_> = others.map(get_vector).collect();
+        let others = cluster.select_nodes(|node| node.is_hub() && node.index != node_index);
+        // The change of voters commits before the certificate is revoked.
+        if !are_hubs_settled(cluster, &others) {
+            return false;
+        }
+        let vectors: Vec<_> = others.into_iter().map(get_vector).collect();
         removed.get_state() == Some(NodeState::Removed)
             || cluster.scenario.seed.is_multiple_of(2)
                 && vectors

@@ -18,6 +18,14 @@ pub enum Check {
     P4,
     /// All nodes agree within 60 seconds of healing.
     P5,
+    /// A protected branch has one tip, which keeps every acknowledged landing.
+    P6,
+    /// A hub stores an entry of the tip log only once its manifest is visible there.
+    I10,
+    /// A node never shows an older tip than before.
+    I11,
+    /// A working majority elects a leader, and answers every request.
+    Liveness,
     /// A pull brings all that the hub had in the leaf's scope.
     Pull,
     /// The code panicked, looped, or failed without an injected cause.

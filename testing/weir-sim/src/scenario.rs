@@ -10,6 +10,7 @@ use weir_sync::{Scope, Tuning};
 
 use crate::faults::FaultKind;
 use crate::run_scenario;
+use crate::scripts::Script;
 
 /// How a leaf takes its history.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,6 +44,18 @@ pub enum ScenarioProfile {
     Rollback,
     /// A hub loses its disk while the only other holder of recent pushes is unreachable
     PairLoss,
+    /// Many tasks on up to seven hubs, and faults of which half hit the leader
+    Landing,
+    /// Scripted: a paused leader resumes beside a voter that was rolled back into its term
+    DeposedLeader,
+    /// Scripted: of five voters, one is rolled back after it has acknowledged an entry that commits later
+    LostAcknowledgement,
+    /// Scripted: a restarted voter's bound is an entry that a rollback then removes
+    UnreachableBound,
+    /// Scripted: a voter needs a snapshot of the tip log, and fails while it takes one
+    Snapshot,
+    /// Scripted: main has several heads before there is a consensus group
+    Upgrade,
 }
 
 /// Everything that determines a run.
@@ -55,6 +68,12 @@ pub struct Scenario {
     pub(crate) storm_count: usize,
     /// Single commits by agents, and as many pushes through the hubs' API.
     pub(crate) commit_count: usize,
+    /// Tasks that land on a protected branch.
+    pub(crate) task_count: usize,
+    /// Replaces the random load and faults.
+    pub(crate) script: Option<Script>,
+    /// The fraction of the faults that are aimed at the leader.
+    pub(crate) leader_fault_fraction: f64,
     /// How long the load and the faults last.
     pub(crate) duration: Duration,
     /// Each run enables a random subset, so that rare combinations are not drowned by the rest.
@@ -112,6 +131,9 @@ impl Scenario {
             leaves,
             storm_count: choose(random, &[1, 1, 2]),
             commit_count: random.random_range(2..16),
+            task_count: random.random_range(0..12),
+            script: None,
+            leader_fault_fraction: 0.0,
             duration: Duration::from_millis(choose(random, &[300, 1500, 1500, 4000, 12_000])),
             fault_kinds,
             fault_count: choose(random, &[2, 5, 10, 20]),
@@ -138,7 +160,8 @@ impl Scenario {
                 scrub_interval: Duration::from_millis(choose(random, &[300, 2000])),
                 digest_interval: Duration::from_secs(digest_seconds),
                 consensus: weir_consensus::Tuning {
-                    log_file_bytes: 2 << 10,
+                    log_file_bytes: choose(random, &[512, 2 << 10]),
+                    compaction_entry_count: choose(random, &[1, 4, 4096]),
                     ..weir_consensus::Tuning::default()
                 },
                 ..Tuning::default()
@@ -152,6 +175,29 @@ impl Scenario {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         match profile {
             ScenarioProfile::All => return scenario,
+            ScenarioProfile::DeposedLeader => return scenario.into_scripted(Script::DeposedLeader),
+            ScenarioProfile::LostAcknowledgement => {
+                return scenario.into_scripted(Script::LostAcknowledgement);
+            }
+            ScenarioProfile::UnreachableBound => {
+                return scenario.into_scripted(Script::UnreachableBound);
+            }
+            ScenarioProfile::Snapshot => return scenario.into_scripted(Script::Snapshot),
+            ScenarioProfile::Upgrade => return scenario.into_scripted(Script::Upgrade),
+            ScenarioProfile::Landing => {
+                use FaultKind::{Crash, Isolation, OldDisk, OldMachine, Partition, Pause};
+                scenario.hub_count = choose(random, &[3, 3, 3, 4, 5, 5, 7]);
+                scenario.leaves = vec![LeafKind::Full, make_main_leaf()];
+                scenario.storm_count = choose(random, &[0, 0, 1]);
+                scenario.commit_count /= 4;
+                scenario.task_count = 30;
+                scenario.leader_fault_fraction = 0.5;
+                scenario.fault_kinds.retain(|_| random.random());
+                scenario
+                    .fault_kinds
+                    .extend([Crash, Isolation, OldDisk, OldMachine, Partition, Pause]);
+                scenario.duration = Duration::from_secs(choose(random, &[6, 12]));
+            }
             ScenarioProfile::Scoped => {
                 scenario.leaves.truncate(1);
                 scenario
@@ -193,13 +239,38 @@ impl Scenario {
         }
         scenario.fault_count = choose(
             random,
-            if profile == ScenarioProfile::PairLoss {
+            if matches!(
+                profile,
+                ScenarioProfile::PairLoss | ScenarioProfile::Landing
+            ) {
                 &[2, 4, 8]
             } else {
                 &[10, 20, 40]
             },
         );
         scenario
+    }
+
+    /// A script's steps must fit between elections, so its latencies are low.
+    fn into_scripted(mut self, script: Script) -> Self {
+        if script == Script::Snapshot {
+            self.tuning.consensus.compaction_entry_count =
+                self.tuning.consensus.compaction_entry_count.min(4);
+        }
+        Self {
+            script: Some(script),
+            hub_count: script.get_hub_count(),
+            leaves: vec![LeafKind::Full, make_main_leaf()],
+            may_lose_data: true,
+            has_dead_hub: false,
+            max_network_latency: self.max_network_latency.min(Duration::from_millis(5)),
+            max_disk_latency: self.max_disk_latency.min(Duration::from_millis(10)),
+            tuning: Tuning {
+                digest_interval: Tuning::default().digest_interval,
+                ..self.tuning
+            },
+            ..self
+        }
     }
 
     /// Returns one storm on three hubs and two leaves, with no random faults.
@@ -209,6 +280,7 @@ impl Scenario {
             leaves: vec![LeafKind::Full; 2],
             storm_count: 1,
             commit_count: 3,
+            task_count: 4,
             duration: Duration::from_millis(300),
             fault_count: 0,
             membership_change_count: 0,
@@ -251,15 +323,23 @@ fn draw_leaf_kind(random: &mut ChaCha8Rng) -> LeafKind {
     }
 }
 
+fn make_main_leaf() -> LeafKind {
+    LeafKind::Scoped(Scope {
+        branches: vec!["main".to_owned()],
+        depth: Some(1),
+        revisions: Vec::new(),
+    })
+}
+
 fn draw_scoped_leaf(random: &mut ChaCha8Rng) -> LeafKind {
     let (branches, depth) = choose(
         random,
         &[
             (&[][..], Some(1)),
             (&[], Some(3)),
-            (&["trunk"], None),
-            (&["trunk"], Some(1)),
-            (&["trunk"], Some(1)),
+            (&["main"], None),
+            (&["main"], Some(1)),
+            (&["main"], Some(1)),
             (&["topic-*"], Some(2)),
         ],
     );

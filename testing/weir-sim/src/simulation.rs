@@ -10,6 +10,7 @@ use weir_sync::Time;
 use crate::checkers::{Checkers, check_convergence, check_final_state, check_missing_reports};
 use crate::cluster::{Cluster, Observation};
 use crate::faults::{FaultInjector, end_faults};
+use crate::group::{find_leader, has_majority, is_group_settled};
 use crate::operator::Operator;
 use crate::report::{CheckResult, require};
 use crate::scheduler::Event;
@@ -28,6 +29,10 @@ pub struct Simulation {
     pub faults: FaultInjector,
     pub operator: Operator,
     event_count: u64,
+    /// When the faults and the load ended.
+    fault_end_time: Time,
+    /// Whether a hub is permanently dead, and the others have lacked a majority since. I12 then stops landings.
+    is_majority_lost: bool,
 }
 
 /// Runs `scenario` to its end or its first violation. With `is_tracing`, prints every event.
@@ -39,6 +44,8 @@ pub fn run_scenario(scenario: &Scenario, is_tracing: bool) -> Report {
         faults: FaultInjector::default(),
         operator: Operator::default(),
         event_count: 0,
+        fault_end_time: scenario.duration,
+        is_majority_lost: false,
     };
     let result = catch_unwind(AssertUnwindSafe(|| simulation.run())).unwrap_or_else(|payload| {
         let text = payload
@@ -64,7 +71,7 @@ pub fn run_scenario(scenario: &Scenario, is_tracing: bool) -> Report {
         convergence_time: cluster
             .scheduler
             .now
-            .saturating_sub(cluster.scenario.duration),
+            .saturating_sub(simulation.fault_end_time),
         mutation_counts: cluster
             .nodes
             .iter()
@@ -83,12 +90,17 @@ impl Simulation {
                 .scheduler
                 .schedule_within(Duration::from_millis(5), Event::Start(node_index));
         }
-        self.workload.schedule_workload(cluster);
-        self.faults.schedule_faults(cluster);
-        for _ in 0..8 {
-            cluster.scheduler.schedule_within(duration, Event::Audit);
+        if let Some(script) = cluster.scenario.script {
+            script.run(self)?;
+        } else {
+            self.workload.schedule_workload(cluster);
+            self.faults.schedule_faults(cluster);
+            for _ in 0..8 {
+                cluster.scheduler.schedule_within(duration, Event::Audit);
+            }
+            self.run_until(duration)?;
         }
-        self.run_until(duration)?;
+        self.fault_end_time = self.cluster.scheduler.now;
         end_faults(&mut self.cluster);
         self.run_until_converged()?;
         check_final_state(&mut self.cluster, &self.checkers.visibility)
@@ -113,11 +125,22 @@ impl Simulation {
     }
 
     fn check_convergence(&mut self) -> CheckResult {
-        let Workload { agents, clients } = &self.workload;
+        let Workload {
+            agents,
+            clients,
+            tasks,
+        } = &self.workload;
+        let cluster = &self.cluster;
+        let list_statuses = || {
+            Vec::from_iter(
+                (0..cluster.nodes.len()).filter_map(|index| cluster.get_consensus_status(index)),
+            )
+        };
         require!(
             self.operator.is_idle(),
             P5,
-            "a membership change does not finish"
+            "a membership change does not finish: {:?}",
+            list_statuses()
         );
         require!(
             clients.is_idle(),
@@ -125,7 +148,25 @@ impl Simulation {
             "a client's push is never acknowledged"
         );
         require!(agents.is_idle(), P5, "a leaf's write is never acknowledged");
-        check_convergence(&self.cluster, &self.checkers.durability, agents)
+        if !self.is_majority_lost {
+            require!(
+                has_majority(cluster)
+                    && find_leader(cluster).is_some()
+                    && (cluster.scenario.has_dead_hub || is_group_settled(cluster)),
+                Liveness,
+                "the group does not settle: {:?}",
+                list_statuses()
+            );
+            let task = tasks.find_unfinished();
+            require!(task.is_none(), Liveness, "{task:?} does not finish");
+        }
+        let visible = check_convergence(&self.cluster, &self.checkers, agents)?;
+        if !self.is_majority_lost {
+            self.checkers
+                .branches
+                .check_closed_heads(&self.cluster.model, &visible)?;
+        }
+        self.checkers.check_leader_manifests(&mut self.cluster)
     }
 
     pub fn run_until(&mut self, deadline: Time) -> CheckResult {
@@ -190,6 +231,11 @@ impl Simulation {
         while let Some((node_index, observation)) = cluster.pop_observation() {
             checkers.handle_observation(cluster, node_index, &observation)?;
             workload.handle_observation(cluster, checkers, node_index, &observation)?;
+            let has_dead_hub =
+                cluster.scenario.has_dead_hub && cluster.nodes.iter().any(|node| node.is_retired);
+            if matches!(observation, Observation::Stopped) && has_dead_hub {
+                self.is_majority_lost |= !has_majority(cluster);
+            }
             if let Observation::Failed { reason } = observation {
                 cluster.handle_store_failure(node_index, &reason)?;
             }
@@ -201,6 +247,8 @@ impl Simulation {
         let has_removed_hub = self
             .operator
             .advance_membership_change(&mut self.cluster, &mut self.workload.clients);
+        self.operator
+            .rebuild_lost_group(&mut self.cluster, &mut self.workload.clients)?;
         if has_removed_hub {
             self.checkers
                 .durability

@@ -48,6 +48,12 @@ fn profiled_faults_break_no_promise() {
         (ScenarioProfile::DataLoss, &DATA_LOSS_REGRESSION_SEEDS),
         (ScenarioProfile::Rollback, &[]),
         (ScenarioProfile::PairLoss, &[]),
+        (ScenarioProfile::Landing, &[]),
+        (ScenarioProfile::DeposedLeader, &[]),
+        (ScenarioProfile::LostAcknowledgement, &[]),
+        (ScenarioProfile::UnreachableBound, &[]),
+        (ScenarioProfile::Snapshot, &[]),
+        (ScenarioProfile::Upgrade, &[]),
     ] {
         let seeds = (0..FOCUSED_SEED_COUNT)
             .into_par_iter()

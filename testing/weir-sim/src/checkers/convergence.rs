@@ -8,7 +8,7 @@ use weir_sync::{NodeState, Scope};
 
 use super::closure::check_visible_references;
 use super::missing::check_missing_reports;
-use super::{DurabilityChecker, VisibilityChecker, is_branch_in_scope};
+use super::{Checkers, KnownTips, VisibilityChecker, is_branch_in_scope};
 use crate::node::Node;
 use crate::report::{CheckResult, require};
 use crate::workload::Agents;
@@ -58,12 +58,14 @@ fn require_equal(
 }
 
 /// Checks that no work is pending, and that every node shows the closure of all that the hubs
-/// hold together. The caller repeats it until it passes or the time is up.
+/// hold together, which it returns. The caller repeats it until it passes or the time is up.
 pub fn check_convergence(
     cluster: &Cluster,
-    durability: &DurabilityChecker,
+    checkers: &Checkers,
     agents: &Agents,
-) -> CheckResult {
+) -> CheckResult<BTreeSet<Id>> {
+    let durability = &checkers.durability;
+    let known_tips = checkers.branches.get_known_tips();
     let mut stores = Vec::new();
     for node in cluster
         .select_nodes(|_| true)
@@ -101,7 +103,7 @@ pub fn check_convergence(
     for &(node, store) in &stores {
         if node.is_scoped() {
             for scope in &agents.list_scopes(node) {
-                check_scoped_convergence(cluster, node, store, scope, &heads)?;
+                check_scoped_convergence(cluster, node, store, scope, &heads, &known_tips)?;
             }
         } else {
             require_equal(node, "manifests", &list_visible(node, store)?, &visible)?;
@@ -150,20 +152,31 @@ pub fn check_convergence(
             durability.check_acknowledged_survival(cluster, node, store)?;
         }
     }
-    Ok(())
+    checkers
+        .tips
+        .check_convergence(cluster, &known_tips, agents)?;
+    Ok(visible)
 }
 
-/// Checks that a scoped leaf has the open heads of its branches, with their history to its depth.
+/// Checks that a scoped leaf has the tips and open heads of its branches, with their history to its depth.
 fn check_scoped_convergence(
     cluster: &Cluster,
     node: &Node,
     store: &Store,
     scope: &Scope,
     heads: &BTreeSet<Id>,
+    known_tips: &KnownTips,
 ) -> CheckResult {
+    let tips = known_tips
+        .0
+        .values()
+        .filter(|record| is_branch_in_scope(scope, &record.branch));
+    let tips: BTreeSet<Id> = tips.filter_map(|record| record.get_tip()).collect();
     let is_in_scope = |id: &Id| {
         let branch = &cluster.model.get_manifest(*id).header().branch;
-        is_branch_in_scope(scope, branch) && cluster.model.is_followed_by_scopes(*id)
+        is_branch_in_scope(scope, branch)
+            && cluster.model.is_followed_by_scopes(*id)
+            && !tips.contains(id)
     };
     let mut generation: BTreeSet<Id> = heads.iter().copied().filter(is_in_scope).collect();
     require_equal(
@@ -175,6 +188,7 @@ fn check_scoped_convergence(
             .collect(),
         &generation,
     )?;
+    generation.extend(tips);
     let (visible, mut depth) = (list_visible(node, store)?, 0);
     while !generation.is_empty() && scope.depth != Some(depth) {
         let lacking = &generation - &visible;

@@ -13,10 +13,17 @@ use crate::report::{CheckResult, require};
 /// Compares a node's deferred list and missing sets with the model's. A manifest that lacks
 /// nothing may still be listed while its promotion is queued; P5 bounds that time.
 pub fn check_missing_reports(cluster: &mut Cluster, node_index: NodeIndex) -> CheckResult {
-    let node = &cluster.nodes[node_index];
-    let Some(store) = node.get_answering_store() else {
+    let Some(store) = cluster.nodes[node_index].get_answering_store() else {
         return Ok(());
     };
+    let listed = store.list_deferred_manifests(None, usize::MAX);
+    let mut listed: BTreeSet<Reference> =
+        listed.iter().map(|deferred| deferred.reference).collect();
+    // The model cannot know the references of a leader's artifact that no running node has.
+    listed.retain(|&manifest| {
+        cluster.import_manifest(manifest.id) || store.get_presence(manifest) == Ok(Presence::Absent)
+    });
+    let node = &cluster.nodes[node_index];
     let is_present = |reference| {
         matches!(
             store.get_presence(reference),
@@ -25,8 +32,7 @@ pub fn check_missing_reports(cluster: &mut Cluster, node_index: NodeIndex) -> Ch
     };
     let is_exempt = |child, parent| store.has_parent_exemption(child, parent) == Ok(true);
     let missing_sets = cluster.model.compute_missing(is_present, is_exempt);
-    let listed = store.list_deferred_manifests(None, usize::MAX);
-    let listed: BTreeSet<Reference> = listed.iter().map(|deferred| deferred.reference).collect();
+
     let mut resolver = MissingResolver::new(&store, None, usize::MAX);
     let mut violation = None;
     for (&manifest, expected) in missing_sets

@@ -1,21 +1,27 @@
 //! One checker for each promise. They compare the stores' public answers with the model.
 
+mod branches;
 mod closure;
 mod convergence;
 mod durability;
+mod merges;
 mod missing;
 mod monotonicity;
 mod pull;
+mod tip_log;
+mod tips;
 
 use weir_store::StoreError;
 use weir_sync::Scope;
 
+pub use self::branches::{BranchChecker, KnownTips};
 pub use self::closure::check_announced;
 pub use self::convergence::{check_convergence, check_final_state};
 pub use self::durability::{DurabilityChecker, check_local_write};
 pub use self::missing::check_missing_reports;
 pub use self::monotonicity::VisibilityChecker;
 pub use self::pull::PullExpectation;
+pub use self::tips::{TipChecker, check_confirmed_tips_are_shown};
 use crate::cluster::{Cluster, Observation};
 use crate::node::{Node, NodeIndex};
 use crate::report::{CheckResult, require};
@@ -25,9 +31,23 @@ use crate::report::{CheckResult, require};
 pub struct Checkers {
     pub durability: DurabilityChecker,
     pub visibility: VisibilityChecker,
+    pub branches: BranchChecker,
+    pub tips: TipChecker,
+    /// How many of the manifests that leaders made have been compared with the model's merges.
+    checked_leader_manifest_count: usize,
 }
 
 impl Checkers {
+    /// Checks the manifests that were imported since the last call.
+    pub fn check_leader_manifests(&mut self, cluster: &mut Cluster) -> CheckResult {
+        for &id in &cluster.model.list_leader_manifests()[self.checked_leader_manifest_count..] {
+            merges::check_leader_manifest(&cluster.model, id)?;
+            cluster.statistics.count("manifests made by leaders");
+            self.checked_leader_manifest_count += 1;
+        }
+        Ok(())
+    }
+
     pub fn handle_observation(
         &mut self,
         cluster: &mut Cluster,
@@ -36,6 +56,9 @@ impl Checkers {
     ) -> CheckResult {
         self.visibility
             .handle_observation(cluster, &self.durability, node_index, observation)?;
+        self.tips
+            .handle_observation(cluster, &mut self.branches, node_index, observation)?;
+        self.check_leader_manifests(cluster)?;
         match observation {
             Observation::Announced(ids) => check_announced(cluster, node_index, ids),
             Observation::FeedBatch(batch) => durability::check_feed_batch(cluster, batch),

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use weir_consensus::LOG_FILE_NAME;
 use weir_format::Reference;
 use weir_store::Presence;
 use weir_store::disk::{Disk, MemoryDisk};
@@ -12,6 +13,7 @@ use weir_sync::NodeState;
 
 use super::{FaultKind, list_file_sizes};
 use crate::cluster::{Cluster, Observation};
+use crate::group::is_group_settled;
 use crate::node::{DiskFaults, DurablePosition, FrameFlips, Node, NodeIndex, has_durable_copy};
 
 const FRAME_MAGIC: &[u8] = b"\xf5WF1";
@@ -69,9 +71,13 @@ fn can_lose_data(cluster: &Cluster, node_index: NodeIndex) -> bool {
         .all(|index| !cluster.nodes[index].is_degraded)
 }
 
-/// Clears `is_degraded` on each serving hub that holds a sound copy of all that any hub has.
+/// Clears `is_degraded` on each serving hub that holds a sound copy of all that any hub has, once the
+/// consensus group has settled: P6 allows no second loss before the first hub has reached its bound (I12).
 pub fn detect_repairs(cluster: &mut Cluster) {
     let hubs = cluster.select_nodes(Node::is_hub);
+    if !hubs.iter().any(|&index| cluster.nodes[index].is_degraded) || !is_group_settled(cluster) {
+        return;
+    }
     let stores: Option<Vec<_>> = hubs
         .iter()
         .map(|&index| cluster.nodes[index].get_store())
@@ -245,7 +251,8 @@ pub(super) fn flip_bit(cluster: &mut Cluster, node_index: NodeIndex, downtime: D
     cluster.trace(format_args!(
         "flipped a bit of {name} at offset {offset} of {size}"
     ));
-    if cluster.scheduler.random.random() {
+    // Only a start reads the tip log, so without one this loss could coincide with a later one.
+    if cluster.scheduler.random.random() || name.starts_with(LOG_FILE_NAME) {
         cluster.stop_node(node_index, false, downtime / 4);
     }
     true

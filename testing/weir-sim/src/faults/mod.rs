@@ -13,6 +13,7 @@ use weir_sync::{Input, NodeState};
 pub use self::data_loss::detect_repairs;
 use self::data_loss::{OldDisk, destroy_frame, flip_bit, replace_disk};
 use crate::cluster::Cluster;
+use crate::group::find_leader;
 use crate::node::{DurablePosition, Node, NodeIndex};
 use crate::operator::Operator;
 use crate::report::CheckResult;
@@ -149,6 +150,10 @@ impl FaultInjector {
                     scenario.duration / 3,
                     Event::Fault(FaultEvent::SaveOldDisk(node_index)),
                 );
+                if scenario.leader_fault_fraction > 0.0 {
+                    let event = Event::Fault(FaultEvent::SaveOldDisk(node_index));
+                    cluster.scheduler.schedule_within(scenario.duration, event);
+                }
             }
         }
         if let Some(point) = scenario.crash_point {
@@ -189,26 +194,21 @@ impl FaultInjector {
                 }
                 cluster.network.retry_stalled(&mut cluster.scheduler);
             }
-            FaultEvent::SaveOldDisk(node_index) => {
-                let node = &mut cluster.nodes[node_index];
-                if node.get_store().is_some() && !node.is_degraded {
-                    *self.old_disks.entry(node_index).or_default() = Some(OldDisk {
-                        position: DurablePosition::of_store(&node.recover_synced_store()?),
-                        disk: node.disk.snapshot(cluster.scheduler.random.random()),
-                        has_flipped_bit: node.disk_faults.has_flipped_bit,
-                        has_lost_frame: node.disk_faults.has_lost_frame,
-                        frame_flips: node.disk_faults.frame_flips.clone(),
-                        recorded_position: node.recorded_position.clone(),
-                    });
-                }
-            }
+            FaultEvent::SaveOldDisk(node_index) => self.save_disk(cluster, node_index)?,
             FaultEvent::Inject {
                 kind,
                 attempt_count,
             } => {
                 detect_repairs(cluster);
                 let candidates = cluster.select_nodes(|_| true);
-                let node_index = choose(&mut cluster.scheduler.random, &candidates);
+                let mut node_index = choose(&mut cluster.scheduler.random, &candidates);
+                if cluster
+                    .scheduler
+                    .random
+                    .random_bool(cluster.scenario.leader_fault_fraction)
+                {
+                    node_index = find_leader(cluster).unwrap_or(node_index);
+                }
                 let duration = cluster.scheduler.draw_delay(cluster.scenario.duration * 2);
                 // A membership change counts on every hub's copy.
                 let is_allowed = operator.is_idle()
@@ -234,8 +234,24 @@ impl FaultInjector {
         Ok(())
     }
 
+    /// Keeps a copy of a running node's disk, unless the node lacks data.
+    pub fn save_disk(&mut self, cluster: &mut Cluster, node_index: NodeIndex) -> CheckResult {
+        let node = &mut cluster.nodes[node_index];
+        if node.get_store().is_some() && !node.is_degraded {
+            *self.old_disks.entry(node_index).or_default() = Some(OldDisk {
+                position: DurablePosition::of_store(&node.recover_synced_store()?),
+                disk: node.disk.snapshot(cluster.scheduler.random.random()),
+                has_flipped_bit: node.disk_faults.has_flipped_bit,
+                has_lost_frame: node.disk_faults.has_lost_frame,
+                frame_flips: node.disk_faults.frame_flips.clone(),
+                recorded_position: node.recorded_position.clone(),
+            });
+        }
+        Ok(())
+    }
+
     /// Returns whether the fault was possible and allowed.
-    fn inject_fault(
+    pub fn inject_fault(
         &mut self,
         cluster: &mut Cluster,
         kind: FaultKind,
@@ -263,10 +279,10 @@ impl FaultInjector {
                 }
             }
             FaultKind::Pause => {
-                let Some(process) = &mut node.process else {
+                let is_frozen = random.random();
+                if !pause_node(cluster, node_index, is_frozen) {
                     return false;
-                };
-                process.paused_events.get_or_insert_default();
+                }
                 end_event = Some(FaultEvent::Resume(node_index));
             }
             FaultKind::Isolation | FaultKind::Partition => {
@@ -358,11 +374,26 @@ impl FaultInjector {
     }
 }
 
-fn resume_node(cluster: &mut Cluster, node_index: NodeIndex) {
-    let events = cluster.nodes[node_index]
-        .process
-        .as_mut()
-        .and_then(|process| process.paused_events.take());
+/// Pauses a process, with `is_frozen` together with its monotonic clock. Returns whether the node has one.
+pub fn pause_node(cluster: &mut Cluster, node_index: NodeIndex, is_frozen: bool) -> bool {
+    let Some(process) = &mut cluster.nodes[node_index].process else {
+        return false;
+    };
+    process.paused_events.get_or_insert_default();
+    if is_frozen {
+        process.freeze_time.get_or_insert(cluster.scheduler.now);
+    }
+    true
+}
+
+pub fn resume_node(cluster: &mut Cluster, node_index: NodeIndex) {
+    let mut events = None;
+    if let Some(process) = &mut cluster.nodes[node_index].process {
+        events = process.paused_events.take();
+        if let Some(freeze_time) = process.freeze_time.take() {
+            process.start_time += cluster.scheduler.now - freeze_time;
+        }
+    }
     for event in events.into_iter().flatten() {
         cluster.schedule_process_event(node_index, Duration::ZERO, event);
     }
@@ -378,6 +409,7 @@ fn free_space(cluster: &mut Cluster, node_index: NodeIndex) {
 pub fn end_faults(cluster: &mut Cluster) {
     cluster.trace(format_args!("the faults and the load end"));
     cluster.are_faults_ended = true;
+    cluster.consensus_filter = None;
     cluster.network.end_faults(&mut cluster.scheduler);
     detect_repairs(cluster);
     for node_index in cluster.select_nodes(|_| true) {

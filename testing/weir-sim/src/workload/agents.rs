@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use weir_format::{Id, ManifestHeader};
+use weir_format::{Id, ManifestHeader, Reference};
 use weir_store::{HeadQuery, Presence, Store};
 use weir_sync::{Request, Scope};
 
@@ -14,13 +14,15 @@ use crate::checkers::{
     Checkers, PullExpectation, VisibilityChecker, check_announced, check_local_write,
 };
 use crate::cluster::{Cluster, Observation};
+use crate::model::Model;
 use crate::node::{Node, NodeIndex, Role};
 use crate::report::CheckResult;
 use crate::scenario::{LeafKind, choose};
 
-pub(super) const BRANCHES: [&str; 4] = ["trunk", "trunk", "topic-a", "topic-b"];
+pub(super) const BRANCHES: [&str; 4] = ["main", "main", "topic-a", "topic-b"];
 
-fn list_head_ids(store: &Store, branch: Option<&str>) -> Vec<Id> {
+/// A leader's manifest on a damaged disk may be unknown to `model`, and is then left out.
+fn list_head_ids(model: &Model, store: &Store, branch: Option<&str>) -> Vec<Id> {
     let heads = store.list_heads(
         HeadQuery {
             branch,
@@ -32,6 +34,7 @@ fn list_head_ids(store: &Store, branch: Option<&str>) -> Vec<Id> {
         .unwrap_or_default()
         .into_iter()
         .map(|head| head.id)
+        .filter(|&id| model.contains(Reference::manifest(id)))
         .collect()
 }
 
@@ -213,11 +216,11 @@ impl Agents {
             return;
         };
         let random = &mut cluster.scheduler.random;
-        let heads = list_head_ids(&store, None);
+        let heads = list_head_ids(&cluster.model, &store, None);
         let (branch, parent) = if is_storm {
             let head = heads.iter().min();
             (
-                "trunk",
+                "main",
                 head.map(|&head| find_fork_point(cluster, &store, head)),
             )
         } else {
@@ -252,10 +255,10 @@ impl Agents {
         let Some((node_index, store)) = choose_leaf(cluster) else {
             return;
         };
-        let heads = list_head_ids(&store, Some("trunk"));
+        let heads = list_head_ids(&cluster.model, &store, Some("main"));
         if heads.len() > 1 {
             cluster.statistics.count("merges");
-            let commit = make_merge(&mut cluster.model, "trunk", heads);
+            let commit = make_merge(&mut cluster.model, "main", heads);
             self.write_commit(cluster, node_index, &store, commit);
         }
     }
@@ -307,10 +310,11 @@ impl Agents {
         let Ok(verified) = store.verify_records(&records) else {
             return;
         };
-        records
-            .iter()
-            .filter(|record| record.base().is_some())
-            .for_each(|_| cluster.statistics.count("blob deltas"));
+        for record in &records {
+            if record.base().is_some() {
+                cluster.statistics.count("blob deltas");
+            }
+        }
         let references = commit
             .contents
             .iter()

@@ -9,6 +9,7 @@ use weir_format::{
     Reference,
 };
 
+use super::task_files::CONTENT_MARKER;
 use crate::model::{Model, Tree};
 
 /// Few paths, so that agents often change the same file.
@@ -49,6 +50,9 @@ pub fn make_commit(
                     .iter()
                     .copied()
                     .filter(is_blob)
+                    .filter(|&blob| {
+                        model.get_artifact(blob).content().first() != Some(&CONTENT_MARKER)
+                    })
                     .choose(random) =>
             {
                 old
@@ -127,7 +131,7 @@ fn make_blob(model: &mut Model, random: &mut ChaCha8Rng, previous: Option<Refere
     model.add_artifact(Artifact::parse(Kind::Blob, content.into()).expect("a small blob is valid"))
 }
 
-fn add_manifest(model: &mut Model, header: ManifestHeader, tree: Tree) -> Reference {
+pub fn add_manifest(model: &mut Model, header: ManifestHeader, tree: Tree) -> Reference {
     let empty_tree = Tree::new();
     let baseline_tree = header
         .baseline

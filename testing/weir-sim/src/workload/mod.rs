@@ -1,18 +1,22 @@
-//! The load: agents that fork and merge on leaves, and API clients that push parts of check-ins.
+//! The load: agents that fork and merge on leaves, API clients that push parts of check-ins, and tasks that land.
 
 mod agents;
 mod clients;
 mod commit;
 #[cfg(test)]
 mod delivery_tests;
+pub mod task_files;
+mod tasks;
 
 use std::fmt::Debug;
 
+use rand::Rng;
 use weir_format::Reference;
 use weir_sync::{Response, SyncError, Time};
 
 pub use self::agents::Agents;
 pub use self::clients::Clients;
+pub use self::tasks::{Route, Step, Task, TaskIndex, Tasks, make_task_commit};
 use crate::checkers::Checkers;
 use crate::cluster::{Cluster, Observation};
 use crate::node::{Node, NodeIndex};
@@ -25,7 +29,9 @@ const STORM_AGENT_COUNT: usize = 16;
 #[derive(Debug)]
 pub enum WorkloadEvent {
     /// An agent commits on its leaf.
-    Commit { is_storm: bool },
+    Commit {
+        is_storm: bool,
+    },
     /// An agent merges all heads of a branch.
     Merge,
     /// An agent pulls, waits for a manifest or widens its scope.
@@ -34,6 +40,8 @@ pub enum WorkloadEvent {
     ClientCommit,
     /// A client sends, or sends again, `push` to a random hub.
     ClientPush(Push),
+    StartTask,
+    AdvanceTask(TaskIndex),
     ClientTimeout {
         node_index: NodeIndex,
         request_id: u64,
@@ -52,6 +60,7 @@ pub struct Push {
 pub struct Workload {
     pub agents: Agents,
     pub clients: Clients,
+    pub tasks: Tasks,
 }
 
 /// Checks that the reply to `request`, which is no success, is an error that invites a retry.
@@ -87,6 +96,17 @@ impl Workload {
                     .schedule_within(duration, Event::Workload(event));
             }
         }
+        // Tasks start in bursts, so that landings are pipelined and conflict.
+        let mut burst_time = duration / 8;
+        for _ in 0..cluster.scenario.task_count {
+            let delay = burst_time + cluster.scheduler.draw_delay(duration / 8);
+            cluster
+                .scheduler
+                .schedule(delay, Event::Workload(WorkloadEvent::StartTask));
+            if cluster.scheduler.random.random_ratio(1, 3) {
+                burst_time = duration.mul_f64(cluster.scheduler.random.random());
+            }
+        }
         for _ in 0..cluster.scenario.storm_count {
             let fork_time = cluster.scheduler.draw_delay(duration * 3 / 4) + duration / 8;
             let spread = cluster.scheduler.draw_delay(duration / 2);
@@ -116,11 +136,18 @@ impl Workload {
             WorkloadEvent::ClientTimeout {
                 node_index,
                 request_id,
-            } => self.clients.handle_timeout(cluster, node_index, request_id),
+            } => {
+                self.clients.handle_timeout(cluster, node_index, request_id);
+                self.tasks.handle_timeout(cluster, node_index, request_id);
+            }
+            WorkloadEvent::AdvanceTask(task_index) => {
+                self.tasks.advance_task(cluster, checkers, task_index)
+            }
             _ if cluster.are_faults_ended => {}
             WorkloadEvent::Commit { is_storm } => {
                 self.agents.run_commit(cluster, visibility, is_storm)
             }
+            WorkloadEvent::StartTask => self.tasks.start_random_task(cluster, checkers),
             WorkloadEvent::Merge => self.agents.run_merge(cluster),
             WorkloadEvent::Query => self.agents.run_query(cluster, visibility),
             WorkloadEvent::ClientCommit => self.clients.run_commit(cluster),
@@ -144,6 +171,8 @@ impl Workload {
             }
             _ => {}
         }
+        self.tasks
+            .handle_observation(cluster, checkers, &self.agents, node_index, observation)?;
         self.agents
             .handle_observation(cluster, checkers, node_index, observation)
     }

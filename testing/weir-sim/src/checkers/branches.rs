@@ -1,0 +1,263 @@
+//! P6: a protected branch has one tip, which only moves forward and keeps every acknowledged landing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use weir_format::Id;
+use weir_protocol::{BranchRecord, LandingOutcome, RefusalReason, TipPosition};
+
+use super::merges::check_conflicts;
+use super::tip_log::check_tip_is_replicated;
+use crate::cluster::Cluster;
+use crate::model::Model;
+use crate::report::{CheckResult, require};
+
+/// The newest record of each branch that any node had shown or returned at some time.
+#[derive(Debug, Default)]
+pub struct KnownTips(pub BTreeMap<String, BranchRecord>);
+
+impl KnownTips {
+    pub fn get_tip(&self, branch: &str) -> Option<Id> {
+        self.0.get(branch)?.get_tip()
+    }
+}
+
+/// The answers that one source has got from one branch in one epoch.
+struct Landing {
+    id: Id,
+    /// Whether an answer said that its own request made the landing.
+    has_first_answer: bool,
+}
+
+/// Reconstructs the committed history of each branch from what nodes show and answer.
+#[derive(Default)]
+pub struct BranchChecker {
+    records: BTreeMap<String, BTreeMap<TipPosition, BranchRecord>>,
+    /// The epochs that have had a tip.
+    epochs: BTreeSet<u64>,
+    /// By epoch, branch and source.
+    landings: BTreeMap<(u64, String, Id), Landing>,
+}
+
+impl BranchChecker {
+    pub fn get_known_tips(&self) -> KnownTips {
+        let newest = self
+            .records
+            .values()
+            .filter_map(|records| records.values().next_back());
+        KnownTips(
+            newest
+                .map(|record| (record.branch.clone(), record.clone()))
+                .collect(),
+        )
+    }
+
+    /// Checks that a record which some node takes for committed fits into the one history of its branch.
+    pub(super) fn check_record(
+        &mut self,
+        cluster: &mut Cluster,
+        record: &BranchRecord,
+    ) -> CheckResult {
+        let records = self.records.entry(record.branch.clone()).or_default();
+        if let Some(known) = records.get(&record.position) {
+            require!(
+                known == record,
+                P6,
+                "both {known:?} and {record:?} have committed"
+            );
+            return Ok(());
+        }
+        if let Some(tip) = record.get_tip() {
+            self.epochs.insert(record.position.epoch);
+            require!(
+                self.epochs.len() <= cluster.rebuild_count + 1,
+                P6,
+                "there are the epochs {:?} after {} rebuilds",
+                self.epochs,
+                cluster.rebuild_count
+            );
+
+            require!(
+                cluster.import_manifest(tip),
+                I10,
+                "no node can read the tip of {record:?}"
+            );
+            check_tip_is_replicated(cluster, record, tip)?;
+            cluster.statistics.count("tips");
+        }
+        let previous = records.range(..record.position).next_back();
+        let next = records.range(record.position..).next();
+        if let Some((_, previous)) = previous {
+            check_succession(&cluster.model, previous, record)?;
+        }
+        if let Some((_, next)) = next {
+            check_succession(&cluster.model, record, next)?;
+        }
+        records.insert(record.position, record.clone());
+        Ok(())
+    }
+
+    /// Checks the answer to a landing that was requested when `known_tips` were known.
+    pub fn check_outcome(
+        &mut self,
+        cluster: &mut Cluster,
+        known_tips: &KnownTips,
+        source: Id,
+        branch: &str,
+        outcome: &LandingOutcome,
+    ) -> CheckResult {
+        let record = match outcome {
+            LandingOutcome::Landed { record, .. } | LandingOutcome::Conflicted { record, .. } => {
+                record
+            }
+            LandingOutcome::Refused { reason, .. } => {
+                cluster.statistics.count("landings: refused");
+                let tip = known_tips
+                    .get_tip(branch)
+                    .filter(|_| cluster.rebuild_count == 0);
+                let is_justified = match reason {
+                    RefusalReason::UnknownBranch => tip.is_none(),
+                    RefusalReason::UnrelatedHistories => {
+                        tip.is_none_or(|tip| cluster.model.find_merge_bases(tip, source).is_empty())
+                    }
+                    _ => false,
+                };
+                require!(
+                    is_justified,
+                    P6,
+                    "landing {source:?} on {tip:?} gave {outcome:?}"
+                );
+                return Ok(());
+            }
+        };
+        self.check_record(cluster, record)?;
+        require!(
+            record.branch == branch && record.get_tip().is_some(),
+            P6,
+            "landing on {branch} gave {outcome:?}"
+        );
+        let (model, tip) = (
+            &cluster.model,
+            record.get_tip().expect("it was just checked"),
+        );
+        match *outcome {
+            LandingOutcome::Landed {
+                id, already_landed, ..
+            } => {
+                let is_in_branch = model.list_first_parents(tip).any(|ancestor| ancestor == id)
+                    && model.list_ancestors(id).contains(&source);
+                require!(
+                    is_in_branch,
+                    P6,
+                    "{source:?} is not in the branch through {outcome:?}"
+                );
+                let key = (record.position.epoch, branch.to_owned(), source);
+                let landing = self.landings.entry(key).or_insert(Landing {
+                    id,
+                    has_first_answer: false,
+                });
+                require!(
+                    landing.id == id && (already_landed || !landing.has_first_answer),
+                    P6,
+                    "{source:?} landed as {:?}, and again as {outcome:?}",
+                    landing.id
+                );
+                landing.has_first_answer |= !already_landed;
+                cluster.statistics.count(if already_landed {
+                    "landings: already landed"
+                } else {
+                    "landings: landed"
+                });
+            }
+            LandingOutcome::Conflicted { ref conflicts, .. } => {
+                check_conflicts(model, tip, source, conflicts)?;
+                cluster.statistics.count("landings: conflicted");
+            }
+            LandingOutcome::Refused { .. } => {}
+        }
+        Ok(())
+    }
+
+    /// Checks that confirmed `records` are no older than any that was shown or acknowledged before the request.
+    pub fn check_confirmation(
+        &mut self,
+        cluster: &mut Cluster,
+        known_tips: &KnownTips,
+        records: &[BranchRecord],
+    ) -> CheckResult {
+        cluster.statistics.count("confirmations of tips");
+        for record in records {
+            self.check_record(cluster, record)?;
+        }
+        let epoch = records.iter().map(|record| record.position.epoch).max();
+        for known in known_tips.0.values() {
+            let confirmed = records.iter().find(|record| record.branch == known.branch);
+            // P6 holds within an epoch.
+            let is_other_epoch = epoch.is_some_and(|epoch| epoch != known.position.epoch);
+            require!(
+                is_other_epoch || confirmed.is_some_and(|record| record.position >= known.position),
+                P6,
+                "{confirmed:?} was confirmed to a request that began after {known:?}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Checks the final `visible` set: landed sources and failed proposals are closed, and no leader has closed a tip.
+    pub fn check_closed_heads(&self, model: &Model, visible: &BTreeSet<Id>) -> CheckResult {
+        let known_tips = self.get_known_tips();
+        let epoch = self.epochs.last().copied().unwrap_or_default();
+        for head in model.compute_heads(visible) {
+            let header = model.get_manifest(head).header();
+            let tip = known_tips.get_tip(&header.branch);
+            let is_committed = |id| {
+                tip.is_some_and(|tip| model.list_first_parents(tip).any(|ancestor| ancestor == id))
+            };
+            if header.closed {
+                let closes_tip = model.list_leader_manifests().contains(&head)
+                    && model
+                        .get_manifest(header.parents[0])
+                        .header()
+                        .is_proposal(epoch)
+                    && is_committed(header.parents[0]);
+                require!(
+                    !closes_tip,
+                    P6,
+                    "a leader closed the committed landing {:?}",
+                    header.parents[0]
+                );
+            } else if header.is_proposal(epoch) {
+                require!(
+                    is_committed(head),
+                    P6,
+                    "the proposal {head:?} is neither committed nor closed"
+                );
+            } else if tip.is_none() {
+                let is_landed = self
+                    .landings
+                    .keys()
+                    .any(|key| key.0 == epoch && key.2 == head);
+                require!(!is_landed, P6, "the landed source {head:?} is not closed");
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Checks that the tip of `later` follows that of `earlier` along first parents.
+fn check_succession(model: &Model, earlier: &BranchRecord, later: &BranchRecord) -> CheckResult {
+    let Some(earlier_tip) = earlier.get_tip() else {
+        return Ok(());
+    };
+    if earlier.position.epoch != later.position.epoch {
+        return Ok(());
+    }
+    let is_descendant = later
+        .get_tip()
+        .is_some_and(|tip| model.list_first_parents(tip).any(|id| id == earlier_tip));
+    require!(
+        is_descendant,
+        P6,
+        "{later:?} does not descend from {earlier:?}"
+    );
+    Ok(())
+}
