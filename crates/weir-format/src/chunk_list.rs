@@ -1,9 +1,7 @@
 //! Chunk lists, which stand for files larger than one blob.
 
-use std::io::{self, Read};
-
 use bytes::Bytes;
-use fastcdc::v2020::StreamCDC;
+use fastcdc::v2020::FastCDC;
 
 use crate::codec::{Reader, write_varint};
 use crate::limits::{MAX_BLOB_BYTES, MAX_CHUNK_COUNT};
@@ -72,9 +70,15 @@ impl ChunkList {
     }
 }
 
-/// Splits a file of more than [`MAX_BLOB_BYTES`] into its canonical chunks, in bounded memory.
+/// Splits a file of more than [`MAX_BLOB_BYTES`] into its canonical chunks.
 /// A smaller file is one blob and must not be split.
-pub fn split_chunks(source: impl Read) -> impl Iterator<Item = io::Result<Bytes>> {
-    StreamCDC::new(source, MIN_CHUNK_BYTES, AVERAGE_CHUNK_BYTES, MAX_BLOB_BYTES)
-        .map(|chunk| Ok(chunk?.data.into()))
+/// A chunk's end depends only on the [`MAX_BLOB_BYTES`] that follow its start.
+pub fn split_chunks(content: &[u8]) -> impl Iterator<Item = &[u8]> {
+    FastCDC::new(
+        content,
+        MIN_CHUNK_BYTES,
+        AVERAGE_CHUNK_BYTES,
+        MAX_BLOB_BYTES,
+    )
+    .map(|chunk| &content[chunk.offset..][..chunk.length])
 }

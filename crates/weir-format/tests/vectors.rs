@@ -80,7 +80,7 @@ fn chunk_boundaries_match_the_documented_vector() {
     let mut content = vec![0; 6 << 20];
     blake3::Hasher::new().finalize_xof().fill(&mut content);
     let lengths: Vec<String> = split_chunks(&content[..])
-        .map(|chunk| chunk.unwrap().len().to_string())
+        .map(|chunk| chunk.len().to_string())
         .collect();
     assert_documented("Chunk lengths", lengths.join(" "));
 }

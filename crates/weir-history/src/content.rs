@@ -4,9 +4,9 @@ use std::io::{Read, Write};
 
 use bytes::Bytes;
 use weir_format::limits::MAX_BLOB_BYTES;
-use weir_format::{Artifact, ChunkList, Id, Kind, Record, Reference, split_chunks};
+use weir_format::{Artifact, Id, Kind, Record, Reference};
 
-use crate::{History, HistoryError, RecordSink, Result};
+use crate::{FileSplitter, History, HistoryError, RecordSink, Result};
 
 /// A file's content as hash-checked pieces of at most [`MAX_BLOB_BYTES`], each read when it is requested.
 pub struct ContentChunks {
@@ -32,19 +32,22 @@ fn split_file(
     mut source: impl Read,
     mut visit: impl FnMut(&Artifact) -> Result<()>,
 ) -> Result<Reference> {
-    let mut emit = |artifact: Artifact| visit(&artifact).map(|()| artifact.reference());
-    let mut prefix = Vec::with_capacity(16 << 10);
-    source
-        .by_ref()
-        .take(MAX_BLOB_BYTES as u64 + 1)
-        .read_to_end(&mut prefix)?;
-    if prefix.len() <= MAX_BLOB_BYTES {
-        return emit(Artifact::parse(Kind::Blob, prefix.into())?);
+    const WINDOW_BYTES: usize = 2 * MAX_BLOB_BYTES;
+    let mut splitter = FileSplitter::new(Vec::with_capacity(16 << 10));
+    loop {
+        let mut window = source.by_ref().take(WINDOW_BYTES as u64);
+        if window.read_to_end(&mut splitter.buffer)? < WINDOW_BYTES {
+            break;
+        }
+        for chunk in splitter.take_chunks()? {
+            visit(&chunk)?;
+        }
     }
-    let chunk_ids = split_chunks(prefix.as_slice().chain(source))
-        .map(|chunk| Ok(emit(Artifact::parse(Kind::Blob, chunk?)?)?.id))
-        .collect::<Result<Vec<_>>>()?;
-    emit(Artifact::ChunkList(ChunkList::build(&chunk_ids)?))
+    let (reference, artifacts) = splitter.finish()?;
+    for artifact in artifacts {
+        visit(&artifact)?;
+    }
+    Ok(reference)
 }
 
 impl History {

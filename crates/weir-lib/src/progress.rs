@@ -84,3 +84,38 @@ impl Drop for Progress {
         }
     }
 }
+
+/// The end of a wait for a transfer. An explicit timeout bounds the whole wait, and the default one
+/// only the time without progress.
+pub struct ProgressDeadline {
+    timeout: Duration,
+    deadline: Instant,
+    latest_deadline: Instant,
+}
+
+impl ProgressDeadline {
+    /// Starts a wait of `timeout`, which is at most that of `context`.
+    pub fn start(timeout: Duration, context: &Context) -> Self {
+        const MAX_EXTENDED_WAIT: Duration = Duration::from_secs(24 * 3600);
+        let deadline = Instant::now() + timeout;
+        let extension = match context.explicit_timeout {
+            Some(_) => Duration::ZERO,
+            None => MAX_EXTENDED_WAIT,
+        };
+        ProgressDeadline {
+            timeout,
+            deadline,
+            latest_deadline: deadline + extension,
+        }
+    }
+
+    /// Records that the transfer has advanced.
+    pub fn record_progress(&mut self) {
+        self.deadline = self.latest_deadline.min(Instant::now() + self.timeout);
+    }
+
+    /// Returns the time until the deadline, which is zero once it has passed.
+    pub fn get_remaining_time(&self) -> Duration {
+        self.deadline.saturating_duration_since(Instant::now())
+    }
+}

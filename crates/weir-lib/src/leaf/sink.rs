@@ -5,17 +5,15 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use weir_format::{Id, Kind, Record};
-use weir_history::{HistoryError, RecordSink};
+use weir_history::{HistoryError, RecordGrouper, RecordSink};
 use weir_node::PendingRequest;
 
 use super::Leaf;
 use crate::ApiResult;
 
-/// The content size at which buffered records become one write. An everyday commit is a single write, and so
+/// The most content in one write. An everyday commit is a single write, and so
 /// a single fsync and a single push.
-const WRITE_CONTENT_BYTES: usize = 4 << 20;
-/// The buffered size of a record apart from its content.
-const RECORD_OVERHEAD_BYTES: usize = 128;
+const MAX_WRITE_CONTENT_BYTES: usize = 4 << 20;
 /// With this many writes awaiting their fsync, writers block.
 const MAX_PENDING_WRITE_COUNT: usize = 16;
 /// A write ends before the record that would take its payload past this. Every node fsyncs a write whole, and small
@@ -25,24 +23,20 @@ const MAX_WRITE_PAYLOAD_BYTES: usize = 1 << 20;
 /// Groups one command's records into writes. Threads that fill a write also verify it, in parallel.
 pub struct OutboxSink<'a> {
     leaf: &'a Leaf,
-    buffer: Mutex<Buffer>,
+    grouper: Mutex<RecordGrouper>,
     pending_writes: Mutex<VecDeque<PendingRequest>>,
     flush_duration: Mutex<Duration>,
     last_manifest_id: Mutex<Option<Id>>,
-}
-
-#[derive(Default)]
-struct Buffer {
-    records: Vec<Record>,
-    content_bytes: usize,
-    payload_bytes: usize,
 }
 
 impl<'a> OutboxSink<'a> {
     pub(super) fn new(leaf: &'a Leaf) -> Self {
         OutboxSink {
             leaf,
-            buffer: Mutex::default(),
+            grouper: Mutex::new(RecordGrouper::new(
+                MAX_WRITE_CONTENT_BYTES,
+                MAX_WRITE_PAYLOAD_BYTES,
+            )),
             pending_writes: Mutex::default(),
             flush_duration: Mutex::default(),
             last_manifest_id: Mutex::default(),
@@ -78,28 +72,16 @@ impl RecordSink for OutboxSink<'_> {
         if record.kind == Kind::Manifest {
             *self.last_manifest_id.lock() = Some(record.id);
         }
-        let mut buffer = self.buffer.lock();
-        let is_full = buffer.content_bytes >= WRITE_CONTENT_BYTES
-            || buffer.payload_bytes + record.payload.len() > MAX_WRITE_PAYLOAD_BYTES;
-        let records = if is_full {
-            std::mem::take(&mut *buffer).records
-        } else {
-            Vec::new()
-        };
-        buffer.content_bytes += record.content_length as usize + RECORD_OVERHEAD_BYTES;
-        buffer.payload_bytes += record.payload.len();
-        buffer.records.push(record);
-        drop(buffer);
-        if records.is_empty() {
+        let Some(records) = self.grouper.lock().add_record(record) else {
             return Ok(());
-        }
+        };
         self.submit(&records, MAX_PENDING_WRITE_COUNT)
             .map_err(|error| HistoryError::Storage(error.into()))
     }
 
     fn flush(&self) -> Result<(), HistoryError> {
         let start_time = Instant::now();
-        let records = std::mem::take(&mut *self.buffer.lock()).records;
+        let records = self.grouper.lock().take_group().unwrap_or_default();
         let result = self.submit(&records, 0);
         *self.flush_duration.lock() += start_time.elapsed();
         result.map_err(|error| HistoryError::Storage(error.into()))

@@ -9,15 +9,13 @@ use weir_sync::{NodeState, Request, Response, Scope};
 
 use super::Leaf;
 use crate::context::{Context, DEFAULT_TIMEOUT};
-use crate::progress::Progress;
+use crate::progress::{Progress, ProgressDeadline};
 use crate::text::escape_text;
 use crate::{ApiError, ApiResult, ErrorCode};
 
 /// How often a wait checks for progress and for a caller that has gone. A result ends it at once.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// The longest that progress can extend a wait that has no explicit `--timeout`.
-const MAX_EXTENDED_WAIT: Duration = Duration::from_secs(24 * 3600);
 /// How long a landing may take before [`WithoutMajority::Fail`] checks for a majority. It outlasts an election.
 const MAJORITY_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -248,11 +246,9 @@ impl Leaf {
         mut poll_progress: impl FnMut() -> ApiResult<bool>,
     ) -> ApiResult<Response> {
         let start_time = Instant::now();
-        let mut deadline = start_time + timeout;
+        let mut deadline = ProgressDeadline::start(timeout, context);
         loop {
-            let detail = match request
-                .wait(POLL_INTERVAL.min(deadline.saturating_duration_since(Instant::now())))
-            {
+            let detail = match request.wait(POLL_INTERVAL.min(deadline.get_remaining_time())) {
                 Err(NodeError::Timeout { detail, .. }) => detail,
                 // A caller that was killed during the wait must not have its working tree changed afterwards.
                 result => {
@@ -268,10 +264,10 @@ impl Leaf {
                         .with_hint("run the command again"),
                 );
             }
-            if poll_progress()? && context.explicit_timeout.is_none() {
-                deadline = (Instant::now() + timeout).min(start_time + MAX_EXTENDED_WAIT);
+            if poll_progress()? {
+                deadline.record_progress();
             }
-            if Instant::now() >= deadline {
+            if deadline.get_remaining_time().is_zero() {
                 let error = NodeError::Timeout {
                     timeout: start_time.elapsed(),
                     detail,

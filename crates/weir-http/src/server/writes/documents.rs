@@ -13,9 +13,10 @@ use weir_format::{
     Artifact, Entry, FileState, FormatError, Id, Kind, Manifest, ManifestHeader, Mode, Record,
     Reference, unescape_path, validate_symlink_target,
 };
+use weir_history::FileSplitter;
 use weir_store::gate::Lookup;
 
-use super::encoder::encode_file;
+use super::finish_file;
 use crate::server::request::create_input_error;
 
 /// The body of `POST /v1/push`.
@@ -253,7 +254,7 @@ impl EncodedPush {
     }
 
     fn add_content(&mut self, content: &[u8], expected_id: Option<Id>) -> ApiResult<Reference> {
-        let (reference, records) = encode_file(content)?;
+        let (reference, records) = finish_file(FileSplitter::new(content.to_vec()))?;
         if let Some(expected) = expected_id.filter(|&expected| expected != reference.id) {
             return Err(FormatError::HashMismatch {
                 expected,

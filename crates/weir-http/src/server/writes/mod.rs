@@ -1,16 +1,15 @@
 //! The routes that store artifacts. Each returns only once P1 holds.
 
 mod documents;
-mod encoder;
 mod writer;
 
 use serde::{Deserialize, Serialize};
 use weir_api::{ApiResult, ErrorCode};
 use weir_format::limits::MAX_BLOB_BYTES;
 use weir_format::{FormatError, Id, Kind, Record, Reference};
+use weir_history::FileSplitter;
 
 use self::documents::EncodedPush;
-use self::encoder::{FileEncoder, encode_chunks};
 use self::writer::{HubNames, Writer};
 use super::body::RequestBody;
 use super::context::convert_join_error;
@@ -55,35 +54,43 @@ pub async fn post_blob(
 ) -> HttpResult {
     let context = &writer.context;
     let max_buffered_bytes = (PIPELINE_DEPTH + 1) * UPLOAD_WINDOW_BYTES;
-    let mut encoder = FileEncoder::default();
+    let mut splitter = FileSplitter::default();
     let mut acknowledged_by = HubNames::new();
     // Dropping the set, as an error does, cancels its tasks.
     let mut windows = tokio::task::JoinSet::new();
     while let Some(piece) = body.read_piece(max_buffered_bytes).await? {
-        if encoder.append(&piece) < UPLOAD_WINDOW_BYTES {
+        splitter.buffer.extend_from_slice(&piece);
+        if splitter.buffer.len() < UPLOAD_WINDOW_BYTES {
             continue;
         }
         let chunks;
-        (chunks, encoder) = context
-            .run_blocking(move |_| Ok((encoder.take_chunks()?, encoder)))
+        (chunks, splitter) = context
+            .run_blocking(move |_| Ok((splitter.take_chunks()?, splitter)))
             .await?;
         acknowledged_by.extend(join_windows(&mut windows, PIPELINE_DEPTH - 1).await?);
         let writer = writer.clone();
         windows.spawn(async move {
             let records = writer
                 .context
-                .run_blocking(|_| encode_chunks(chunks))
+                .run_blocking(move |_| Ok(chunks.iter().map(Record::from_artifact).collect()))
                 .await?;
             writer.push_records(records, false).await
         });
     }
-    let (result, records) = context.run_blocking(|_| encoder.finish()).await?;
+    let (result, records) = context.run_blocking(|_| finish_file(splitter)).await?;
     acknowledged_by.extend(writer.push_records(records, false).await?);
     acknowledged_by.extend(join_windows(&mut windows, 0).await?);
     Ok(create_json_response(&Acknowledged {
         result,
         acknowledged_by,
     }))
+}
+
+/// Returns a file's reference and its remaining records.
+fn finish_file(splitter: FileSplitter) -> ApiResult<(Reference, Vec<Record>)> {
+    let (reference, artifacts) = splitter.finish()?;
+    let records = artifacts.iter().map(Record::from_artifact).collect();
+    Ok((reference, records))
 }
 
 /// `PUT /v1/blobs/{id}`

@@ -8,6 +8,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use weir_api::{ApiResult, LocalQueries, MissingRecord};
 use weir_format::{Id, Record};
+use weir_history::RecordGrouper;
 
 use super::PIPELINE_DEPTH;
 use super::documents::EncodedPush;
@@ -72,7 +73,7 @@ impl Writer {
     ) -> ApiResult<(Vec<ManifestResult>, HubNames)> {
         let check_push = |queries: &LocalQueries| {
             let records = push.content_records.iter().chain(&push.manifest_records);
-            let is_one_group = records.map(count_group_bytes).sum::<usize>() <= GROUP_BYTES;
+            let is_one_group = group_records(records.cloned()).len() <= 1;
             Ok((is_one_group && push.is_complete(queries.store()), push))
         };
         let (is_complete_group, push) = self.context.run_blocking(check_push).await?;
@@ -116,20 +117,7 @@ impl Writer {
         records: Vec<Record>,
         require_visible: bool,
     ) -> ApiResult<HubNames> {
-        let mut groups: Vec<Vec<Record>> = Vec::new();
-        let mut group_bytes = 0;
-        for record in records {
-            let record_bytes = count_group_bytes(&record);
-            group_bytes += record_bytes;
-            match groups.last_mut() {
-                Some(group) if group_bytes <= GROUP_BYTES => group.push(record),
-                _ => {
-                    group_bytes = record_bytes;
-                    groups.push(vec![record]);
-                }
-            }
-        }
-        stream::iter(groups)
+        stream::iter(group_records(records))
             .map(|group| {
                 self.context
                     .push_records(group, require_visible, &self.sender_name)
@@ -159,8 +147,12 @@ fn describe_manifests(queries: &LocalQueries, ids: &[Id]) -> ApiResult<Vec<Manif
     ids.iter().map(describe_manifest).collect()
 }
 
-fn count_group_bytes(record: &Record) -> usize {
-    record
-        .get_encoded_length()
-        .max(record.content_length as usize)
+fn group_records(records: impl IntoIterator<Item = Record>) -> Vec<Vec<Record>> {
+    let mut grouper = RecordGrouper::new(GROUP_BYTES, GROUP_BYTES);
+    let mut groups = Vec::new();
+    for record in records {
+        groups.extend(grouper.add_record(record));
+    }
+    groups.extend(grouper.take_group());
+    groups
 }
