@@ -96,7 +96,7 @@ async fn create_partial_response(
         let headers = [(header::CONTENT_RANGE, format!("bytes */{size}"))];
         return Ok((StatusCode::RANGE_NOT_SATISFIABLE, headers, HttpError(error)).into_response());
     }
-    let history = context.history().clone();
+    let history = context.queries().history().clone();
     let indexes = layout.partition_point(|(_, chunk)| chunk.end <= start)
         ..layout.partition_point(|(_, chunk)| chunk.start < end);
     let pieces = indexes.map(move |index| {

@@ -81,8 +81,9 @@ impl Context {
             .await?)
     }
 
-    pub fn history(&self) -> &History {
-        self.0.queries.history()
+    /// Whatever reads the disk belongs in [`Context::run_blocking`].
+    pub fn queries(&self) -> &LocalQueries {
+        &self.0.queries
     }
 
     pub fn body_memory(&self) -> &FrameMemory {

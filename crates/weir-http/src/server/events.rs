@@ -1,8 +1,9 @@
-//! Newly visible manifests as server-sent events.
+//! Newly visible manifests, or the new tips of a branch, as server-sent events.
 //!
-//! A stream is a position in the timeline and nothing else. A slow client falls behind and reads from the store, so
+//! A stream is a position and nothing else. A slow client falls behind and reads from the store, so
 //! no queue grows and no event is dropped.
 
+use std::fmt::Display;
 use std::io::Write;
 use std::time::Duration;
 
@@ -17,12 +18,15 @@ use tokio::sync::watch;
 use weir_api::{ApiResult, LocalQueries, TimelinePosition};
 
 use super::access::Caller;
+use super::branch_events::BranchPosition;
 use super::context::Context;
 use super::request::Parameters;
 use super::response::{HttpResult, create_response};
 
 /// The most events in one write.
 const EVENT_BATCH_SIZE: usize = 256;
+/// A write of a branch's events ends at about this size.
+const EVENT_BATCH_BYTES: usize = 64 << 10;
 /// The longest silence. A comment then keeps proxies from closing the connection.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(15);
 
@@ -30,13 +34,14 @@ const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(15);
 #[serde(deny_unknown_fields)]
 pub struct EventParameters {
     cursor: Option<String>,
+    branch: Option<String>,
 }
 
 /// `GET /v1/events`
 pub async fn stream_events(
     State(context): State<Context>,
     Extension(caller): Extension<Caller>,
-    Parameters(EventParameters { cursor }): Parameters<EventParameters>,
+    Parameters(EventParameters { cursor, branch }): Parameters<EventParameters>,
     headers: HeaderMap,
 ) -> HttpResult {
     // A reconnecting EventSource repeats its first URL, so the header is the later position.
@@ -45,15 +50,15 @@ pub async fn stream_events(
         .map(|value| String::from_utf8_lossy(value.as_bytes()).into());
     let cursor = last_event_id.or(cursor);
     let visible_count = context.hub().subscribe_visible_count();
-    let position = context
-        .run_blocking(move |queries| find_start_position(queries, cursor.as_deref()))
+    let (position, cursor) = context
+        .run_blocking(move |queries| find_start_position(queries, branch, cursor.as_deref()))
         .await?;
 
     let mut ready_event = Vec::new();
     write_event(
         &mut ready_event,
         "ready",
-        position,
+        cursor,
         &serde_json::json!({"hub": context.hub().name()}),
     );
     let subscription = Subscription {
@@ -62,70 +67,105 @@ pub async fn stream_events(
         visible_count,
         position,
     };
-    let events = stream::try_unfold(subscription, async |mut subscription| {
-        ApiResult::Ok(Some((subscription.read_events().await?, subscription)))
+    let events = stream::try_unfold(subscription, async |subscription| {
+        ApiResult::Ok(Some(subscription.read_events().await?))
     });
     let body = Body::from_stream(stream::iter([Ok(Bytes::from(ready_event))]).chain(events));
     Ok(create_response("text/event-stream", body))
 }
 
+enum Position {
+    Timeline(TimelinePosition),
+    Branch(BranchPosition),
+}
+
+/// Also returns the position as a cursor.
 fn find_start_position(
     queries: &LocalQueries,
+    branch: Option<String>,
     cursor: Option<&str>,
-) -> ApiResult<TimelinePosition> {
+) -> ApiResult<(Position, String)> {
+    if let Some(branch) = branch {
+        let (position, cursor) = BranchPosition::open(queries, branch, cursor)?;
+        return Ok((Position::Branch(position), cursor));
+    }
     let position = match cursor {
         None => queries.get_timeline_end()?,
-        Some("start") => TimelinePosition::default(),
+        Some(super::branch_events::START_CURSOR) => TimelinePosition::default(),
         Some(cursor) => cursor.parse()?,
     };
     queries.check_timeline_position(position)?;
-    Ok(position)
+    Ok((Position::Timeline(position), position.to_string()))
+}
+
+impl Position {
+    /// It reads only memory.
+    fn may_have_events(&self, queries: &LocalQueries) -> ApiResult<bool> {
+        match self {
+            Self::Timeline(position) => {
+                Ok(queries.store().get_visible_count() > position.ordinal())
+            }
+            Self::Branch(position) => position.may_have_next(queries),
+        }
+    }
+
+    /// Encodes the next events, and moves past them.
+    fn encode_events(&mut self, queries: &LocalQueries) -> ApiResult<Bytes> {
+        let mut text = Vec::new();
+        match self {
+            Self::Timeline(position) => {
+                for (next_position, record) in queries.list_events(*position, EVENT_BATCH_SIZE)? {
+                    write_event(&mut text, "manifest", next_position, &record);
+                    *position = next_position;
+                }
+            }
+            Self::Branch(position) => {
+                while text.len() < EVENT_BATCH_BYTES
+                    && let Some(id) = position.take_next(queries)?
+                {
+                    write_event(&mut text, "manifest", id, &queries.describe_manifest(id)?);
+                }
+            }
+        }
+        Ok(text.into())
+    }
 }
 
 struct Subscription {
     context: Context,
     caller: Caller,
+    /// It is notified whenever a manifest becomes visible or a tip moves.
     visible_count: watch::Receiver<u64>,
-    position: TimelinePosition,
+    position: Position,
 }
 
 impl Subscription {
     /// Waits for the next events, or for the time of a keep-alive comment. An error ends the stream.
-    async fn read_events(&mut self) -> ApiResult<Bytes> {
-        let position = self.position;
-        let has_events = self
-            .visible_count
-            .wait_for(|&count| count > position.ordinal());
+    async fn read_events(mut self) -> ApiResult<(Bytes, Self)> {
+        let context = self.context.clone();
+        // After an error, the read below reports it.
+        let has_events = self.visible_count.wait_for(|_| {
+            self.position
+                .may_have_events(context.queries())
+                .unwrap_or(true)
+        });
         let is_idle = !tokio::time::timeout(KEEP_ALIVE_INTERVAL, has_events)
             .await
             .is_ok_and(|count| count.is_ok());
-        self.context.authenticate_token(&self.caller.secret)?;
-        self.context.check_caught_up()?;
+        context.authenticate_token(&self.caller.secret)?;
+        context.check_caught_up()?;
         if is_idle {
-            return Ok(Bytes::from_static(b": keep-alive\n\n"));
+            return Ok((Bytes::from_static(b": keep-alive\n\n"), self));
         }
-        let encode_events = move |queries: &LocalQueries| {
-            let (mut text, mut end_position) = (Vec::new(), position);
-            for (position, record) in queries.list_events(position, EVENT_BATCH_SIZE)? {
-                write_event(&mut text, "manifest", position, &record);
-                end_position = position;
-            }
-            Ok((text, end_position))
-        };
-        let text;
-        (text, self.position) = self.context.run_blocking(encode_events).await?;
-        Ok(text.into())
+        context
+            .run_blocking(move |queries| Ok((self.position.encode_events(queries)?, self)))
+            .await
     }
 }
 
 /// JSON escapes line breaks, so a user's text cannot end the `data` line.
-fn write_event(
-    output: &mut Vec<u8>,
-    name: &str,
-    position: TimelinePosition,
-    data: &impl Serialize,
-) {
+fn write_event(output: &mut Vec<u8>, name: &str, cursor: impl Display, data: &impl Serialize) {
     let data = serde_json::to_string(data).expect("records serialize to JSON");
-    write!(output, "event: {name}\nid: {position}\ndata: {data}\n\n")
+    write!(output, "event: {name}\nid: {cursor}\ndata: {data}\n\n")
         .expect("writing to a vector succeeds");
 }

@@ -3,6 +3,7 @@
 mod access;
 mod archive;
 mod body;
+mod branch_events;
 mod content;
 mod context;
 mod events;

@@ -14,7 +14,7 @@ use weir_history::History;
 
 use weir_node::{Connectivity, LEAF_CONFIG_FILE, LeafHandle};
 use weir_protocol::{BranchRecord, BranchRule, find_depth};
-use weir_sync::Request;
+use weir_sync::{NodeState, Request};
 
 pub use self::session::Session;
 use self::sink::OutboxSink;
@@ -40,7 +40,11 @@ pub struct Leaf {
 
 impl Leaf {
     /// Recovers the leaf that `lock` guards. Keep the lock until after [`Leaf::close`].
-    pub fn open(lock: &LeafLock, connectivity: Connectivity, context: &Context) -> ApiResult<Self> {
+    pub fn open(
+        lock: &LeafLock,
+        mut connectivity: Connectivity,
+        context: &Context,
+    ) -> ApiResult<Self> {
         let directory = lock.get_leaf_directory().to_owned();
         let config_path = directory.join(LEAF_CONFIG_FILE);
         let Some(config_metadata) =
@@ -64,11 +68,18 @@ impl Leaf {
             return Err(ApiError::new(ErrorCode::Forbidden, message)
                 .with_hint("unset WEIR_TOKEN, or run the command as that user"));
         }
-        let node = LeafHandle::open(
-            &directory,
-            connectivity,
-            context.environment.token.as_deref(),
-        )?;
+        let token = context.environment.token.as_deref();
+        let mut node = LeafHandle::open(&directory, connectivity, token)?;
+        if connectivity == Connectivity::Offline
+            && node.shared().get_state() == NodeState::Recovering
+        {
+            // Only a hub can supply what the log has lost.
+            node.begin_request(Request::Flush)
+                .wait(context.get_timeout())?;
+            node.shutdown();
+            connectivity = Connectivity::Client;
+            node = LeafHandle::open(&directory, connectivity, token)?;
+        }
         let history = History::new(Arc::new(node.store().clone()));
         migrate_unlanded_commits(&directory, node.store())?;
         Ok(Leaf {
@@ -81,6 +92,17 @@ impl Leaf {
             node,
             is_stopping: AtomicBool::new(false),
         })
+    }
+
+    /// Waits until the leaf shows all that it did before it lost part of its log (P3).
+    pub fn wait_until_recovered(&self, context: &Context) -> ApiResult<()> {
+        while self.node.shared().get_state() == NodeState::Recovering {
+            self.pull(context, || Ok(())).map_err(|error| {
+                error
+                    .with_context("part of this leaf's store is damaged, and must be fetched again")
+            })?;
+        }
+        Ok(())
     }
 
     /// Connects to the HTTP API of the hub `hub_name`, with the caller's token if it has one.

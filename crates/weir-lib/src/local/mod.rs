@@ -66,6 +66,14 @@ impl LocalQueries {
         heads::find_tip(&self.store, branch)
     }
 
+    /// Whether a push to `branch` requests a landing. `main` is protected before this node has its record.
+    pub fn is_protected(&self, branch: &str) -> ApiResult<bool> {
+        Ok(match weir_sync::read_branch_record(&self.store, branch)? {
+            Some(record) => record.is_protected(),
+            None => branch == crate::operations::DEFAULT_BRANCH,
+        })
+    }
+
     /// Lists the protected branches.
     pub fn list_branches(&self) -> ApiResult<BranchList> {
         heads::describe_branches(&self.store, weir_sync::list_branch_records(&self.store)?)

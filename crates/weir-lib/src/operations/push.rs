@@ -119,36 +119,44 @@ pub(super) fn land_pushed_commit(
         branch: branch.clone(),
         message: None,
     };
-    let (landed, reason) = match session.leaf.land(request, WithoutMajority::Fail, context) {
-        Ok(LandingOutcome::Landed { id, .. }) => {
-            set.remove(source)?;
-            session.leaf.show_landed_tip(&branch, context);
-            return Ok(LandingRecord::from_landing(source, branch, id));
-        }
-        Ok(LandingOutcome::Conflicted { conflicts, .. }) => {
-            let mut reason = format!(
-                "it conflicts with the tip in {}",
-                format_count(conflicts.len(), "file")
-            );
-            if let Some(first) = conflicts.first() {
-                reason += &format!(", starting with {}", escape_path(&first.path));
-            }
-            (Some(false), reason)
-        }
-        Ok(LandingOutcome::Refused { message, .. }) => (Some(false), message),
-        Err(error) => (None, error.message),
-    };
-    set.sync()?;
-    Ok(LandingRecord {
-        source,
-        branch,
-        landed,
-        landing_id: None,
-        reason: Some(reason),
-    })
+    let result = session.leaf.land(request, WithoutMajority::Fail, context);
+    let record = LandingRecord::from_result(source, branch, result);
+    if record.landed == Some(true) {
+        set.remove(source)?;
+        session.leaf.show_landed_tip(&record.branch, context);
+    } else {
+        set.sync()?;
+    }
+    Ok(record)
 }
 
 impl LandingRecord {
+    /// Describes the `result` of a request to land `source` on `branch`.
+    pub fn from_result(source: Id, branch: String, result: ApiResult<LandingOutcome>) -> Self {
+        let (landed, reason) = match result {
+            Ok(LandingOutcome::Landed { id, .. }) => return Self::from_landing(source, branch, id),
+            Ok(LandingOutcome::Conflicted { conflicts, .. }) => {
+                let mut reason = format!(
+                    "it conflicts with the tip in {}",
+                    format_count(conflicts.len(), "file")
+                );
+                if let Some(first) = conflicts.first() {
+                    reason += &format!(", starting with {}", escape_path(&first.path));
+                }
+                (Some(false), reason)
+            }
+            Ok(LandingOutcome::Refused { message, .. }) => (Some(false), message),
+            Err(error) => (None, error.message),
+        };
+        Self {
+            source,
+            branch,
+            landed,
+            landing_id: None,
+            reason: Some(reason),
+        }
+    }
+
     pub(super) fn from_landing(source: Id, branch: String, landing_id: Id) -> Self {
         Self {
             source,
@@ -161,7 +169,8 @@ impl LandingRecord {
 }
 
 impl LandingReport {
-    pub(super) fn from_records(landings: Vec<LandingRecord>) -> Option<Self> {
+    /// Returns `None` if `landings` is empty.
+    pub fn from_records(landings: Vec<LandingRecord>) -> Option<Self> {
         let landed = [Some(false), None, Some(true)]
             .into_iter()
             .find(|&landed| landings.iter().any(|landing| landing.landed == landed))?;

@@ -93,6 +93,7 @@ pub(crate) fn start_driver(
         machine,
         start_time,
         unix_time: 0,
+        durable_position: 0,
         jobs: JobRunner::start(handle.clone(), recorded_position.is_some())?,
         handle: handle.clone(),
         dialer: Arc::new(dialer),
@@ -128,6 +129,7 @@ struct Driver<M> {
     start_time: Instant,
     /// The wall clock as the state machine last heard it.
     unix_time: u64,
+    durable_position: u64,
     handle: DriverHandle,
     jobs: JobRunner,
     dialer: Arc<Dialer>,
@@ -205,6 +207,11 @@ impl<M: StateMachine> Driver<M> {
         let _runtime_guard = runtime.enter();
         for action in actions.drain(..) {
             self.perform_action(action);
+        }
+        let durable_position = self.handle.store().get_durable_position();
+        if std::mem::replace(&mut self.durable_position, durable_position) != durable_position {
+            // The flush may have moved a tip.
+            self.handle.publish_visible_count();
         }
         self.permits.clear();
         for reply in self.status_replies.drain(..) {

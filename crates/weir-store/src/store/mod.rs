@@ -111,6 +111,11 @@ impl Store {
             .get(origin)
     }
 
+    /// Returns the position up to which the log is durable and published.
+    pub fn get_durable_position(&self) -> crate::LogPosition {
+        self.shared.state.read().checkpoint_state.cursor.position
+    }
+
     /// Returns the durable value of a note.
     pub fn get_metadata(&self, key: &str) -> Option<Bytes> {
         self.shared

@@ -8,6 +8,7 @@ mod failover;
 mod grouped_batches;
 mod healing;
 mod landing;
+mod leaf_damage;
 mod lost_batches;
 mod measurements;
 mod recovery;

@@ -1,0 +1,156 @@
+//! A leaf whose own log is damaged, or whose hubs have lost what they acknowledged.
+
+use weir_format::Id;
+use weir_store::disk::Disk;
+use weir_sync::{ErrorCode, NodeState, Request, Scope};
+
+use crate::support::*;
+
+const HUBS: [&str; 2] = ["hub-a", "hub-b"];
+
+fn start_offline_leaf(cluster: &mut Cluster) {
+    cluster.start_leaf_with("leaf", "hub-a", |options| options.hubs.clear());
+}
+
+/// Stops the leaf, and flips a bit of the first `pattern` in each of its files whose name has one of `suffixes`.
+fn damage_leaf(cluster: &mut Cluster, suffixes: &[&str], pattern: &[u8]) {
+    let disk = cluster.network.get_node("leaf").disk.clone();
+    disk.write_back();
+    cluster.network.kill("leaf");
+    for name in disk.list().unwrap() {
+        let content = disk.read_file(&name).unwrap();
+        if suffixes.iter().any(|suffix| name.ends_with(suffix))
+            && let Some(offset) = content
+                .windows(pattern.len())
+                .position(|window| window == pattern)
+        {
+            disk.flip_bit(&name, offset as u64, 0).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_push_after_the_hubs_lost_their_disks_is_answered_once_they_hold_every_write_again() {
+    for (restarts_leaf, commits_again) in
+        [(false, false), (true, false), (false, true), (true, true)]
+    {
+        let mut cluster = Cluster::start(2);
+        // A scoped leaf compares no digests, so only its outbox can supply the hubs.
+        let start_leaf = |cluster: &mut Cluster| {
+            let scope = Scope {
+                branches: vec!["main".to_owned()],
+                ..Scope::default()
+            };
+            cluster.start_leaf_with("leaf", "hub-a", |options| options.scope = Some(scope));
+        };
+        start_leaf(&mut cluster);
+        let mut ids: Vec<Id> = (0..40)
+            .map(|index| cluster.commit("leaf", &format!("task-{index}"), &[]))
+            .collect();
+        cluster.push("leaf");
+        cluster.run_for(seconds(1.0));
+        for hub in HUBS {
+            cluster.replace_machine(hub);
+        }
+        cluster.wait_for_state("leaf", NodeState::Isolated);
+        cluster.run_for(seconds(10.0));
+        if restarts_leaf {
+            cluster.network.kill("leaf");
+            start_leaf(&mut cluster);
+        }
+        if commits_again {
+            ids.extend((0..20).map(|_| cluster.commit("leaf", "later", &[])));
+        }
+        for hub in HUBS {
+            cluster.start_hub(hub);
+        }
+        cluster.push("leaf");
+        for hub in HUBS {
+            assert!(ids.iter().all(|&id| cluster.is_visible(hub, id)));
+        }
+    }
+}
+
+#[test]
+fn a_reconnection_pushes_nothing_again_that_the_hub_holds() {
+    let mut cluster = Cluster::start(2);
+    cluster.start_leaf("leaf", "hub-a");
+    cluster.write("leaf", &[make_blob(1, 50_000)]);
+    cluster.push("leaf");
+    cluster.network.reset_connections("leaf");
+    cluster.run_for(seconds(1.0));
+    let earlier_bytes = cluster.count_traffic("leaf", "hub");
+    assert_eq!(cluster.push("leaf").len(), 2);
+    assert!(cluster.count_traffic("leaf", "hub") - earlier_bytes < 1000);
+}
+
+#[test]
+fn a_damaged_write_fails_a_push_blocks_no_other_commit_and_is_repaired_by_its_content() {
+    let mut cluster = Cluster::start(2);
+    start_offline_leaf(&mut cluster);
+    let blob = make_blob(1, 200);
+    let manifest = make_manifest("damaged", &[], None, &[blob.reference()]);
+    cluster.write("leaf", &[blob.clone(), manifest.clone()]);
+    let child_id = cluster.commit("leaf", "damaged", &[manifest.id]);
+    damage_leaf(&mut cluster, &[".log"], &blob.payload);
+    cluster.start_leaf("leaf", "hub-a");
+
+    let id = cluster.commit("leaf", "unrelated", &[]);
+    cluster
+        .request("leaf", Request::WaitUntilManifestAcknowledged { id })
+        .unwrap();
+    let error = cluster
+        .request("leaf", Request::WaitUntilAcknowledged)
+        .unwrap_err();
+    assert_eq!(error.code, ErrorCode::DamagedWrite);
+    assert!(error.message.contains(&blob.id.to_string()), "{error}");
+
+    cluster.write("leaf", &[blob]);
+    cluster.push("leaf");
+    assert!(cluster.is_visible("hub-b", child_id));
+}
+
+#[test]
+fn a_write_whose_frame_is_lost_fails_one_push() {
+    let mut cluster = Cluster::start(2);
+    start_offline_leaf(&mut cluster);
+    let lost_id = cluster.commit("leaf", "lost", &[]);
+    let id = cluster.commit("leaf", "unrelated", &[]);
+    damage_leaf(&mut cluster, &[".log", ".summary"], &lost_id.0);
+    cluster.start_leaf("leaf", "hub-a");
+    let error = cluster
+        .request("leaf", Request::WaitUntilAcknowledged)
+        .unwrap_err();
+    assert_eq!(error.code, ErrorCode::DamagedWrite);
+    assert_eq!(cluster.push("leaf").len(), 2);
+    assert!(cluster.is_visible("hub-b", id));
+}
+
+#[test]
+fn a_leaf_that_lost_a_frame_is_recovering_across_restarts_until_it_shows_all_that_it_did() {
+    let mut cluster = Cluster::start(2);
+    cluster.start_leaf("leaf", "hub-a");
+    cluster.start_leaf("writer", "hub-b");
+    let mut ids: Vec<Id> = Vec::new();
+    for _ in 0..3 {
+        ids.push(cluster.commit("writer", "main", ids.last().copied().as_slice()));
+        cluster.push("writer");
+        cluster.request("leaf", Request::Pull).unwrap();
+    }
+    damage_leaf(&mut cluster, &[".log", ".summary"], &ids[0].0);
+    for _ in 0..2 {
+        start_offline_leaf(&mut cluster);
+        cluster.run_for(seconds(2.0));
+        assert!(!cluster.is_visible("leaf", ids[2]));
+        assert_eq!(cluster.get_status("leaf").state, NodeState::Recovering);
+        cluster.network.kill("leaf");
+    }
+    cluster.start_leaf_with("leaf", "hub-a", |_| {});
+    cluster.wait_until_recovered("leaf");
+    assert!(cluster.is_visible("leaf", ids[2]));
+
+    cluster.run_for(seconds(1.0));
+    cluster.network.kill("leaf");
+    start_offline_leaf(&mut cluster);
+    assert_eq!(cluster.get_status("leaf").state, NodeState::Isolated);
+}
