@@ -1,16 +1,24 @@
 //! `branch list`, and the steps that bring a branch up to date before its name is used.
 
+use std::fs;
+
 use serde::{Deserialize, Serialize};
 use weir_format::limits::MIN_ID_PREFIX_LENGTH;
 use weir_format::{FormatError, Id, validate_branch};
 use weir_history::HistoryError;
-use weir_node::Connectivity;
+use weir_node::{Connectivity, LEAF_DIRECTORY};
+use weir_os::files::allow_absence;
 
 use super::history::fetch_merge_bases;
 use super::revision::{CURRENT_REVISION, split_ancestor_suffix};
 use super::{Access, Operation};
 use crate::text::escape_text;
-use crate::{ApiError, ApiResult, BranchList, Context, ErrorCode, Session};
+use crate::{ApiError, ApiResult, BranchList, Context, ErrorCode, PathContext, Session};
+
+/// The file, in a tree's `.weir`, with the latest branch names that the tree has chosen, which it may
+/// use again. It is not synced: losing a name only causes a refusal.
+const OWN_BRANCHES_FILE: &str = "own-branches";
+const OWN_BRANCH_COUNT: usize = 64;
 
 /// Lists the protected branches.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -76,15 +84,39 @@ pub(super) fn check_branch_choice(
     {
         return Ok(());
     }
+    let path = session
+        .tree_root
+        .join(LEAF_DIRECTORY)
+        .join(OWN_BRANCHES_FILE);
+    let content = allow_absence(fs::read(&path))
+        .with_path(&path)?
+        .unwrap_or_default();
+    let content = String::from_utf8_lossy(&content);
+    let line = format!("{branch}\n");
+    let mut lines: Vec<&str> = content.split_inclusive('\n').collect();
+    if lines.contains(&line.as_str()) {
+        return Ok(());
+    }
+    check_branch_is_free(branch, start_id, session, context)?;
+    lines.insert(0, &line);
+    lines.truncate(OWN_BRANCH_COUNT);
+    fs::write(&path, lines.concat()).with_path(&path)
+}
+
+fn check_branch_is_free(
+    branch: &str,
+    start_id: Option<Id>,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<()> {
+    let leaf = session.leaf;
     // Work goes on without a hub. The name may then collide, as it may with a concurrent choice.
     if let Err(error) = leaf.fetch_branch(branch, context)
         && error.code != ErrorCode::Unavailable
     {
         return Err(error);
     }
-    if leaf.queries.find_branch_head(branch)?.is_none() {
-        return check_new_name(branch);
-    }
+    check_branch_name(branch, session)?;
     let heads = leaf.queries.list_open_heads(branch)?;
     if heads.is_empty() || leaf.is_protected(branch, context)? {
         return Ok(());
@@ -117,6 +149,15 @@ fn is_ancestor(ancestor: Id, id: Id, session: &Session, context: &Context) -> Ap
         result => result?,
     };
     Ok(bases == [ancestor])
+}
+
+/// Fails unless `branch` exists, or is a valid name for a new branch.
+pub(super) fn check_branch_name(branch: &str, session: &Session) -> ApiResult<()> {
+    validate_branch(branch)?;
+    match session.leaf.queries.find_branch_head(branch)? {
+        Some(_) => Ok(()),
+        None => check_new_name(branch),
+    }
 }
 
 pub(super) fn check_new_name(branch: &str) -> ApiResult<()> {

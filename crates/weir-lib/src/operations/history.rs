@@ -73,7 +73,11 @@ pub(super) fn fetch_merge_bases(
     let leaf = session.leaf;
     let response = leaf
         .run_request(Request::FindMergeBases { heads }, context)
-        .map_err(|error| error.with_context("cannot ask a hub for the merge base"))?;
+        .map_err(|error| {
+            error.with_context(
+                "history is missing on this leaf, and no hub has given the merge base",
+            )
+        })?;
     let Response::MergeBases(bases) = response else {
         unreachable!("a request for merge bases was answered with {response:?}")
     };

@@ -17,14 +17,15 @@ fn suffixes_name_ancestors_and_follow_the_branch_of_a_merge() {
     };
     let resolve = |text: &str| agent.try_json(&["files", text]);
     let (root_id, main_id) = (commit("root"), commit("main"));
-    agent.run_json(&["checkout", "HEAD^", "--new-branch", "topic~1"]);
+    agent.run_json(&["checkout", "HEAD^", "--new-branch", "topic"]);
     let topic_id = commit("topic");
     agent.run_json(&["land"]);
     for (text, expected_id) in [
         ("HEAD~", &main_id),
         ("main~2", &root_id),
         ("HEAD~1^", &root_id),
-        ("topic~1", &topic_id),
+        ("topic", &topic_id),
+        ("topic~1", &root_id),
         (&format!("{main_id}~0"), &main_id),
     ] {
         assert_eq!(
@@ -45,7 +46,8 @@ fn suffixes_name_ancestors_and_follow_the_branch_of_a_merge() {
     assert_eq!(shallow.run_json(&["checkout", "HEAD~2"])["id"], root_id);
 
     agent.run_json(&["checkout", &root_id]);
-    commit("fork");
+    agent.write_file("fork", "fork");
+    agent.run_json(&["commit", "-m", "fork"]);
     agent.run_json(&["merge", "--all-heads"]);
     assert_eq!(
         resolve("HEAD^").expect_error(1, "ambiguous_revision")["candidates"]

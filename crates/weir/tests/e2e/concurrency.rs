@@ -30,6 +30,7 @@ fn check_shared_leaf(clone_options: &[&str], worktree_count: usize, commit_count
     let leaf = cluster.clone_agent("leaf", clone_options);
     let ids = run_in_parallel(worktree_count, |index| {
         let agent = add_worktree(&cluster, &leaf, &format!("agent-{index}"));
+        agent.run_json(&["checkout", "--new-branch", &format!("task-{index}")]);
         let commit = |round| {
             agent.write_file(format!("file-{index}"), format!("{round}"));
             agent.commit_and_push(&format!("Round {round}"))
@@ -97,6 +98,7 @@ fn fifty_pushes_to_one_branch_fork_and_merge() {
     let cluster = Cluster::start(3);
     let merger = cluster.clone_agent("merger", &[]);
     (0..AGENT_COUNT).for_each(|index| merger.write_file(format!("file-{index}"), "old"));
+    merger.run_json(&["checkout", "--new-branch", "shared"]);
     let parent_id = merger.commit_and_push("Start");
     let leaves = run_in_parallel(5, |index| {
         cluster.clone_agent(&format!("leaf-{index}"), &["--no-checkout"])
@@ -119,12 +121,12 @@ fn fifty_pushes_to_one_branch_fork_and_merge() {
     ids.iter()
         .for_each(|id| drop(merger.run_json(&["wait", id])));
     let heads = collect_field(
-        &merger.run_json(&["leaves", "--branch", "main"])["leaves"],
+        &merger.run_json(&["leaves", "--branch", "shared"])["leaves"],
         "id",
     );
     assert_eq!(BTreeSet::from_iter(heads), BTreeSet::from_iter(ids));
     assert_eq!(
-        merger.run_json(&["files", "main"])["head_count"],
+        merger.run_json(&["files", "shared"])["head_count"],
         AGENT_COUNT
     );
     let merge_id = get_string(&merger.run_json(&["merge", "--all-heads", "--push"]), "id");

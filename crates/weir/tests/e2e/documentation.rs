@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::process::Command;
 
-use crate::support::{Cluster, CommandExt, build_command, collect_field};
+use crate::support::{Cluster, CommandExt, build_command, collect_field, wait_until};
 
 fn read_document(path: &str) -> String {
     std::fs::read_to_string(
@@ -58,8 +58,10 @@ fn agent_guide_commands_succeed() {
         .run()
         .expect_success();
     assert_eq!(agent.read_file("parser.rs"), "fn parse() {}\n");
-    let open_branches = collect_field(&agent.run_json(&["leaves", "--open"])["leaves"], "branch");
-    assert_eq!(open_branches, ["fix-parser", "handoff", "main"]);
+    wait_until("the landed and the abandoned branch are closed", || {
+        collect_field(&agent.run_json(&["heads", "--open"])["leaves"], "branch")
+            == ["handoff", "main"]
+    });
 }
 
 #[test]

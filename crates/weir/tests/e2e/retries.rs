@@ -39,9 +39,14 @@ fn run_and_lose_outcome(agent: &Agent, arguments: &[&str]) {
 /// Loses a command's outcome twice and kills the daemon. Asserts that the next run succeeds and commits nothing more.
 fn retry_lost_command(agent: &Agent, arguments: &[&str]) -> Value {
     let count_manifests = || {
-        agent.run_json(&["status"])["visible_count"]
-            .as_u64()
+        // The leader closes a landed branch by itself, a little later.
+        let manifests = &agent.run_json(&["log", "--all"])["manifests"];
+        manifests
+            .as_array()
             .unwrap()
+            .iter()
+            .filter(|manifest| manifest["closed"] == false || manifest["author"] != "weir")
+            .count()
     };
     let expected_count = count_manifests() + 1;
     run_and_lose_outcome(agent, arguments);
@@ -79,10 +84,11 @@ fn retried_commit_returns_its_id_once() {
 fn retried_revert_returns_its_commit_and_a_later_one_undoes_it() {
     let cluster = Cluster::start(2);
     let agent = cluster.clone_agent("agent", &[]);
+    agent.run_json(&["checkout", "--new-branch", "task"]);
     commit_file(&agent, "file", "good");
     for arguments in [
         &["revert", "HEAD"][..],
-        &["revert", "main"],
+        &["revert", "task"],
         &["revert", "HEAD", "-m", "Undo"],
     ] {
         commit_file(&agent, "file", "bad");

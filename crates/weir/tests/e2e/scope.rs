@@ -180,7 +180,7 @@ fn merge_is_retryable_while_the_hub_lacks_the_merge_base() {
 }
 
 #[test]
-fn land_merges_the_heads_of_a_target_outside_the_scope() {
+fn land_merges_the_tip_of_a_target_outside_the_scope() {
     let cluster = Cluster::start(2);
     let author = cluster.clone_agent("author", &[]);
     author.write_file("root", "content");
@@ -206,7 +206,7 @@ fn land_merges_the_heads_of_a_target_outside_the_scope() {
             "the leaf {name:?} did not merge the head of main"
         );
         assert_eq!(agent.read_file("latest"), name);
-        author.run_json(&["wait", &id]);
+        author.run_json(&["pull"]);
         assert_eq!(
             collect_field(
                 &author.run_json(&["leaves", "--branch", "main"])["leaves"],

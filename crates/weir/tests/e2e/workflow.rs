@@ -6,9 +6,10 @@ use serde_json::json;
 
 use crate::support::{Agent, Cluster, CommandExt, collect_field, get_string};
 
-/// Returns two agents that have both checked out one commit with the files `a` and `b`.
-fn start_pair(cluster: &Cluster) -> [Agent; 2] {
+/// Returns two agents that have both checked out one commit of `branch` with the files `a` and `b`.
+fn start_pair(cluster: &Cluster, branch: &str) -> [Agent; 2] {
     let agents = ["alice", "bob"].map(|name| cluster.clone_agent(name, &[]));
+    agents[0].run_json(&["checkout", "--new-branch", branch]);
     agents[0].write_file("a", "a\n");
     agents[0].write_file("b", "b\n");
     agents[1].run_json(&["checkout", &agents[0].commit_and_push("Start")]);
@@ -30,7 +31,7 @@ fn list_open_heads(agent: &Agent, branch: &str) -> Vec<String> {
 #[test]
 fn agents_that_merge_the_same_heads_make_one_manifest() {
     let cluster = Cluster::start(2);
-    let [alice, bob] = start_pair(&cluster);
+    let [alice, bob] = start_pair(&cluster, "shared");
     let (alice_id, bob_id) = (
         commit_file(&alice, "a", "alice\n"),
         commit_file(&bob, "b", "bob\n"),
@@ -52,7 +53,7 @@ fn agents_that_merge_the_same_heads_make_one_manifest() {
 #[test]
 fn conflict_is_aborted_then_resolved() {
     let cluster = Cluster::start(2);
-    let [alice, bob] = start_pair(&cluster);
+    let [alice, bob] = start_pair(&cluster, "shared");
     let (alice_id, bob_id) = (
         commit_file(&alice, "a", "alice\n"),
         commit_file(&bob, "a", "bob\n"),
@@ -84,13 +85,13 @@ fn conflict_is_aborted_then_resolved() {
             && parents.contains(&json!(alice_id))
             && parents.contains(&json!(bob_id))
     );
-    assert_eq!(list_open_heads(&alice, "main"), [merge_id]);
+    assert_eq!(list_open_heads(&alice, "shared"), [merge_id]);
 }
 
 #[test]
 fn land_merges_a_branch_into_main_also_after_a_conflict() {
     let cluster = Cluster::start(2);
-    let [alice, bob] = start_pair(&cluster);
+    let [alice, bob] = start_pair(&cluster, "main");
     alice.run_json(&["checkout", "--new-branch", "alice"]);
     bob.run_json(&["checkout", "--new-branch", "bob"]);
     commit_file(&alice, "a", "alice\n");
@@ -112,14 +113,14 @@ fn land_merges_a_branch_into_main_also_after_a_conflict() {
     assert_eq!(bob.run_json(&["status"])["branch"], "bob");
     bob.try_json(&["land"]).expect_error(3, "merge_conflict");
     bob.write_file("a", "both\n");
-    let resolution_id = get_string(&bob.run_json(&["commit", "--push"]), "id");
-    assert_eq!(list_open_heads(&bob, "main"), [resolution_id]);
+    let landing_id = get_string(&bob.run_json(&["commit", "--push"]), "landing_id");
+    assert_eq!(list_open_heads(&bob, "main"), [landing_id]);
 }
 
 #[test]
 fn land_refuses_to_leave_uncommitted_changes_behind() {
     let cluster = Cluster::start(2);
-    let [alice, _bob] = start_pair(&cluster);
+    let [alice, _bob] = start_pair(&cluster, "main");
     alice.run_json(&["checkout", "--new-branch", "feature"]);
     commit_file(&alice, "a", "committed\n");
     alice.write_file("b", "uncommitted\n");
@@ -131,7 +132,7 @@ fn land_refuses_to_leave_uncommitted_changes_behind() {
 #[test]
 fn revert_restore_and_close_undo_work() {
     let cluster = Cluster::start(2);
-    let [alice, _bob] = start_pair(&cluster);
+    let [alice, _bob] = start_pair(&cluster, "shared");
     let mistake_id = commit_file(&alice, "a", "mistake\n");
     commit_file(&alice, "b", "kept\n");
     let revert_id = get_string(&alice.run_json(&["revert", &mistake_id]), "id");
@@ -161,13 +162,13 @@ fn revert_restore_and_close_undo_work() {
         closing["id"],
         "closing is idempotent"
     );
-    assert_eq!(list_open_heads(&alice, "main"), [revert_id]);
+    assert_eq!(list_open_heads(&alice, "shared"), [revert_id]);
 }
 
 #[test]
 fn git_applies_the_diff_of_the_working_tree_and_of_two_revisions() {
     let cluster = Cluster::start(2);
-    let [alice, bob] = start_pair(&cluster);
+    let [alice, bob] = start_pair(&cluster, "main");
     let start_id = get_string(&alice.run_json(&["status"]), "id");
     alice.write_file("a", "no newline");
     alice.write_file("new directory/binary", b"\0\xff\x01");
@@ -194,7 +195,7 @@ fn git_applies_the_diff_of_the_working_tree_and_of_two_revisions() {
 #[test]
 fn worktree_remove_keeps_uncommitted_work_and_the_leaf() {
     let cluster = Cluster::start(2);
-    let [alice, _bob] = start_pair(&cluster);
+    let [alice, _bob] = start_pair(&cluster, "main");
     alice.run_json(&["worktree", "add", "../second", "main"]);
     let second = Agent::new(cluster.get_root().join("second"), "second");
     second.write_file("draft", "uncommitted");

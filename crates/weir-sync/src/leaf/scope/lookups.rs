@@ -11,7 +11,9 @@ use super::ScopeOutput;
 use super::closure::{Closure, Target};
 use super::heads::are_all_visible;
 use crate::replica::Replica;
-use crate::{ConnectionId, Listing, ListingQuery, Message, Response, SyncError, Time};
+use crate::{
+    ConnectionId, ErrorCode, Listing, ListingQuery, Message, NodeState, Response, SyncError, Time,
+};
 
 /// The delay before a hub is asked again about a manifest that it does not show yet.
 const RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -129,14 +131,24 @@ impl Lookups {
                     retired_heads: listing.retired_heads,
                 };
             }
-            Lookup::MergeBases(_) if listing.last_id.is_some() => {
+            // The head is on its way to a hub that is serving.
+            Lookup::MergeBases(_)
+                if listing.last_id.is_some() && replica.get_state() == NodeState::Serving =>
+            {
                 *stage = Stage::Unsent {
                     due_time: replica.now + RETRY_DELAY,
-                }
+                };
             }
             Lookup::MergeBases(_) => {
                 self.0.remove(&request_id);
-                replica.reply(request_id, Ok(Response::MergeBases(ids)));
+                let result = match listing.last_id {
+                    Some(id) => Err(SyncError::new(
+                        ErrorCode::NotFound,
+                        format!("the hub has no manifest {id}"),
+                    )),
+                    None => Ok(Response::MergeBases(ids)),
+                };
+                replica.reply(request_id, result);
             }
         }
     }

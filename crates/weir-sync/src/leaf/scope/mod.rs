@@ -376,6 +376,12 @@ impl ScopedSync {
         {
             self.restart();
         }
+        // A tip may have become visible for another reason, with less history than its rule needs.
+        for record in newly_shown {
+            if self.is_followed(&record.branch) {
+                self.add_tip_target(record);
+            }
+        }
         let mut due: Vec<&BranchRecord> = branches.list_awaited().collect();
         let unshown: Vec<&BranchRecord> = branches
             .tips()

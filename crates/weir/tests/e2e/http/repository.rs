@@ -525,19 +525,24 @@ fn more_heads_than_one_merge_takes_are_merged_in_two() {
     let cluster = Cluster::start(2);
     let api = Api::connect(&cluster, "hub-1");
     let root_id = api.push_manifest(&build_manifest(&[], "Root", json!([])));
-    let build_head = |index: usize| build_manifest(&[&root_id], &index.to_string(), json!([]));
+    let build_head = |index: usize| {
+        let mut manifest = build_manifest(&[&root_id], &index.to_string(), json!([]));
+        manifest["branch"] = json!("shared");
+        manifest
+    };
     let manifests: Vec<_> = (0..MAX_PARENT_COUNT + 10).map(build_head).collect();
     api.post_json("/v1/push", &json!({"manifests": manifests}))
         .expect_json();
     let agent = cluster.clone_agent("agent", &["--hub", "hub-1"]);
     let count_heads = || {
-        agent.run_json(&["leaves"])["leaves"]
+        agent.run_json(&["leaves", "--branch", "shared"])["leaves"]
             .as_array()
             .unwrap()
             .len()
     };
     assert_eq!(count_heads(), manifests.len());
-    agent.run_json(&["land"]);
+    agent.run_json(&["checkout", "shared"]);
+    agent.run_json(&["merge", "--all-heads"]);
     agent.run_json(&["merge", "--all-heads"]);
     assert_eq!(count_heads(), 1);
 }
