@@ -19,7 +19,7 @@ Wall times on the busy machine varied twofold for one binary, so these are the w
 | foldhash instead of SipHash in the other maps | The same | 3.35, 3.68, 3.35 | 3.21, 3.47, 3.37: within noise |
 | One lock for 256 records instead of four for each, together with reusing the frame buffer | State machine seconds on the busiest of 3 hubs, 30,000 small pushes | 1.84, 1.98, 1.78 | 1.67, 1.74, 1.90 |
 
-I expected more of the lock batching, since verifying threads take the same locks. Measured alone it was within noise. What
+I expected more of the lock batching, since verifying threads take the same locks. Measured alone it was within noise, and it was later removed. What
 is left is mostly two cache misses for each memtable lookup, on the control byte and on the key.
 
 Tried on the hub and not adopted, by the last measure: the state machine on a thread of its own (1.59, 1.62, 1.70), mimalloc

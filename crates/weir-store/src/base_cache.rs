@@ -20,19 +20,19 @@ impl Weighter<(Id, u32), Bytes> for ContentWeighter {
 }
 
 impl BaseCache {
-    pub fn new(capacity_bytes: usize) -> Self {
+    pub(crate) fn new(capacity_bytes: usize) -> Self {
         Self(Mutex::new(Cache::with_weighter(
             capacity_bytes as u64,
             ContentWeighter,
         )))
     }
 
-    pub fn set_capacity(&self, capacity_bytes: usize) {
+    pub(crate) fn set_capacity(&self, capacity_bytes: usize) {
         self.0.lock().set_capacity(capacity_bytes as u64);
     }
 
     /// Returns the hash-checked blob of the whole `record`, if it is cached. It adds none: a clone reads each blob once.
-    pub fn find_blob(&self, record: &Record) -> Option<Artifact> {
+    pub(crate) fn find_blob(&self, record: &Record) -> Option<Artifact> {
         let is_cacheable = record.kind == Kind::Blob && record.encoding == Encoding::Zstd;
         let key = is_cacheable.then(|| compute_cache_key(record))?;
         let content = self.0.lock().get(&key)?.clone();
@@ -41,7 +41,7 @@ impl BaseCache {
             .filter(|artifact| artifact.reference().id == record.id)
     }
 
-    pub fn decompress(&self, record: &Record) -> Result<Bytes, FormatError> {
+    pub(crate) fn decompress(&self, record: &Record) -> Result<Bytes, FormatError> {
         let key = compute_cache_key(record);
         if let Some(content) = self.0.lock().get(&key) {
             return Ok(content.clone());

@@ -47,7 +47,7 @@ pub(crate) struct VisibleTotals {
 }
 
 impl VisibleTotals {
-    pub fn add_manifest(&mut self, id: Id) {
+    pub(crate) fn add_manifest(&mut self, id: Id) {
         self.count += 1;
         self.timeline_checksum = self.timeline_checksum.wrapping_add(id.get_prefix());
         let mut carry = false;
@@ -78,7 +78,7 @@ impl Default for CheckpointState {
 
 impl CheckpointState {
     /// Records that the log file of a segment must contain `extent`.
-    pub fn require_extent(&mut self, extent: Extent) {
+    pub(crate) fn require_extent(&mut self, extent: Extent) {
         let size_bytes = self.segment_sizes.entry(extent.segment).or_default();
         *size_bytes = extent.get_end().max(*size_bytes);
     }
@@ -101,9 +101,9 @@ impl CheckpointState {
         self.cursor.write_to(output);
         self.scrub_cursor.write_to(output);
         self.streams.write_to(output);
-        self.get_counters()
-            .into_iter()
-            .for_each(|counter| write_varint(output, *counter));
+        for counter in self.get_counters() {
+            write_varint(output, *counter);
+        }
         output.extend_from_slice(&self.visible.digest);
         write_varint(output, self.notes.len() as u64);
         for (key, value) in &self.notes {
@@ -160,7 +160,7 @@ pub(crate) struct Checkpoint {
 
 impl Checkpoint {
     /// Returns `None` if the file is absent, unreadable, damaged or of another version.
-    pub fn read(disk: &dyn Disk) -> Option<Self> {
+    pub(crate) fn read(disk: &dyn Disk) -> Option<Self> {
         let file = disk.open(CHECKPOINT_NAME).ok()?;
         let mut bytes = vec![0; file.get_size().ok()? as usize];
         file.read_exact_at(&mut bytes, 0).ok()?;
@@ -176,7 +176,7 @@ impl Checkpoint {
     }
 
     /// Atomically replaces the file. Everything that it refers to must be synced, but for directory entries.
-    pub fn write(self, disk: &dyn Disk) -> io::Result<()> {
+    pub(crate) fn write(self, disk: &dyn Disk) -> io::Result<()> {
         let file = disk.create(TEMPORARY_CHECKPOINT_NAME)?;
         file.write_all_at(&self.encode(), 0)?;
         file.sync_data()?;
@@ -189,13 +189,13 @@ impl Checkpoint {
         let mut output = PREAMBLE.to_vec();
         self.checkpoint_state.write_to(&mut output);
         write_varint(&mut output, self.run_numbers.len() as u64);
-        self.run_numbers
-            .iter()
-            .for_each(|&number| write_varint(&mut output, number));
+        for &number in &self.run_numbers {
+            write_varint(&mut output, number);
+        }
         write_varint(&mut output, self.damaged.len() as u64);
-        self.damaged
-            .iter()
-            .for_each(|&reference| write_reference(&mut output, reference));
+        for &reference in &self.damaged {
+            write_reference(&mut output, reference);
+        }
         output.extend_from_slice(&self.gate_snapshot);
         output.extend_from_slice(&crc32fast::hash(&output).to_le_bytes());
         output

@@ -18,8 +18,11 @@ pub enum StoreError {
         "batch {sequence} of origin {origin} is out of order: the next sequence number is {expected}"
     )]
     OutOfOrder {
+        /// The batch's stream.
         origin: Origin,
+        /// The batch's sequence number.
         sequence: u64,
+        /// The next sequence number of that stream.
         expected: u64,
     },
     /// The stored copy fails its check. It is in [`crate::Store::list_damaged`] until a whole record replaces it.
@@ -29,19 +32,35 @@ pub enum StoreError {
     #[error(
         "batch {sequence} of origin {origin} is damaged, and cannot be rebuilt from its summary"
     )]
-    UnreadableBatch { origin: Origin, sequence: u64 },
+    UnreadableBatch {
+        /// The batch's stream.
+        origin: Origin,
+        /// The batch's sequence number.
+        sequence: u64,
+    },
     /// Writes are refused until a flush succeeds. Reads still work.
     #[error("the disk is full")]
     DiskFull,
     /// An operation failed and changed nothing. It may be retried.
     #[error("cannot {operation}: {reason}")]
-    Io { operation: String, reason: String },
+    Io {
+        /// What was attempted, as a verb phrase.
+        operation: String,
+        /// The system's error.
+        reason: String,
+    },
     /// A log write or fsync failed, or the index is damaged. The store takes no more writes: open it again.
     #[error("the store must be reopened: {reason}")]
-    Failed { reason: String },
+    Failed {
+        /// The first failure.
+        reason: String,
+    },
     /// The directory holds a store of another format version, or files that are not a store's.
     #[error("unsupported store format: {reason}")]
-    UnsupportedFormat { reason: String },
+    UnsupportedFormat {
+        /// What the directory holds.
+        reason: String,
+    },
 }
 
 impl StoreError {

@@ -18,6 +18,8 @@
 //! # Ok::<(), weir_store::StoreError>(())
 //! ```
 
+#![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
+
 pub mod disk;
 pub mod gate;
 

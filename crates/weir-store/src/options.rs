@@ -16,8 +16,9 @@ pub struct StoreOptions {
     pub batch_cache_bytes: usize,
     /// The decompressed blobs at which popular delta chains start.
     pub base_cache_bytes: usize,
-    /// The most threads that one verification uses, and the decoded bytes that justify each.
+    /// The most threads that one verification uses.
     pub verification_thread_count: usize,
+    /// The decoded bytes that justify each of those threads.
     pub verification_thread_bytes: usize,
     /// References that the gate checks in one [`crate::StoreWriter::promote`] call.
     pub promotion_step_size: usize,

@@ -19,9 +19,9 @@ pub(crate) fn encode_numbers(numbers: &[u64]) -> Value {
     thread_local!(static BUFFER: std::cell::RefCell<Vec<u8>> = const { std::cell::RefCell::new(Vec::new()) });
     BUFFER.with_borrow_mut(|buffer| {
         buffer.clear();
-        numbers
-            .iter()
-            .for_each(|&number| write_varint(buffer, number));
+        for &number in numbers {
+            write_varint(buffer, number);
+        }
         Value::from_slice(buffer)
     })
 }
@@ -39,7 +39,9 @@ pub(crate) fn decode_numbers<const N: usize>(value: &[u8]) -> [u64; N] {
 
 pub(crate) fn concatenate_key(parts: &[&[u8]]) -> Key {
     let mut key = Key::new();
-    parts.iter().for_each(|part| key.extend_from_slice(part));
+    for part in parts {
+        key.extend_from_slice(part);
+    }
     key
 }
 
@@ -68,7 +70,7 @@ pub(crate) struct ArtifactLocation {
 }
 
 impl ArtifactLocation {
-    pub fn encode(&self) -> Value {
+    pub(crate) fn encode(&self) -> Value {
         let Extent {
             segment,
             offset,
@@ -77,7 +79,7 @@ impl ArtifactLocation {
         encode_numbers(&[segment, offset, length, self.copy_offset.unwrap_or(0)].map(u64::from))
     }
 
-    pub fn decode(value: &[u8]) -> Self {
+    pub(crate) fn decode(value: &[u8]) -> Self {
         let [segment, offset, length, copy_offset] =
             decode_numbers(value).map(|number| number as u32);
         Self {
@@ -115,7 +117,7 @@ pub(crate) struct BatchLocation {
 }
 
 impl BatchLocation {
-    pub fn encode(&self) -> Value {
+    pub(crate) fn encode(&self) -> Value {
         let Extent {
             segment,
             offset,
@@ -130,7 +132,7 @@ impl BatchLocation {
         ])
     }
 
-    pub fn decode(value: &[u8]) -> Self {
+    pub(crate) fn decode(value: &[u8]) -> Self {
         let [position, numbers @ ..] = decode_numbers::<5>(value);
         let [segment, offset, length, checksum] = numbers.map(|number| number as u32);
         Self {
@@ -163,9 +165,9 @@ pub(crate) fn encode_manifest_info(info: &ManifestInfo) -> Value {
     write_signed(&mut value, info.time_microseconds);
     write_bytes(&mut value, info.branch.as_bytes());
     if has_parents {
-        info.parents
-            .iter()
-            .for_each(|parent| value.extend_from_slice(&parent.0));
+        for parent in &info.parents {
+            value.extend_from_slice(&parent.0);
+        }
     }
     value.into()
 }
@@ -252,10 +254,10 @@ pub(crate) enum ScopeKey<'a> {
 }
 
 impl ScopeKey<'_> {
-    pub const SUPPRESSED: &'static [u8] = &[1];
-    pub const RETIRED: &'static [u8] = &[2];
+    pub(crate) const SUPPRESSED: &'static [u8] = &[1];
+    pub(crate) const RETIRED: &'static [u8] = &[2];
 
-    pub fn encode(self) -> Key {
+    pub(crate) fn encode(self) -> Key {
         match self {
             Self::ParentExemption { manifest, parent } => {
                 concatenate_key(&[&manifest.0, &[0], &parent.0])

@@ -8,6 +8,7 @@ pub type LogPosition = u64;
 /// How far an artifact has come on this node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Presence {
+    /// Not stored.
     Absent,
     /// Appended and readable, but not yet durable.
     Staged,
@@ -20,6 +21,7 @@ pub enum Presence {
 /// What the index holds about a visible manifest.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ManifestInfo {
+    /// The manifest's id.
     pub id: Id,
     /// The index in this node's timeline, from 1. It exceeds that of every parent that was not exempt.
     pub ordinal: u64,
@@ -30,25 +32,35 @@ pub struct ManifestInfo {
     pub generation: u64,
     /// Whether every ancestor was visible before it. If not, an ancestor may have a greater `generation`.
     pub has_complete_history: bool,
+    /// The manifest's parents, in its order.
     pub parents: Vec<Id>,
+    /// The manifest's branch.
     pub branch: String,
+    /// The manifest's time since the Unix epoch.
     pub time_microseconds: i64,
+    /// Whether it is a closing manifest.
     pub closed: bool,
 }
 
 /// A visible manifest with no visible child on its own branch.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Head {
+    /// The manifest's id.
     pub id: Id,
+    /// The manifest's branch.
     pub branch: String,
+    /// The manifest's time since the Unix epoch.
     pub time_microseconds: i64,
+    /// Whether it is a closing manifest.
     pub closed: bool,
 }
 
 /// Selects a page of heads. They are ordered by branch, then newest first by time and id.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct HeadQuery<'a> {
+    /// The only branch to list, if any.
     pub branch: Option<&'a str>,
+    /// Whether to leave out closed heads, which then cost no time.
     pub open_only: bool,
     /// The last head of the previous page. It need not be a head any more.
     pub after: Option<Id>,
@@ -58,7 +70,12 @@ pub struct HeadQuery<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ScopeRecord {
     /// `manifest` may become visible without `parent`, unless that is also its baseline.
-    ExemptParent { manifest: Id, parent: Id },
+    ExemptParent {
+        /// The manifest at the horizon.
+        manifest: Id,
+        /// Its parent beyond the horizon.
+        parent: Id,
+    },
     /// The manifest is held only as a baseline, so it is not a head.
     SuppressHead(Id),
     /// The manifest is now within the scope: it is a head unless it has a visible child on its branch.
@@ -93,21 +110,29 @@ impl Published {
 /// A consistent set of a store's counters.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct StoreStatus {
+    /// Distinct durable blobs.
     pub blob_count: u64,
+    /// Visible manifests.
     pub visible_count: u64,
     /// The sum, modulo 2^256, of the visible manifests' ids.
     pub visible_digest: [u8; 32],
+    /// Heads, open and closed.
     pub head_count: u64,
     /// Durable manifests that are not visible.
     pub deferred_count: u64,
+    /// Artifacts that await a repair.
     pub damaged_count: u64,
+    /// The last durable entry of the log.
     pub durable_position: LogPosition,
     /// The bytes of the log, without its summaries.
     pub log_bytes: u64,
+    /// The bytes of the index's runs.
     pub index_bytes: u64,
+    /// The number of those runs.
     pub index_run_count: u64,
     /// Complete passes of the scrub over the log.
     pub scrub_pass_count: u64,
+    /// Whether the last flush found the disk full.
     pub is_disk_full: bool,
     /// Why the store must be reopened, if it must.
     pub failure: Option<String>,
@@ -120,6 +145,7 @@ pub struct RecoveryReport {
     pub is_new: bool,
     /// The index was missing or damaged, and was rebuilt from the log.
     pub is_index_rebuilt: bool,
+    /// The entries after the checkpoint.
     pub replayed_entry_count: u64,
     /// The bytes of an incomplete last write, which was never reported durable.
     pub torn_tail_bytes: u64,

@@ -18,9 +18,13 @@ use crate::{LogPosition, ScopeRecord, StoreError};
 /// The result of [`verify_log`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct VerifyReport {
+    /// Distinct artifacts of every kind.
     pub artifact_count: u64,
+    /// Manifests that have all their references.
     pub visible_count: u64,
+    /// As [`crate::StoreStatus::visible_digest`].
     pub visible_digest: [u8; 32],
+    /// Manifests that lack a reference.
     pub deferred_count: u64,
     /// One sentence for each violation. The store is sound if there is none.
     pub violations: Vec<String>,

@@ -163,11 +163,9 @@ impl MemoryDisk {
 
     /// Makes every write durable, as the kernel's periodic writeback does.
     pub fn write_back(&self) {
-        self.state
-            .lock()
-            .directory
-            .values()
-            .for_each(|content| content.lock().sync());
+        for content in self.state.lock().directory.values() {
+            content.lock().sync();
+        }
     }
 
     /// Returns an independent disk with exactly the synced state of this one: an old disk to

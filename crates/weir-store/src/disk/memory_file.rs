@@ -25,11 +25,11 @@ pub(super) struct Content {
 
 impl Content {
     /// Returns the space that the file takes on the disk.
-    pub fn get_allocated_bytes(&self) -> u64 {
+    pub(super) fn get_allocated_bytes(&self) -> u64 {
         self.reserved_bytes.max(self.cached.len() as u64)
     }
 
-    pub fn read(&self, buffer: &mut [u8], offset: usize) -> io::Result<()> {
+    pub(super) fn read(&self, buffer: &mut [u8], offset: usize) -> io::Result<()> {
         let source = self.cached.get(offset..offset.saturating_add(buffer.len()));
         buffer.copy_from_slice(source.ok_or(io::ErrorKind::UnexpectedEof)?);
         if self
@@ -42,7 +42,7 @@ impl Content {
         Ok(())
     }
 
-    pub fn write(&mut self, bytes: &[u8], offset: usize) {
+    pub(super) fn write(&mut self, bytes: &[u8], offset: usize) {
         if bytes.is_empty() {
             return;
         }
@@ -54,7 +54,7 @@ impl Content {
         self.dirty_ranges.push(range);
     }
 
-    pub fn resize(&mut self, size_bytes: usize) {
+    pub(super) fn resize(&mut self, size_bytes: usize) {
         // A truncated range that is extended again must not show its old content after a sync.
         if size_bytes < self.cached.len() {
             self.dirty_ranges.push(size_bytes..self.cached.len());
@@ -64,13 +64,13 @@ impl Content {
     }
 
     /// Writes all dirty ranges to the device.
-    pub fn sync(&mut self) {
+    pub(super) fn sync(&mut self) {
         self.durable_reserved_bytes = self.reserved_bytes;
         self.write_back(self.cached.len(), || true);
     }
 
     /// Writes a random part of the dirty sectors to the device and marks all of them clean.
-    pub fn sync_partially(&mut self, random: &mut impl Rng) {
+    pub(super) fn sync_partially(&mut self, random: &mut impl Rng) {
         let (old_size, new_size) = (self.durable.len(), self.cached.len());
         let size_bytes = match random.random_range(0..4) {
             0 => old_size,
@@ -94,7 +94,7 @@ impl Content {
     }
 
     /// Replaces the clean cached bytes of `range` with the device's.
-    pub fn evict(&mut self, range: Range<usize>) {
+    pub(super) fn evict(&mut self, range: Range<usize>) {
         let range = range.start.min(self.cached.len())..range.end.min(self.cached.len());
         if self.durable.get(range.clone()) == Some(&self.cached[range.clone()]) {
             return;

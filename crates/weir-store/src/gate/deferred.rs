@@ -20,7 +20,9 @@ pub struct Arrival {
 pub struct Deferred {
     /// Its position in this node's order of arrival.
     pub sequence: u64,
+    /// The manifest or chunk list.
     pub reference: Reference,
+    /// When it arrived, and from whom.
     pub arrival: Arrival,
     /// Each of the first `scanned_count` references in scan order is closed, exempt or in `watched`.
     pub(super) scanned_count: u32,
@@ -68,7 +70,8 @@ impl Deferred {
 
     /// Restarts the scan, and returns the references that were watched.
     pub(super) fn reset_scan(&mut self) -> Vec<Reference> {
-        (self.scanned_count, self.is_scan_complete) = (0, false);
+        self.scanned_count = 0;
+        self.is_scan_complete = false;
         std::mem::take(&mut self.watched)
     }
 

@@ -9,6 +9,7 @@ use super::Lookup;
 /// An absent artifact that a deferred artifact needs, directly or through other deferred ones.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Missing {
+    /// The absent artifact.
     pub reference: Reference,
     /// One path of the file that it is, or is a chunk of. A parent or a baseline has none.
     pub path: Option<Vec<u8>>,
@@ -19,6 +20,7 @@ pub struct Missing {
 /// One page of a missing set, sorted by reference.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct MissingPage {
+    /// The absent artifacts.
     pub missing: Vec<Missing>,
     /// Whether more follow the last reference of this page.
     pub has_more: bool,

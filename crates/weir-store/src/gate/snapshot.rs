@@ -64,10 +64,9 @@ impl Gate {
             .collect::<Result<Vec<_>, _>>()?;
         for deferred in &entries {
             let sequence = deferred.sequence;
-            deferred
-                .watched
-                .iter()
-                .for_each(|&watched| gate.watchers.insert(watched, sequence));
+            for &watched in &deferred.watched {
+                gate.watchers.insert(watched, sequence);
+            }
             if deferred.watched.is_empty() {
                 gate.arrivals.push_back(Task::Scan {
                     sequence,
@@ -93,9 +92,9 @@ impl Gate {
 
 fn write_references(output: &mut Vec<u8>, references: &[Reference]) {
     write_varint(output, references.len() as u64);
-    references
-        .iter()
-        .for_each(|&reference| write_reference(output, reference));
+    for &reference in references {
+        write_reference(output, reference);
+    }
 }
 
 fn read_references(reader: &mut Reader<'_>, limit: usize) -> Result<Vec<Reference>, FormatError> {

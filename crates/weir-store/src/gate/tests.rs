@@ -278,10 +278,9 @@ fn new_push_overtakes_the_promotion_of_a_deep_chain() {
         chain.push(make_manifest(number, &[parent], Some(parent), &[]));
     }
     let (mut store, mut gate) = (TestStore::default(), Gate::new());
-    chain
-        .iter()
-        .rev()
-        .for_each(|manifest| store.deliver(&mut gate, manifest));
+    for manifest in chain.iter().rev() {
+        store.deliver(&mut gate, manifest);
+    }
     store.drain(&mut gate);
 
     let mut resolver = MissingResolver::new(&store, None, 10);
@@ -341,9 +340,9 @@ fn missing_chunk_has_the_path_of_its_file() {
         Artifact::ChunkList(ChunkList::build(&chunks.clone().map(|c| c.reference().id)).unwrap());
     let manifest = make_manifest(0, &[], None, &[chunk_list.reference()]);
     let (mut store, mut gate) = (TestStore::default(), Gate::new());
-    [&manifest, &chunk_list, &chunks[0]]
-        .into_iter()
-        .for_each(|artifact| store.deliver(&mut gate, artifact));
+    for artifact in [&manifest, &chunk_list, &chunks[0]] {
+        store.deliver(&mut gate, artifact);
+    }
     store.drain(&mut gate);
     let expected = Missing {
         reference: chunks[1].reference(),

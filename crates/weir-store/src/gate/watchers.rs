@@ -27,9 +27,11 @@ pub(super) struct Watchers {
 }
 
 impl Watchers {
-    pub fn insert(&mut self, reference: Reference, sequence: u64) {
+    pub(super) fn insert(&mut self, reference: Reference, sequence: u64) {
         match self.table.entry(self.hasher.hash_one(reference)) {
-            Entry::Vacant(entry) => drop(entry.insert(Sequences::One(sequence))),
+            Entry::Vacant(entry) => {
+                entry.insert(Sequences::One(sequence));
+            }
             Entry::Occupied(mut entry) => match entry.get_mut() {
                 Sequences::Many(sequences) => sequences.push(sequence),
                 &mut Sequences::One(first) => {
@@ -40,7 +42,7 @@ impl Watchers {
     }
 
     /// Removes and returns the watchers of `reference`, and those of any reference with its hash.
-    pub fn take(&mut self, reference: Reference) -> Option<Vec<u64>> {
+    pub(super) fn take(&mut self, reference: Reference) -> Option<Vec<u64>> {
         if self.table.is_empty() {
             return None;
         }
@@ -54,7 +56,7 @@ impl Watchers {
         })
     }
 
-    pub fn remove(&mut self, reference: Reference, sequence: u64) {
+    pub(super) fn remove(&mut self, reference: Reference, sequence: u64) {
         for other in self
             .take(reference)
             .into_iter()
@@ -66,7 +68,12 @@ impl Watchers {
     }
 
     /// Registers `sequence` again if `take(taken)` removed it only because of a hash collision.
-    pub fn restore_collision(&mut self, taken: Reference, watched: &[Reference], sequence: u64) {
+    pub(super) fn restore_collision(
+        &mut self,
+        taken: Reference,
+        watched: &[Reference],
+        sequence: u64,
+    ) {
         let key = self.hasher.hash_one(taken);
         if watched
             .iter()

@@ -18,7 +18,9 @@ pub(super) fn get_block_index(key: &[u8], block_count: usize) -> usize {
 }
 
 pub(super) fn insert_key(block: &mut [u8], key: &[u8]) {
-    iterate_bits(key).for_each(|bit| block[bit / 8] |= 1 << (bit % 8));
+    for bit in iterate_bits(key) {
+        block[bit / 8] |= 1 << (bit % 8);
+    }
 }
 
 pub(super) fn may_contain_key(block: &[u8], key: &[u8]) -> bool {

@@ -47,7 +47,7 @@ impl Default for Memtable {
 
 impl Memtable {
     /// Returns an empty memtable with room for the entries of this one, if large, so that no rehash stalls a flush.
-    pub fn create_successor(&self) -> Self {
+    pub(crate) fn create_successor(&self) -> Self {
         let mut successor = Self::default();
         for (entries, table) in successor.tables.iter_mut().zip(Table::ALL) {
             if let Entries::Hashed(map) = entries
@@ -59,7 +59,7 @@ impl Memtable {
         successor
     }
 
-    pub fn get(&self, table: Table, key: &[u8]) -> Option<&Value> {
+    pub(crate) fn get(&self, table: Table, key: &[u8]) -> Option<&Value> {
         match &self.tables[table as usize] {
             Entries::Hashed(map) => map.get(key),
             Entries::Consecutive(entries) => entries
@@ -69,10 +69,12 @@ impl Memtable {
         }
     }
 
-    pub fn insert(&mut self, table: Table, key: Key, value: Value) {
+    pub(crate) fn insert(&mut self, table: Table, key: Key, value: Value) {
         self.write_count += 1;
         match &mut self.tables[table as usize] {
-            Entries::Hashed(map) => drop(map.insert(key, value)),
+            Entries::Hashed(map) => {
+                map.insert(key, value);
+            }
             Entries::Consecutive(entries) => {
                 assert_eq!(
                     find_index(entries, &key).unwrap_or(0),
@@ -82,19 +84,23 @@ impl Memtable {
                 entries.push((key, value));
             }
             Entries::Ordered(map) => match map.entry(key) {
-                Entry::Occupied(entry) if table.has_deletions() => drop(entry.remove()),
-                entry => drop(entry.insert_entry(value)),
+                Entry::Occupied(entry) if table.has_deletions() => {
+                    entry.remove();
+                }
+                entry => {
+                    entry.insert_entry(value);
+                }
             },
         }
     }
 
     /// Returns the number of insertions, which is what a restart would replay.
-    pub fn get_write_count(&self) -> usize {
+    pub(crate) fn get_write_count(&self) -> usize {
         self.write_count
     }
 
     /// Copies `range` of `table` until `limit` live entries are `is_counted`, so that a scan holds no lock.
-    pub fn copy_range(
+    pub(crate) fn copy_range(
         &self,
         table: Table,
         range: Range<&[u8]>,

@@ -14,7 +14,7 @@ pub(super) struct MergedEntries<'a> {
 
 impl<'a> MergedEntries<'a> {
     /// Merges `sources`, which are oldest first.
-    pub fn new(table: Table, sources: Vec<Source<'a>>) -> Result<Self, IndexDamage> {
+    pub(super) fn new(table: Table, sources: Vec<Source<'a>>) -> Result<Self, IndexDamage> {
         let sources = sources
             .into_iter()
             .filter_map(|mut source| Some(source.next()?.map(|entry| (entry, source))));
@@ -33,7 +33,9 @@ impl<'a> MergedEntries<'a> {
                 write_count += 1;
                 match source.next().transpose()? {
                     Some(next_entry) => *entry = next_entry,
-                    None => drop(self.sources.remove(index)),
+                    None => {
+                        drop(self.sources.remove(index));
+                    }
                 }
             }
         }

@@ -88,7 +88,7 @@ pub(crate) struct IndexDamage {
 }
 
 impl IndexDamage {
-    pub fn at_offset(run_number: u64, offset: u64) -> Self {
+    pub(crate) fn at_offset(run_number: u64, offset: u64) -> Self {
         Self {
             run_number,
             page_index: offset as usize / page::PAGE_BYTES,
@@ -112,7 +112,7 @@ pub(crate) struct Layers {
 
 impl Layers {
     /// Returns the newest value of `key`, which may be a deletion.
-    pub fn get(&self, table: Table, key: &[u8]) -> Result<Option<&[u8]>, IndexDamage> {
+    pub(crate) fn get(&self, table: Table, key: &[u8]) -> Result<Option<&[u8]>, IndexDamage> {
         if let Some(value) = self
             .frozen
             .iter()
@@ -129,7 +129,11 @@ impl Layers {
     }
 
     /// Returns whether each of `keys` has a value. It is faster than a [`Layers::get`] of each, if most have none.
-    pub fn contains_keys(&self, table: Table, keys: &[Key]) -> Result<Vec<bool>, IndexDamage> {
+    pub(crate) fn contains_keys(
+        &self,
+        table: Table,
+        keys: &[Key],
+    ) -> Result<Vec<bool>, IndexDamage> {
         let is_frozen = |key: &Key| {
             self.frozen
                 .iter()
@@ -152,7 +156,7 @@ impl Layers {
 
     /// Calls `visit` with each live entry in `range`, in key order, until it returns false. `newest_entries`
     /// override the layers.
-    pub fn scan(
+    pub(crate) fn scan(
         &self,
         table: Table,
         range: Range<&[u8]>,
@@ -175,7 +179,10 @@ impl Layers {
     }
 
     /// Returns the adjacent runs to merge next: of similar size, the newest possible, and all `is_available`.
-    pub fn select_merge(&self, is_available: impl Fn(&Run) -> bool) -> Option<Vec<Arc<Run>>> {
+    pub(crate) fn select_merge(
+        &self,
+        is_available: impl Fn(&Run) -> bool,
+    ) -> Option<Vec<Arc<Run>>> {
         let mut windows = self.runs.windows(MERGE_WIDTH).rev();
         let window = windows.find(|runs| {
             runs[0].get_size() <= 2 * runs[MERGE_WIDTH - 1].get_size()
@@ -202,7 +209,7 @@ impl Layers {
     }
 
     /// Returns an upper bound of the number of keys in `table`.
-    pub fn count_entries(&self, table: Table) -> usize {
+    pub(crate) fn count_entries(&self, table: Table) -> usize {
         let frozen_count: usize = self
             .frozen
             .iter()

@@ -50,13 +50,13 @@ pub(super) fn find_partition_point<E>(
 pub(super) struct DataPage<'a>(pub &'a [u8]);
 
 impl<'a> DataPage<'a> {
-    pub const EMPTY: Self = Self(&[0, 0]);
+    pub(super) const EMPTY: Self = Self(&[0, 0]);
 
-    pub fn get_entry_count(self) -> usize {
+    pub(super) fn get_entry_count(self) -> usize {
         self.read_number(0)
     }
 
-    pub fn get_entry(self, index: usize) -> KeyValue<'a> {
+    pub(super) fn get_entry(self, index: usize) -> KeyValue<'a> {
         let data = &self.0[2 + 4 * self.get_entry_count()..];
         let key_start = if index == 0 {
             0
@@ -71,7 +71,7 @@ impl<'a> DataPage<'a> {
     }
 
     /// Returns the index of the first entry that is not below `key`.
-    pub fn find_lower_bound(self, key: &[u8]) -> usize {
+    pub(super) fn find_lower_bound(self, key: &[u8]) -> usize {
         let Ok(index) = find_partition_point::<Infallible>(self.get_entry_count(), |index| {
             Ok(self.get_entry(index).0 < key)
         });
@@ -91,15 +91,15 @@ pub(super) struct DataPageBuilder {
 }
 
 impl DataPageBuilder {
-    pub fn is_empty(&self) -> bool {
+    pub(super) fn is_empty(&self) -> bool {
         self.end_offsets.is_empty()
     }
 
-    pub fn has_space_for(&self, (key, value): KeyValue<'_>) -> bool {
+    pub(super) fn has_space_for(&self, (key, value): KeyValue<'_>) -> bool {
         2 + self.end_offsets.len() + self.data.len() + 4 + key.len() + value.len() <= PAYLOAD_BYTES
     }
 
-    pub fn push(&mut self, entry: KeyValue<'_>) {
+    pub(super) fn push(&mut self, entry: KeyValue<'_>) {
         assert!(self.has_space_for(entry), "an index entry exceeds a page");
         for bytes in [entry.0, entry.1] {
             self.data.extend_from_slice(bytes);
@@ -109,7 +109,7 @@ impl DataPageBuilder {
     }
 
     /// Returns the page's payload, and starts a new page.
-    pub fn take_payload(&mut self) -> Vec<u8> {
+    pub(super) fn take_payload(&mut self) -> Vec<u8> {
         let entry_count = (self.end_offsets.len() / 4) as u16;
         let payload = [
             &entry_count.to_le_bytes()[..],

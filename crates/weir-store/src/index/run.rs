@@ -35,7 +35,7 @@ pub(super) struct Section {
 }
 
 impl Section {
-    pub fn write_to(&self, output: &mut Vec<u8>) {
+    pub(super) fn write_to(&self, output: &mut Vec<u8>) {
         for number in [
             self.first_page,
             self.data_page_count,
@@ -84,16 +84,16 @@ pub(crate) struct Run {
 }
 
 impl Run {
-    pub fn format_name(number: u64) -> String {
+    pub(crate) fn format_name(number: u64) -> String {
         format!("{number:010}.run")
     }
 
-    pub fn parse_name(name: &str) -> Option<u64> {
+    pub(crate) fn parse_name(name: &str) -> Option<u64> {
         name.strip_suffix(".run")?.parse().ok()
     }
 
     /// Maps the run `number`. A damaged last page is an `InvalidData` error.
-    pub fn open(disk: &dyn Disk, number: u64, access: Access) -> io::Result<Self> {
+    pub(crate) fn open(disk: &dyn Disk, number: u64, access: Access) -> io::Result<Self> {
         let file = disk.open(&Self::format_name(number))?;
         let bytes = file.map(access)?;
         let page_count = (bytes.len() / PAGE_BYTES).max(1);
@@ -137,16 +137,16 @@ impl Run {
         Ok(run)
     }
 
-    pub fn number(&self) -> u64 {
+    pub(crate) fn number(&self) -> u64 {
         self.number
     }
 
-    pub fn get_size(&self) -> u64 {
+    pub(crate) fn get_size(&self) -> u64 {
         self.bytes.len() as u64
     }
 
     /// Reads about `byte_count` bytes at `offset` from the device and verifies them. Returns the end of that range.
-    pub fn scrub(
+    pub(crate) fn scrub(
         &self,
         disk: &dyn Disk,
         offset: u64,

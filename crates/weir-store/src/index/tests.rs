@@ -102,9 +102,9 @@ fn a_flipped_bit_in_any_page_is_an_error_and_never_a_wrong_answer() {
     let keys: Vec<_> = (0..500)
         .map(|number| make_key(Table::Artifacts, number))
         .collect();
-    keys.iter().for_each(|key| {
+    for key in keys.iter() {
         memtable.insert(Table::Artifacts, key.clone(), Value::from_slice(&key[..4]))
-    });
+    }
     let size = write_run(
         &disk,
         1,

@@ -127,7 +127,7 @@ impl<Body> Entry<Body> {
 
 impl Entry<BatchSummary> {
     /// Returns the records of a batch, and none for any other entry.
-    pub fn get_records(&self) -> &[RecordSummary] {
+    pub(crate) fn get_records(&self) -> &[RecordSummary] {
         match self {
             Self::Batch { body, .. } => &body.records,
             Self::Metadata { .. } | Self::Scope(_) => &[],
@@ -137,7 +137,7 @@ impl Entry<BatchSummary> {
 
 impl Entry<Bytes> {
     /// Returns about how many bytes the entry takes in the log.
-    pub fn estimate_size(&self) -> usize {
+    pub(crate) fn estimate_size(&self) -> usize {
         match self {
             Self::Batch { arrival, body, .. } => 32 + arrival.sender.len() + body.len(),
             Self::Metadata { key, value } => 8 + key.len() + value.len(),
@@ -172,9 +172,9 @@ pub(super) fn summarize_payload(
             write_varint(output, *offset as u64);
             output.extend_from_slice(&checksum.to_le_bytes());
             write_varint(output, records.len() as u64);
-            records
-                .iter()
-                .for_each(|record| write_record_summary(record, output));
+            for record in records {
+                write_record_summary(record, output);
+            }
         });
     }
     Ok(summary)

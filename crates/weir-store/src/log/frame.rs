@@ -23,7 +23,7 @@ pub(crate) enum Part {
 }
 
 impl Part {
-    pub const ALL: [Self; 2] = [Self::Log, Self::Summary];
+    pub(crate) const ALL: [Self; 2] = [Self::Log, Self::Summary];
 }
 
 /// The start of a frame, or the end of the log.
@@ -37,9 +37,9 @@ pub(crate) struct LogCursor {
 }
 
 impl LogCursor {
-    pub const START: Self = Self::at_segment_start(1, 0);
+    pub(crate) const START: Self = Self::at_segment_start(1, 0);
 
-    pub const fn at_segment_start(segment: u32, position: LogPosition) -> Self {
+    pub(crate) const fn at_segment_start(segment: u32, position: LogPosition) -> Self {
         Self {
             segment,
             offsets: [0, 0],
@@ -47,18 +47,18 @@ impl LogCursor {
         }
     }
 
-    pub fn get_offset(&self, part: Part) -> u32 {
+    pub(crate) fn get_offset(&self, part: Part) -> u32 {
         self.offsets[part as usize]
     }
 
-    pub fn write_to(&self, output: &mut Vec<u8>) {
+    pub(crate) fn write_to(&self, output: &mut Vec<u8>) {
         for number in [self.segment, self.offsets[0], self.offsets[1]] {
             output.put_u32_le(number);
         }
         write_varint(output, self.position);
     }
 
-    pub fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
+    pub(crate) fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
         let mut read_number = || reader.read_array("log cursor").map(u32::from_le_bytes);
         let (segment, offsets) = (read_number()?, [read_number()?, read_number()?]);
         Ok(Self {
@@ -80,7 +80,7 @@ pub(crate) struct FrameHeader {
 
 impl FrameHeader {
     /// Returns the cursor after the frame.
-    pub fn get_end(&self) -> LogCursor {
+    pub(crate) fn get_end(&self) -> LogCursor {
         let offsets =
             Part::ALL.map(|part| self.start.get_offset(part) + self.get_extent(part).length);
         LogCursor {
@@ -91,7 +91,7 @@ impl FrameHeader {
     }
 
     /// Returns where the header and the payload are in `part`.
-    pub fn get_extent(&self, part: Part) -> Extent {
+    pub(crate) fn get_extent(&self, part: Part) -> Extent {
         let length = HEADER_BYTES as u32 + self.lengths[part as usize];
         Extent {
             segment: self.start.segment,
@@ -101,7 +101,7 @@ impl FrameHeader {
     }
 
     /// Whether `bytes` are this frame's header and payload in `part`.
-    pub fn matches(&self, part: Part, bytes: &[u8]) -> bool {
+    pub(crate) fn matches(&self, part: Part, bytes: &[u8]) -> bool {
         bytes
             .strip_prefix(&self.encode())
             .is_some_and(|payload| crc32fast::hash(payload) == self.checksums[part as usize])
@@ -114,10 +114,9 @@ impl FrameHeader {
         output.put_u32_le(self.start.segment);
         output.put_u64_le(self.start.position);
         output.put_u32_le(self.entry_count);
-        [self.start.offsets, self.lengths, self.checksums]
-            .as_flattened()
-            .iter()
-            .for_each(|&number| output.put_u32_le(number));
+        for &number in [self.start.offsets, self.lengths, self.checksums].as_flattened() {
+            output.put_u32_le(number);
+        }
         let checksum = crc32fast::hash(&bytes[..HEADER_BYTES - 4]);
         bytes[HEADER_BYTES - 4..].copy_from_slice(&checksum.to_le_bytes());
         bytes
@@ -164,7 +163,9 @@ impl Frame {
         // Doubling would take a buffer past the size up to which it is kept.
         bytes.reserve_exact(HEADER_BYTES + entries.iter().map(Entry::estimate_size).sum::<usize>());
         bytes.resize(HEADER_BYTES, 0);
-        entries.iter().for_each(|entry| entry.write_to(&mut bytes));
+        for entry in entries {
+            entry.write_to(&mut bytes);
+        }
         let bytes = Bytes::from(bytes);
         let summary = summarize(start, &bytes).expect("staged records were verified");
         let payloads = [&bytes[HEADER_BYTES..], &summary];
@@ -190,7 +191,7 @@ impl Frame {
         ))
     }
 
-    pub fn parse_entries(&self) -> Result<Vec<Entry<BatchSummary>>, StoreError> {
+    pub(crate) fn parse_entries(&self) -> Result<Vec<Entry<BatchSummary>>, StoreError> {
         let payload_offset = self.header.start.get_offset(Part::Summary) + HEADER_BYTES as u32;
         parse_summary(
             &self.summary.slice(HEADER_BYTES..),
@@ -201,7 +202,7 @@ impl Frame {
     }
 
     /// Writes the summary to its file, and returns the file. Only a durable frame may have a summary.
-    pub fn write_summary(&self, segments: &Segments) -> io::Result<Arc<dyn DiskFile>> {
+    pub(crate) fn write_summary(&self, segments: &Segments) -> io::Result<Arc<dyn DiskFile>> {
         let file = segments.open_or_create(self.header.start.segment, Part::Summary)?;
         file.write_all_at(
             &self.summary,

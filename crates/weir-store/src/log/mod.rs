@@ -28,7 +28,7 @@ pub(crate) struct Extent {
 
 impl Extent {
     /// Returns the offset after the last byte.
-    pub fn get_end(self) -> u32 {
+    pub(crate) fn get_end(self) -> u32 {
         self.offset + self.length
     }
 }

@@ -23,7 +23,7 @@ pub(super) struct SummaryReservation {
 
 impl SummaryReservation {
     /// Counts nothing as reserved: the last process may have ended between a reservation and its fsync.
-    pub fn new(segment: u32, used_bytes: u32, options: &StoreOptions) -> Self {
+    pub(super) fn new(segment: u32, used_bytes: u32, options: &StoreOptions) -> Self {
         let max_step_bytes = options
             .max_prewritten_bytes
             .max(options.max_segment_bytes / 64);
@@ -37,7 +37,7 @@ impl SummaryReservation {
     }
 
     /// If `segment` is a new one, with `reserved_bytes` reserved already, releases the unused space of the last.
-    pub fn enter_segment(
+    pub(super) fn enter_segment(
         &mut self,
         segments: &Segments,
         segment: u32,
@@ -56,12 +56,18 @@ impl SummaryReservation {
         {
             return Err(make_write_error(self.segment, error));
         }
-        (self.segment, self.used_bytes, self.reserved_bytes) = (segment, 0, reserved_bytes);
+        self.segment = segment;
+        self.used_bytes = 0;
+        self.reserved_bytes = reserved_bytes;
         Ok(())
     }
 
     /// Makes sure that `file` has durable space for the summary of `frame`.
-    pub fn reserve_frame(&mut self, file: &dyn DiskFile, frame: &Frame) -> Result<(), StoreError> {
+    pub(super) fn reserve_frame(
+        &mut self,
+        file: &dyn DiskFile,
+        frame: &Frame,
+    ) -> Result<(), StoreError> {
         let end = frame.header.get_end().get_offset(Part::Summary);
         if end > self.reserved_bytes {
             let reserve = |size_bytes: u32| file.reserve(size_bytes.into()).map(|()| size_bytes);

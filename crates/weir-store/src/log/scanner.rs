@@ -48,7 +48,7 @@ pub(crate) struct LogScanner<'a, D> {
 }
 
 impl<'a, 'b, D: Deref<Target = dyn Disk + 'b>> LogScanner<'a, D> {
-    pub fn new(segments: &'a Segments<D>, cursor: LogCursor) -> Self {
+    pub(crate) fn new(segments: &'a Segments<D>, cursor: LogCursor) -> Self {
         Self {
             segments,
             segment_numbers: None,
@@ -60,7 +60,7 @@ impl<'a, 'b, D: Deref<Target = dyn Disk + 'b>> LogScanner<'a, D> {
     }
 
     /// Returns the next frame, or `None` if nothing after the cursor is known to have been durable.
-    pub fn read_next(&mut self) -> Result<Option<ScannedFrame>, StoreError> {
+    pub(crate) fn read_next(&mut self) -> Result<Option<ScannedFrame>, StoreError> {
         loop {
             if let Some(frame) = self.read_frame()? {
                 return Ok(Some(frame));
@@ -77,8 +77,20 @@ impl<'a, 'b, D: Deref<Target = dyn Disk + 'b>> LogScanner<'a, D> {
         }
     }
 
+    /// Returns the next frame, unless it extends past `end`.
+    pub(crate) fn read_next_before(
+        &mut self,
+        end: LogCursor,
+    ) -> Result<Option<ScannedFrame>, StoreError> {
+        let scanned = self.read_next()?;
+        if self.cursor.position > end.position {
+            return Ok(None);
+        }
+        Ok(scanned)
+    }
+
     /// Describes what follows the cursor, once the scanner has ended.
-    pub fn get_tail_condition(&self) -> TailCondition {
+    pub(crate) fn get_tail_condition(&self) -> TailCondition {
         match self.bad_page_condition.get() {
             TailCondition::Clean if self.torn_tail_bytes > 0 => TailCondition::Torn,
             condition => condition,
@@ -86,7 +98,7 @@ impl<'a, 'b, D: Deref<Target = dyn Disk + 'b>> LogScanner<'a, D> {
     }
 
     /// Whether a frame was started at the cursor, which proves that the fsync of the one before it returned.
-    pub fn has_next_header(&self) -> Result<bool, StoreError> {
+    pub(crate) fn has_next_header(&self) -> Result<bool, StoreError> {
         Ok(self
             .read_header(self.cursor, Part::Log)
             .map_err(make_read_error)?

@@ -83,12 +83,12 @@ struct FileCache {
 }
 
 impl Part {
-    pub fn format_name(self, segment: u32) -> String {
+    pub(crate) fn format_name(self, segment: u32) -> String {
         format!("{segment:010}.{}", self.get_extension())
     }
 
     /// Returns the segment that the file `name` is a part of.
-    pub fn parse_segment(name: &str) -> Option<u32> {
+    pub(crate) fn parse_segment(name: &str) -> Option<u32> {
         let (number, extension) = name.split_once('.')?;
         Self::ALL
             .iter()
@@ -105,7 +105,7 @@ impl Part {
 }
 
 impl<'a, D: std::ops::Deref<Target = dyn Disk + 'a>> Segments<D> {
-    pub fn new(disk: D) -> Self {
+    pub(crate) fn new(disk: D) -> Self {
         Self {
             disk,
             cache: RwLock::default(),
@@ -113,7 +113,7 @@ impl<'a, D: std::ops::Deref<Target = dyn Disk + 'a>> Segments<D> {
     }
 
     /// Returns the segments of which at least one file exists.
-    pub fn list(&self) -> io::Result<BTreeSet<u32>> {
+    pub(crate) fn list(&self) -> io::Result<BTreeSet<u32>> {
         Ok(self
             .disk
             .list()?
@@ -122,7 +122,7 @@ impl<'a, D: std::ops::Deref<Target = dyn Disk + 'a>> Segments<D> {
             .collect())
     }
 
-    pub fn open(&self, segment: u32, part: Part) -> io::Result<Arc<dyn DiskFile>> {
+    pub(crate) fn open(&self, segment: u32, part: Part) -> io::Result<Arc<dyn DiskFile>> {
         let key = (segment, part);
         if let Some(file) = self.cache.read().files.get(&key) {
             return Ok(file.clone());
@@ -141,7 +141,7 @@ impl<'a, D: std::ops::Deref<Target = dyn Disk + 'a>> Segments<D> {
     }
 
     /// Opens a file, or creates it if it does not exist. The caller syncs the directory.
-    pub fn open_or_create(&self, segment: u32, part: Part) -> io::Result<Arc<dyn DiskFile>> {
+    pub(crate) fn open_or_create(&self, segment: u32, part: Part) -> io::Result<Arc<dyn DiskFile>> {
         match self.open(segment, part) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 self.disk.create(&part.format_name(segment))
@@ -151,14 +151,14 @@ impl<'a, D: std::ops::Deref<Target = dyn Disk + 'a>> Segments<D> {
     }
 
     /// Returns the size of a file, or 0 if it does not exist.
-    pub fn get_size(&self, segment: u32, part: Part) -> io::Result<u64> {
+    pub(crate) fn get_size(&self, segment: u32, part: Part) -> io::Result<u64> {
         match self.disk.get_size(&part.format_name(segment)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
             result => result,
         }
     }
 
-    pub fn read(&self, part: Part, extent: Extent) -> io::Result<Bytes> {
+    pub(crate) fn read(&self, part: Part, extent: Extent) -> io::Result<Bytes> {
         let mut buffer = vec![0; extent.length as usize];
         self.open(extent.segment, part)?
             .read_exact_at(&mut buffer, extent.offset.into())?;
@@ -188,16 +188,17 @@ impl<'a, D: std::ops::Deref<Target = dyn Disk + 'a>> Segments<D> {
     }
 
     /// Reads the unverified record at `extent`.
-    pub fn read_record(
+    pub(crate) fn read_record(
         &self,
         reference: Reference,
         part: Part,
         extent: Extent,
     ) -> Result<Record, StoreError> {
         let record = match self.read(part, extent) {
-            Ok(mut bytes) => Record::read_from(&mut bytes)
-                .ok()
-                .filter(|_| bytes.is_empty()),
+            Ok(mut bytes) => match Record::read_from(&mut bytes) {
+                Ok(record) if bytes.is_empty() => Some(record),
+                _ => None,
+            },
             Err(error) if is_media_error(&error) => None,
             Err(error) => return Err(StoreError::from_io(format!("read {reference}"), &error)),
         };
@@ -207,7 +208,7 @@ impl<'a, D: std::ops::Deref<Target = dyn Disk + 'a>> Segments<D> {
     }
 
     /// Removes the files of a segment that holds no durable frame.
-    pub fn remove(&self, segment: u32) -> io::Result<()> {
+    pub(crate) fn remove(&self, segment: u32) -> io::Result<()> {
         for part in Part::ALL {
             self.cache.write().files.remove(&(segment, part));
             match self.disk.remove(&part.format_name(segment)) {

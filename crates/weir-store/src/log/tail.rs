@@ -48,7 +48,7 @@ pub(crate) struct Tail {
 impl Tail {
     /// Durably removes everything after `cursor` that is not a zero. The log continues there, or in a new segment
     /// if that file is damaged.
-    pub fn open(
+    pub(crate) fn open(
         segments: Arc<Segments>,
         mut cursor: LogCursor,
         condition: TailCondition,
@@ -113,12 +113,12 @@ impl Tail {
     }
 
     /// Returns where the next frame goes.
-    pub fn get_cursor(&self) -> LogCursor {
+    pub(crate) fn get_cursor(&self) -> LogCursor {
         self.cursor
     }
 
     /// Chooses the segment for a frame of about `frame_bytes`.
-    pub fn reserve_frame(&mut self, frame_bytes: usize) {
+    pub(crate) fn reserve_frame(&mut self, frame_bytes: usize) {
         self.mean_frame_bytes = (7 * self.mean_frame_bytes + frame_bytes) / 8;
         self.flush_count += 1;
         let offset = self.cursor.get_offset(Part::Log);
@@ -137,7 +137,7 @@ impl Tail {
 
     /// Returns the job that writes `entries` at the cursor. A retry must pass the same entries, so that the bytes
     /// that a failed attempt left are overwritten with themselves.
-    pub fn create_flush_job(&self, entries: Vec<Entry<Bytes>>) -> FlushJob {
+    pub(crate) fn create_flush_job(&self, entries: Vec<Entry<Bytes>>) -> FlushJob {
         FlushJob {
             segments: self.segments.clone(),
             start: self.cursor,
@@ -150,13 +150,13 @@ impl Tail {
     }
 
     /// Moves past a durable frame.
-    pub fn advance(&mut self, frame: &Frame) {
+    pub(crate) fn advance(&mut self, frame: &Frame) {
         self.cursor = frame.header.get_end();
         self.is_created = true;
     }
 
     /// Returns the job that pre-writes the next segment, if one is needed. Only one may run at a time.
-    pub fn poll_prewrite_job(&mut self) -> Option<PrewriteJob> {
+    pub(crate) fn poll_prewrite_job(&mut self) -> Option<PrewriteJob> {
         let is_needed = self.spare.is_none()
             && self.max_prewritten_bytes > 0
             && self.flush_count >= MIN_PREWRITTEN_FLUSH_COUNT
@@ -170,7 +170,7 @@ impl Tail {
     }
 
     /// Takes the segment that `job` wrote. If the log has passed it meanwhile, returns it for removal.
-    pub fn add_spare(&mut self, job: &PrewriteJob) -> Option<u32> {
+    pub(crate) fn add_spare(&mut self, job: &PrewriteJob) -> Option<u32> {
         if job.segment < self.cursor.segment {
             return Some(job.segment);
         }
@@ -264,7 +264,7 @@ pub(crate) struct PrewriteJob {
 }
 
 impl PrewriteJob {
-    pub fn run(&self) -> Result<(), StoreError> {
+    pub(crate) fn run(&self) -> Result<(), StoreError> {
         self.write_files().map_err(|error| {
             // If the removal fails too, scans skip the segment, which has no frame.
             let _ = self.segments.remove(self.segment);

@@ -29,7 +29,7 @@ pub(crate) struct BatchCache {
 }
 
 impl BatchCache {
-    pub fn new(capacity_bytes: usize) -> Self {
+    pub(crate) fn new(capacity_bytes: usize) -> Self {
         Self {
             batches: HashMap::default(),
             keys: VecDeque::new(),
@@ -38,7 +38,7 @@ impl BatchCache {
         }
     }
 
-    pub fn insert(&mut self, position: LogPosition, batch: Batch) {
+    pub(crate) fn insert(&mut self, position: LogPosition, batch: Batch) {
         self.size_bytes += batch.body.len() + ENTRY_OVERHEAD_BYTES;
         self.keys.push_back((batch.origin, batch.sequence));
         self.batches
@@ -46,7 +46,7 @@ impl BatchCache {
     }
 
     /// Shrinks the cache to its capacity, by removing batches up to `durable_position`.
-    pub fn evict(&mut self, durable_position: LogPosition) {
+    pub(crate) fn evict(&mut self, durable_position: LogPosition) {
         while self.size_bytes > self.capacity_bytes
             && let Some(key) = self
                 .keys

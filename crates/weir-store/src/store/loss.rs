@@ -56,7 +56,9 @@ impl Loss {
 pub(crate) fn encode_ranges(ranges: &[Range<LogPosition>]) -> Bytes {
     let mut output = Vec::new();
     let positions = ranges.iter().flat_map(|range| [range.start, range.end]);
-    positions.for_each(|position| write_varint(&mut output, position));
+    for position in positions {
+        write_varint(&mut output, position);
+    }
     output.into()
 }
 
@@ -125,7 +127,9 @@ impl Store {
                 {
                     uncarried.extend(references);
                 } else if !uncarried.is_empty() {
-                    references.for_each(|reference| _ = uncarried.remove(&reference));
+                    for reference in references {
+                        uncarried.remove(&reference);
+                    }
                 }
             }
             Ok(())
@@ -134,9 +138,7 @@ impl Store {
         let mut scanner = LogScanner::new(&self.shared.segments, LogCursor::START);
         while scanner.cursor.position < end.position {
             let expected = scanner.cursor;
-            let scanned = scanner
-                .read_next()?
-                .filter(|_| scanner.cursor.position <= end.position);
+            let scanned = scanner.read_next_before(end)?;
             let actual = scanned
                 .as_ref()
                 .map_or(end, |scanned| scanned.frame.header.start);
@@ -183,9 +185,9 @@ impl Store {
                 .contains(&(BatchLocation::decode(value).position - 1))
                 .then(|| parse_batch_key(key))
         })?;
-        batches
-            .into_iter()
-            .for_each(|(origin, sequence)| self.record_lost_batch(origin, sequence));
+        for (origin, sequence) in batches {
+            self.record_lost_batch(origin, sequence);
+        }
         self.shared.loss.lock().add_range(range);
         Ok(())
     }
@@ -221,9 +223,9 @@ impl Store {
         let [settled, skipped] = [SETTLED_LOSS_METADATA_KEY, SKIPPED_ENTRIES_METADATA_KEY]
             .map(|key| self.read_ranges(key));
         let mut loss = self.shared.loss.lock();
-        settled
-            .into_iter()
-            .for_each(|range| _ = loss.add_range(range));
+        for range in settled {
+            loss.add_range(range);
+        }
         loss.has_unresolved_range = false;
         skipped.into_iter().map(|range| loss.add_range(range)).sum()
     }

@@ -164,10 +164,10 @@ impl Store {
                     }) => {
                         verified.artifacts.extend(artifact);
                         verified.local_copies.extend(local_copy);
-                        let base = verified.records[address.1].base();
-                        verified
-                            .cross_batch_bases
-                            .extend(base.filter(|_| has_cross_batch_base));
+                        if has_cross_batch_base {
+                            let base = verified.records[address.1].base();
+                            verified.cross_batch_bases.extend(base);
+                        }
                     }
                     Err(error) => first_error = first_error.or(Some(error)),
                 }

@@ -34,7 +34,7 @@ pub(super) struct RecordVerifier<'a> {
 }
 
 impl<'a> RecordVerifier<'a> {
-    pub fn new(store: &'a Store, base_ids: &'a HashSet<Id>) -> Self {
+    pub(super) fn new(store: &'a Store, base_ids: &'a HashSet<Id>) -> Self {
         Self {
             store,
             base_ids,
@@ -43,7 +43,7 @@ impl<'a> RecordVerifier<'a> {
     }
 
     /// `copied_bytes` counts the local copies for the body at `body_index`.
-    pub fn verify_record(
+    pub(super) fn verify_record(
         &mut self,
         record: &Record,
         body_index: usize,
@@ -56,7 +56,11 @@ impl<'a> RecordVerifier<'a> {
                 && self.is_stored(record, self.store.get_presence(record.reference())?);
             let artifact = (!is_skipped).then(|| record.decode(&[])).transpose()?;
             self.add_earlier_record(record, body_index);
-            let artifact = artifact.filter(|_| record.kind != Kind::Blob);
+            let artifact = if record.kind == Kind::Blob {
+                None
+            } else {
+                artifact
+            };
             return Ok(VerifiedRecord {
                 artifact,
                 ..Default::default()

@@ -52,7 +52,7 @@ pub(super) struct Maintenance {
 
 impl Maintenance {
     /// Starts from the checkpoint that `store` was loaded from.
-    pub fn new(store: &Store) -> Self {
+    pub(super) fn new(store: &Store) -> Self {
         let checkpoint_damage_count = store.shared.damaged.read().len();
         let state = store.shared.state.read();
         Self {
@@ -81,20 +81,26 @@ impl Maintenance {
         }
     }
 
-    pub fn count_flush(&mut self) {
+    pub(super) fn count_flush(&mut self) {
         self.retry_delay_flush_count = self.retry_delay_flush_count.saturating_sub(1);
     }
 
-    pub fn request_checkpoint(&mut self) {
-        (self.is_checkpoint_requested, self.retry_delay_flush_count) = (true, 0);
+    pub(super) fn request_checkpoint(&mut self) {
+        self.is_checkpoint_requested = true;
+        self.retry_delay_flush_count = 0;
     }
 
-    pub fn request_scrub_step(&mut self) {
-        (self.is_scrub_requested, self.retry_delay_flush_count) = (true, 0);
+    pub(super) fn request_scrub_step(&mut self) {
+        self.is_scrub_requested = true;
+        self.retry_delay_flush_count = 0;
     }
 
     /// `tail` is `None` during recovery, which pre-writes nothing.
-    pub fn poll_job(&mut self, store: &Store, tail: Option<&mut Tail>) -> Option<BackgroundJob> {
+    pub(super) fn poll_job(
+        &mut self,
+        store: &Store,
+        tail: Option<&mut Tail>,
+    ) -> Option<BackgroundJob> {
         store.check_failure().ok()?;
         let task = self
             .poll_removal()
@@ -113,7 +119,7 @@ impl Maintenance {
         })
     }
 
-    pub fn finish_job(
+    pub(super) fn finish_job(
         &mut self,
         store: &Store,
         tail: Option<&mut Tail>,
@@ -149,7 +155,7 @@ impl Maintenance {
         store.check_failure().and(result)
     }
 
-    pub fn run_jobs(
+    pub(super) fn run_jobs(
         &mut self,
         store: &Store,
         mut tail: Option<&mut Tail>,
@@ -161,7 +167,7 @@ impl Maintenance {
     }
 
     /// Returns how many times over a checkpoint is due.
-    pub fn count_due_checkpoints(&self, store: &Store) -> usize {
+    pub(super) fn count_due_checkpoints(&self, store: &Store) -> usize {
         let state = store.shared.state.read();
         let summary_bytes = state.checkpoint_state.summary_bytes - self.checkpoint_summary_bytes;
         let entry_count = state
@@ -324,7 +330,10 @@ impl Maintenance {
     }
 
     fn poll_scrub(&mut self) -> Option<Task> {
-        let position = self.scrub_position.take_if(|_| self.is_scrub_requested)?;
+        if !self.is_scrub_requested {
+            return None;
+        }
+        let position = self.scrub_position.take()?;
         self.is_scrub_requested = false;
         Some(Task::Scrub(position))
     }

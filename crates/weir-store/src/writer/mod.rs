@@ -412,7 +412,9 @@ impl StoreWriter {
         for record in records {
             match staged_records.entry(record.reference()) {
                 MapEntry::Occupied(_) if record.base().is_some() => {}
-                entry => drop(entry.insert_entry(record)),
+                entry => {
+                    entry.insert_entry(record);
+                }
             }
         }
         drop(staged_records);
@@ -461,7 +463,9 @@ impl StoreWriter {
 
     fn unstage_records(&self, references: impl Iterator<Item = Reference>) {
         let mut staged_records = self.store.shared.staged_records.write();
-        references.for_each(|reference| drop(staged_records.remove(&reference)));
+        for reference in references {
+            staged_records.remove(&reference);
+        }
         if staged_records.is_empty() {
             staged_records.shrink_to(IDLE_STAGED_RECORD_CAPACITY);
         }

@@ -13,8 +13,6 @@ use crate::{Arrival, LogPosition, Published, Store, StoreError};
 
 /// The most promotion steps that publishing one frame runs, so that ordinary pushes become visible at once.
 const MAX_INLINE_STEP_COUNT: usize = 16;
-/// The records that are indexed under one lock: few enough that a reader waits about 50 microseconds.
-const RECORDS_PER_LOCK: usize = 256;
 
 /// Publishes `entries`, which are those of `frame`. `artifacts` saves decoding them from the summary.
 pub(super) fn publish_frame(
@@ -99,9 +97,9 @@ impl Publisher<'_> {
                 arrival,
                 body,
             } => {
-                body.records
-                    .chunks(RECORDS_PER_LOCK)
-                    .try_for_each(|records| self.apply_records(records, arrival))?;
+                for record in &body.records {
+                    self.apply_record(record, arrival)?;
+                }
                 let location = BatchLocation {
                     position,
                     extent: body.extent,
@@ -154,31 +152,26 @@ impl Publisher<'_> {
         }
     }
 
-    fn apply_records(
+    fn apply_record(
         &mut self,
-        records: &[RecordSummary],
+        record: &RecordSummary,
         arrival: &Arrival,
     ) -> Result<(), StoreError> {
         let shared = &self.store.shared;
-        let mut state = shared.state.write();
-        let index = |(record, is_in_layers)| index_record(&mut state, record, is_in_layers);
-        let are_new: Vec<_> = records
-            .iter()
-            .zip(&mut self.are_in_layers)
-            .map(index)
-            .collect();
-        drop(state);
+        let is_in_layers = self
+            .are_in_layers
+            .next()
+            .expect("each record was looked up");
+        let is_new = index_record(&mut shared.state.write(), record, is_in_layers);
         let mut gate = shared.gate.lock();
-        for (record, is_new) in records.iter().zip(are_new) {
-            if is_new {
-                self.add_to_gate(&mut gate, record, arrival)?;
-            } else if !record.is_delta && shared.damaged.write().remove(&record.reference) {
-                gate.rescan(record.reference);
-            } else {
-                continue;
-            }
-            self.published.artifacts.push(record.reference);
+        if is_new {
+            self.add_to_gate(&mut gate, record, arrival)?;
+        } else if !record.is_delta && shared.damaged.write().remove(&record.reference) {
+            gate.rescan(record.reference);
+        } else {
+            return Ok(());
         }
+        self.published.artifacts.push(record.reference);
         Ok(())
     }
 

@@ -19,7 +19,7 @@ pub(super) enum ScrubPosition {
 }
 
 impl ScrubPosition {
-    pub const START: Self = Self::Log(LogCursor::START);
+    pub(super) const START: Self = Self::Log(LogCursor::START);
 }
 
 /// Checks about `scrub_step_bytes` from `position`, and returns where the next step starts.
@@ -58,9 +58,7 @@ fn scrub_log(
     evict_cache(store, start, step_bytes)?;
     while scanner.cursor.position < end.position {
         let expected = scanner.cursor;
-        let scanned = scanner
-            .read_next()?
-            .filter(|_| scanner.cursor.position <= end.position);
+        let scanned = scanner.read_next_before(end)?;
         let actual = scanned
             .as_ref()
             .map_or(end, |scanned| scanned.frame.header.start);

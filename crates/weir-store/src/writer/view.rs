@@ -19,14 +19,14 @@ pub(super) struct IndexView<'a> {
 }
 
 impl<'a> IndexView<'a> {
-    pub fn new(store: &'a Store) -> Self {
+    pub(super) fn new(store: &'a Store) -> Self {
         Self {
             store,
             state: store.shared.state.read(),
         }
     }
 
-    pub fn get(&self, table: Table, key: &[u8]) -> Result<Option<&[u8]>, StoreError> {
+    pub(super) fn get(&self, table: Table, key: &[u8]) -> Result<Option<&[u8]>, StoreError> {
         match self.state.memtable.get(table, key) {
             Some(value) => Ok(Some(value)),
             None => self
@@ -37,7 +37,7 @@ impl<'a> IndexView<'a> {
         }
     }
 
-    pub fn get_scope_value(&self, key: ScopeKey<'_>) -> Result<Option<&[u8]>, StoreError> {
+    pub(super) fn get_scope_value(&self, key: ScopeKey<'_>) -> Result<Option<&[u8]>, StoreError> {
         if self.state.checkpoint_state.scope_record_count == 0 {
             Ok(None)
         } else {

@@ -153,9 +153,9 @@ fn publish_manifest(
     ));
     drop(view);
     let mut state = store.shared.state.write();
-    writes
-        .into_iter()
-        .for_each(|(table, key, value)| state.memtable.insert(table, key, value));
+    for (table, key, value) in writes {
+        state.memtable.insert(table, key, value);
+    }
     state.checkpoint_state.visible = totals;
     *previous_parent = branch_parent;
     Ok(true)
@@ -221,7 +221,9 @@ pub(super) fn apply_scope_record(store: &Store, record: ScopeRecord) -> Result<(
                 .as_ref()
                 .map_or(Ok(false), |info| has_earlier_child(&view, info))?;
             drop(view);
-            if let Some(info) = info.filter(|_| !has_child) {
+            if let Some(info) = info
+                && !has_child
+            {
                 let mut state = store.shared.state.write();
                 state.memtable.insert(
                     Table::Heads,

@@ -106,12 +106,12 @@ impl BulkWrites {
 
     /// Returns the write of `unsent` to send next. It follows all that it depends on.
     pub fn choose_write(&self, unsent: &BTreeSet<u64>) -> Option<u64> {
-        let expedited = self
-            .expedited
-            .intersection(unsent)
-            .next()
-            .filter(|_| !self.is_oldest_next);
-        expedited.or(unsent.first()).copied()
+        if !self.is_oldest_next
+            && let Some(&sequence) = self.expedited.intersection(unsent).next()
+        {
+            return Some(sequence);
+        }
+        unsent.first().copied()
     }
 
     /// Notes that the result of [`BulkWrites::choose_write`] was sent.

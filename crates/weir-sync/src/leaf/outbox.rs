@@ -248,7 +248,8 @@ impl Outbox {
     fn finish_push(&mut self, sequence: u64, now: Time) -> Option<Time> {
         let lane = &mut self.lanes[self.writes.get(&sequence)?.lane as usize];
         let (byte_count, send_time) = lane.sent.remove(&sequence)?;
-        (lane.sent_bytes, lane.progress_time) = (lane.sent_bytes - byte_count, now);
+        lane.sent_bytes -= byte_count;
+        lane.progress_time = now;
         Some(send_time)
     }
 

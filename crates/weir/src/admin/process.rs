@@ -166,9 +166,11 @@ impl LocalHub {
         let logged_error = log
             .lines()
             .rev()
-            .find_map(|line| line.strip_prefix("error: "))
-            .filter(|_| code == ErrorCode::Io);
-        let cause = logged_error.unwrap_or("no error was logged");
+            .find_map(|line| line.strip_prefix("error: "));
+        let cause = match logged_error {
+            Some(error) if code == ErrorCode::Io => error,
+            _ => "no error was logged",
+        };
         Err(ApiError::new(
             code,
             format!("a hub stopped while starting ({exit_status}): {cause}"),
