@@ -38,7 +38,15 @@ impl Leaf {
             Connectivity::Daemon => self
                 .wait_for_acknowledgement(Request::WaitUntilManifestAcknowledged { id }, context),
             // No process would be left to push the other writes.
-            _ => self.push(context),
+            _ => match self.push(context) {
+                // One of them is damaged, which this manifest need not depend on.
+                Err(error) if error.code == ErrorCode::VerificationFailed => self
+                    .wait_for_acknowledgement(
+                        Request::WaitUntilManifestAcknowledged { id },
+                        context,
+                    ),
+                result => result,
+            },
         }
     }
 
