@@ -29,8 +29,8 @@ pub fn run_demo(context: &Context) -> ApiResult<()> {
     sandbox.run_shown("", &["clone", CLIENT_CONFIG, "alice", "--hub", "hub-1"])?;
     sandbox.run_shown("", &["clone", CLIENT_CONFIG, "bob", "--hub", "hub-3"])?;
     let handoff_duration = show_handoff(&mut sandbox)?;
-    let merge_id = show_fork(&mut sandbox)?;
-    show_deferral(&mut sandbox, merge_id.parse()?, context)?;
+    let tip_id = show_landings(&mut sandbox)?;
+    show_deferral(&mut sandbox, tip_id.parse()?, context)?;
     show_hub_crash(&mut sandbox, &cluster)?;
 
     let checks = std::mem::take(&mut sandbox.checks);
@@ -80,24 +80,33 @@ fn show_handoff(sandbox: &mut Sandbox) -> ApiResult<Duration> {
     Ok(duration)
 }
 
-/// Returns the id of the merge.
-fn show_fork(sandbox: &mut Sandbox) -> ApiResult<String> {
+/// Returns the tip of `main`.
+fn show_landings(sandbox: &mut Sandbox) -> ApiResult<String> {
     sandbox.print_line(
-        "\n3. Both push to main from the same parent. Neither is refused, and both merge.",
+        "\n3. Both land a task that started from the same commit. The hubs put them in order.",
     );
     sandbox.write_file("alice/lexer.rs", "fn lex() {}\n")?;
     sandbox.write_file("bob/printer.rs", "fn print() {}\n")?;
-    let (alice_id, ..) = commit_and_push(sandbox, "alice", "Add the lexer")?;
-    let (bob_id, ..) = commit_and_push(sandbox, "bob", "Add the printer")?;
-    let (alice_merge, _) = sandbox.run_shown("alice", &["merge", &bob_id, "--push"])?;
-    let (bob_merge, _) = sandbox.run_shown("bob", &["merge", &alice_id, "--push"])?;
-    let id = get_text(&alice_merge["id"]);
-    let is_merged = alice_merge["id"] == bob_merge["id"]
+    sandbox.run_shown(
+        "alice",
+        &["commit", "-m", "Add the lexer", "--branch", "lexer"],
+    )?;
+    sandbox.run_shown(
+        "bob",
+        &["commit", "-m", "Add the printer", "--branch", "printer"],
+    )?;
+    sandbox.run_shown("alice", &["land"])?;
+    let (landing, _) = sandbox.run_shown("bob", &["land"])?;
+    let (pull, _) = sandbox.run_shown("alice", &["pull"])?;
+    let (checkout, _) = sandbox.run_shown("alice", &["checkout", "main"])?;
+    let id = get_text(&landing["id"]);
+    let has_both = pull["tips_confirmed"] == true
+        && checkout["id"] == landing["id"]
         && sandbox.has_file("alice/printer.rs", "fn print() {}\n")
         && sandbox.has_file("bob/lexer.rs", "fn lex() {}\n");
     sandbox.check(
-        is_merged,
-        format!("the two merges are one manifest, {id:.12}, with both files"),
+        has_both,
+        format!("main has one tip, {id:.12}, with both files"),
     )?;
     Ok(id.to_owned())
 }
@@ -144,7 +153,7 @@ fn push_manifest_without_blob(
     let header = ManifestHeader {
         parents: vec![parent_id],
         baseline: Some(parent_id),
-        branch: "main".to_owned(),
+        branch: "late".to_owned(),
         author: "carol".to_owned(),
         time_microseconds: get_time_microseconds(),
         message: "Add late.txt".to_owned(),
@@ -210,6 +219,11 @@ fn show_hub_crash(sandbox: &mut Sandbox, cluster: &Value) -> ApiResult<()> {
     sandbox.check(
         !hubs.contains("hub-1"),
         format!("alice failed over: {hubs} acknowledged in {duration:.1?}"),
+    )?;
+    let (landing, duration) = sandbox.run_shown("alice", &["land"])?;
+    sandbox.check(
+        landing["already_landed"] == false,
+        format!("two of three hubs are a majority: the task landed in {duration:.1?}"),
     )?;
 
     sandbox.run_shown("", &["cluster", "up", "--directory", CLUSTER_DIRECTORY])?;
