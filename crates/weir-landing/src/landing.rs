@@ -39,8 +39,29 @@ pub(crate) struct Landing {
     pub(crate) failure: Option<LandingError>,
 }
 
+/// The manifest and the files of a source.
+#[derive(Clone)]
+pub(crate) struct SourceTree {
+    pub(crate) manifest: Manifest,
+    /// One delta on the base. The source's own chain may share so little with the base's that each merge would
+    /// compare thousands of entries.
+    pub(crate) tree: Tree,
+}
+
+impl SourceTree {
+    pub(crate) fn load(history: &History, source: Id, base: Id) -> Result<Self, LandingError> {
+        let base = history.load_tree(base)?;
+        let changes = base.diff(&history.load_tree(source)?);
+        Ok(Self {
+            manifest: history.read_manifest(source)?,
+            tree: base.apply_changes(changes.iter().map(Change::to_entry))?,
+        })
+    }
+}
+
 /// What remains of a merge that only served to fill the cache.
 pub(crate) struct PreparedMerge {
+    pub(crate) source: SourceTree,
     tip: Tree,
     source_paths: Vec<Vec<u8>>,
 }
@@ -60,7 +81,7 @@ impl PreparedMerge {
 pub(crate) enum SlowWork {
     /// Relate the source to `tip`, once that is visible.
     Search { tip: Id },
-    /// Merge the contents of the source with those of `tip`.
+    /// Read the source, and merge its contents with those of `tip`.
     Merge { tip: Tree, bases: Vec<Id> },
 }
 
@@ -104,18 +125,22 @@ impl Landing {
         tip: Tree,
         bases: &[Id],
     ) -> Result<(), LandingError> {
-        let source = history.load_tree(self.source)?;
+        let source = SourceTree::load(history, self.source, bases[0])?;
         let request = PathMergeRequest {
             bases,
             tip: &tip,
-            source: &source,
+            source: &source.tree,
         };
         let merge = history.merge_paths(request, &mut self.cache)?;
         let source_paths = list_explained_paths(&merge)
             .into_iter()
             .map(<[u8]>::to_vec)
             .collect();
-        self.prepared_merge = Some(PreparedMerge { tip, source_paths });
+        self.prepared_merge = Some(PreparedMerge {
+            source,
+            tip,
+            source_paths,
+        });
         Ok(())
     }
 

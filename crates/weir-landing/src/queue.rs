@@ -17,7 +17,7 @@ use crate::{Answer, Host, Job};
 const MAX_BATCH_TASK_COUNT: usize = 32;
 /// The uncommitted steps at which the sequencer pauses.
 const MAX_STEP_COUNT: usize = 4096;
-/// The most concurrent jobs of one branch for slow work.
+/// The most concurrent jobs of one branch for slow work. Searches, which may take seconds, get only half of them.
 const MAX_SLOW_JOB_COUNT: usize = 32;
 
 /// How far the leader is in landing the heads that the branch had when it became protected.
@@ -268,7 +268,8 @@ impl Queue {
             && let Some((_, work)) = self.slow_landings.get(index)
         {
             if let SlowWork::Search { tip } = work
-                && !self.context.store.is_visible(*tip)?
+                && (self.slow_job_count >= MAX_SLOW_JOB_COUNT / 2
+                    || !self.context.store.is_visible(*tip)?)
             {
                 index += 1;
                 continue;

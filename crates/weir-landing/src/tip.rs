@@ -10,7 +10,7 @@ use weir_store::ManifestInfo;
 use crate::batch::{Decision, Progress, Run};
 use crate::error::{LandingError, refuse_on_panic};
 use crate::job::Context;
-use crate::landing::{Landing, SlowWork, list_checked_changes};
+use crate::landing::{Landing, SlowWork, SourceTree, list_checked_changes};
 use crate::mainline::{Divergence, MainlineIndex, Relation};
 
 pub(crate) struct Tip {
@@ -95,11 +95,11 @@ impl Tip {
                 message,
             ));
         }
-        let source = context.history.load_tree(landing.source)?;
         if let Some(chain) = self.find_fast_forward(context, branch, commits, bases)? {
+            let source = context.history.load_tree(landing.source)?;
             return Ok(self.advance(source, &chain, commits));
         }
-        let Some(merge) = self.merge(landing, &source, bases, run)? else {
+        let Some((source, merge)) = self.merge(landing, bases, run)? else {
             if let Some(prepared) = &landing.prepared_merge {
                 let paths = prepared.list_contended_paths(&self.tree);
                 self.reservations
@@ -131,7 +131,7 @@ impl Tip {
             context,
             branch,
             Some(self.get_manifest()),
-            &source.layers()[0],
+            &source,
             run.unix_time,
         );
         header.extensions.extend(merge.tree.extensions);
@@ -201,32 +201,30 @@ impl Tip {
         Ok(None)
     }
 
-    /// Merges the source, or returns `None` if its contents must first be merged by a job of their own.
+    /// Returns the source's manifest and its merge, or `None` if a job of its own must prepare that first.
     fn merge(
         &self,
         landing: &mut Landing,
-        source: &Tree,
         bases: &[Id],
         run: &Run,
-    ) -> Result<Option<PathMerge>, LandingError> {
+    ) -> Result<Option<(Manifest, PathMerge)>, LandingError> {
+        let source = match (&landing.prepared_merge, bases) {
+            (Some(prepared), _) => prepared.source.clone(),
+            (None, &[base]) if run.is_idle => SourceTree::load(&run.history, landing.source, base)?,
+            (None, _) => return Ok(None),
+        };
         let request = PathMergeRequest {
             bases,
             tip: &self.tree,
-            source,
+            source: &source.tree,
         };
+        // A file that many landings change is outdated again whenever a job returns, so small ones are merged here.
         run.view.reset_budget();
-        // A file that many landings change is outdated again whenever a job returns, so it is merged here.
-        let result = if run.is_idle || landing.prepared_merge.is_some() {
-            run.history
-                .merge_paths(request, &mut landing.cache)
-                .map(Some)
-        } else {
-            run.history.try_merge_paths(request, &mut landing.cache)
-        };
+        let result = run.history.merge_paths(request, &mut landing.cache);
         if run.view.is_over_budget() {
             return Ok(None);
         }
-        Ok(result?)
+        Ok(Some((source.manifest, result?)))
     }
 
     /// Whether a landing older than `number` has reserved a path of `changes`. Waiting only for older ones cannot
