@@ -1,11 +1,12 @@
 //! Building a commit's manifest: the choice of its baseline, by skip deltas (journal/baselines.md).
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use weir_format::limits::MAX_BASELINE_CHAIN_LENGTH;
+use weir_format::path::iterate_ancestors;
 use weir_format::{Entry, Id, Manifest, ManifestHeader};
 
-use crate::tree::Overlay;
+use crate::tree::{Overlay, OverlayEntry};
 use crate::{Change, History, Result, Tree};
 
 /// The extension header of a skip delta whose baseline is an ancestor, and whose entries name every path that
@@ -139,21 +140,35 @@ impl Tree {
                 .extensions
                 .insert(SKIP_EXTENSION.to_owned(), Vec::new());
         }
-        // The diff adds the implicit removals, and the overlay the paths that changed and changed back.
-        let changes = baseline.diff(self);
-        let named_entries =
-            Overlay::new(collapsed_layers, b"").map(|entry| (entry.path, entry.file));
-        let files: BTreeMap<_, _> = named_entries
-            .chain(
-                changes
-                    .iter()
-                    .map(|change| (change.path.as_slice(), change.new)),
-            )
-            .collect();
-        Ok(Manifest::build(
-            &header,
-            files.into_iter().map(|(path, file)| Entry { path, file }),
-        )?)
+        let mut entries = Vec::new();
+        let mut removed_paths = BTreeSet::new();
+        for OverlayEntry {
+            path,
+            file,
+            was_set,
+        } in Overlay::new(collapsed_layers, b"")
+        {
+            entries.push(Entry { path, file });
+            // A file that is gone again no longer implies the removal of what was above or below it.
+            if was_set && file.is_none() {
+                removed_paths.extend(
+                    iterate_ancestors(path)
+                        .filter(|ancestor| baseline.find_file(ancestor).is_some()),
+                );
+                removed_paths.extend(baseline.iterate_directory(path).map(|(path, _)| path));
+            }
+        }
+        removed_paths.retain(|path| {
+            entries
+                .binary_search_by_key(path, |entry| entry.path)
+                .is_err()
+        });
+        entries.extend(
+            removed_paths
+                .into_iter()
+                .map(|path| Entry { path, file: None }),
+        );
+        Ok(Manifest::build(&header, entries)?)
     }
 }
 
@@ -200,4 +215,47 @@ fn choose_collapse_length(entry_counts: &[usize], hash: u64) -> usize {
         }
     }
     chosen_length
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::seq::IndexedRandom;
+    use rand::{Rng, SeedableRng};
+    use weir_format::{FileState, Mode, Reference};
+
+    use super::*;
+    use crate::tree::touches_path;
+
+    /// Other writers may rely on implicit removals, which this crate's own deltas spell out.
+    #[test]
+    fn collapse_keeps_the_implicit_removals_of_its_layers() {
+        let paths = ["a", "a.x", "a/b", "a/b/c", "a/b/d", "a/e", "f"].map(str::as_bytes);
+        for seed in 0..2000 {
+            let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+            let mut tree = Tree::default();
+            for index in 0..10 {
+                let file = FileState {
+                    mode: Mode::File,
+                    content: Reference::blob(Id([index; 32])),
+                };
+                let entry = Entry {
+                    path: paths.choose(&mut random).unwrap(),
+                    file: random.random_bool(0.7).then_some(file),
+                };
+                tree = tree.apply_changes([entry]).unwrap();
+            }
+            let length = random.random_range(2..8);
+            let manifest = tree
+                .collapse_layers(tree.layers()[0].header().clone(), length)
+                .unwrap();
+            let collapsed = tree.derive_tree(&manifest).unwrap();
+            assert!(
+                collapsed.iterate_files().eq(tree.iterate_files()),
+                "seed {seed}"
+            );
+            for change in Tree::from_layers(tree.layers()[length..].to_vec()).diff(&tree) {
+                assert!(touches_path(&manifest, &change.path), "seed {seed}");
+            }
+        }
+    }
 }

@@ -12,7 +12,7 @@ use weir_format::{Entry, FileState, Id, Manifest};
 pub use self::diff::Change;
 pub use self::layer::Layer;
 use self::layer::PathKeys;
-pub(crate) use self::overlay::Overlay;
+pub(crate) use self::overlay::{Overlay, OverlayEntry};
 
 /// The files of one manifest. It holds the baseline chain and never materializes the list. Cloning is cheap.
 #[derive(Clone, Debug, Default)]
