@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use weir_format::{Artifact, Id, Manifest, Record};
-use weir_history::History;
+use weir_format::Id;
 use weir_protocol::LandingConflict;
 
 use crate::Proposal;
 use crate::error::LandingError;
 use crate::landing::{Landing, Requester, SlowWork};
-use crate::view::BatchView;
+use crate::view::ProposalView;
+use crate::writer::Artifacts;
 
 pub(crate) enum Task {
     Land(Box<Landing>),
@@ -42,6 +42,7 @@ pub(crate) enum Decision {
 #[derive(Default)]
 pub(crate) struct Batch {
     pub(crate) steps: Vec<Step>,
+    pub(crate) artifacts: Artifacts,
     /// The landings that need a job of their own.
     pub(crate) slow_landings: Vec<(Box<Landing>, SlowWork)>,
     /// The tasks to run again before any other.
@@ -65,18 +66,8 @@ pub(crate) enum Progress {
 /// The state of one job.
 pub(crate) struct Run {
     pub(crate) batch: Batch,
-    pub(crate) records: Vec<Record>,
-    pub(crate) view: Arc<BatchView>,
-    /// Reads through `view`.
-    pub(crate) history: History,
+    pub(crate) view: Arc<ProposalView>,
     pub(crate) unix_time: u64,
     /// Whether the batch has one task, so that a content merge delays no other.
     pub(crate) is_idle: bool,
-}
-
-impl Run {
-    pub(crate) fn add_manifest(&mut self, manifest: &Manifest) {
-        self.records
-            .push(Record::from_artifact(&Artifact::Manifest(manifest.clone())));
-    }
 }

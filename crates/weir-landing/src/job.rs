@@ -59,6 +59,14 @@ impl Job {
         Self(Box::new(work))
     }
 
+    pub(crate) fn for_queue(
+        branch: &str,
+        work: impl FnOnce() -> QueueOutput + Send + 'static,
+    ) -> Self {
+        let branch = branch.to_owned();
+        Self::new(move || Output::Queue(branch, work()))
+    }
+
     /// Does the work.
     pub fn run(self) -> JobOutput {
         JobOutput(Box::new((self.0)()))
@@ -69,18 +77,16 @@ impl Job {
 pub struct JobOutput(pub(crate) Box<Output>);
 
 pub(crate) enum Output {
-    /// A branch's sequencer has ordered some tasks.
-    Sequenced {
-        sequencer: Box<Sequencer>,
-        batch: Batch,
-        records: Result<Vec<VerifiedRecords>, StoreError>,
-    },
-    /// A landing's slow work is done, and it returns to the queue of `branch`.
-    Prepared {
-        branch: String,
-        landing: Box<Landing>,
-    },
+    /// For the queue of this branch.
+    Queue(String, QueueOutput),
     Closed(ClosingOutput),
+}
+
+pub(crate) enum QueueOutput {
+    Sequenced(Box<Sequencer>, Batch),
+    /// A landing's slow work is done.
+    Prepared(Box<Landing>),
+    Encoded(Result<Vec<VerifiedRecords>, StoreError>),
 }
 
 impl fmt::Debug for JobOutput {

@@ -1,6 +1,7 @@
 //! One request on its way through a queue, and the manifest that it becomes.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use weir_format::{Id, Manifest, ManifestHeader, escape_path};
 use weir_history::{Change, History, MergeCache, PathMerge, PathMergeRequest, Tree};
@@ -9,6 +10,7 @@ use weir_protocol::RefusalReason;
 use crate::error::{LandingError, refuse_on_panic};
 use crate::job::Context;
 use crate::mainline::{MainlineIndex, Relation};
+use crate::view::ProposalView;
 
 /// How far the hub's clock, which it reads once a second in whole seconds, may be behind the true time.
 const CLOCK_RESOLUTION_MICROSECONDS: i64 = 2_000_000;
@@ -105,14 +107,16 @@ impl Landing {
     }
 
     /// Does `work`, and keeps its result or its error for the next turn in the queue.
-    pub(crate) fn prepare(&mut self, context: &Context, work: SlowWork) {
+    pub(crate) fn prepare(&mut self, context: &Context, view: Arc<ProposalView>, work: SlowWork) {
         let result = refuse_on_panic(|| {
             match work {
                 SlowWork::Search { tip } => {
                     let relation = MainlineIndex::search_exhaustively(context, tip, self.source)?;
                     self.relation = Some(relation);
                 }
-                SlowWork::Merge { tip, bases } => self.fill_cache(&context.history, tip, &bases)?,
+                SlowWork::Merge { tip, bases } => {
+                    self.fill_cache(&context.history.with_repository(view), tip, &bases)?
+                }
             }
             Ok(())
         });

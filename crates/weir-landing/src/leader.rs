@@ -89,17 +89,7 @@ impl Leader {
     /// Takes the output of a job that this leader started.
     pub fn finish_job(&mut self, output: JobOutput, host: &mut dyn Host) {
         match *output.0 {
-            Output::Sequenced {
-                sequencer,
-                batch,
-                records,
-            } => {
-                self.activate_queue(sequencer.get_branch())
-                    .finish_batch(sequencer, batch, records, host);
-            }
-            Output::Prepared { branch, landing } => {
-                self.activate_queue(&branch).finish_slow_job(landing)
-            }
+            Output::Queue(branch, output) => self.activate_queue(&branch).finish_job(output, host),
             Output::Closed(output) => {
                 for fork in self.closer.finish_job(output, host) {
                     self.activate_queue(&fork.branch).add_landing(

@@ -18,6 +18,7 @@ mod queue;
 mod sequencer;
 mod tip;
 mod view;
+mod writer;
 
 pub use closing::build_closing_manifest;
 pub use host::{Answer, Host, Proposal};

@@ -1,16 +1,19 @@
 //! The pipeline of one branch: tasks wait for the sequencer, and its steps for visibility and then for their commit.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
-use weir_format::{Id, escape_path};
+use weir_format::{Id, Reference, escape_path};
 use weir_protocol::{BranchRecord, BranchState, LandingOutcome, SyncError, TipPosition};
-use weir_store::{StoreError, VerifiedRecords};
+use weir_store::{Presence, StoreError};
 
 use crate::batch::{Batch, Decision, Step, Task};
 use crate::error::{LandingError, make_storage_error};
-use crate::job::{Context, Output};
+use crate::job::{Context, QueueOutput};
 use crate::landing::{Landing, Requester, SlowWork};
 use crate::sequencer::Sequencer;
+use crate::view::ProposalView;
+use crate::writer::Writer;
 use crate::{Answer, Host, Job};
 
 /// The most tasks in one job of the sequencer. Its first landing waits for its last.
@@ -48,6 +51,9 @@ pub(crate) struct Queue {
     /// The committed record, unless the branch was never protected.
     record: Option<BranchRecord>,
     sequencer: SequencerSlot,
+    view: Arc<ProposalView>,
+    /// An error stops the queue, until it has dropped the steps whose manifests will never be stored.
+    writer: Result<Writer, SyncError>,
     tasks: VecDeque<Task>,
     blocked_tasks: Vec<Task>,
     /// The landings whose slow work has not started.
@@ -66,6 +72,8 @@ pub(crate) struct Queue {
 impl Queue {
     pub(crate) fn new(context: Context, branch: String, record: Option<BranchRecord>) -> Self {
         Self {
+            view: Arc::new(ProposalView::new(context.store.clone())),
+            writer: Ok(Writer::default()),
             context,
             branch,
             record,
@@ -120,6 +128,7 @@ impl Queue {
     /// Whether the queue holds nothing but caches.
     pub(crate) fn is_idle(&self) -> bool {
         !matches!(self.sequencer, SequencerSlot::Running)
+            && self.writer.is_ok()
             && self.tasks.is_empty()
             && self.blocked_tasks.is_empty()
             && self.slow_landings.is_empty()
@@ -152,53 +161,87 @@ impl Queue {
 
     /// Proposes what has become visible, and starts the jobs that are due.
     pub(crate) fn advance(&mut self, host: &mut dyn Host) -> Result<(), StoreError> {
+        if let Err(error) = &self.writer {
+            if matches!(self.sequencer, SequencerSlot::Running) {
+                return Ok(());
+            }
+            self.drop_unwritten_steps(&error.clone(), host)?;
+        }
         self.propose_steps(host)?;
         self.send_answers(host);
-        self.start_slow_jobs(host)?;
         self.start_sequencer(host);
+        if let Ok(writer) = &mut self.writer {
+            writer.start_job(&self.context, &self.branch, host);
+        }
+        self.start_slow_jobs(host)
+    }
+
+    pub(crate) fn finish_job(&mut self, output: QueueOutput, host: &mut dyn Host) {
+        match output {
+            QueueOutput::Sequenced(sequencer, batch) => {
+                self.sequencer = SequencerSlot::Idle(sequencer);
+                self.add_batch(batch, host);
+            }
+            QueueOutput::Prepared(landing) => {
+                self.slow_job_count -= 1;
+                // The sooner it runs, the likelier its merged contents are still current.
+                let is_older = |task: &&Task| matches!(task, Task::Land(other) if other.number < landing.number);
+                let index = self.tasks.iter().take_while(is_older).count();
+                self.tasks.insert(index, Task::Land(landing));
+            }
+            QueueOutput::Encoded(bodies) => {
+                if let Ok(writer) = &mut self.writer
+                    && let Err(error) = writer.finish_job(bodies, &self.view, host)
+                {
+                    self.writer = Err(error);
+                }
+            }
+        }
+    }
+
+    /// Fails every step from the first whose manifest is not stored, and starts again from the last tip that is.
+    fn drop_unwritten_steps(
+        &mut self,
+        error: &SyncError,
+        host: &mut dyn Host,
+    ) -> Result<(), StoreError> {
+        let mut written_count = 0;
+        for step in &self.unproposed_steps {
+            if let Step::Propose(proposal) = step
+                && let BranchState::Tip(id) = proposal.state
+                && self.context.store.get_presence(Reference::manifest(id))? == Presence::Absent
+            {
+                break;
+            }
+            written_count += 1;
+        }
+        for step in self.unproposed_steps.split_off(written_count) {
+            match step {
+                Step::Answer(requester, _) => self.send_answer(requester, Err(error.clone()), host),
+                Step::Propose(proposal) if proposal.ends_adoption => {
+                    self.adoption = Adoption::Interrupted
+                }
+                Step::Propose(_) => {}
+            }
+        }
+        self.sequencer = SequencerSlot::Empty;
+        self.view = Arc::new(ProposalView::new(self.context.store.clone()));
+        self.writer = Ok(Writer::default());
+        self.tasks.extend(self.blocked_tasks.drain(..));
+        self.tasks.extend(
+            self.slow_landings
+                .drain(..)
+                .map(|(landing, _)| Task::Land(landing)),
+        );
         Ok(())
     }
 
-    pub(crate) fn finish_slow_job(&mut self, landing: Box<Landing>) {
-        self.slow_job_count -= 1;
-        // The sooner it runs, the likelier its merged contents are still current.
-        self.tasks.push_front(Task::Land(landing));
-    }
-
-    pub(crate) fn finish_batch(
-        &mut self,
-        sequencer: Box<Sequencer>,
-        mut batch: Batch,
-        records: Result<Vec<VerifiedRecords>, StoreError>,
-        host: &mut dyn Host,
-    ) {
-        let appended = records
-            .map_err(|error| error.to_string())
-            .and_then(|bodies| {
-                bodies
-                    .into_iter()
-                    .try_for_each(|body| host.append_records(body))
-                    .map_err(|error| error.message)
-            });
-        match appended {
-            Ok(()) => {
-                self.sequencer = SequencerSlot::Idle(sequencer);
-                self.unproposed_steps.extend(batch.steps);
-                self.slow_landings.extend(batch.slow_landings);
-            }
-            // The batch's tips will never be visible, so nothing may build on them.
-            Err(error) => {
-                self.sequencer = SequencerSlot::Empty;
-                batch.has_released_paths = true;
-                for (landing, _) in batch.slow_landings {
-                    batch.returned_tasks.push(Task::Land(landing));
-                }
-                if batch.adopted_heads.take().is_some() {
-                    self.adoption = Adoption::Interrupted;
-                }
-                self.fail_steps(batch.steps, &make_storage_error(error), host);
-            }
+    fn add_batch(&mut self, mut batch: Batch, host: &mut dyn Host) {
+        if let Ok(writer) = &mut self.writer {
+            writer.add_artifacts(batch.artifacts);
         }
+        self.unproposed_steps.extend(batch.steps);
+        self.slow_landings.extend(batch.slow_landings);
         self.blocked_tasks.append(&mut batch.blocked_tasks);
         if batch.has_released_paths {
             batch.returned_tasks.append(&mut self.blocked_tasks);
@@ -240,11 +283,10 @@ impl Queue {
         if self.tasks.is_empty() || self.count_steps() > max_step_count {
             return;
         }
-        let context = self.context.clone();
         let mut sequencer = match std::mem::replace(&mut self.sequencer, SequencerSlot::Running) {
             SequencerSlot::Idle(sequencer) => sequencer,
             _ => Box::new(Sequencer::new(
-                context.clone(),
+                self.context.clone(),
                 self.branch.clone(),
                 self.get_committed_state(),
             )),
@@ -252,13 +294,10 @@ impl Queue {
         let task_count = self.tasks.len().min(MAX_BATCH_TASK_COUNT);
         let tasks = self.tasks.drain(..task_count).collect();
         let unix_time = host.get_unix_time();
-        host.run_job(Job::new(move || {
-            let (batch, records) = sequencer.run_tasks(tasks, unix_time);
-            Output::Sequenced {
-                sequencer,
-                batch,
-                records: context.verify_records(&records),
-            }
+        let view = self.view.clone();
+        host.run_job(Job::for_queue(&self.branch, move || {
+            let batch = sequencer.run_tasks(tasks, view, unix_time);
+            QueueOutput::Sequenced(sequencer, batch)
         }));
     }
 
@@ -279,11 +318,11 @@ impl Queue {
                 .remove(index)
                 .expect("the index is valid");
             let context = self.context.clone();
-            let branch = self.branch.clone();
+            let view = self.view.clone();
             self.slow_job_count += 1;
-            host.run_job(Job::new(move || {
-                landing.prepare(&context, work);
-                Output::Prepared { branch, landing }
+            host.run_job(Job::for_queue(&self.branch, move || {
+                landing.prepare(&context, view, work);
+                QueueOutput::Prepared(landing)
             }));
         }
         Ok(())
@@ -350,18 +389,6 @@ impl Queue {
             Err(LandingError::Unreadable(error)) => return Err(make_storage_error(error)),
         };
         Ok(Answer::Landing(outcome))
-    }
-
-    fn fail_steps(&mut self, steps: Vec<Step>, error: &SyncError, host: &mut dyn Host) {
-        for step in steps {
-            match step {
-                Step::Answer(requester, _) => self.send_answer(requester, Err(error.clone()), host),
-                Step::Propose(proposal) if proposal.ends_adoption => {
-                    self.adoption = Adoption::Interrupted
-                }
-                Step::Propose(_) => {}
-            }
-        }
     }
 
     fn send_answer(

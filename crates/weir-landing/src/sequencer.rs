@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use weir_format::{Id, Record};
+use weir_format::Id;
 use weir_protocol::{BranchState, RefusalReason};
 use weir_store::ManifestInfo;
 
@@ -15,7 +15,7 @@ use crate::heads::{list_open_heads, resolve_branch, resolve_branch_before};
 use crate::job::Context;
 use crate::landing::{Landing, Requester};
 use crate::tip::Tip;
-use crate::view::BatchView;
+use crate::view::ProposalView;
 
 pub(crate) struct Sequencer {
     context: Context,
@@ -37,17 +37,15 @@ impl Sequencer {
         }
     }
 
-    pub(crate) fn get_branch(&self) -> &str {
-        &self.branch
-    }
-
-    /// Runs `tasks` in order. The returned records must be appended before the next call.
-    pub(crate) fn run_tasks(&mut self, tasks: Vec<Task>, unix_time: u64) -> (Batch, Vec<Record>) {
-        let view = Arc::new(BatchView::new(self.context.store.clone()));
+    /// Runs `tasks` in order, and adds their merged content to `view`.
+    pub(crate) fn run_tasks(
+        &mut self,
+        tasks: Vec<Task>,
+        view: Arc<ProposalView>,
+        unix_time: u64,
+    ) -> Batch {
         let mut run = Run {
             batch: Batch::default(),
-            records: Vec::new(),
-            history: self.context.history.with_repository(view.clone()),
             view,
             unix_time,
             is_idle: tasks.len() == 1,
@@ -76,7 +74,7 @@ impl Sequencer {
                 })),
             }
         }
-        (run.batch, run.records)
+        run.batch
     }
 
     /// Whether the next landing reads the tip from the store, so that the steps so far must take effect first.
@@ -189,7 +187,7 @@ impl Sequencer {
                     run.unix_time,
                 );
                 let manifest = tree.build_child_manifest(header, &[])?;
-                run.add_manifest(&manifest);
+                run.batch.artifacts.manifests.push(manifest.clone());
                 manifest.id()
             }
         };

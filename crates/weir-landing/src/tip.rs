@@ -1,6 +1,7 @@
 //! The newest proposed tip of a branch, which exists only in memory, and the merge of one source into it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use weir_format::{Id, Manifest};
 use weir_history::{Change, History, PathMerge, PathMergeRequest, Tree};
@@ -12,6 +13,7 @@ use crate::error::{LandingError, refuse_on_panic};
 use crate::job::Context;
 use crate::landing::{Landing, SlowWork, SourceTree, list_checked_changes};
 use crate::mainline::{Divergence, MainlineIndex, Relation};
+use crate::view::MeteredView;
 
 pub(crate) struct Tip {
     tree: Tree,
@@ -99,7 +101,7 @@ impl Tip {
             let source = context.history.load_tree(landing.source)?;
             return Ok(self.advance(source, &chain, commits));
         }
-        let Some((source, merge)) = self.merge(landing, bases, run)? else {
+        let Some((source, merge)) = self.merge(context, landing, bases, run)? else {
             if let Some(prepared) = &landing.prepared_merge {
                 let paths = prepared.list_contended_paths(&self.tree);
                 self.reservations
@@ -142,10 +144,10 @@ impl Tip {
             .expect("the baseline is a link of the tip");
         for record in merge.records {
             if run.view.add_record(&record)? {
-                run.records.push(record);
+                run.batch.artifacts.contents.push(record);
             }
         }
-        run.add_manifest(&manifest);
+        run.batch.artifacts.manifests.push(manifest.clone());
         Ok(self.advance(tree, &[manifest.id()], commits))
     }
 
@@ -204,13 +206,16 @@ impl Tip {
     /// Returns the source's manifest and its merge, or `None` if a job of its own must prepare that first.
     fn merge(
         &self,
+        context: &Context,
         landing: &mut Landing,
         bases: &[Id],
         run: &Run,
     ) -> Result<Option<(Manifest, PathMerge)>, LandingError> {
         let source = match (&landing.prepared_merge, bases) {
             (Some(prepared), _) => prepared.source.clone(),
-            (None, &[base]) if run.is_idle => SourceTree::load(&run.history, landing.source, base)?,
+            (None, &[base]) if run.is_idle => {
+                SourceTree::load(&context.history, landing.source, base)?
+            }
             (None, _) => return Ok(None),
         };
         let request = PathMergeRequest {
@@ -219,9 +224,12 @@ impl Tip {
             source: &source.tree,
         };
         // A file that many landings change is outdated again whenever a job returns, so small ones are merged here.
-        run.view.reset_budget();
-        let result = run.history.merge_paths(request, &mut landing.cache);
-        if run.view.is_over_budget() {
+        let view = Arc::new(MeteredView::new(run.view.clone()));
+        let result = context
+            .history
+            .with_repository(view.clone())
+            .merge_paths(request, &mut landing.cache);
+        if view.is_over_budget() {
             return Ok(None);
         }
         Ok(Some((source.manifest, result?)))

@@ -1,5 +1,6 @@
-//! The store as the sequencer's merges read it: with the blobs of the current batch, and with a read budget.
+//! The store as merges read it: with the merged content that is not appended yet, and on the sequencer with a budget.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use foldhash::HashMap;
@@ -11,71 +12,90 @@ use weir_store::Store;
 /// The content that one merge may read on the sequencer's thread. A larger merge gets a job of its own.
 const MAX_INLINE_READ_BYTES: usize = 512 << 10;
 
-pub(crate) struct BatchView {
+/// The store, and the content of one branch's proposed tips that is on its way there.
+pub(crate) struct ProposalView {
     store: Store,
-    /// The merged content that is not appended yet.
-    contents: Mutex<HashMap<Reference, Content>>,
-    read_bytes: AtomicUsize,
+    unappended_records: Mutex<HashMap<Reference, Record>>,
 }
 
-#[derive(Clone)]
-enum Content {
-    Encoded(Record),
-    Decoded(Artifact),
-}
-
-impl BatchView {
+impl ProposalView {
     pub(crate) fn new(store: Store) -> Self {
         Self {
             store,
-            contents: Mutex::default(),
-            read_bytes: AtomicUsize::new(0),
+            unappended_records: Mutex::default(),
         }
     }
 
     /// Makes `record` readable. Returns false if it was already, since a second delta could form a cycle of bases.
     pub(crate) fn add_record(&self, record: &Record) -> Result<bool, HistoryError> {
         let reference = record.reference();
-        let is_new = !self.contents.lock().contains_key(&reference)
+        let is_new = !self.unappended_records.lock().contains_key(&reference)
             && self.store.get_presence(reference)? == weir_store::Presence::Absent;
         if is_new {
-            self.contents
+            self.unappended_records
                 .lock()
-                .insert(reference, Content::Encoded(record.clone()));
+                .insert(reference, record.clone());
         }
         Ok(is_new)
     }
 
-    pub(crate) fn reset_budget(&self) {
-        self.read_bytes.store(0, Ordering::Relaxed);
-    }
-
-    /// Whether reads fail because more than [`MAX_INLINE_READ_BYTES`] were read since [`Self::reset_budget`].
-    pub(crate) fn is_over_budget(&self) -> bool {
-        self.read_bytes.load(Ordering::Relaxed) > MAX_INLINE_READ_BYTES
-    }
-
-    fn read_unmetered(&self, reference: Reference) -> Result<Artifact, HistoryError> {
-        let content = self.contents.lock().get(&reference).cloned();
-        let record = match content {
-            None => return Repository::read_artifact(&self.store, reference),
-            Some(Content::Decoded(artifact)) => return Ok(artifact),
-            Some(Content::Encoded(record)) => record,
-        };
-        let artifact = match record.base() {
-            Some(base) => record.decode(self.read_unmetered(Reference::blob(base))?.content())?,
-            None => record.decode(&[])?,
-        };
-        self.contents
-            .lock()
-            .insert(reference, Content::Decoded(artifact.clone()));
-        Ok(artifact)
+    /// Forgets the records of `references`, which the store has taken.
+    pub(crate) fn remove_records(&self, references: &[Reference]) {
+        let mut unappended_records = self.unappended_records.lock();
+        for reference in references {
+            unappended_records.remove(reference);
+        }
     }
 }
 
-impl Repository for BatchView {
+impl Repository for ProposalView {
     fn read_artifact(&self, reference: Reference) -> Result<Artifact, HistoryError> {
-        let artifact = self.read_unmetered(reference)?;
+        let Some(record) = self.unappended_records.lock().get(&reference).cloned() else {
+            return Repository::read_artifact(&self.store, reference);
+        };
+        let Some(base) = record.base() else {
+            return Ok(record.decode(&[])?);
+        };
+        let artifact = record.decode(self.read_artifact(Reference::blob(base))?.content())?;
+        // Each merge reads the version before it, so this keeps the chains of deltas short.
+        if let Some(record) = self.unappended_records.lock().get_mut(&reference) {
+            record.encoding = weir_format::Encoding::Raw;
+            record.payload = artifact.content().clone();
+        }
+        Ok(artifact)
+    }
+
+    fn contains_artifact(&self, reference: Reference) -> Result<bool, HistoryError> {
+        self.store.contains_artifact(reference)
+    }
+
+    fn get_graph_node(&self, id: Id) -> Result<Option<GraphNode>, HistoryError> {
+        self.store.get_graph_node(id)
+    }
+}
+
+/// A [`ProposalView`] whose reads fail once they exceed [`MAX_INLINE_READ_BYTES`].
+pub(crate) struct MeteredView {
+    view: Arc<ProposalView>,
+    read_bytes: AtomicUsize,
+}
+
+impl MeteredView {
+    pub(crate) fn new(view: Arc<ProposalView>) -> Self {
+        Self {
+            view,
+            read_bytes: AtomicUsize::new(0),
+        }
+    }
+
+    pub(crate) fn is_over_budget(&self) -> bool {
+        self.read_bytes.load(Ordering::Relaxed) > MAX_INLINE_READ_BYTES
+    }
+}
+
+impl Repository for MeteredView {
+    fn read_artifact(&self, reference: Reference) -> Result<Artifact, HistoryError> {
+        let artifact = self.view.read_artifact(reference)?;
         if reference.kind == Kind::Blob {
             self.read_bytes
                 .fetch_add(artifact.content().len(), Ordering::Relaxed);
@@ -88,10 +108,10 @@ impl Repository for BatchView {
     }
 
     fn contains_artifact(&self, reference: Reference) -> Result<bool, HistoryError> {
-        self.store.contains_artifact(reference)
+        self.view.contains_artifact(reference)
     }
 
     fn get_graph_node(&self, id: Id) -> Result<Option<GraphNode>, HistoryError> {
-        self.store.get_graph_node(id)
+        self.view.get_graph_node(id)
     }
 }
