@@ -69,10 +69,12 @@ error_codes! {
     NotVisible = "not_visible", 409, 4;
     /// The thing to be created exists.
     AlreadyExists = "already_exists", 409, 1;
-    /// A merge has conflicts, or conflict markers remain.
+    /// A merge has conflicts, or some of them are not resolved.
     MergeConflict = "merge_conflict", 409, 3;
     /// The operation would overwrite uncommitted or untracked work.
     UncommittedChanges = "uncommitted_changes", 409, 1;
+    /// A commit would publish a token or a private key.
+    CredentialsFound = "credentials_found", 409, 1;
     /// The working tree has no changes.
     NothingToCommit = "nothing_to_commit", 409, 1;
     /// The operation does not apply in the current state, such as `merge --abort` without a merge.

@@ -6,12 +6,11 @@ use std::path::{Path, PathBuf};
 
 use weir_node::LEAF_DIRECTORY;
 use weir_os::files::allow_absence;
+use weir_worktree::find_linked_leaf;
 
 use crate::error::PathContext;
 use crate::{ApiError, ApiResult, ErrorCode};
 
-/// In a tree made by `worktree add`, a symlink in the metadata directory that points to the leaf directory.
-pub const LEAF_LINK: &str = "leaf";
 const LOCK_FILE: &str = "daemon.lock";
 
 /// A working tree, and the leaf whose store it uses.
@@ -63,7 +62,7 @@ impl Location {
         }
         Ok(Some(Location {
             tree_root: root.to_owned(),
-            leaf_directory: find_leaf_directory(path)?,
+            leaf_directory: find_linked_leaf(root)?.unwrap_or(path),
         }))
     }
 
@@ -86,13 +85,6 @@ impl Location {
     pub fn get_log_path(&self) -> PathBuf {
         self.leaf_directory.join("daemon.log")
     }
-}
-
-/// Returns the leaf that the tree with `metadata_directory` uses.
-fn find_leaf_directory(metadata_directory: PathBuf) -> ApiResult<PathBuf> {
-    let link_path = metadata_directory.join(LEAF_LINK);
-    let target = allow_absence(fs::read_link(&link_path)).with_path(&link_path)?;
-    Ok(target.unwrap_or(metadata_directory))
 }
 
 fn is_directory(path: &Path) -> ApiResult<bool> {

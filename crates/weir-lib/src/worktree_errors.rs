@@ -1,9 +1,17 @@
-//! The code and the hint of each working tree error.
+//! The code and the hint of each working tree error, and the text of each warning.
 
 use weir_format::escape_path;
-use weir_worktree::Error;
+use weir_history::Conflict;
+use weir_worktree::{Error, Warning, WarningKind, list_paths};
 
+use crate::operations::status::ConflictRecord;
 use crate::{ApiError, ErrorCode};
+
+const DAMAGE_HINT: &str =
+    "run `weir restore PATH`, or `weir commit --allow PATH` if the change is yours";
+const MOVE_HINT: &str = "take them with `weir commit --allow PATH`, or first commit the deletion with `weir commit OLD_PATH`";
+pub(crate) const FOREIGN_MOUNT_HINT: &str =
+    "add it to .weirignore, or give the sandbox a leaf of its own";
 
 impl From<Error> for ApiError {
     fn from(error: Error) -> Self {
@@ -13,54 +21,121 @@ impl From<Error> for ApiError {
             message: message.clone(),
             ..cause
         };
-        let escape_paths = |paths: &[Vec<u8>]| {
-            paths
-                .iter()
-                .map(|path| escape_path(path).into_owned())
-                .collect::<Vec<_>>()
-        };
         match error {
-            Error::NotAWorkingTree(_) => {
-                create_error(ErrorCode::NotARepository, "run the `weir clone` or `weir worktree add` that was interrupted again")
+            Error::NotAWorkingTree(_) => create_error(
+                ErrorCode::NotARepository,
+                "run the `weir clone` or `weir worktree` command that was interrupted again",
+            ),
+            Error::AlreadyExists(_) => {
+                create_error(ErrorCode::AlreadyExists, "name a new or empty directory")
             }
-            Error::AlreadyExists(_) => create_error(ErrorCode::AlreadyExists, "name a new or empty directory"),
-            Error::DamagedState(_) => {
-                create_error(ErrorCode::InvalidState, "run `weir worktree add DIR`, and copy your changes there")
-            }
+            Error::DamagedState(_) => create_error(
+                ErrorCode::InvalidState,
+                "run `weir worktree add DIR`, and copy your changes there",
+            ),
             Error::UncommittedChanges(paths) => create_error(
                 ErrorCode::UncommittedChanges,
-                "keep it with `weir commit -m MESSAGE`, or discard it with `weir restore PATH` (delete a new file)",
+                "keep it with `weir commit -m MESSAGE`, or discard it with `weir restore PATH` \
+                 (delete a new file)",
             )
             .with_detail("paths", escape_paths(&paths)),
-            Error::ConcurrentModification(_) => {
-                create_error(ErrorCode::UncommittedChanges, "stop what is writing to the working tree, and run the command again")
+            Error::ConcurrentModification(_) => create_error(
+                ErrorCode::UncommittedChanges,
+                "stop what is writing to the working tree, and run the command again",
+            ),
+            Error::UnresolvedConflicts(conflicts) => {
+                let records: Vec<_> = conflicts.iter().map(ConflictRecord::from).collect();
+                create_error(ErrorCode::MergeConflict, select_conflict_hint(&conflicts))
+                    .with_detail("conflicts", serde_json::json!(records))
             }
-            Error::ConflictMarkers(paths) => {
-                let conflicts = escape_paths(&paths).into_iter().map(|path| serde_json::json!({ "path": path, "kind": "content" }));
-                create_error(ErrorCode::MergeConflict, "remove the markers, then run `weir commit`; or run `weir merge --abort`")
-                    .with_detail("conflicts", conflicts.collect::<Vec<_>>())
-            }
-            Error::NothingToCommit => {
-                create_error(ErrorCode::NothingToCommit, "files that `.gitignore` or `.weirignore` match are left out; `weir push` sends earlier commits")
-            }
-            Error::PathNotFound(_) => create_error(ErrorCode::NotFound, "run `weir status` to list the changed files"),
-            Error::MergeInProgress(_) => {
-                create_error(ErrorCode::InvalidState, "finish the merge with `weir commit`, or run `weir merge --abort`")
-            }
-            Error::NoMergeInProgress => {
-                create_error(ErrorCode::InvalidState, "to undo a merge that is committed, run `weir checkout` with its parent")
-            }
-            Error::NoCommit => {
-                create_error(ErrorCode::InvalidState, "run `weir checkout REV`, or `weir commit -m MESSAGE` in a new repository")
-            }
+            Error::NoConflict(_) => create_error(
+                ErrorCode::NotFound,
+                "run `weir status` to list the conflicts",
+            ),
+            Error::Credentials(files) => create_error(
+                ErrorCode::CredentialsFound,
+                "every commit is replicated permanently. Remove them, add the file to \
+                 .weirignore, or pass `--allow PATH` if they are not secret",
+            )
+            .with_detail("paths", escape_paths(files.iter().map(|(path, _)| path))),
+            Error::PossiblyDamaged(paths) => create_error(ErrorCode::InvalidState, DAMAGE_HINT)
+                .with_detail("paths", escape_paths(&paths)),
+            Error::IgnoredAfterMove(paths) => create_error(ErrorCode::InvalidState, MOVE_HINT)
+                .with_detail("paths", escape_paths(&paths)),
+            Error::ForeignPath(_) => create_error(ErrorCode::Forbidden, FOREIGN_MOUNT_HINT),
+            Error::NothingToCommit => create_error(
+                ErrorCode::NothingToCommit,
+                "files that `.gitignore` or `.weirignore` match are left out; `weir push` sends \
+                 earlier commits",
+            ),
+            Error::PathNotFound(_) => create_error(
+                ErrorCode::NotFound,
+                "run `weir status` to list the changed files; `weir commit --allow PATH` takes \
+                 an ignored one",
+            ),
+            Error::MergeInProgress(_) => create_error(
+                ErrorCode::InvalidState,
+                "finish the merge with `weir commit`, or run `weir merge --abort`",
+            ),
+            Error::NoMergeInProgress => create_error(
+                ErrorCode::InvalidState,
+                "to undo a merge that is committed, run `weir checkout` with its parent",
+            ),
+            Error::NoCommit => create_error(
+                ErrorCode::InvalidState,
+                "run `weir checkout REV`, or `weir commit -m MESSAGE` in a new repository",
+            ),
             Error::Content { source, .. } => inherit_cause(source.into()),
             Error::UpdateUndone(cause) => inherit_cause((*cause).into()),
-            Error::UpdateIncomplete(cause) => inherit_cause((*cause).into())
-                .with_hint("fix the cause, then run `weir status`, which finishes the update"),
+            Error::UpdateIncomplete(cause) => inherit_cause((*cause).into()).with_hint(
+                "fix the cause, then run `weir status`, which finishes or undoes the update",
+            ),
             Error::Interrupted => ApiError::new(ErrorCode::Internal, message),
             Error::Io { source, .. } => inherit_cause(source.into()),
             Error::Format(cause) => cause.into(),
             Error::History(cause) => cause.into(),
+        }
+    }
+}
+
+fn escape_paths<'a>(paths: impl IntoIterator<Item = &'a Vec<u8>>) -> Vec<String> {
+    paths
+        .into_iter()
+        .map(|path| escape_path(path).into_owned())
+        .collect()
+}
+
+fn select_conflict_hint(conflicts: &[Conflict]) -> &'static str {
+    if conflicts.iter().all(|conflict| conflict.kind.has_markers()) {
+        "remove the markers, or run `weir resolve PATH` if they are intended; then run \
+         `weir commit`. Or run `weir merge --abort`"
+    } else {
+        "edit or delete each file, take a version with `weir restore PATH --from REV`, or keep it \
+         with `weir resolve PATH`; then run `weir commit`. Or run `weir merge --abort`"
+    }
+}
+
+/// Returns the notice for `warnings`, which are of one kind.
+pub(crate) fn format_warnings(warnings: &[Warning]) -> String {
+    let paths: Vec<_> = warnings
+        .iter()
+        .map(|warning| warning.path.clone())
+        .collect();
+    let paths = list_paths(&paths);
+    match warnings[0].kind {
+        WarningKind::Unreadable => {
+            format!("skipped untracked directories that cannot be read: {paths}")
+        }
+        WarningKind::Masked => format!("skipped files that a mount or a device hides: {paths}"),
+        WarningKind::PreviouslyIgnored => format!(
+            "skipped files that were ignored until an update changed the rules: {paths}. Delete \
+             or ignore them, or take them with `weir commit --allow PATH`"
+        ),
+        WarningKind::IgnoredAfterMove => {
+            format!("tracked files seem to have moved to ignored paths: {paths}; {MOVE_HINT}")
+        }
+        WarningKind::PossiblyDamaged => {
+            format!("a power loss or a failed write may have damaged {paths}; {DAMAGE_HINT}")
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind};
+use std::os::fd::IntoRawFd;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 
@@ -15,6 +16,15 @@ pub fn allow_absence<T>(result: io::Result<T>) -> io::Result<Option<T>> {
         }
         Err(error) => Err(error),
     }
+}
+
+/// Closes `file`, and returns the error of an earlier write that NFS or a quota reports only then.
+pub fn close_file(file: File) -> io::Result<()> {
+    // SAFETY: the descriptor is open, and nothing owns or uses it afterwards.
+    if unsafe { libc::close(file.into_raw_fd()) } != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    Ok(())
 }
 
 /// Makes the creations, renames and removals in the directory `path` durable.

@@ -5,7 +5,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use weir_format::path::is_within;
 use weir_history::{History, RecordSink};
+
+use crate::{Caller, Error, Result, Warning, WarningKind};
 
 /// How many files are processed between two progress reports.
 const PROGRESS_INTERVAL: u64 = 256;
@@ -17,8 +20,14 @@ pub struct Context<'a> {
     pub history: &'a History,
     /// Receives the artifacts of commits and merges.
     pub sink: &'a dyn RecordSink,
+    /// The process that asked for the command, if it is not this one.
+    pub caller: Option<&'a Caller>,
+    /// Paths at which the caller sees other files than this process. A command that would use one fails.
+    pub foreign_paths: &'a [Vec<u8>],
     /// Called from any thread with the finished and the total file count of a long step.
     pub progress: Option<&'a (dyn Fn(u64, u64) + Sync)>,
+    /// Receives each warning of a command that lists or commits changes. The caller must tell the user.
+    pub warnings: Option<&'a (dyn Fn(Warning) + Sync)>,
     /// Receives the duration of each stage.
     pub timings: Option<&'a StageTimings>,
 }
@@ -34,7 +43,41 @@ impl StageTimings {
     }
 }
 
-impl Context<'_> {
+impl<'a> Context<'a> {
+    /// Returns the context of a command of this process that reports nothing.
+    pub fn new(history: &'a History, sink: &'a dyn RecordSink) -> Self {
+        Self {
+            history,
+            sink,
+            caller: None,
+            foreign_paths: &[],
+            progress: None,
+            warnings: None,
+            timings: None,
+        }
+    }
+
+    /// Fails if `path` is at or below one of [`Self::foreign_paths`].
+    pub(crate) fn check_is_shared(&self, path: &[u8]) -> Result<()> {
+        match self
+            .foreign_paths
+            .iter()
+            .find(|foreign_path| is_within(path, foreign_path))
+        {
+            Some(foreign_path) => Err(Error::ForeignPath(foreign_path.clone())),
+            None => Ok(()),
+        }
+    }
+
+    pub(crate) fn warn(&self, kind: WarningKind, path: &[u8]) {
+        if let Some(report_warning) = self.warnings {
+            report_warning(Warning {
+                kind,
+                path: path.to_vec(),
+            });
+        }
+    }
+
     /// Runs `operation`, and adds its duration to `stage`.
     pub(crate) fn measure<T>(&self, stage: &'static str, operation: impl FnOnce() -> T) -> T {
         let start_time = Instant::now();

@@ -5,7 +5,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use weir_format::{FormatError, escape_path};
-use weir_history::HistoryError;
+use weir_history::{Conflict, HistoryError};
 
 /// How many paths an error message names.
 const LISTED_PATH_COUNT: usize = 5;
@@ -31,9 +31,24 @@ pub enum Error {
     /// Another process changed the path during the update.
     #[error("{} was modified during the update", escape_path(.0))]
     ConcurrentModification(Vec<u8>),
-    /// These conflicted files still have conflict markers.
-    #[error("conflict markers remain in {}", list_paths(.0))]
-    ConflictMarkers(Vec<Vec<u8>>),
+    /// These conflicts of the pending merge are not resolved.
+    #[error("{}", describe_conflicts(.0))]
+    UnresolvedConflicts(Vec<Conflict>),
+    /// The pending merge has no conflict at or below the path.
+    #[error("the merge has no conflict in {}", if .0.is_empty() { ".".into() } else { escape_path(.0) })]
+    NoConflict(Vec<u8>),
+    /// These files hold credentials that the repository does not. Each path comes with a description of one.
+    #[error("the commit would publish credentials: {}", describe_credentials(.0))]
+    Credentials(Vec<(Vec<u8>, &'static str)>),
+    /// A lost write may be the cause of the changes at these paths.
+    #[error("a power loss or a failed write may have damaged {}", list_paths(.0))]
+    PossiblyDamaged(Vec<Vec<u8>>),
+    /// The commit deletes tracked files that seem to have moved to these ignored paths.
+    #[error("the commit would drop tracked files that are ignored at their new path: {}", list_paths(.0))]
+    IgnoredAfterMove(Vec<Vec<u8>>),
+    /// The command would use this one of [`crate::Context::foreign_paths`].
+    #[error("{} is mounted differently for this command and for the daemon", escape_path(.0))]
+    ForeignPath(Vec<u8>),
     /// The tree, or the named part of it, equals the checked-out manifest.
     #[error("nothing to commit")]
     NothingToCommit,
@@ -84,13 +99,46 @@ pub enum Error {
     History(#[from] HistoryError),
 }
 
-fn list_paths(paths: &[Vec<u8>]) -> String {
-    let listed: Vec<_> = paths
+/// Names the first few of `paths`, and counts the others.
+pub fn list_paths(paths: &[Vec<u8>]) -> String {
+    format_list(paths, |path| escape_path(path).into_owned())
+}
+
+fn describe_credentials(files: &[(Vec<u8>, &str)]) -> String {
+    format_list(files, |(path, description)| {
+        format!("{} has {description}", escape_path(path))
+    })
+}
+
+fn describe_conflicts(conflicts: &[Conflict]) -> String {
+    let (marked, unmarked): (Vec<_>, Vec<_>) = conflicts
+        .iter()
+        .partition(|conflict| conflict.kind.has_markers());
+    let mut clauses = Vec::new();
+    if !marked.is_empty() {
+        let paths = format_list(&marked, |conflict| escape_path(&conflict.path).into_owned());
+        clauses.push(format!("conflict markers remain in {paths}"));
+    }
+    if !unmarked.is_empty() {
+        let paths = format_list(&unmarked, |conflict| {
+            format!(
+                "{} ({})",
+                escape_path(&conflict.path),
+                conflict.kind.as_str()
+            )
+        });
+        clauses.push(format!("unresolved conflicts remain in {paths}"));
+    }
+    clauses.join("; ")
+}
+
+fn format_list<Item>(items: &[Item], format_item: impl Fn(&Item) -> String) -> String {
+    let listed: Vec<_> = items
         .iter()
         .take(LISTED_PATH_COUNT)
-        .map(|path| escape_path(path))
+        .map(format_item)
         .collect();
-    match paths.len() - listed.len() {
+    match items.len() - listed.len() {
         0 => listed.join(", "),
         unlisted_count => format!("{} and {unlisted_count} more", listed.join(", ")),
     }
@@ -109,15 +157,27 @@ pub(crate) trait IoContext<T>: Sized {
 impl<T, E: Into<io::Error>> IoContext<T> for Result<T, E> {
     #[inline]
     fn in_operation(self, operation: &'static str, path: &[u8]) -> Result<T> {
-        self.map_err(|source| Error::Io {
-            operation,
-            path: path.to_vec(),
-            source: source.into(),
-        })
+        self.map_err(|source| Error::from_io(operation, path, source))
     }
 }
 
 impl Error {
+    pub(crate) fn from_io(
+        operation: &'static str,
+        path: &[u8],
+        source: impl Into<io::Error>,
+    ) -> Self {
+        Self::Io {
+            operation,
+            path: path.to_vec(),
+            source: source.into(),
+        }
+    }
+
+    pub(crate) fn is_permission_denied(&self) -> bool {
+        matches!(self, Self::Io { source, .. } if source.kind() == io::ErrorKind::PermissionDenied)
+    }
+
     /// Wraps a failure to read the stored content of `path`.
     pub(crate) fn from_content(path: &[u8], source: HistoryError) -> Self {
         Self::Content {

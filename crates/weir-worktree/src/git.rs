@@ -1,10 +1,11 @@
-//! What a working tree reads of git's files: the ignore rules that are in no `.gitignore`.
+//! Lets git work in the same directory: reads its ignore rules that are in no `.gitignore`, and keeps it from
+//! deleting weir's state.
 
 use std::ffi::OsStr;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
 
 use gix_config::Source;
@@ -28,6 +29,39 @@ pub(crate) fn read_global_excludes(tree_root: &Path) -> Result<String> {
         None => Vec::new(),
     };
     Ok(String::from_utf8_lossy(&normalize_encoding(&text)).into_owned())
+}
+
+/// Returns the content of `info/exclude` of the git working tree at `directory`.
+pub(crate) fn read_local_excludes(directory: &Path) -> Result<Vec<u8>> {
+    let path = find_common_directory(directory)?.join("info/exclude");
+    Ok(read_optional_file(&path)?.unwrap_or_default())
+}
+
+/// Keeps `git clean -fdx` and `git stash --all` from deleting `.weir`, which holds unpushed commits.
+///
+/// They skip a directory that has a repository of its own. If `.weir/.git` is a symlink to the enclosing repository's
+/// git directory, they take it for one, and `git add` and `git status` do not.
+pub(crate) fn protect_metadata_directory(tree_root: &Path) -> Result<()> {
+    // Without a repository, `git init` is most likely to run in the root.
+    let mut target = PathBuf::from("../.git");
+    for (depth, directory) in tree_root.ancestors().enumerate() {
+        let path = directory.join(".git");
+        if let Some(metadata) = allow_absence(fs::metadata(&path)).at_path("stat", &path)? {
+            target = if metadata.is_dir() {
+                PathBuf::from("../".repeat(depth + 1) + ".git")
+            } else {
+                find_git_directory(directory)?
+            };
+            break;
+        }
+    }
+    let link = tree_root.join(".weir/.git");
+    match allow_absence(fs::read_link(&link)).at_path("read symlink", &link)? {
+        Some(current_target) if current_target == target => return Ok(()),
+        Some(_) => fs::remove_file(&link).at_path("delete", &link)?,
+        None => {}
+    }
+    symlink(target, &link).at_path("create symlink", &link)
 }
 
 fn find_configured_excludes_file(tree_root: &Path) -> Result<Option<PathBuf>> {
@@ -74,7 +108,7 @@ fn find_configured_excludes_file(tree_root: &Path) -> Result<Option<PathBuf>> {
 }
 
 /// Returns the git directory of a git working tree at `directory`. It need not exist.
-pub(crate) fn find_git_directory(directory: &Path) -> Result<PathBuf> {
+fn find_git_directory(directory: &Path) -> Result<PathBuf> {
     let path = directory.join(".git");
     let text = read_optional_file(&path)?.unwrap_or_default();
     Ok(match text.strip_prefix(b"gitdir: ") {

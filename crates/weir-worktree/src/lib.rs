@@ -5,13 +5,13 @@
 //! use weir_worktree::{CheckoutRequest, CommitRequest, Context, Description, Options, WorkingTree};
 //!
 //! let (repository, history) = MemoryRepository::create_with_history();
-//! let context = Context { history: &history, sink: &*repository, progress: None, timings: None };
+//! let context = Context::new(&history, &*repository);
 //! let (first_root, second_root) = (tempfile::tempdir()?, tempfile::tempdir()?);
 //!
 //! let first_tree = WorkingTree::create(first_root.path(), "main", Options::default())?;
 //! std::fs::write(first_root.path().join("README"), "hello\n")?;
 //! let description = Description { author: "agent-1", message: "Add a README", time_microseconds: 0 };
-//! let commit = first_tree.commit(context, CommitRequest { description, branch: None, paths: &[] })?;
+//! let commit = first_tree.commit(context, CommitRequest::new(description))?;
 //!
 //! let second_tree = WorkingTree::create(second_root.path(), "main", Options::default())?;
 //! second_tree.checkout(context, CheckoutRequest { id: commit.id, branch: None, force: false })?;
@@ -24,6 +24,7 @@
 mod caller;
 mod commands;
 mod context;
+mod credentials;
 mod disk;
 mod error;
 mod flush;
@@ -31,14 +32,17 @@ mod frame;
 mod git;
 mod index;
 mod journal;
+mod links;
 mod maintenance;
 mod open_tree;
+mod removal;
 mod scan;
 mod state_directory;
 mod system;
 #[cfg(test)]
 mod tests;
 mod update;
+mod warning;
 mod working_tree;
 
 pub use caller::Caller;
@@ -47,8 +51,11 @@ pub use commands::{
     MergeRequest, PathChange, Status,
 };
 pub use context::{Context, StageTimings};
-pub use error::{Error, Result};
+pub use error::{Error, Result, list_paths};
 pub use journal::{PendingMerge, TreeState};
+pub use links::{TreeRegistry, find_linked_leaf};
+pub use removal::{NestedContent, is_partly_removed, remove_tree};
 pub use update::REPAIR_REPORT_PATH;
 pub use update::StagedCheckout;
+pub use warning::{Warning, WarningKind};
 pub use working_tree::{Options, WorkingTree};

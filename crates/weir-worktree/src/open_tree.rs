@@ -8,9 +8,10 @@ use weir_history::{Change, History};
 
 use crate::disk::{Disk, Fingerprint};
 use crate::flush::UnsyncedFiles;
+use crate::git::{protect_metadata_directory, read_global_excludes};
 use crate::index::StatCache;
 use crate::journal::{Journal, Readiness, TreeState};
-use crate::scan::{ChangeDetector, Scanner, create_change_detector};
+use crate::scan::{ChangeDetector, IgnoreExceptions, Scanner, create_change_detector};
 use crate::state_directory::StateDirectory;
 use crate::system::System;
 use crate::update::{recover, remove_abandoned_staging_directory};
@@ -23,6 +24,9 @@ pub(crate) struct OpenTree {
     pub(crate) journal: Journal,
     pub(crate) cache: StatCache,
     pub(crate) detector: Box<dyn ChangeDetector>,
+    pub exceptions: IgnoreExceptions,
+    /// Those of the last caller, which background scans also use.
+    global_excludes: String,
     pub(crate) unsynced_files: UnsyncedFiles,
 }
 
@@ -40,13 +44,20 @@ impl OpenTree {
     ) -> Result<Self> {
         let state_directory = StateDirectory::open(root_path, system)?;
         let journal = Journal::open(&state_directory.path, system)?;
+        let mut disk = Disk::open(root_path, system)?;
+        disk.examine_upper_layer(journal.as_fd());
         remove_abandoned_staging_directory(root_path);
+        if let Err(error) = protect_metadata_directory(root_path) {
+            tracing::warn!(%error, "`git clean` may delete .weir");
+        }
         Ok(Self {
             options,
-            disk: Arc::new(Disk::open(root_path, system)?),
+            disk: Arc::new(disk),
             journal,
             cache: StatCache::load(&state_directory.path),
             detector: create_change_detector(options.background, system),
+            exceptions: IgnoreExceptions::load(&state_directory.path)?,
+            global_excludes: String::new(),
             unsynced_files: UnsyncedFiles::default(),
             state_directory,
         })
@@ -58,7 +69,7 @@ impl OpenTree {
         if self.journal.readiness() == Readiness::Stale || self.state_directory.is_replaced()? {
             *self = Self::open(&self.disk.root_path, self.options, self.disk.system)?;
         }
-        if self.journal.readiness() == Readiness::NeedsRecovery {
+        if self.journal.readiness() != Readiness::Ready {
             recover(self, context)?;
         }
         Ok(())
@@ -68,11 +79,28 @@ impl OpenTree {
         self.journal.state()
     }
 
+    /// Makes scans apply the global excludes of the caller of `context`.
+    pub(crate) fn load_global_excludes(&mut self, context: Context<'_>) -> Result<()> {
+        let text = match context
+            .caller
+            .and_then(|caller| caller.global_excludes.clone())
+        {
+            Some(text) => text,
+            None => read_global_excludes(&self.disk.root_path)?,
+        };
+        if text != self.global_excludes {
+            self.global_excludes = text;
+            self.detector.mark_dirty(b"");
+        }
+        Ok(())
+    }
+
     /// Returns a scanner, and the detector that can narrow its scan.
     pub(crate) fn create_scanner(&mut self) -> (Scanner<'_>, &mut dyn ChangeDetector) {
         let scanner = Scanner {
             disk: &self.disk,
             index: self.cache.index(),
+            global_excludes: &self.global_excludes,
             should_stop: None,
         };
         (scanner, &mut *self.detector)

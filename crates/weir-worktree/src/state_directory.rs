@@ -1,12 +1,14 @@
 //! The directory that holds a working tree's journal and stat cache.
 
 use std::fs::{self, File};
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{Timespec, Timestamps, UTIME_NOW};
+use rustix::fs::{AtFlags, Timespec, Timestamps, UTIME_NOW};
+use rustix::io::Errno;
 use weir_os::files::{allow_absence, sync_directory};
 
 use crate::disk::Timestamp;
@@ -17,6 +19,12 @@ use crate::{Error, Result};
 /// Where the state lives, relative to the root.
 pub(crate) const STATE_DIRECTORY: &str = ".weir/worktree";
 
+/// An empty directory, which `cp -al` cannot share. Its mtime identifies the last finished update, and its ctime is
+/// the end of that update. Unlike the journal's data, that reaches the disk no later than the agent's next deletion.
+const END_MARKER: &str = "update-end";
+/// The year 1980, which every file system can store.
+const FIRST_TAG_SECONDS: i64 = 315_619_200;
+
 const NOW: Timespec = Timespec {
     tv_sec: 0,
     tv_nsec: UTIME_NOW,
@@ -25,6 +33,24 @@ const BOTH_NOW: Timestamps = Timestamps {
     last_access: NOW,
     last_modification: NOW,
 };
+
+/// Tells an update from the one before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct UpdateTag(pub u32);
+
+impl UpdateTag {
+    /// A tag that [`Self::generate`] never returns.
+    pub(crate) const UNKNOWN: Self = Self(u32::MAX);
+
+    pub(crate) fn generate() -> Self {
+        Self(RandomState::new().hash_one(()) as u32 >> 3)
+    }
+
+    /// Returns a past time that survives the 2 s granularity of FAT.
+    fn to_seconds(self) -> i64 {
+        FIRST_TAG_SECONDS + 2 * i64::from(self.0)
+    }
+}
 
 pub(crate) struct StateDirectory {
     pub(crate) path: PathBuf,
@@ -70,6 +96,39 @@ impl StateDirectory {
         let opened = self.file.metadata().at_path("stat", &self.path)?;
         let current = allow_absence(fs::metadata(&self.path)).at_path("stat", &self.path)?;
         Ok(current.map(get_identity) != Some(get_identity(opened)))
+    }
+
+    /// Records that the update with `tag` has written all its files, and returns the time.
+    pub(crate) fn mark_update_end(&self, tag: UpdateTag) -> Result<Timestamp> {
+        let times = Timestamps {
+            last_access: NOW,
+            last_modification: Timespec {
+                tv_sec: tag.to_seconds(),
+                tv_nsec: 0,
+            },
+        };
+        let set_times =
+            || rustix::fs::utimensat(&self.file, END_MARKER, &times, AtFlags::SYMLINK_NOFOLLOW);
+        match set_times() {
+            Err(Errno::NOENT) => {
+                rustix::fs::mkdirat(&self.file, END_MARKER, 0o777.into()).and_then(|()| set_times())
+            }
+            result => result,
+        }
+        .at_path("record the end of the update in", &self.path)?;
+        self.read_clock()
+    }
+
+    /// Returns when the update with `tag` ended, if it has.
+    pub(crate) fn read_update_end(&self, tag: UpdateTag) -> Result<Option<Timestamp>> {
+        let stat = self
+            .system
+            .stat_at(self.file.as_fd(), END_MARKER.as_bytes())
+            .at_path("stat", &self.path.join(END_MARKER))?;
+        let expected_time = Timestamp::from(tag.to_seconds()) * 1_000_000_000;
+        Ok(stat
+            .filter(|stat| stat.modified == expected_time)
+            .map(|stat| stat.changed))
     }
 
     /// Reads the clock that the file system stamps files with, which on a network file system is the server's.

@@ -9,9 +9,10 @@ use rustix::fs::inotify::{self, WatchFlags};
 use rustix::fs::{AtFlags, OFlags, RenameFlags, Timestamps};
 use rustix::io::{Errno, Result};
 use weir_format::limits::MAX_WORKING_TREE_THREAD_COUNT;
+use weir_os::files::allow_absence;
 use weir_os::threads::get_core_count;
 
-use crate::disk::FileStat;
+use crate::disk::{FileStat, FileSystem, read_superblock_id};
 
 /// The operating system of a working tree. Tests simulate one that is killed, loses power or has a coarse clock.
 pub(crate) trait System: Sync {
@@ -49,6 +50,11 @@ pub(crate) trait System: Sync {
     /// Returns bytes that differ after each boot.
     fn read_boot_id(&self) -> io::Result<Vec<u8>>;
 
+    /// See [`read_superblock_id`].
+    fn read_superblock_id(&self, device: u64) -> Option<u64>;
+
+    fn read_file_system(&self, file: BorrowedFd<'_>) -> Result<FileSystem>;
+
     /// Watches the inode of the open file or directory `target`, and returns the watch descriptor.
     fn add_watch(
         &self,
@@ -57,8 +63,11 @@ pub(crate) trait System: Sync {
         flags: WatchFlags,
     ) -> Result<i32>;
 
-    /// Opens the file that holds the user's limit of inotify watches.
-    fn open_watch_limit_file(&self) -> io::Result<File>;
+    /// Returns the user's limit of inotify watches.
+    fn read_watch_limit(&self) -> io::Result<usize>;
+
+    /// Opens files that processes in other containers of this kernel can open too, and so lock against each other.
+    fn open_shared_files(&self) -> io::Result<Vec<File>>;
 
     /// Returns how many threads one command may use.
     fn get_max_thread_count(&self) -> usize;
@@ -134,6 +143,14 @@ impl System for Linux {
         std::fs::read("/proc/sys/kernel/random/boot_id")
     }
 
+    fn read_superblock_id(&self, device: u64) -> Option<u64> {
+        read_superblock_id(device)
+    }
+
+    fn read_file_system(&self, file: BorrowedFd<'_>) -> Result<FileSystem> {
+        FileSystem::read(file)
+    }
+
     fn add_watch(
         &self,
         inotify: BorrowedFd<'_>,
@@ -144,8 +161,19 @@ impl System for Linux {
         inotify::add_watch(inotify, path, flags)
     }
 
-    fn open_watch_limit_file(&self) -> io::Result<File> {
-        File::open("/proc/sys/fs/inotify/max_user_watches")
+    fn read_watch_limit(&self) -> io::Result<usize> {
+        let text = std::fs::read_to_string("/proc/sys/fs/inotify/max_user_watches")?;
+        text.trim().parse().map_err(io::Error::other)
+    }
+
+    /// Each mount of `/proc` has its own inodes, but a namespace has one. Containers nearly always share the user
+    /// namespace, in which watches are counted, or the time namespace.
+    fn open_shared_files(&self) -> io::Result<Vec<File>> {
+        let mut files = Vec::new();
+        for path in ["/proc/self/ns/user", "/proc/self/ns/time"] {
+            files.extend(allow_absence(File::open(path))?);
+        }
+        Ok(files)
     }
 
     fn get_max_thread_count(&self) -> usize {

@@ -8,7 +8,8 @@ use std::thread::{self, JoinHandle};
 
 use parking_lot::{Condvar, Mutex};
 use weir_format::{Id, validate_path};
-use weir_history::Change;
+use weir_history::{Change, Conflict};
+use weir_os::files::allow_absence;
 
 use crate::disk::open_file;
 use crate::error::IoContext;
@@ -57,7 +58,7 @@ impl Shared {
         let Some(job) = FlushJob::begin(&mut self.tree.lock()) else {
             return Ok(());
         };
-        let result = job.run(|| match *self.schedule.lock() {
+        let outcome = job.run(|| match *self.schedule.lock() {
             Schedule {
                 is_discarded: true, ..
             } => FlushPriority::Canceled,
@@ -65,8 +66,8 @@ impl Shared {
                 is_stopping: true, ..
             } => FlushPriority::Awaited,
             _ => FlushPriority::Background,
-        });
-        job.finish(&mut self.tree.lock(), result)
+        })?;
+        job.finish(&mut self.tree.lock(), outcome)
     }
 }
 
@@ -78,8 +79,10 @@ impl WorkingTree {
     }
 
     /// Whether `root` is the root of a working tree.
-    pub fn exists(root: &Path) -> bool {
-        root.join(STATE_DIRECTORY).is_dir()
+    pub fn exists(root: &Path) -> Result<bool> {
+        let path = root.join(STATE_DIRECTORY);
+        let metadata = allow_absence(path.metadata()).at_path("stat", &path)?;
+        Ok(metadata.is_some_and(|metadata| metadata.is_dir()))
     }
 
     /// Loads the state and the stat cache of the working tree at `root`.
@@ -110,7 +113,7 @@ impl WorkingTree {
         self.run_command(context, |tree| Ok(tree.state().clone()))
     }
 
-    /// Returns how many files were rewritten after a power loss, with no commit between that and the start of the
+    /// Returns how many files were repaired after a lost write, with no commit between that and the start of the
     /// last command. The caller must tell the user. [`crate::REPAIR_REPORT_PATH`] lists them.
     pub fn get_repaired_file_count(&self) -> usize {
         self.shared.repaired_file_count.load(Ordering::Relaxed)
@@ -118,13 +121,13 @@ impl WorkingTree {
 
     /// Returns what is checked out and how the files differ from it.
     pub fn get_status(&self, context: Context<'_>) -> Result<Status> {
-        self.run_command(context, commands::get_status)
+        self.run_command(context, |tree| commands::get_status(tree, context))
     }
 
     /// Returns the changes in `paths`, or in the whole tree if there are none, with the ids that a commit would
     /// give them. The new content is not stored: [`Self::open_file`] reads it.
     pub fn list_changes(&self, context: Context<'_>, paths: &[Vec<u8>]) -> Result<Vec<Change>> {
-        self.run_command(context, |tree| commands::list_changes(tree, paths))
+        self.run_command(context, |tree| commands::list_changes(tree, context, paths))
     }
 
     /// Opens the content of the file, or the target of the symlink, at `path`. No symlink is followed.
@@ -145,9 +148,10 @@ impl WorkingTree {
         &self,
         context: Context<'_>,
         paths: &[Vec<u8>],
+        allowed_paths: &[Vec<u8>],
     ) -> Result<Vec<PathChange>> {
         self.run_command(context, |tree| {
-            commands::preview_commit(tree, context, paths)
+            commands::preview_commit(tree, context, paths, allowed_paths)
         })
     }
 
@@ -190,13 +194,31 @@ impl WorkingTree {
         })
     }
 
+    /// Returns the conflicts that keep the pending merge from being committed. One with markers is resolved by removing
+    /// them, any other by changing its file, and each by [`Self::resolve_conflicts`].
+    pub fn list_unresolved_conflicts(&self, context: Context<'_>) -> Result<Vec<Conflict>> {
+        self.run_command(context, |tree| {
+            commands::list_unresolved_conflicts(tree, context.history)
+        })
+    }
+
+    /// Durably marks the conflicts at and below `paths` as resolved, and returns their paths.
+    /// A file that may have markers must be named itself.
+    pub fn resolve_conflicts(
+        &self,
+        context: Context<'_>,
+        paths: &[Vec<u8>],
+    ) -> Result<Vec<Vec<u8>>> {
+        self.run_command(context, |tree| commands::resolve_conflicts(tree, paths))
+    }
+
     /// Resets the files that the pending merge changed, and returns how many were written or deleted.
     pub fn abort_merge(&self, context: Context<'_>) -> Result<usize> {
         self.run_command(context, |tree| commands::abort_merge(tree, context))
     }
 
-    /// Resets `paths` to their state in `source`, or in the checked-out manifest, and returns how many files were
-    /// written or deleted. An untracked file is overwritten only if it is named itself.
+    /// Resets `paths` to their state in `source`, or else in the pending merge's result or the checked-out manifest, and
+    /// returns how many files were written or deleted. An untracked file is overwritten only if it is named itself.
     pub fn restore(
         &self,
         context: Context<'_>,

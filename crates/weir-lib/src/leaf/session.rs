@@ -1,20 +1,23 @@
 //! One command's view of a leaf.
 
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 use std::sync::OnceLock;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use weir_format::{Id, escape_path, validate_path};
 use weir_history::RecordSink;
-use weir_worktree::{REPAIR_REPORT_PATH, StageTimings, TreeState, WorkingTree};
+use weir_worktree::{REPAIR_REPORT_PATH, StageTimings, TreeState, Warning, WorkingTree};
 
 use super::{Leaf, OutboxSink};
 use crate::context::Context;
 use crate::progress::Progress;
 use crate::records::to_microseconds;
 use crate::text::format_count;
+use crate::worktree_errors::{FOREIGN_MOUNT_HINT, format_warnings};
 use crate::{ApiError, ApiResult, ErrorCode, LocalPath, Queries, Timings};
 
 /// An open leaf, and the working tree that a command runs in.
@@ -25,8 +28,10 @@ pub struct Session<'a> {
     /// Receives the command's new artifacts.
     pub sink: OutboxSink<'a>,
     tree_timings: StageTimings,
-    /// How many files were rewritten after a power loss, once the user has been told.
+    /// How many files were repaired, once the user has been told.
     repaired_file_count: OnceLock<usize>,
+    /// The working tree's warnings that the user has been told.
+    warnings: Mutex<BTreeSet<Warning>>,
 }
 
 impl<'a> Session<'a> {
@@ -38,6 +43,7 @@ impl<'a> Session<'a> {
             sink: OutboxSink::new(leaf),
             tree_timings: StageTimings::default(),
             repaired_file_count: OnceLock::new(),
+            warnings: Mutex::default(),
         }
     }
 
@@ -49,10 +55,15 @@ impl<'a> Session<'a> {
         operation: impl FnOnce(&WorkingTree, weir_worktree::Context<'_>) -> weir_worktree::Result<T>,
     ) -> ApiResult<T> {
         let foreign_mounts = context.get_caller().check_tree_access(self.tree_root)?;
+        let foreign_paths: Vec<_> = foreign_mounts
+            .iter()
+            .map(|path| path.as_os_str().as_bytes().to_vec())
+            .collect();
         self.run_on_tree(context, progress_label, |tree, tree_context| {
-            if let Some(path) = foreign_mounts.first() {
-                return Err(build_foreign_mount_error(&self.tree_root.join(path)));
-            }
+            let tree_context = weir_worktree::Context {
+                foreign_paths: &foreign_paths,
+                ..tree_context
+            };
             Ok(operation(tree, tree_context)?)
         })
     }
@@ -79,19 +90,30 @@ impl<'a> Session<'a> {
         let tree = self.leaf.trees.open_tree(self.tree_root)?;
         let progress = Progress::start(context, progress_label);
         let update_progress = |done_count, total_count| progress.update(done_count, total_count);
+        let new_warnings = Mutex::new(Vec::new());
+        let record_warning = |warning: Warning| {
+            if self.warnings.lock().insert(warning.clone()) {
+                new_warnings.lock().push(warning);
+            }
+        };
         let tree_context = weir_worktree::Context {
-            history: self.leaf.queries.history(),
-            sink: &self.sink,
+            caller: Some(&context.environment.tree_caller),
+            warnings: Some(&record_warning),
             progress: Some(&update_progress),
             timings: Some(&self.tree_timings),
+            ..weir_worktree::Context::new(self.leaf.queries.history(), &self.sink)
         };
         let result = operation(&tree, tree_context);
         drop(progress);
+        let mut new_warnings = new_warnings.into_inner();
+        new_warnings.sort();
+        for warnings in new_warnings.chunk_by(|left, right| left.kind == right.kind) {
+            context.report_notice(&format_warnings(warnings));
+        }
         let file_count = tree.get_repaired_file_count();
         if file_count > 0 && self.repaired_file_count.set(file_count).is_ok() {
             context.report_notice(&format!(
-                "{} repaired after a power loss, listed in {}. If you had just deleted, truncated or \
-                 reverted one of them, do that again",
+                "{} repaired after a power loss or a failed write, listed in {}",
                 format_count(file_count, "file"),
                 self.tree_root.join(REPAIR_REPORT_PATH).display(),
             ));
@@ -99,9 +121,14 @@ impl<'a> Session<'a> {
         result
     }
 
-    /// Returns how many files were rewritten after a power loss, since the last commit before this command.
+    /// Returns how many files were repaired, since the last commit before this command.
     pub fn get_repaired_file_count(&self) -> usize {
         self.repaired_file_count.get().copied().unwrap_or(0)
+    }
+
+    /// Returns the working tree's warnings so far, by kind and path.
+    pub fn list_warnings(&self) -> Vec<Warning> {
+        self.warnings.lock().iter().cloned().collect()
     }
 
     /// Returns the timings of `stages`, and of the working tree's stages so far.
@@ -176,10 +203,15 @@ impl<'a> Session<'a> {
         ))
     }
 
-    /// Converts arguments to paths from the tree's root. An empty list stands for the whole tree.
-    pub fn to_tree_paths(&self, paths: &[LocalPath], context: &Context) -> ApiResult<Vec<Vec<u8>>> {
+    /// Converts arguments to paths from the tree's root, which is itself the empty path.
+    pub fn convert_paths(&self, paths: &[LocalPath], context: &Context) -> ApiResult<Vec<Vec<u8>>> {
         let convert = |path: &LocalPath| to_tree_path(self.tree_root, &context.resolve_path(path));
-        let tree_paths = paths.iter().map(convert).collect::<ApiResult<Vec<_>>>()?;
+        paths.iter().map(convert).collect()
+    }
+
+    /// As [`Self::convert_paths`], but an empty list stands for the whole tree.
+    pub fn to_tree_paths(&self, paths: &[LocalPath], context: &Context) -> ApiResult<Vec<Vec<u8>>> {
+        let tree_paths = self.convert_paths(paths, context)?;
         Ok(if tree_paths.iter().any(Vec::is_empty) {
             Vec::new()
         } else {
@@ -191,8 +223,7 @@ impl<'a> Session<'a> {
 fn build_foreign_mount_error(path: &Path) -> ApiError {
     let path = path.display();
     let message = format!("{path} is mounted differently for this command and for the daemon");
-    ApiError::new(ErrorCode::Forbidden, message)
-        .with_hint("add it to .weirignore, or give the sandbox a leaf of its own")
+    ApiError::new(ErrorCode::Forbidden, message).with_hint(FOREIGN_MOUNT_HINT)
 }
 
 /// Returns the absolute `path` relative to `tree_root`. Symlinks are followed only on the way to the root: inside

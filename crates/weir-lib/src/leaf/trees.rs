@@ -4,16 +4,21 @@ use std::collections::HashMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use weir_node::LEAF_DIRECTORY;
-use weir_worktree::{Options, WorkingTree};
+use weir_worktree::{Options, TreeRegistry, WorkingTree, find_linked_leaf};
 
 use crate::ApiResult;
 use crate::error::PathContext;
 use crate::location::FileIdentity;
 
-/// Opens each working tree once, on first use, and keeps its stat cache and watcher.
+/// How many file descriptors an open tree holds.
+const DESCRIPTORS_PER_TREE: u64 = 9;
+
+/// Opens each working tree on first use, and keeps the stat caches and watchers of the most recently used ones.
 ///
 /// The key is the inode of the tree's metadata directory. So a tree that is deleted and created again gets a
 /// new handle, and a tree that is moved never has two.
@@ -26,8 +31,15 @@ pub struct TreeCache {
 struct OpenTree {
     root: PathBuf,
     tree: Arc<WorkingTree>,
+    last_use_time: Instant,
     /// Keeps the inode number from being reused.
     _metadata_directory: File,
+}
+
+impl OpenTree {
+    fn is_idle(&self) -> bool {
+        Arc::strong_count(&self.tree) == 1
+    }
 }
 
 impl TreeCache {
@@ -45,27 +57,75 @@ impl TreeCache {
         let identity = FileIdentity::from(metadata_directory.metadata().with_path(&path)?);
         let entry = self.entries.lock().entry(identity).or_default().clone();
         let mut entry = entry.lock();
-        if let Some(open_tree) = entry.as_ref().filter(|open_tree| open_tree.root == root) {
+        if let Some(open_tree) = entry.as_mut().filter(|open_tree| open_tree.root == root) {
+            open_tree.last_use_time = Instant::now();
             return Ok(open_tree.tree.clone());
         }
         *entry = None;
+        self.release_least_recently_used();
+        // A tree that was moved or copied, or that an earlier release made, gets the links that it lacks.
+        if let Some(leaf_directory) = find_linked_leaf(root)?
+            && let Err(error) = TreeRegistry::new(&leaf_directory).link_tree(root)
+        {
+            tracing::info!(%error, "cannot register the working tree");
+        }
         let tree = Arc::new(WorkingTree::open(root, self.options)?);
         *entry = Some(OpenTree {
             root: root.to_owned(),
             tree: tree.clone(),
+            last_use_time: Instant::now(),
             _metadata_directory: metadata_directory,
         });
         Ok(tree)
     }
 
+    /// Closes idle trees until one more fits in half of the descriptor limit. Commands and the store need the rest.
+    fn release_least_recently_used(&self) {
+        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let max_count = (descriptor_limit / 2 / DESCRIPTORS_PER_TREE) as usize;
+        let entries: Vec<_> = self.entries.lock().values().cloned().collect();
+        let mut open_count = 0_usize;
+        let mut idle_entries = Vec::new();
+        for entry in &entries {
+            // A locked entry, such as the caller's, is being opened or used.
+            match entry.try_lock().as_deref() {
+                Some(None) => continue,
+                Some(Some(open_tree)) if open_tree.is_idle() => {
+                    idle_entries.push((open_tree.last_use_time, entry))
+                }
+                _ => {}
+            }
+            open_count += 1;
+        }
+        idle_entries.sort_by_key(|&(last_use_time, _)| last_use_time);
+        for (_, entry) in idle_entries
+            .into_iter()
+            .take(open_count.saturating_sub(max_count))
+        {
+            // The lock is held until the files are synced, so that the tree never has two handles.
+            if let Some(mut entry) = entry.try_lock() {
+                entry.take_if(|open_tree| open_tree.is_idle());
+            }
+        }
+    }
+
+    /// Closes the tree at `root` without syncing its files, which are about to be deleted.
+    pub fn discard_tree(&self, root: &Path) {
+        self.discard_trees(|_, open_tree| open_tree.root == root);
+    }
+
     /// Closes the trees that have been deleted or moved.
     pub fn release_deleted(&self) {
+        self.discard_trees(|identity, open_tree| {
+            identity.is_replaced(&open_tree.root.join(LEAF_DIRECTORY))
+        });
+    }
+
+    fn discard_trees(&self, should_discard: impl Fn(FileIdentity, &OpenTree) -> bool) {
         let entries: Vec<_> = self.entries.lock().clone().into_iter().collect();
         for (identity, entry) in entries {
             if let Some(mut entry) = entry.try_lock() {
-                let released = entry.take_if(|open_tree| {
-                    identity.is_replaced(&open_tree.root.join(LEAF_DIRECTORY))
-                });
+                let released = entry.take_if(|open_tree| should_discard(identity, open_tree));
                 if let Some(open_tree) = released {
                     open_tree.tree.discard();
                 }

@@ -115,7 +115,7 @@ fn build_config(options: &CloneOptions, context: &Context) -> ApiResult<ClientCo
 }
 
 fn create_leaf(location: &Location, config: &ClientConfig) -> ApiResult<()> {
-    if !WorkingTree::exists(&location.tree_root) {
+    if !WorkingTree::exists(&location.tree_root)? {
         WorkingTree::create(
             &location.tree_root,
             select_branch(&config.scope),

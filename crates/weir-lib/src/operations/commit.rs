@@ -46,8 +46,9 @@ impl Operation for PreviewCommitRequest {
             }
         }
         let paths = session.to_tree_paths(&request.paths, context)?;
+        let allowed_paths = session.convert_paths(&request.allowed_paths, context)?;
         let changes = session.use_tree(context, "Reading files", |tree, tree_context| {
-            tree.preview_commit(tree_context, &paths)
+            tree.preview_commit(tree_context, &paths, &allowed_paths)
         })?;
         Ok(CommitPreview {
             changes: changes.iter().map(ChangeRecord::from).collect(),
@@ -69,6 +70,9 @@ pub struct CommitRequest {
     /// The files or directories to commit. Empty means all.
     #[serde(default)]
     pub paths: Vec<LocalPath>,
+    /// Files to take even if they are ignored or seem to hold credentials.
+    #[serde(default)]
+    pub allowed_paths: Vec<LocalPath>,
 }
 
 impl Operation for CommitRequest {
@@ -136,7 +140,7 @@ fn commit_tree(
 ) -> ApiResult<weir_worktree::Commit> {
     let message = select_message(request, session, context)?;
     // The commit would be a new root with none of the repository's files, and the newest head of its branch.
-    if session.get_current_id(context)?.is_none() && is_incomplete(session.tree_root) {
+    if session.get_current_id(context)?.is_none() && is_incomplete(session.tree_root)? {
         return Err(ApiError::new(
             ErrorCode::InvalidState,
             "this working tree's first checkout has not finished",
@@ -147,6 +151,7 @@ fn commit_tree(
         description: attempt.describe_commit(&message, context),
         branch: request.branch.as_deref(),
         paths,
+        allowed_paths: &session.convert_paths(&request.allowed_paths, context)?,
     };
     session.use_tree(context, "Reading files", |tree, tree_context| {
         tree.commit(tree_context, request)
@@ -208,7 +213,7 @@ fn find_repeated_commit(
     let changes = history.diff(header.parents.first().copied(), Some(id))?;
     let is_unchanged = session.use_tree(context, "Reading files", |tree, tree_context| {
         loop {
-            match tree.preview_commit(tree_context, &paths) {
+            match tree.preview_commit(tree_context, &paths, &[]) {
                 Err(weir_worktree::Error::NothingToCommit) => return Ok(true),
                 // The first run committed this path's deletion.
                 Err(weir_worktree::Error::PathNotFound(path))

@@ -67,7 +67,7 @@ impl Operation for LandRequest {
         let source = require_current_id(session, context)?;
         let state = session.get_tree_state(context)?;
         if let Some(merge) = &state.merge
-            && !merge.conflicts.is_empty()
+            && state.landing_branch.as_deref() == Some(branch)
         {
             return Err(build_conflict_error(&merge.conflicts, true));
         }
@@ -188,7 +188,7 @@ pub(super) fn land_or_merge(
             others: &[tip],
             keep_all_parents: false,
             branch: None,
-
+            landing_branch: Some(&request.branch),
             commit: MergeCommit::Deterministic,
         };
         let outcome = merge_with_history(merge, session, context)?;

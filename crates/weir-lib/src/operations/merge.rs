@@ -122,6 +122,7 @@ impl Operation for MergeRequest {
                 others: &others,
                 keep_all_parents,
                 branch: None,
+                landing_branch: None,
                 commit,
             };
             merge_with_history(request, session, context)
@@ -240,10 +241,15 @@ pub(super) fn build_conflict_error(conflicts: &[Conflict], push: bool) -> ApiErr
         format_count(conflicts.len(), "file"),
         listed.trim_end()
     );
+    let alternative = if conflicts.iter().all(|conflict| conflict.kind.has_markers()) {
+        ""
+    } else {
+        ", or keep one without markers with `weir resolve PATH`"
+    };
     let option = if push { " --push" } else { "" };
     ApiError::new(ErrorCode::MergeConflict, message)
         .with_hint(format!(
-            "edit the files, then run `weir commit{option}`; or run `weir merge --abort`"
+            "edit the files{alternative}, then run `weir commit{option}`; or run `weir merge --abort`"
         ))
         .with_detail("conflicts", conflicts)
 }

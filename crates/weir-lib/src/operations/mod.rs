@@ -23,6 +23,7 @@ pub mod pull;
 pub mod push;
 mod record;
 mod registry;
+pub mod resolve;
 pub mod restore;
 pub mod revert;
 mod revision;

@@ -163,8 +163,9 @@ fn list_entries(directory: &Path) -> io::Result<Vec<PathBuf>> {
 }
 
 /// Returns whether the command that creates the working tree at `root` has not finished.
-pub fn is_incomplete(root: &Path) -> bool {
-    root.join(LEAF_DIRECTORY).join(MARKER_FILE).exists()
+pub fn is_incomplete(root: &Path) -> ApiResult<bool> {
+    let path = root.join(LEAF_DIRECTORY).join(MARKER_FILE);
+    path.try_exists().with_path(&path)
 }
 
 #[cfg(test)]

@@ -4,7 +4,9 @@ use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use weir_format::{Id, Manifest};
+use weir_protocol::LandingRequest;
 
+use super::land::land_or_merge;
 use super::push::{LandingRecord, LandingReport, land_pushed_commit};
 use super::status::ConflictRecord;
 use super::unlanded::{UnlandedCommit, UnlandedSet};
@@ -104,6 +106,8 @@ impl CommitOutcome {
 enum LandingTarget {
     /// The commit's own branch. If the commit conflicts, it stays a fork.
     OwnBranch(String),
+    /// The target of the `land` whose conflicts the commit resolved. A new conflict is an error, as for `land`.
+    ConflictedLand(String),
 }
 
 impl LandingTarget {
@@ -111,6 +115,14 @@ impl LandingTarget {
         let header = manifest.header();
         if header.closed {
             return Ok(None);
+        }
+        if header.parents.len() > 1 {
+            let state = session.get_tree_state(context)?;
+            if state.id == Some(manifest.id())
+                && let Some(branch) = state.landing_branch
+            {
+                return Ok(Some(Self::ConflictedLand(branch)));
+            }
         }
         let is_protected = session.leaf.is_protected(&header.branch, context)?;
         Ok(is_protected.then(|| Self::OwnBranch(header.branch.clone())))
@@ -127,6 +139,16 @@ impl LandingTarget {
             Self::OwnBranch(branch) => {
                 land_pushed_commit(UnlandedCommit { branch, id }, unlanded, session, context)
             }
+            Self::ConflictedLand(branch) => {
+                let request = LandingRequest {
+                    source: id,
+                    branch: branch.clone(),
+                    message: None,
+                };
+                let landing = land_or_merge(request, session, context)?;
+                session.leaf.show_landed_tip(&branch, context);
+                Ok(LandingRecord::from_landing(id, branch, landing.id))
+            }
         }
     }
 }
@@ -142,7 +164,7 @@ fn record_unlanded(
     let target = LandingTarget::find(manifest, session, context)?;
     let mut needs_sync = false;
     // A merge may fast-forward to the tip.
-    if let Some(LandingTarget::OwnBranch(branch)) = &target
+    if let Some(LandingTarget::OwnBranch(branch) | LandingTarget::ConflictedLand(branch)) = &target
         && (push || session.leaf.queries.find_tip(branch)? != Some(manifest.id()))
     {
         unlanded.insert(manifest.id(), branch)?;

@@ -49,6 +49,7 @@ register_operations! {
     merge::AbortMergeRequest,
     pull::PullRequest,
     push::PushRequest,
+    resolve::ResolveRequest,
     restore::RestoreRequest,
     revert::RevertRequest,
     scope::WidenScopeRequest,

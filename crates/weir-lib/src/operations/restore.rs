@@ -14,7 +14,7 @@ pub struct RestoreRequest {
     /// The files or directories to restore. At least one is required.
     #[serde(default)]
     pub paths: Vec<LocalPath>,
-    /// The source of the content, instead of the checked-out revision.
+    /// The source of the content, instead of the checked-out revision or the pending merge's result.
     pub revision: Option<String>,
 }
 
@@ -43,13 +43,13 @@ impl Operation for RestoreRequest {
         let paths = session.to_tree_paths(&self.paths, context)?;
         let source_id = match &self.revision {
             Some(text) => Some(wait_for_revision(text, session, context)?.id),
-            None => session.get_current_id(context)?,
+            None => None,
         };
         let file_count = session.use_tree(context, "Writing files", |tree, tree_context| {
             tree.restore(tree_context, &paths, source_id)
         })?;
         Ok(RestoreResult {
-            id: source_id,
+            id: source_id.or(session.get_current_id(context)?),
             changed_file_count: file_count,
         })
     }

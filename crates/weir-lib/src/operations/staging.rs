@@ -35,12 +35,7 @@ pub fn stage_during_download(
     let stage_files = || {
         let id = repository.wait_for_manifest(expected)?;
         let history = History::new(repository.clone());
-        let context = weir_worktree::Context {
-            history: &history,
-            sink,
-            progress: None,
-            timings: None,
-        };
+        let context = weir_worktree::Context::new(&history, sink);
         StagedCheckout::write(root, context, id)
             .inspect_err(|error| tracing::info!(%error, "cannot stage the checkout"))
             .ok()

@@ -5,7 +5,7 @@ use weir_format::{Id, escape_path};
 use weir_history::{Conflict, ConflictKind};
 use weir_node::Connectivity;
 use weir_sync::{NodeState, Scope};
-use weir_worktree::{PathChange, Status};
+use weir_worktree::{PathChange, Status, Warning, WarningKind};
 
 use super::unlanded::{UnlandedCommit, UnlandedSet};
 use super::{Access, Operation};
@@ -30,9 +30,13 @@ pub struct StatusResult {
     pub merge_parents: Option<Vec<Id>>,
     /// The conflicts of that merge.
     pub conflicts: Vec<ConflictRecord>,
+    /// Those of them that keep it from being committed.
+    pub unresolved_conflicts: Vec<ConflictRecord>,
+    /// The paths that a commit would leave out or refuse, apart from ignored ones and credentials.
+    pub warnings: Vec<WarningRecord>,
     /// The commits that this tree or an import made on protected branches, and that have not landed.
     pub unlanded: Vec<UnlandedCommit>,
-    /// The files that were rewritten after a power loss, since the last commit.
+    /// The files that were repaired after a power loss or a failed write, since the last commit.
     pub repaired_file_count: usize,
     /// The leaf's visible and deferred sets.
     #[serde(flatten)]
@@ -86,6 +90,24 @@ impl From<&PathChange> for ChangeRecord {
     }
 }
 
+/// A path that a commit leaves out or refuses.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WarningRecord {
+    /// The path from the root of the tree.
+    pub path: String,
+    /// The cause.
+    pub kind: WarningKind,
+}
+
+impl From<&Warning> for WarningRecord {
+    fn from(warning: &Warning) -> Self {
+        WarningRecord {
+            path: escape_path(&warning.path).into_owned(),
+            kind: warning.kind,
+        }
+    }
+}
+
 /// A conflict of a merge.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ConflictRecord {
@@ -130,11 +152,23 @@ impl Operation for StatusRequest {
         let store_status = session.leaf.node.store().get_status();
         let has_daemon = session.leaf.connectivity == Connectivity::Daemon;
         let conflicts = state.merge.iter().flat_map(|merge| &merge.conflicts);
+        let mut unresolved = Vec::new();
+        if state.merge.is_some() {
+            unresolved = session.use_tree(context, "Reading files", |tree, tree_context| {
+                tree.list_unresolved_conflicts(tree_context)
+            })?;
+        }
         Ok(StatusResult {
             id: state.id,
             branch: state.branch,
             changes: changes.iter().map(ChangeRecord::from).collect(),
             conflicts: conflicts.map(ConflictRecord::from).collect(),
+            unresolved_conflicts: unresolved.iter().map(ConflictRecord::from).collect(),
+            warnings: session
+                .list_warnings()
+                .iter()
+                .map(WarningRecord::from)
+                .collect(),
             merge_parents: state.merge.map(|merge| merge.parents),
             unlanded: [
                 UnlandedSet::of_imports(session).list()?,

@@ -1,18 +1,12 @@
 //! `worktree add`, `list` and `remove`.
-//!
-//! A linked tree and its leaf point to each other with symlinks: `TREE/.weir/leaf`, and an entry in
-//! `LEAF/worktrees`. Only the listing needs the second one.
 
-use std::fs;
-use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::symlink;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use weir_format::{Id, Kind};
-use weir_node::LEAF_DIRECTORY;
-use weir_worktree::WorkingTree;
+use weir_format::Id;
+use weir_os::files::allow_absence;
+use weir_worktree::{NestedContent, TreeRegistry, WorkingTree, is_partly_removed, remove_tree};
 
 use super::checkout::update_tree;
 use super::new_directory::NewDirectory;
@@ -22,10 +16,7 @@ use super::{Access, DEFAULT_BRANCH, Operation};
 use crate::context::Context;
 use crate::error::PathContext;
 use crate::leaf::{Leaf, Session};
-use crate::location::LEAF_LINK;
 use crate::{ApiError, ApiResult, ErrorCode, LocalPath};
-
-const REGISTRY_DIRECTORY: &str = "worktrees";
 
 /// Creates another working tree on this leaf's store.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -182,58 +173,23 @@ fn populate_worktree(
     leaf: &Leaf,
     context: &Context,
 ) -> ApiResult<usize> {
-    create_link(&leaf.directory, &root.join(LEAF_DIRECTORY).join(LEAF_LINK))?;
-    if !WorkingTree::exists(root) {
+    TreeRegistry::new(&leaf.directory).link_tree(root)?;
+    if !WorkingTree::exists(root)? {
         WorkingTree::create(root, DEFAULT_BRANCH, Default::default())?;
     }
-    let file_count = id
-        .map(|id| update_tree(id, None, false, &Session::new(leaf, root), context))
-        .transpose()?;
-    let registry = leaf.directory.join(REGISTRY_DIRECTORY);
-    fs::create_dir_all(&registry).with_path(&registry)?;
-    create_link(root, &get_registry_entry(leaf, root))?;
-    Ok(file_count.unwrap_or(0))
-}
-
-/// An existing link was made by an earlier tree at the same path, and has the same target.
-fn create_link(target: &Path, link: &Path) -> ApiResult<()> {
-    match symlink(target, link) {
-        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
-        result => result.with_path(link),
+    match id {
+        Some(id) => update_tree(id, None, false, &Session::new(leaf, root), context),
+        None => Ok(0),
     }
-}
-
-fn get_registry_entry(leaf: &Leaf, root: &Path) -> PathBuf {
-    let name = format!(
-        "{:.32}",
-        Id::compute(Kind::Blob, root.as_os_str().as_bytes())
-    );
-    leaf.directory.join(REGISTRY_DIRECTORY).join(name)
-}
-
-fn is_linked_tree(leaf: &Leaf, root: &Path) -> bool {
-    fs::read_link(root.join(LEAF_DIRECTORY).join(LEAF_LINK))
-        .is_ok_and(|target| target == leaf.directory)
-}
-
-/// Returns the tree that `clone` created, and then the linked trees that still exist, sorted.
-fn find_roots(leaf: &Leaf) -> Vec<PathBuf> {
-    let entries = fs::read_dir(leaf.directory.join(REGISTRY_DIRECTORY))
-        .into_iter()
-        .flatten()
-        .flatten();
-    let mut roots: Vec<PathBuf> = entries
-        .filter_map(|entry| fs::read_link(entry.path()).ok())
-        .collect();
-    roots.retain(|root| is_linked_tree(leaf, root) && WorkingTree::exists(root));
-    roots.sort();
-    roots.splice(0..0, leaf.directory.parent().map(Path::to_owned));
-    roots
 }
 
 fn list_worktrees(leaf: &Leaf, context: &Context) -> ApiResult<WorktreeList> {
+    let clone_root = leaf.directory.parent().map(Path::to_owned);
     let mut worktrees = Vec::new();
-    for root in find_roots(leaf) {
+    for root in clone_root
+        .into_iter()
+        .chain(TreeRegistry::new(&leaf.directory).list_roots()?)
+    {
         let state = Session::new(leaf, &root).get_tree_state(context)?;
         worktrees.push(WorktreeRecord {
             directory: root.into(),
@@ -244,80 +200,84 @@ fn list_worktrees(leaf: &Leaf, context: &Context) -> ApiResult<WorktreeList> {
     Ok(WorktreeList { worktrees })
 }
 
-/// Returns a working tree, of any leaf, below `root`. No symlink is followed.
-fn find_nested_tree(root: &Path) -> Option<PathBuf> {
-    let mut directories = vec![root.to_owned()];
-    while let Some(directory) = directories.pop() {
-        if directory != root && WorkingTree::exists(&directory) {
-            return Some(directory);
-        }
-        let entries = fs::read_dir(&directory).into_iter().flatten().flatten();
-        directories.extend(
-            entries
-                .filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir()))
-                .map(|entry| entry.path()),
-        );
-    }
-    None
-}
-
 fn remove_worktree(
     directory: &Path,
     force: bool,
     leaf: &Leaf,
     context: &Context,
 ) -> ApiResult<RemoveWorktreeResult> {
-    let root = directory
-        .canonicalize()
-        .unwrap_or_else(|_| directory.to_owned());
-    if leaf.directory.starts_with(&root) && WorkingTree::exists(&root) {
+    let root = allow_absence(directory.canonicalize())
+        .with_path(directory)?
+        .unwrap_or_else(|| directory.to_owned());
+    if leaf.directory.starts_with(&root) && WorkingTree::exists(&root)? {
         return Err(ApiError::new(
             ErrorCode::InvalidState,
             format!("{} holds the leaf's store", root.display()),
         )
         .with_hint("to delete the whole leaf, run `weir push` and then delete the directory"));
     }
-    if !is_linked_tree(leaf, &root) {
+    let registry = TreeRegistry::new(&leaf.directory);
+    let is_linked = registry.is_linked(&root)?;
+    let is_repeat = (is_linked || registry.is_registered(&root)?) && is_partly_removed(&root)?;
+    if !is_linked && !is_repeat {
         let message = format!("{} is not a working tree of this leaf", root.display());
         return Err(
             ApiError::new(ErrorCode::NotFound, message).with_hint("run `weir worktree list`")
         );
     }
-    Session::new(leaf, &root).check_removal_access(context)?;
-    if let Some(inner) = find_roots(leaf)
-        .iter()
-        .find(|other| **other != root && other.starts_with(&root))
-    {
-        let message = format!(
-            "{} contains the working tree {}",
-            root.display(),
-            inner.display()
-        );
-        return Err(
-            ApiError::new(ErrorCode::InvalidState, message).with_hint("remove that one first")
-        );
+    let session = Session::new(leaf, &root);
+    session.check_removal_access(context)?;
+    let may_discard = force || is_repeat;
+    check_nested_content(&root, &registry, may_discard)?;
+    if !may_discard {
+        require_clean_tree(
+            &session,
+            "commit them, or pass `--force` to discard them",
+            context,
+        )?;
     }
-    if !force {
-        let hint = "commit them, or pass `--force` to discard them";
-        require_clean_tree(&Session::new(leaf, &root), hint, context)?;
-        if let Some(inner) = find_nested_tree(&root) {
-            let message = format!(
-                "{} contains {}, which may have unpushed work",
-                root.display(),
-                inner.display()
-            );
-            return Err(ApiError::new(ErrorCode::InvalidState, message)
-                .with_hint("move or delete that working tree first, or pass `--force`"));
-        }
-    }
-    // The metadata goes first. If the deletion were interrupted, the files already deleted would otherwise
-    // look like changes to commit.
-    let removed_metadata = root.join(".weir-removed");
-    fs::rename(root.join(LEAF_DIRECTORY), removed_metadata).with_path(&root)?;
-    leaf.trees.release_deleted();
-    fs::remove_dir_all(&root).with_path(&root)?;
-    let _ = fs::remove_file(get_registry_entry(leaf, &root));
+    leaf.trees.discard_tree(&root);
+    remove_tree(&root)?;
+    registry.unregister_tree(&root);
     Ok(RemoveWorktreeResult {
         directory: root.into(),
     })
+}
+
+/// Fails if deleting `root` would delete, or might delete, what does not belong to that tree.
+fn check_nested_content(
+    root: &Path,
+    registry: &TreeRegistry<'_>,
+    may_discard: bool,
+) -> ApiResult<()> {
+    let content = NestedContent::find(root)?;
+    let refuse = |description: String, hint: &str| {
+        let message = format!("{} contains {description}", root.display());
+        Err(ApiError::new(ErrorCode::InvalidState, message).with_hint(hint))
+    };
+    if let Some(path) = content.mount_points.first() {
+        return refuse(
+            format!("the mount point {}", path.display()),
+            "unmount it first",
+        );
+    }
+    for inner in &content.tree_roots {
+        if registry.is_linked(inner)? {
+            return refuse(
+                format!("the working tree {}", inner.display()),
+                "remove that one first",
+            );
+        }
+        if !may_discard {
+            return refuse(
+                format!("{}, which may have unpushed work", inner.display()),
+                "move or delete that working tree first, or pass `--force`",
+            );
+        }
+    }
+    match content.permission_error {
+        Some(error) if !may_discard => Err(ApiError::from(error)
+            .with_hint("it may hold another working tree: make it readable, or pass `--force`")),
+        _ => Ok(()),
+    }
 }

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use weir_format::path::{is_within, to_prefix};
+use weir_format::path::is_within;
 use weir_format::{Id, validate_branch};
 
-use super::status::find_candidates;
+use super::candidates::find_candidates;
 use crate::open_tree::OpenTree;
 use crate::scan::Scope;
 use crate::update::{Overwrite, Update, apply_update};
@@ -34,18 +34,14 @@ pub(crate) fn checkout(
     let branch = request.branch.unwrap_or(&manifest.header().branch);
     validate_branch(branch)?;
 
-    let mut update = Update::new(TreeState {
-        id: Some(request.id),
-        branch: branch.to_owned(),
-        merge: None,
-    });
+    let mut update = Update::new(TreeState::new(Some(request.id), branch.to_owned()));
     update.changes = context.measure("diff", || {
         context.history.diff(tree.state().id, Some(request.id))
     })?;
     if request.force {
         let target_tree = context.history.load_tree(request.id)?;
         update.overwrite = Overwrite::Anything;
-        for path in list_modified_paths(tree, &[])? {
+        for path in list_modified_paths(tree, context, &Scope::all())? {
             update.overrides.insert(
                 path.clone(),
                 (target_tree.find_file(&path), Overwrite::Anything),
@@ -57,8 +53,10 @@ pub(crate) fn checkout(
 
 pub(crate) fn set_branch(tree: &mut OpenTree, branch: &str) -> Result<()> {
     validate_branch(branch)?;
-    tree.journal
-        .update_state(|state| branch.clone_into(&mut state.branch))
+    tree.journal.update_state(|state| {
+        branch.clone_into(&mut state.branch);
+        state.landing_branch = None;
+    })
 }
 
 pub(crate) fn restore(
@@ -68,60 +66,87 @@ pub(crate) fn restore(
     source: Option<Id>,
 ) -> Result<usize> {
     let scope = Scope::from_arguments(paths);
-    let mut modified_paths = list_modified_paths(tree, paths)?;
+    let mut modified_paths = list_modified_paths(tree, context, &scope)?;
     modified_paths.retain(|path| scope.contains(path));
-    let source_tree = context.history.load_tree(source.or(tree.state().id))?;
-    for path in paths.iter().filter(|path| !path.is_empty()) {
-        let is_known = tree.cache.index().get(path).is_some()
-            || tree.cache.index().has_files_below(&to_prefix(path))
-            || source_tree.find_file(path).is_some()
-            || source_tree.iterate_directory(path).next().is_some()
-            || modified_paths
-                .iter()
-                .any(|modified_path| is_within(modified_path, path));
-        if !is_known {
-            return Err(Error::PathNotFound(path.clone()));
-        }
+    let mut update = Update::new(tree.state().clone());
+    let index = tree.cache.index();
+    for path in modified_paths {
+        let tracked = index.get_file(&path);
+        update.overrides.insert(path, (tracked, Overwrite::File));
     }
     let named_paths: BTreeSet<&Vec<u8>> = paths.iter().collect();
-    let mut update = Update::new(tree.state().clone());
-    for change in context
-        .history
-        .load_tree(tree.state().id)?
-        .diff(&source_tree)
-    {
-        if scope.contains(&change.path) {
-            let may_overwrite = change.old.is_some() || named_paths.contains(&change.path);
+    if source.is_some() {
+        for change in context.history.diff(tree.state().id, source)? {
+            if !scope.contains(&change.path) {
+                continue;
+            }
+            let may_overwrite = change.old.is_some()
+                || named_paths.contains(&change.path)
+                || update.overrides.contains_key(&change.path);
             let overwrite = if may_overwrite {
                 Overwrite::File
             } else {
                 Overwrite::Nothing
             };
+            if change.old.is_none() {
+                update.included_paths.push(change.path.clone());
+            }
             update
                 .overrides
                 .insert(change.path, (change.new, overwrite));
         }
+    } else if let Some(merge) = &tree.state().merge {
+        // The checked-out version would silently drop the other side's changes from the merge.
+        for path in merge.paths.iter().filter(|path| scope.contains(path)) {
+            let merged = merge
+                .find_result(path, index)
+                .ok_or(Error::MergeInProgress(
+                    "restore a file that an earlier release merged",
+                ))?;
+            update
+                .overrides
+                .insert(path.clone(), (merged, Overwrite::File));
+        }
     }
-    for path in modified_paths {
-        update.overrides.insert(
-            path.clone(),
-            (source_tree.find_file(&path), Overwrite::File),
-        );
+    for path in paths.iter().filter(|path| !path.is_empty()) {
+        if !index.is_tracked(path) && !update.overrides.keys().any(|other| is_within(other, path)) {
+            return Err(Error::PathNotFound(path.clone()));
+        }
+    }
+    // Choosing a version resolves a conflict, and returning to the merge's result makes it a conflict again.
+    if let Some(merge) = &mut update.state.merge {
+        merge.resolved_paths.retain(|path| !scope.contains(path));
+        if source.is_some() {
+            let conflicts = merge
+                .conflicts
+                .iter()
+                .filter(|conflict| scope.contains(&conflict.path));
+            merge
+                .resolved_paths
+                .extend(conflicts.map(|conflict| conflict.path.clone()));
+        }
     }
     apply_update(tree, context, update)
 }
 
-/// Returns the paths in `paths` that may differ from the manifest and are tracked or part of the pending merge.
-fn list_modified_paths(tree: &mut OpenTree, paths: &[Vec<u8>]) -> Result<Vec<Vec<u8>>> {
-    let candidates = find_candidates(tree, paths)?
-        .into_iter()
-        .map(|candidate| candidate.path);
+/// Returns the paths in `scope` that may differ from the manifest and are tracked or part of the pending merge.
+fn list_modified_paths(
+    tree: &mut OpenTree,
+    context: Context<'_>,
+    scope: &Scope,
+) -> Result<Vec<Vec<u8>>> {
+    let context = Context {
+        warnings: None,
+        ..context
+    };
+    let candidates = find_candidates(tree, context, scope, &Scope::default())?;
     let merged_paths = tree
         .state()
         .merge
         .as_ref()
         .map_or(&[][..], |merge| &merge.paths);
-    Ok(candidates
+    let paths = candidates.into_iter().map(|candidate| candidate.path);
+    Ok(paths
         .filter(|path| {
             tree.cache.index().get(path).is_some() || merged_paths.binary_search(path).is_ok()
         })

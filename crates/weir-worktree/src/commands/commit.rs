@@ -1,18 +1,19 @@
 //! Turns the changes on disk into a manifest.
 
+use parking_lot::Mutex;
 use weir_format::path::to_prefix;
 use weir_format::{FileState, Id, Kind, Manifest, ManifestHeader, validate_path};
 use weir_history::Change;
 
-use super::markers::check_conflict_markers;
-use super::status::{
-    classify_candidates, find_candidates, get_cached_file_state, record_observations,
-};
-use crate::disk::{DirectoryCursor, Fingerprint, read_path};
+use super::candidates::find_candidates;
+use super::conflicts::list_unresolved_conflicts;
+use super::content_check::{ContentChecker, list_ambiguous_paths};
+use super::status::{classify_candidates, get_cached_file_state, record_observations};
+use crate::disk::{DirectoryCursor, Fingerprint, Timestamp, read_path};
 use crate::open_tree::OpenTree;
-use crate::scan::Candidate;
+use crate::scan::{Candidate, Scope};
 use crate::update::apply_commit;
-use crate::{Context, Error, PathChange, Result};
+use crate::{Context, Error, PathChange, Result, Warning, WarningKind};
 
 const FILES_PER_THREAD: usize = 8;
 
@@ -52,6 +53,21 @@ pub struct CommitRequest<'a> {
     pub branch: Option<&'a str>,
     /// The files and directories to commit. If there are none, every change is committed.
     pub paths: &'a [Vec<u8>],
+    /// Files to commit even if they are ignored, hold credentials or have a [`Warning`]. A directory stands for the
+    /// files below it, but for its ignored ones only if it is itself ignored.
+    pub allowed_paths: &'a [Vec<u8>],
+}
+
+impl<'a> CommitRequest<'a> {
+    /// Returns a request to commit every change on the tree's branch.
+    pub fn new(description: Description<'a>) -> Self {
+        Self {
+            description,
+            branch: None,
+            paths: &[],
+            allowed_paths: &[],
+        }
+    }
 }
 
 /// A finished commit.
@@ -61,6 +77,8 @@ pub struct Commit {
     pub id: Id,
     /// Its branch.
     pub branch: String,
+    /// The [`crate::MergeRequest::landing_branch`] of the merge that it finished.
+    pub landing_branch: Option<String>,
     /// Sorted by path.
     pub changes: Vec<PathChange>,
 }
@@ -81,17 +99,26 @@ pub(crate) fn commit(
         .description
         .to_header(parents, request.branch.unwrap_or(&state.branch))?;
     let start_time = tree.state_directory.read_clock()?;
-    let (changes, fingerprints) =
-        collect_changes(tree, context, request.paths, |tree, candidates| {
-            store_candidates(tree, context, candidates).map(|stored| (stored.0.len(), stored))
-        })?;
+    let allowed = request.allowed_paths.iter().cloned().collect();
+    let candidates = select_candidates(tree, context, request.paths, &allowed)?;
+    let (changes, fingerprints) = context.measure("read", || {
+        store_candidates(tree, context, candidates, &allowed, start_time)
+    })?;
+    check_is_not_empty(tree, changes.len())?;
     let entries = changes.iter().map(Change::to_entry);
     let manifest = context.measure("manifest", || {
         context
             .history
             .build_resolved_manifest(header, tree.state().id, entries)
     })?;
-    apply_commit(tree, context, &manifest, &changes, &fingerprints)?;
+    apply_commit(
+        tree,
+        context,
+        &manifest,
+        &changes,
+        &fingerprints,
+        start_time,
+    )?;
     if request.paths.is_empty() {
         tree.unsynced_files.clean_time = Some(start_time);
     }
@@ -99,6 +126,7 @@ pub(crate) fn commit(
     Ok(Commit {
         id: manifest.id(),
         branch: tree.state().branch.clone(),
+        landing_branch: tree.state().landing_branch.clone(),
         changes,
     })
 }
@@ -107,51 +135,92 @@ pub(crate) fn preview_commit(
     tree: &mut OpenTree,
     context: Context<'_>,
     paths: &[Vec<u8>],
+    allowed_paths: &[Vec<u8>],
 ) -> Result<Vec<PathChange>> {
-    collect_changes(tree, context, paths, |tree, candidates| {
-        classify_candidates(tree, candidates).map(|changes| (changes.len(), changes))
-    })
+    let allowed = allowed_paths.iter().cloned().collect();
+    let candidates = select_candidates(tree, context, paths, &allowed)?;
+    ContentChecker::new(tree, context.history, &candidates, &allowed)
+        .check_candidates(tree, &candidates)?;
+    let changes = classify_candidates(tree, candidates)?;
+    check_is_not_empty(tree, changes.len())?;
+    Ok(changes)
 }
 
-/// Makes every check of a commit. `process` returns the number of changes among the candidates, and the result.
-fn collect_changes<Output>(
+/// Makes every check of a commit that does not depend on the content of all its files.
+fn select_candidates(
     tree: &mut OpenTree,
     context: Context<'_>,
     paths: &[Vec<u8>],
-    process: impl FnOnce(&mut OpenTree, Vec<Candidate>) -> Result<(usize, Output)>,
-) -> Result<Output> {
-    let is_whole_tree = paths.is_empty() || paths.iter().any(Vec::is_empty);
-    if let Some(merge) = &tree.state().merge {
-        if !is_whole_tree {
-            return Err(Error::MergeInProgress("commit only some paths"));
-        }
-        check_conflict_markers(tree, context, merge)?;
+    allowed: &Scope,
+) -> Result<Vec<Candidate>> {
+    let mut scope = Scope::from_arguments(paths);
+    if tree.state().merge.is_some() && !scope.is_all() {
+        return Err(Error::MergeInProgress("commit only some paths"));
     }
-    let candidates = context.measure("detect", || find_candidates(tree, paths))?;
-    check_paths(tree, paths, &candidates)?;
-    let (change_count, output) = context.measure("read", || process(tree, candidates))?;
-    if change_count > 0 || tree.state().merge.is_some() {
-        Ok(output)
-    } else {
-        Err(Error::NothingToCommit)
+    let conflicts = list_unresolved_conflicts(tree, context.history)?;
+    if !conflicts.is_empty() {
+        return Err(Error::UnresolvedConflicts(conflicts));
     }
+    for path in allowed.iterate_paths().filter(|path| !path.is_empty()) {
+        scope.insert(path);
+    }
+    let mut ambiguous_paths = list_ambiguous_paths(tree, context.history)?;
+    ambiguous_paths.retain(|path| scope.contains(path) && !allowed.contains(path));
+    if !ambiguous_paths.is_empty() {
+        return Err(Error::PossiblyDamaged(ambiguous_paths));
+    }
+
+    let moved_paths = Mutex::new(Vec::new());
+    let report_warning = |warning: Warning| match warning.kind {
+        WarningKind::IgnoredAfterMove => moved_paths.lock().push(warning.path),
+        kind => context.warn(kind, &warning.path),
+    };
+    let scan_context = Context {
+        warnings: Some(&report_warning),
+        ..context
+    };
+    let candidates = context.measure("detect", || {
+        find_candidates(tree, scan_context, &scope, allowed)
+    })?;
+    let moved_paths = moved_paths.into_inner();
+    if !moved_paths.is_empty() {
+        return Err(Error::IgnoredAfterMove(moved_paths));
+    }
+    let allowed_paths = allowed
+        .iterate_paths()
+        .filter(|path| !tree.journal.ambiguous_files().contains_key(*path));
+    check_paths(
+        tree,
+        paths.iter().map(Vec::as_slice).chain(allowed_paths),
+        &candidates,
+    )?;
+    Ok(candidates)
+}
+
+fn check_is_not_empty(tree: &OpenTree, change_count: usize) -> Result<()> {
+    if change_count == 0 && tree.state().merge.is_none() {
+        return Err(Error::NothingToCommit);
+    }
+    Ok(())
 }
 
 /// Fails if a named path selects nothing, or if no manifest can hold the path of a candidate.
-fn check_paths(tree: &OpenTree, paths: &[Vec<u8>], candidates: &[Candidate]) -> Result<()> {
+fn check_paths<'a>(
+    tree: &OpenTree,
+    paths: impl Iterator<Item = &'a [u8]>,
+    candidates: &[Candidate],
+) -> Result<()> {
     let find_candidate = |path: &[u8]| {
         candidates
             .get(candidates.partition_point(|candidate| *candidate.path < *path))
-            .map(|found| &found.path)
+            .map(|found| &*found.path)
     };
-    for path in paths.iter().filter(|path| !path.is_empty()) {
+    for path in paths.filter(|path| !path.is_empty()) {
         let prefix = to_prefix(path);
-        let is_tracked =
-            tree.cache.index().get(path).is_some() || tree.cache.index().has_files_below(&prefix);
         let is_untracked = find_candidate(path) == Some(path)
             || find_candidate(&prefix).is_some_and(|found| found.starts_with(&prefix));
-        if !is_tracked && !is_untracked {
-            return Err(Error::PathNotFound(path.clone()));
+        if !tree.cache.index().is_tracked(path) && !is_untracked {
+            return Err(Error::PathNotFound(path.to_vec()));
         }
     }
     Ok(candidates
@@ -159,15 +228,20 @@ fn check_paths(tree: &OpenTree, paths: &[Vec<u8>], candidates: &[Candidate]) -> 
         .try_for_each(|candidate| validate_path(&candidate.path))?)
 }
 
-/// Reads each candidate once, and sends new content to the sink.
+/// Checks all candidates, and then sends new content to the sink.
 fn store_candidates(
     tree: &mut OpenTree,
     context: Context<'_>,
     candidates: Vec<Candidate>,
+    allowed: &Scope,
+    read_time: Timestamp,
 ) -> Result<(Vec<Change>, Vec<Option<Fingerprint>>)> {
-    let read_time = tree.state_directory.read_clock()?;
+    let checker = ContentChecker::new(tree, context.history, &candidates, allowed);
+    let checked_stats = checker.check_candidates(tree, &candidates)?;
+    let checked_candidates: Vec<_> = candidates.iter().zip(checked_stats).collect();
     let report_progress = context.start_progress(candidates.len());
-    let store_candidate = |cursor: &mut DirectoryCursor<'_>, candidate: &Candidate| {
+    let store_candidate = |cursor: &mut DirectoryCursor<'_>,
+                           &(candidate, checked_stat): &(&Candidate, _)| {
         report_progress();
         if candidate.stat.is_none() {
             return Ok(None);
@@ -178,6 +252,9 @@ fn store_candidates(
             && context.history.repository().contains_artifact(content)?
         {
             return Ok(Some(observation));
+        }
+        if cursor.stat(&candidate.path)? != checked_stat {
+            checker.check_file(cursor, &candidate.path)?;
         }
         let previous = tree
             .cache
@@ -190,6 +267,6 @@ fn store_candidates(
     };
     let observations =
         tree.disk
-            .map_with_cursors(&candidates, FILES_PER_THREAD, store_candidate)?;
+            .map_with_cursors(&checked_candidates, FILES_PER_THREAD, store_candidate)?;
     Ok(record_observations(tree, candidates, observations))
 }

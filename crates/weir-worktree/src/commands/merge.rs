@@ -1,5 +1,7 @@
 //! Applies merges and reverts to the files, and aborts them.
 
+use std::collections::BTreeSet;
+
 use weir_format::{Id, Manifest, Record, validate_branch};
 use weir_history::{Change, Conflict, TreeMerge};
 
@@ -18,6 +20,9 @@ pub struct MergeRequest<'a> {
     pub keep_all_parents: bool,
     /// The branch of the merge commit and the following ones, if it is not the tree's.
     pub branch: Option<&'a str>,
+    /// The branch into which the merge commit is to be landed. [`TreeState::landing_branch`] has it, durably, while
+    /// the merge is pending and while that commit is checked out.
+    pub landing_branch: Option<&'a str>,
     /// What happens if nothing conflicts.
     pub commit: MergeCommit<'a>,
 }
@@ -56,8 +61,13 @@ pub(crate) fn merge(
     }
     let branch = request.branch.unwrap_or(&tree.state().branch).to_owned();
     validate_branch(&branch)?;
+    request.landing_branch.map(validate_branch).transpose()?;
     let Some(ours) = tree.state().id else {
         return merge_into_empty_tree(tree, context, request);
+    };
+    let state = TreeState {
+        landing_branch: request.landing_branch.map(str::to_owned),
+        ..TreeState::new(Some(ours), branch.clone())
     };
     let MergeRequest {
         others,
@@ -96,13 +106,12 @@ pub(crate) fn merge(
         MergeCommit::Pending => None,
     };
     match manifest {
-        Some(manifest) => check_out_result(tree, context, &manifest, branch, merge.tree.changes),
+        Some(manifest) => check_out_result(tree, context, &manifest, state, merge.tree.changes),
         None => leave_result_pending(
             tree,
             context,
-            ours,
             merge.parents,
-            branch,
+            state,
             merge.tree,
             conflict_records,
         ),
@@ -118,10 +127,8 @@ pub(crate) fn revert(
     if tree.state().merge.is_some() {
         return Err(Error::MergeInProgress("revert"));
     }
-    let (ours, branch) = (
-        tree.state().id.ok_or(Error::NoCommit)?,
-        tree.state().branch.clone(),
-    );
+    let ours = tree.state().id.ok_or(Error::NoCommit)?;
+    let state = TreeState::new(Some(ours), tree.state().branch.clone());
     let output = MergeOutput::default();
     let result = context.history.revert(ours, target, &output)?;
     let conflict_records = output.take_conflict_records(&result, context.sink)?;
@@ -130,22 +137,14 @@ pub(crate) fn revert(
             Err(Error::NothingToCommit)
         }
         Some(description) if result.conflicts.is_empty() => {
-            let header = description.to_header(vec![ours], &branch)?;
+            let header = description.to_header(vec![ours], &state.branch)?;
             let entries = result.changes.iter().map(Change::to_entry);
             let manifest = context
                 .history
                 .build_manifest(header, Some(ours), entries)?;
-            check_out_result(tree, context, &manifest, branch, result.changes)
+            check_out_result(tree, context, &manifest, state, result.changes)
         }
-        _ => leave_result_pending(
-            tree,
-            context,
-            ours,
-            vec![ours],
-            branch,
-            result,
-            conflict_records,
-        ),
+        _ => leave_result_pending(tree, context, vec![ours], state, result, conflict_records),
     }
 }
 
@@ -155,11 +154,10 @@ pub(crate) fn abort_merge(tree: &mut OpenTree, context: Context<'_>) -> Result<u
         .merge
         .as_ref()
         .ok_or(Error::NoMergeInProgress)?;
-    let mut update = Update::new(TreeState {
-        id: tree.state().id,
-        branch: merge.previous_branch.clone(),
-        merge: None,
-    });
+    let mut update = Update::new(TreeState::new(
+        tree.state().id,
+        merge.previous_branch.clone(),
+    ));
     let overrides = merge.paths.iter().map(|path| {
         (
             path.clone(),
@@ -194,12 +192,12 @@ fn merge_into_empty_tree(
     })
 }
 
-/// Stores `manifest` if it is new, but only once its `changes` are known to overwrite no uncommitted work.
+/// Stores `manifest` if it is new, but only once its `changes` are written.
 fn check_out_result(
     tree: &mut OpenTree,
     context: Context<'_>,
     manifest: &Manifest,
-    branch: String,
+    state: TreeState,
     changes: Vec<Change>,
 ) -> Result<MergeOutcome> {
     let id = manifest.id();
@@ -209,8 +207,7 @@ fn check_out_result(
         new_manifest: (!is_visible).then_some(manifest),
         ..Update::new(TreeState {
             id: Some(id),
-            branch,
-            merge: None,
+            ..state
         })
     };
     let changed_file_count = apply_update(tree, context, update)?;
@@ -225,13 +222,12 @@ fn check_out_result(
 fn leave_result_pending(
     tree: &mut OpenTree,
     context: Context<'_>,
-    ours: Id,
     parents: Vec<Id>,
-    branch: String,
+    state: TreeState,
     result: TreeMerge,
     conflict_records: Vec<Record>,
 ) -> Result<MergeOutcome> {
-    context.sink.flush()?;
+    let ours = state.id.ok_or(Error::NoCommit)?;
     let merge = PendingMerge {
         parents,
         conflicts: result.conflicts.clone(),
@@ -240,12 +236,13 @@ fn leave_result_pending(
             .iter()
             .map(|change| change.path.clone())
             .collect(),
+        files: Some(result.changes.iter().map(|change| change.new).collect()),
+        resolved_paths: BTreeSet::new(),
         previous_branch: tree.state().branch.clone(),
     };
     let mut update = Update::new(TreeState {
-        id: Some(ours),
-        branch,
         merge: Some(merge),
+        ..state
     });
     update.conflict_records = conflict_records;
     let changes = result.changes.into_iter();

@@ -28,7 +28,7 @@ impl RecordSink for MergeOutput {
 }
 
 impl MergeOutput {
-    /// Returns the records of the conflicted files of `merge`, and sends the others to `sink`.
+    /// Returns the records of the conflicted files of `merge`, and stores the others in `sink`.
     pub(crate) fn take_conflict_records(
         self,
         merge: &TreeMerge,
@@ -46,7 +46,8 @@ impl MergeOutput {
             .iter()
             .filter_map(|conflict| find_content(&conflict.path))
             .collect();
-        let (mut conflict_records, mut byte_count) = (Vec::new(), 0);
+        let mut conflict_records = Vec::new();
+        let mut byte_count = 0;
         for record in self.0.into_inner() {
             let is_blob = record.kind == Kind::Blob;
             let length = record.get_encoded_length();
@@ -60,6 +61,7 @@ impl MergeOutput {
                 sink.write_record(record)?;
             }
         }
+        sink.flush()?;
         Ok(conflict_records)
     }
 }

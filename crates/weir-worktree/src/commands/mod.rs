@@ -1,8 +1,10 @@
 //! The commands, each built from a scan, an update, or both.
 
+pub(crate) mod candidates;
 mod checkout;
 mod commit;
-mod markers;
+mod conflicts;
+mod content_check;
 mod merge;
 mod merge_output;
 mod status;
@@ -11,6 +13,7 @@ pub use checkout::CheckoutRequest;
 pub(crate) use checkout::{checkout, restore, set_branch};
 pub use commit::{Commit, CommitRequest, Description};
 pub(crate) use commit::{commit, preview_commit};
+pub(crate) use conflicts::{list_unresolved_conflicts, resolve_conflicts};
 pub use merge::{MergeCommit, MergeOutcome, MergeRequest};
 pub(crate) use merge::{abort_merge, merge, revert};
 pub use status::{ChangeKind, PathChange, Status};

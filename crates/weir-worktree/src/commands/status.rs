@@ -1,13 +1,14 @@
 //! Compares the files with the checked-out manifest.
 
-use weir_format::path::iterate_ancestors;
-use weir_format::{FileState, validate_path};
+use weir_format::FileState;
 use weir_history::Change;
 
+use super::candidates::find_candidates;
+use super::content_check::list_ambiguous_paths;
 use crate::disk::{DirectoryCursor, Fingerprint, hash_path};
 use crate::open_tree::OpenTree;
 use crate::scan::{Candidate, Scope};
-use crate::{Result, TreeState};
+use crate::{Context, Result, TreeState, WarningKind};
 
 const FILES_PER_THREAD: usize = 16;
 /// How many files, and how many bytes of each, the background thread hashes at once. A command may wait for it.
@@ -71,9 +72,12 @@ impl From<Change> for PathChange {
 /// What a path holds, with the fingerprint that proves it, or `None` if it holds no file.
 pub(super) type Observation = Option<(FileState, Option<Fingerprint>)>;
 
-pub(crate) fn get_status(tree: &mut OpenTree) -> Result<Status> {
-    let candidates = find_candidates(tree, &[])?;
-    let (state, changes) = (tree.state().clone(), classify_candidates(tree, candidates)?);
+pub(crate) fn get_status(tree: &mut OpenTree, context: Context<'_>) -> Result<Status> {
+    let candidates = find_candidates(tree, context, &Scope::all(), &Scope::default())?;
+    for path in list_ambiguous_paths(tree, context.history)? {
+        context.warn(WarningKind::PossiblyDamaged, &path);
+    }
+    let changes = classify_candidates(tree, candidates)?;
     // A merged or restored file that the agent has reset is no change, and differs from what was written.
     let overrides = tree
         .journal
@@ -96,7 +100,10 @@ pub(crate) fn get_status(tree: &mut OpenTree) -> Result<Status> {
             .iter()
             .map(|(path, file)| (path.as_slice(), *file)),
     )?;
-    Ok(Status { state, changes })
+    Ok(Status {
+        state: tree.state().clone(),
+        changes,
+    })
 }
 
 /// Journals the agent's edits to unsynced files, as a status does, with a bounded amount of reading.
@@ -137,65 +144,18 @@ fn partition_unsynced(
         .partition(|_| flags.next() == Some(true))
 }
 
-pub(crate) fn list_changes(tree: &mut OpenTree, paths: &[Vec<u8>]) -> Result<Vec<Change>> {
-    let candidates = find_candidates(tree, paths)?;
+pub(crate) fn list_changes(
+    tree: &mut OpenTree,
+    context: Context<'_>,
+    paths: &[Vec<u8>],
+) -> Result<Vec<Change>> {
+    let candidates = find_candidates(
+        tree,
+        context,
+        &Scope::from_arguments(paths),
+        &Scope::default(),
+    )?;
     hash_candidates(tree, candidates)
-}
-
-/// Returns the candidates in `paths`, or in the whole tree if there are none, in path order.
-pub(super) fn find_candidates(tree: &mut OpenTree, paths: &[Vec<u8>]) -> Result<Vec<Candidate>> {
-    paths
-        .iter()
-        .filter(|path| !path.is_empty())
-        .try_for_each(|path| validate_path(path))?;
-    let scope = Scope::from_arguments(paths);
-    let (scanner, watcher) = tree.create_scanner();
-    let mut candidates = if scope.is_all() {
-        watcher.scan(scanner)
-    } else {
-        scanner.scan(&scope)
-    }?
-    .candidates;
-
-    let mut cursor = tree.disk.create_cursor();
-    let scanned_count = candidates.len();
-    // A file that a merge added belongs to the merge even if it is ignored.
-    let merged_paths = tree.state().merge.iter().flat_map(|merge| &merge.paths);
-    for path in
-        merged_paths.filter(|path| scope.contains(path) && tree.cache.index().get(path).is_none())
-    {
-        if let Some(stat) = cursor.stat(path)?.filter(|stat| stat.get_mode().is_some()) {
-            candidates.push(Candidate {
-                path: path.clone(),
-                stat: Some(stat),
-            });
-        }
-    }
-    // A named path may lie in a directory that replaced a tracked file.
-    for path in scope
-        .iterate_roots()
-        .flat_map(iterate_ancestors)
-        .filter(|path| tree.cache.index().get(path).is_some())
-    {
-        if cursor.stat(path)?.is_some_and(|stat| stat.is_directory()) {
-            candidates.push(Candidate {
-                path: path.to_vec(),
-                stat: None,
-            });
-        }
-    }
-    if candidates.len() > scanned_count {
-        candidates.sort_by(|left, right| left.path.cmp(&right.path));
-        candidates.dedup_by(|left, right| left.path == right.path);
-    }
-    if scope.is_all() {
-        tree.cache.retain_modified_files(|path| {
-            candidates
-                .binary_search_by(|candidate| (*candidate.path).cmp(path))
-                .is_ok()
-        });
-    }
-    Ok(candidates)
 }
 
 /// Returns the candidates that are changes. Untracked files are not read, unless an update has just
@@ -246,9 +206,10 @@ fn hash_candidates(tree: &mut OpenTree, candidates: Vec<Candidate>) -> Result<Ve
 
 /// Returns what `candidate` holds, if it has not changed since it was last read or written.
 pub(super) fn get_cached_file_state(tree: &OpenTree, candidate: &Candidate) -> Observation {
-    let (file, fingerprint) = tree
-        .cache
-        .find_modified_file(&candidate.path, &candidate.stat?)?;
+    let stat = candidate
+        .stat
+        .filter(|stat| tree.disk.has_reliable_timestamps(stat))?;
+    let (file, fingerprint) = tree.cache.find_modified_file(&candidate.path, &stat)?;
     Some((file, Some(fingerprint)))
 }
 

@@ -9,6 +9,7 @@ use weir_format::path::{split_path, to_path};
 
 use super::{Disk, FileStat};
 use crate::Result;
+use crate::caller::Umask;
 use crate::error::IoContext;
 
 /// How many directories a cursor keeps open. Deeper ones replace the last.
@@ -43,20 +44,20 @@ impl<'a> DirectoryCursor<'a> {
 
     /// Resolves `prefix`.
     pub(crate) fn look_up(&mut self, prefix: &[u8]) -> Result<Lookup<'_>> {
-        self.descend(prefix, false)
+        self.descend(prefix, None)
     }
 
     /// Returns the directory with `prefix`, or `None` if there is none.
     pub(crate) fn find(&mut self, prefix: &[u8]) -> Result<Option<BorrowedFd<'_>>> {
-        Ok(match self.descend(prefix, false)? {
+        Ok(match self.descend(prefix, None)? {
             Lookup::Found(directory) => Some(directory),
             _ => None,
         })
     }
 
     /// Returns the directory with `prefix`, creating it and its ancestors as needed.
-    pub(crate) fn create(&mut self, prefix: &[u8]) -> Result<BorrowedFd<'_>> {
-        match self.descend(prefix, true)? {
+    pub(crate) fn create(&mut self, prefix: &[u8], umask: Umask) -> Result<BorrowedFd<'_>> {
+        match self.descend(prefix, Some(umask))? {
             Lookup::Found(directory) => Ok(directory),
             Lookup::Absent => Err(Errno::NOENT).in_operation("create directory", to_path(prefix)),
             Lookup::Blocked { path_length } => {
@@ -75,7 +76,8 @@ impl<'a> DirectoryCursor<'a> {
         system.stat_at(directory, name).in_operation("stat", path)
     }
 
-    fn descend(&mut self, prefix: &[u8], should_create: bool) -> Result<Lookup<'_>> {
+    /// Creates missing directories if there is a `creation_umask`.
+    fn descend(&mut self, prefix: &[u8], creation_umask: Option<Umask>) -> Result<Lookup<'_>> {
         while self
             .stack
             .pop_if(|(length, _)| !prefix.starts_with(&self.prefix[..*length]))
@@ -100,17 +102,14 @@ impl<'a> DirectoryCursor<'a> {
             let (parent, name) = (self.get_top(), to_path(component));
             let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
             let open = || rustix::fs::openat(parent, name, flags, Mode::empty());
-            let result = match open() {
-                Err(Errno::NOENT) if should_create => {
-                    match rustix::fs::mkdirat(parent, name, 0o777.into()) {
-                        Ok(()) | Err(Errno::EXIST) => open(),
-                        Err(error) => {
-                            return Err(error)
-                                .in_operation("create directory", &prefix[..length - 1]);
-                        }
+            let result = match (open(), creation_umask) {
+                (Err(Errno::NOENT), Some(umask)) => match create_directory(parent, name, umask) {
+                    Ok(()) | Err(Errno::EXIST) => open(),
+                    Err(error) => {
+                        return Err(error).in_operation("create directory", &prefix[..length - 1]);
                     }
-                }
-                result => result,
+                },
+                (result, _) => result,
             };
             let directory = match result {
                 Err(Errno::NOENT) => return Ok(Lookup::Absent),
@@ -132,6 +131,19 @@ impl<'a> DirectoryCursor<'a> {
             .last()
             .map_or(self.disk.root(), |(_, directory)| directory.as_fd())
     }
+}
+
+fn create_directory(parent: BorrowedFd<'_>, name: &[u8], umask: Umask) -> rustix::io::Result<()> {
+    let mode = umask.apply(0o777);
+    rustix::fs::mkdirat(parent, name, mode.into())?;
+    if umask.needs_chmod()
+        && let Some(directory) = open_directory(parent, name)?
+    {
+        // An inherited set-group-ID bit stays.
+        let created_mode = rustix::fs::fstat(&directory)?.st_mode;
+        rustix::fs::fchmod(&directory, Mode::from_raw_mode(created_mode | mode))?;
+    }
+    Ok(())
 }
 
 /// Opens a directory several levels down with one system call. If that fails, as it does before Linux 5.6, the caller

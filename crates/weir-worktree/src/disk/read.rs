@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, Cursor, Read};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::time::Duration;
 
 use rustix::fs::{OFlags, SeekFrom};
 use rustix::io::Errno;
@@ -10,9 +11,14 @@ use weir_format::path::split_path;
 use weir_format::{FileState, Mode, Reference};
 use weir_history::{HistoryError, hash_file};
 
-use super::{DirectoryCursor, FileStat, Fingerprint, Timestamp, has_writer};
+use super::{
+    DirectoryCursor, Disk, FileStat, FileSystem, Fingerprint, Timestamp, has_writer,
+    write_back_pages,
+};
 use crate::error::IoContext;
 use crate::{Error, Result};
+
+const MAX_LEASE_WAIT_MILLISECONDS: usize = 2000;
 
 /// The content of a regular file or the target of a symlink, with metadata from before it is read.
 pub(crate) struct OpenFile {
@@ -36,10 +42,23 @@ impl OpenFile {
         }
     }
 
-    /// A store into a mapped page that is already dirty changes no timestamp, so while a file has a writer, its
-    /// metadata proves nothing. A new mapping's first store does change them.
-    fn is_known_to_have_writer(&self) -> bool {
-        matches!(&self.source, Source::File(file) if has_writer(file.as_fd()).unwrap_or(false))
+    /// Returns whether every later store through a mapping that exists now will change the timestamps. One into a
+    /// page that is already dirty does not, so the file must have no writer, or its pages must be written back.
+    fn expose_mapped_writes(&self, disk: &Disk, path: &[u8]) -> Result<bool> {
+        let Source::File(file) = &self.source else {
+            return Ok(true);
+        };
+        let file_system = disk.get_file_system(file.as_fd(), path, &self.stat)?;
+        if file_system.reveals_open_files()
+            && let Ok(has_writer) = has_writer(file.as_fd())
+        {
+            return Ok(!has_writer);
+        }
+        Ok(match file_system {
+            FileSystem::Local | FileSystem::Overlay => write_back_pages(file.as_fd()).is_ok(),
+            FileSystem::Memory | FileSystem::OverlayOnMemory => false,
+            FileSystem::Other => file.sync_data().is_ok(),
+        })
     }
 }
 
@@ -60,7 +79,15 @@ pub(crate) fn open_for_reading(
     // Without O_NONBLOCK, a FIFO that took the file's place would block the command.
     let flags =
         OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
-    rustix::fs::openat(directory, name, flags, rustix::fs::Mode::empty())
+    let open = || rustix::fs::openat(directory, name, flags, rustix::fs::Mode::empty());
+    // An update holds a lease while it overwrites a file.
+    for _ in 0..MAX_LEASE_WAIT_MILLISECONDS {
+        match open() {
+            Err(Errno::AGAIN) => std::thread::sleep(Duration::from_millis(1)),
+            result => return result,
+        }
+    }
+    open()
 }
 
 /// Opens `path`. Returns `None` if it is absent, a directory or a special file.
@@ -110,10 +137,10 @@ pub(crate) fn read_path(
         return Ok(None);
     };
     file.wait_for_running_write();
-    let fingerprint = file
-        .stat
-        .get_fingerprint_after_read(read_time)
-        .filter(|_| !file.is_known_to_have_writer());
+    let mut fingerprint = file.stat.get_fingerprint_after_read(read_time);
+    if fingerprint.is_some() && !file.expose_mapped_writes(cursor.disk, path)? {
+        fingerprint = None;
+    }
     let content = compute_content(&mut file).map_err(|error| Error::from_file_read(path, error))?;
     Ok(Some((
         FileState {

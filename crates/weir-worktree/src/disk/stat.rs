@@ -23,6 +23,7 @@ pub(crate) struct Fingerprint(pub NonZeroU64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct FileStat {
     pub size: u64,
+    pub device: u64,
     pub inode: u64,
     raw_mode: u32,
     is_hard_linked: bool,
@@ -35,6 +36,7 @@ impl From<Stat> for FileStat {
     fn from(stat: Stat) -> Self {
         Self {
             size: stat.st_size as u64,
+            device: stat.st_dev,
             inode: stat.st_ino,
             raw_mode: stat.st_mode,
             is_hard_linked: stat.st_nlink > 1,
@@ -60,6 +62,13 @@ impl FileStat {
 
     pub(crate) fn is_directory(&self) -> bool {
         FileType::from_raw_mode(self.raw_mode) == FileType::Directory
+    }
+
+    pub(crate) fn is_device(&self) -> bool {
+        matches!(
+            FileType::from_raw_mode(self.raw_mode),
+            FileType::CharacterDevice | FileType::BlockDevice
+        )
     }
 
     /// Whether this is a file with more than one name.
@@ -100,6 +109,12 @@ impl FileStat {
     /// makes mtime and ctime equal, so if they differ now, even a write in this tick changes the fingerprint.
     pub(crate) fn get_fingerprint_after_write(&self) -> Option<Fingerprint> {
         (self.modified != self.changed).then(|| self.get_fingerprint())
+    }
+
+    /// Whether the inode may have changed after the file system's clock showed `time`. Within that tick, a write
+    /// makes mtime and ctime equal, and an update leaves them different.
+    pub(crate) fn is_changed_since(&self, time: Timestamp) -> bool {
+        self.changed > time || self.changed == time && self.modified == time
     }
 
     /// Whether `later` shows the same, unmodified file. Unlinking another name of a file changes only its ctime.

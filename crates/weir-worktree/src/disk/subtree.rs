@@ -16,11 +16,18 @@ pub(crate) struct Subtree {
     pub directory_paths: Vec<Vec<u8>>,
 }
 
-pub(crate) fn list_subtree(cursor: &mut DirectoryCursor<'_>, path: &[u8]) -> Result<Subtree> {
+/// Lists `path`, and enters no further directory once it has found more than `max_file_count` files.
+pub(crate) fn list_subtree(
+    cursor: &mut DirectoryCursor<'_>,
+    path: &[u8],
+    max_file_count: usize,
+) -> Result<Subtree> {
     let system = cursor.disk.system;
     let mut subtree = Subtree::default();
     let mut pending_paths = vec![path.to_vec()];
-    while let Some(path) = pending_paths.pop() {
+    while subtree.file_paths.len() <= max_file_count
+        && let Some(path) = pending_paths.pop()
+    {
         let (parent_prefix, name) = split_path(&path);
         let Some(parent) = cursor.find(parent_prefix)? else {
             continue;

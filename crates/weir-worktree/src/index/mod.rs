@@ -121,6 +121,11 @@ impl Index {
         self.iterate_directories(prefix).next().is_some()
     }
 
+    /// Whether `path` is a tracked file, or a directory with one below it.
+    pub(crate) fn is_tracked(&self, path: &[u8]) -> bool {
+        self.get(path).is_some() || self.has_files_below(&to_prefix(path))
+    }
+
     /// Returns the topmost directory above `path` that has no tracked file below it.
     pub(crate) fn find_untracked_ancestor<'a>(&self, path: &'a [u8]) -> Option<&'a [u8]> {
         if self.directories.contains_key(split_path(path).0) {

@@ -5,10 +5,12 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
 
 use weir_format::codec::{Reader, write_varint};
+use weir_os::files::{replace_file, sync_directory};
 
 use super::JournalRecord;
 use crate::frame::{encode_frame, read_frame};
@@ -21,6 +23,7 @@ const BLOCK_BYTES: usize = 4096;
 
 pub(crate) struct JournalFile {
     system: &'static dyn System,
+    directory: PathBuf,
     files: [File; 2],
     generation: u64,
     /// The file that writes leave alone.
@@ -44,12 +47,7 @@ impl JournalFile {
         directory: &Path,
         system: &'static dyn System,
     ) -> io::Result<Option<(Self, JournalRecord)>> {
-        let [first, second] = FILE_NAMES.map(|name| {
-            File::options()
-                .read(true)
-                .write(true)
-                .open(directory.join(name))
-        });
+        let [first, second] = FILE_NAMES.map(|name| open_file(&directory.join(name)));
         let files = [first?, second?];
         let mut journals = Vec::new();
         for (file_index, file) in files.iter().enumerate() {
@@ -66,6 +64,7 @@ impl JournalFile {
             (
                 Self {
                     system,
+                    directory: directory.to_owned(),
                     files,
                     generation,
                     retained_index,
@@ -88,6 +87,7 @@ impl JournalFile {
     /// Writes `journal` so that it survives the end of this process, but not necessarily a power loss.
     pub(crate) fn write(&mut self, journal: &JournalRecord) -> io::Result<()> {
         self.sync_retained()?;
+        self.unshare_file(1 - self.retained_index)?;
         self.generation += 1;
         let bytes = encode_journal(journal, self.generation);
         self.system
@@ -98,6 +98,31 @@ impl JournalFile {
     pub(crate) fn sync_written(&mut self) -> io::Result<()> {
         self.sync_file(1 - self.retained_index)?;
         self.retained_index = 1 - self.retained_index;
+        Ok(())
+    }
+
+    /// Returns one of the files.
+    pub(crate) fn as_fd(&self) -> BorrowedFd<'_> {
+        self.files[0].as_fd()
+    }
+
+    /// Gives this tree a copy of a file that has other hard links. Trees that `cp -al` made must not share a write.
+    fn unshare_file(&mut self, file_index: usize) -> io::Result<()> {
+        let file = &mut self.files[file_index];
+        let metadata = file.metadata()?;
+        if metadata.nlink() <= 1 {
+            return Ok(());
+        }
+        let path = self.directory.join(FILE_NAMES[file_index]);
+        if path.metadata()?.ino() != metadata.ino() {
+            return Err(io::Error::other("the working tree was moved"));
+        }
+        let bytes = read_file(file)?;
+        replace_file(&path, &path.with_extension("new"), 0o666, |copy| {
+            copy.write_all_at(&bytes, 0)
+        })?;
+        sync_directory(&self.directory)?;
+        *file = open_file(&path)?;
         Ok(())
     }
 
@@ -112,6 +137,10 @@ impl JournalFile {
         }
         result
     }
+}
+
+fn open_file(path: &Path) -> io::Result<File> {
+    File::options().read(true).write(true).open(path)
 }
 
 fn read_file(file: &File) -> io::Result<Vec<u8>> {

@@ -4,18 +4,22 @@ mod encoding;
 mod file;
 mod record;
 
+use std::collections::BTreeMap;
 use std::io;
+use std::os::fd::BorrowedFd;
 use std::path::Path;
 
 use weir_format::{FileState, Record};
+use weir_history::Change;
 
 pub(crate) use self::encoding::{read_optional_id, write_optional_id};
 use self::file::JournalFile;
 use self::record::JournalRecord;
 pub use self::record::{PendingMerge, TreeState};
-pub(crate) use self::record::{Phase, ReplacedPaths, Transition};
+pub(crate) use self::record::{Phase, ReplacedPaths, Transition, WriteProgress};
+use crate::disk::{CacheIdentity, Timestamp};
 use crate::error::IoContext;
-use crate::state_directory::STATE_DIRECTORY;
+use crate::state_directory::{STATE_DIRECTORY, UpdateTag};
 use crate::system::System;
 use crate::{Error, Result};
 
@@ -24,10 +28,23 @@ use crate::{Error, Result};
 pub(crate) enum Readiness {
     /// Nothing: no transition is unfinished, and the files and the index agree with the journal.
     Ready,
-    /// The journal was just opened, or a transition is unfinished.
+    /// A transition of this process is unfinished.
     NeedsRecovery,
+    /// The journal was just opened, or a sync failed, so the files of every transition may be damaged.
+    NeedsVerification,
     /// A write failed or a command panicked, so the tree must be opened again.
     Stale,
+}
+
+/// What a recovery has learned about the files.
+#[derive(Default)]
+pub(crate) struct Findings {
+    /// What it leaves at the paths that differ from their target.
+    pub edits: Vec<(Vec<u8>, Option<FileState>)>,
+    /// Those of `edits` that may be damage.
+    pub ambiguous_files: Vec<(Vec<u8>, Option<FileState>)>,
+    /// How many files its report lists, if it wrote one.
+    pub repaired_file_count: Option<usize>,
 }
 
 /// The journal in memory and on disk. Every change of either goes through its methods.
@@ -52,7 +69,7 @@ impl Journal {
         Ok(Self {
             record,
             file,
-            readiness: Readiness::NeedsRecovery,
+            readiness: Readiness::NeedsVerification,
         })
     }
 
@@ -74,8 +91,29 @@ impl Journal {
         &self.record.phase
     }
 
-    pub(crate) fn cache_epoch(&self) -> u64 {
-        self.record.cache_epoch
+    pub(crate) fn get_unfinished_update_tag(&self) -> Option<UpdateTag> {
+        match self.record.transitions.last()?.progress {
+            WriteProgress::Writing { tag } => Some(tag),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn cache_identity(&self) -> CacheIdentity {
+        self.record.cache_identity
+    }
+
+    pub(crate) fn has_failed_sync(&self) -> bool {
+        self.record.has_failed_sync
+    }
+
+    /// What a recovery found at the paths where it could not tell damage from an edit.
+    pub(crate) fn ambiguous_files(&self) -> &BTreeMap<Vec<u8>, Option<FileState>> {
+        &self.record.ambiguous_files
+    }
+
+    /// Returns one of the journal's files.
+    pub(crate) fn as_fd(&self) -> BorrowedFd<'_> {
+        self.file.as_fd()
     }
 
     pub(crate) fn repaired_file_count(&self) -> usize {
@@ -116,18 +154,60 @@ impl Journal {
         self.save_durably()
     }
 
-    /// Records the end of the last transition, without an fsync.
-    pub(crate) fn finish_transition(&mut self) -> Result<()> {
+    /// Notes that all files of the last transition were written by `end_time`. A later write saves that.
+    pub(crate) fn end_transition(&mut self, end_time: Timestamp) {
+        self.get_last_transition().progress = WriteProgress::Finished { end_time };
+        self.leave_phase();
+    }
+
+    /// Records the end of the last transition, without an fsync. `is_confirmed` selects the ambiguous files that it
+    /// has committed or overwritten.
+    pub(crate) fn finish_transition(
+        &mut self,
+        end_time: Timestamp,
+        is_confirmed: impl Fn(&[u8]) -> bool,
+    ) -> Result<()> {
         if let Phase::Committing { .. } = self.record.phase {
             self.record.repaired_file_count = 0;
         }
-        self.record.phase = Phase::Finished;
-        if self.record.state.merge.is_none() {
-            self.record.conflict_records.clear();
-        }
+        self.end_transition(end_time);
+        self.record
+            .ambiguous_files
+            .retain(|path, _| !is_confirmed(path));
         self.save()?;
         self.readiness = Readiness::Ready;
         Ok(())
+    }
+
+    /// Describes the last transition, which listed every path, by the diff to its manifest, which is now stored.
+    pub(crate) fn compact_transition(&mut self, overrides: Vec<Change>) {
+        let id = self.record.state.id;
+        let transition = self.get_last_transition();
+        transition.to = id;
+        transition.overrides = overrides;
+    }
+
+    /// Durably records that the files at `paths` are about to be replaced, so that their absence is no deletion.
+    pub(crate) fn record_replacements<'a>(
+        &mut self,
+        paths: impl Iterator<Item = &'a [u8]>,
+    ) -> Result<()> {
+        self.get_last_transition().replaced_paths.extend(paths);
+        self.save_durably()
+    }
+
+    /// Makes the next command compare the files of all transitions with the device.
+    pub(crate) fn request_verification(&mut self) {
+        if self.readiness != Readiness::Stale {
+            self.readiness = Readiness::NeedsVerification;
+        }
+    }
+
+    /// Durably records a failed writeback, after which the next command writes the files again.
+    pub(crate) fn record_failed_sync(&mut self) -> Result<()> {
+        self.request_verification();
+        self.record.has_failed_sync = true;
+        self.save_durably()
     }
 
     /// Durably replaces the unfinished update with its reverse.
@@ -141,14 +221,19 @@ impl Journal {
         self.save_durably()
     }
 
-    /// Forgets the unfinished transition, which has had no effect.
-    pub(crate) fn drop_unfinished_transition(&mut self) {
+    /// Abandons the unfinished transition, whose manifest is not stored. One that has written files must be undone.
+    pub(crate) fn cancel_transition(&mut self) -> Result<()> {
+        let id = self.record.state.id;
+        if self.get_last_transition().to != id {
+            return self.begin_undo();
+        }
         if let Phase::Committing { previous } | Phase::Updating { previous } =
             std::mem::take(&mut self.record.phase)
         {
             self.record.state = previous;
             self.record.transitions.pop();
         }
+        Ok(())
     }
 
     /// Drops the oldest `count` transitions, whose files are durable. The write is fsynced: otherwise a torn write
@@ -173,26 +258,60 @@ impl Journal {
         self.check_write(result)
     }
 
-    /// Durably records that a recovery replaces the files at `paths`, and how many files its report lists.
+    /// Notes what a recovery found. Its next write saves that.
+    pub(crate) fn add_findings(&mut self, findings: Findings) {
+        if let Some(count) = findings.repaired_file_count {
+            self.record.repaired_file_count = count;
+        }
+        if !findings.edits.is_empty() {
+            self.get_last_transition().edits.extend(findings.edits);
+        }
+        self.record.ambiguous_files.extend(findings.ambiguous_files);
+    }
+
+    /// Durably records that a recovery of the transitions from `start_index` replaces the files at `paths`.
     pub(crate) fn begin_repairs<'a>(
         &mut self,
+        start_index: usize,
         paths: impl Iterator<Item = &'a [u8]>,
-        repaired_file_count: usize,
     ) -> Result<()> {
-        self.record.repaired_file_count = repaired_file_count;
-        self.get_last_transition().replaced_paths.extend(paths);
+        if self.record.transitions.is_empty() {
+            return Ok(());
+        }
+        for transition in &mut self.record.transitions[start_index..] {
+            transition.progress = WriteProgress::Repairing;
+        }
+        self.record_replacements(paths)
+    }
+
+    /// Durably records that the files have agreed with the journal since `end_time`, in the cache with `identity`.
+    pub(crate) fn finish_recovery(
+        &mut self,
+        identity: CacheIdentity,
+        end_time: Timestamp,
+    ) -> Result<()> {
+        for transition in &mut self.record.transitions {
+            if transition.progress.get_end_time().is_none() {
+                transition.progress = WriteProgress::Finished { end_time };
+            }
+        }
+        self.skip_recovery(identity);
         self.save_durably()
     }
 
-    /// Records that the files agree with the journal, and are in the page cache of `cache_epoch`.
-    pub(crate) fn finish_recovery(&mut self, cache_epoch: u64, needs_save: bool) -> Result<()> {
-        self.record.phase = Phase::Finished;
-        self.record.cache_epoch = cache_epoch;
-        if needs_save {
-            self.save()?;
-        }
+    /// Notes that no file needs a recovery, and that later writes go to the cache with `identity`.
+    pub(crate) fn skip_recovery(&mut self, identity: CacheIdentity) {
+        self.leave_phase();
+        self.record.cache_identity = identity;
+        self.record.has_failed_sync = false;
         self.readiness = Readiness::Ready;
-        Ok(())
+    }
+
+    fn leave_phase(&mut self) {
+        self.record.phase = Phase::Finished;
+        if self.record.state.merge.is_none() {
+            self.record.conflict_records.clear();
+        }
     }
 
     fn get_last_transition(&mut self) -> &mut Transition {
@@ -202,7 +321,11 @@ impl Journal {
 
     /// Writes the journal without an fsync.
     pub(crate) fn save(&mut self) -> Result<()> {
-        let result = self.file.write(&self.record);
+        // After a failed write the record may describe a transition that the disk lacks.
+        let result = match self.readiness {
+            Readiness::Stale => Err(io::Error::other("an earlier write failed")),
+            _ => self.file.write(&self.record),
+        };
         self.check_write(result)
     }
 

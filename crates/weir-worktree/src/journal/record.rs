@@ -5,6 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use weir_format::{FileState, Id, Record};
 use weir_history::{Change, Conflict};
 
+use crate::disk::{CacheIdentity, Timestamp};
+use crate::index::Index;
+use crate::state_directory::UpdateTag;
+
 /// Beyond this many, a transition does not list its replaced paths, so that the journal stays small.
 const MAX_REPLACED_PATH_COUNT: usize = 256;
 
@@ -17,6 +21,20 @@ pub struct TreeState {
     pub branch: String,
     /// The merge or revert that waits for a commit.
     pub merge: Option<PendingMerge>,
+    /// See [`crate::MergeRequest::landing_branch`].
+    pub landing_branch: Option<String>,
+}
+
+impl TreeState {
+    /// Returns the state of a tree that has just checked out `id`.
+    pub(crate) fn new(id: Option<Id>, branch: String) -> Self {
+        Self {
+            id,
+            branch,
+            merge: None,
+            landing_branch: None,
+        }
+    }
 }
 
 /// A merge or revert whose result is in the working tree and is not committed yet.
@@ -28,11 +46,23 @@ pub struct PendingMerge {
     pub conflicts: Vec<Conflict>,
     /// The paths that the merge changed, sorted.
     pub(crate) paths: Vec<Vec<u8>>,
+    /// What the merge left at each of `paths`. Releases up to 0.3.0 did not record it.
+    pub(crate) files: Option<Vec<Option<FileState>>>,
+    /// The conflicts that the user has declared resolved.
+    pub(crate) resolved_paths: BTreeSet<Vec<u8>>,
     /// The branch to return to on an abort.
     pub(crate) previous_branch: String,
 }
 
 impl PendingMerge {
+    /// Returns what the merged tree has at `path`, if that is known. `index` lists the checked-out manifest.
+    pub(crate) fn find_result(&self, path: &[u8], index: &Index) -> Option<Option<FileState>> {
+        match self.paths.binary_search_by(|other| (**other).cmp(path)) {
+            Ok(path_index) => self.files.as_ref()?.get(path_index).copied(),
+            Err(_) => Some(index.get_file(path)),
+        }
+    }
+
     /// Returns how many files the merge wrote or deleted.
     pub fn count_changed_files(&self) -> usize {
         self.paths.len()
@@ -49,10 +79,43 @@ pub(crate) struct Transition {
     /// The uncommitted files that the update was told to overwrite.
     pub discarded: Vec<(Vec<u8>, FileState)>,
     pub replaced_paths: ReplacedPaths,
+    pub progress: WriteProgress,
     /// What the agent was seen to leave at unsynced paths, after this transition and before the next.
     pub edits: BTreeMap<Vec<u8>, Option<FileState>>,
-    /// The [`Journal::conflict_records`] that the transition may have written or overwritten.
+    /// The [`JournalRecord::conflict_records`] that the transition may have written or overwritten.
     pub conflict_records: Vec<Record>,
+}
+
+/// How far the files of a transition have been written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum WriteProgress {
+    Writing {
+        tag: UpdateTag,
+    },
+    /// The writing stopped, and the transition was reversed.
+    Reversed,
+    /// A recovery has begun to write.
+    Repairing,
+    /// A file that has changed since `end_time` was not changed by this transition.
+    Finished {
+        end_time: Timestamp,
+    },
+}
+
+impl Default for WriteProgress {
+    /// Finished at an unknown time, so any file may have changed since.
+    fn default() -> Self {
+        Self::Finished { end_time: 0 }
+    }
+}
+
+impl WriteProgress {
+    pub(crate) fn get_end_time(self) -> Option<Timestamp> {
+        match self {
+            Self::Finished { end_time } => Some(end_time),
+            Self::Writing { .. } | Self::Reversed | Self::Repairing => None,
+        }
+    }
 }
 
 /// The paths that were not overwritten in place, apart from those added or deleted. A crash can remove their files.
@@ -106,6 +169,9 @@ impl Transition {
     pub(crate) fn reverse(&mut self) {
         std::mem::swap(&mut self.from, &mut self.to);
         self.discarded.clear();
+        if self.progress != WriteProgress::Repairing {
+            self.progress = WriteProgress::Reversed;
+        }
         for change in &mut self.overrides {
             std::mem::swap(&mut change.old, &mut change.new);
         }
@@ -133,8 +199,12 @@ pub(crate) struct JournalRecord {
     pub transitions: Vec<Transition>,
     pub phase: Phase,
     /// Identifies the page cache that holds the files of `transitions`. If it changed, they may be lost.
-    pub cache_epoch: u64,
-    /// How many files recoveries have rewritten after a power loss, since the last commit.
+    pub cache_identity: CacheIdentity,
+    /// Whether the writeback of a file of `transitions` may have failed.
+    pub has_failed_sync: bool,
+    /// What a recovery found at the paths where it could not tell damage from an edit.
+    pub ambiguous_files: BTreeMap<Vec<u8>, Option<FileState>>,
+    /// How many files recoveries have repaired since the last commit.
     pub repaired_file_count: usize,
     /// The conflicted files that the pending merge wrote, which the repository lacks.
     pub conflict_records: Vec<Record>,

@@ -5,11 +5,14 @@
 //! once its watch existed is unchanged until the watch fires.
 
 use std::collections::HashMap;
+use std::fs::File;
 use std::os::fd::{AsFd, BorrowedFd};
 
 use rustix::fs::inotify::{self, WatchFlags};
 use rustix::io::Errno;
+use weir_format::Reference;
 use weir_format::path::split_path;
+use weir_history::hash_file;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::watch_quota::WatchQuota;
@@ -55,13 +58,14 @@ impl FileWatches {
             .contains_key(&xxh3_64_with_seed(path, inode))
     }
 
-    /// Watches `path`, which is in `directory`, if it has `fingerprint` and no writer.
+    /// Watches `path`, which is in `directory`, if it has `fingerprint`, any `expected_content` and no writer.
     pub(crate) fn add(
         &mut self,
         inotify: BorrowedFd<'_>,
         directory: BorrowedFd<'_>,
         path: &[u8],
         fingerprint: Fingerprint,
+        expected_content: Option<Reference>,
     ) -> WatchOutcome {
         if !self
             .quota
@@ -71,7 +75,7 @@ impl FileWatches {
             return WatchOutcome::QuotaReached;
         }
         // The file is opened first, since that would fire the watch.
-        let Ok(file) = open_for_reading(directory, split_path(path).1) else {
+        let Ok(file) = open_for_reading(directory, split_path(path).1).map(File::from) else {
             return WatchOutcome::Busy;
         };
         // A file that is opened often, such as a header in a build, queues one event instead of one each time.
@@ -84,7 +88,11 @@ impl FileWatches {
         };
         // The metadata is read last: a writer may have come and gone before the watch existed.
         let outcome = match (has_writer(file.as_fd()), self.system.stat(file.as_fd())) {
-            (Ok(false), Ok(stat)) if stat.get_fingerprint() == fingerprint => {
+            (Ok(false), Ok(stat))
+                if stat.get_fingerprint() == fingerprint
+                    && expected_content
+                        .is_none_or(|content| hash_file(&file).ok() == Some(content)) =>
+            {
                 let key = xxh3_64_with_seed(path, stat.inode);
                 self.files.insert(descriptor, (path.into(), key));
                 self.descriptors.insert(key, descriptor);

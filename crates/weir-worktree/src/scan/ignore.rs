@@ -1,7 +1,9 @@
 //! `.gitignore` and `.weirignore` rules, loaded only for directories that hold an untracked name.
 
 use std::collections::HashMap;
+use std::ffi::OsStr;
 use std::io::Read;
+use std::os::unix::ffi::OsStrExt;
 use std::rc::Rc;
 
 use gix_ignore::glob::pattern::Case;
@@ -13,15 +15,39 @@ use weir_format::{FormatError, Mode, normalize_encoding};
 use crate::Result;
 use crate::disk::{DirectoryCursor, Disk, open_file};
 use crate::error::IoContext;
+use crate::git::read_local_excludes;
 
 /// The ignore files of a directory. A rule in a later one takes precedence.
 const IGNORE_FILE_NAMES: [&[u8]; 2] = [b".gitignore", b".weirignore"];
 /// A directory below the root that holds this name is another working tree.
 const NESTED_TREE_MARKER: &[u8] = b".weir";
+/// A directory that holds this name is a git working tree, whose `info/exclude` precedes its ignore files.
+const GIT_NAME: &[u8] = b".git";
 
 /// Whether a change to `name` can change what is ignored in its directory.
 pub(crate) fn affects_ignore_rules(name: &[u8]) -> bool {
-    name == NESTED_TREE_MARKER || IGNORE_FILE_NAMES.contains(&name)
+    name == NESTED_TREE_MARKER || name == GIT_NAME || is_ignore_file_name(name)
+}
+
+pub(crate) fn is_ignore_file_name(name: &[u8]) -> bool {
+    IGNORE_FILE_NAMES.contains(&name)
+}
+
+/// Returns false if `new_text` only adds rules to `old_text` that ignore more.
+pub(crate) fn may_ignore_less(old_text: &[u8], new_text: &[u8]) -> bool {
+    let mut old_patterns = parse_patterns(old_text).into_iter().peekable();
+    for pattern in parse_patterns(new_text) {
+        if old_patterns.next_if_eq(&pattern).is_none() && pattern.is_negative() {
+            return true;
+        }
+    }
+    old_patterns.peek().is_some()
+}
+
+fn parse_patterns(text: &[u8]) -> Vec<Pattern> {
+    gix_ignore::parse(&normalize_encoding(text), false)
+        .map(|(pattern, ..)| pattern)
+        .collect()
 }
 
 /// Identifies the content of an ignore file as it was read.
@@ -31,21 +57,33 @@ pub(crate) struct IgnoreFileVersion {
     content_hash: u64,
 }
 
+impl IgnoreFileVersion {
+    fn new(inode: u64, text: &[u8]) -> Self {
+        Self {
+            inode,
+            content_hash: xxhash_rust::xxh3::xxh3_64(text),
+        }
+    }
+}
+
 /// Returns the content of the ignore file at `path`. Like git, this does not follow a symlink.
+/// A path that ends in `.git` stands for the `info/exclude` of that repository.
 pub(crate) fn read_ignore_file(
     cursor: &mut DirectoryCursor<'_>,
     path: &[u8],
 ) -> Result<Option<(Vec<u8>, IgnoreFileVersion)>> {
+    if let (prefix, GIT_NAME) = split_path(path) {
+        let text = read_local_excludes(&cursor.disk.root_path.join(OsStr::from_bytes(prefix)))?;
+        let version = IgnoreFileVersion::new(0, &text);
+        return Ok(Some((text, version)));
+    }
     let Some(mut file) = open_file(cursor, path)?.filter(|file| file.mode != Mode::Symlink) else {
         return Ok(None);
     };
     FormatError::check_limit("ignore file size", file.stat.size, MAX_IGNORE_FILE_BYTES)?;
     let mut text = Vec::new();
     file.read_to_end(&mut text).in_operation("read", path)?;
-    let version = IgnoreFileVersion {
-        inode: file.stat.inode,
-        content_hash: xxhash_rust::xxh3::xxh3_64(&text),
-    };
+    let version = IgnoreFileVersion::new(file.stat.inode, &text);
     Ok(Some((text, version)))
 }
 
@@ -84,30 +122,53 @@ impl Rules {
 /// One thread's cache of rules, for one scan.
 pub(crate) struct IgnoreMatcher<'a> {
     cursor: DirectoryCursor<'a>,
+    global_excludes: &'a str,
+    replaced_files: HashMap<Vec<u8>, Vec<u8>>,
     rules_by_prefix: HashMap<Vec<u8>, Rc<Rules>>,
     /// Each ignore file that was read, with its path.
     pub loaded_files: Vec<(Vec<u8>, IgnoreFileVersion)>,
 }
 
 impl<'a> IgnoreMatcher<'a> {
-    pub(crate) fn new(disk: &'a Disk) -> Self {
+    pub(crate) fn new(disk: &'a Disk, global_excludes: &'a str) -> Self {
         Self {
             cursor: disk.create_cursor(),
+            global_excludes,
+            replaced_files: HashMap::new(),
             rules_by_prefix: HashMap::new(),
             loaded_files: Vec::new(),
         }
     }
 
+    /// Makes the ignore files at the paths of `replaced_files` read as the given text.
+    pub(crate) fn with_replaced_files(self, replaced_files: HashMap<Vec<u8>, Vec<u8>>) -> Self {
+        Self {
+            replaced_files,
+            ..self
+        }
+    }
+
     /// Whether `path` is ignored or belongs to a nested working tree.
     pub(crate) fn is_ignored(&mut self, path: &[u8], is_directory: bool) -> Result<bool> {
-        if let Some(rules) = self.rules_by_prefix.get(split_path(path).0) {
-            return Ok(rules.is_ignored(path, is_directory));
+        Ok(self
+            .find_rules(split_path(path).0)?
+            .is_ignored(path, is_directory))
+    }
+
+    /// Whether the directory with `prefix` is ignored or is a nested working tree.
+    pub(crate) fn is_directory_excluded(&mut self, prefix: &[u8]) -> Result<bool> {
+        Ok(self.find_rules(prefix)?.is_excluded)
+    }
+
+    fn find_rules(&mut self, prefix: &[u8]) -> Result<Rc<Rules>> {
+        if let Some(rules) = self.rules_by_prefix.get(prefix) {
+            return Ok(Rc::clone(rules));
         }
         let mut rules = self.load_rules(b"", None)?;
-        for ancestor in iterate_ancestors(path) {
-            rules = self.load_rules(&path[..ancestor.len() + 1], Some(rules))?;
+        for ancestor in iterate_ancestors(prefix) {
+            rules = self.load_rules(&prefix[..ancestor.len() + 1], Some(rules))?;
         }
-        Ok(rules.is_ignored(path, is_directory))
+        Ok(rules)
     }
 
     fn load_rules(&mut self, prefix: &[u8], parent: Option<Rc<Rules>>) -> Result<Rc<Rules>> {
@@ -126,8 +187,16 @@ impl<'a> IgnoreMatcher<'a> {
         };
         let mut patterns = Vec::new();
         if !is_excluded {
+            let git_path = [prefix, GIT_NAME].concat();
+            let is_git_root = self.cursor.stat(&git_path)?.is_some();
+            if is_git_root || parent.is_none() {
+                patterns = parse_patterns(self.global_excludes.as_bytes());
+            }
+            if is_git_root {
+                patterns.extend(self.read_patterns(&git_path)?);
+            }
             for name in IGNORE_FILE_NAMES {
-                self.read_patterns(&[prefix, name].concat(), &mut patterns)?;
+                patterns.extend(self.read_patterns(&[prefix, name].concat())?);
             }
         }
         let rules = Rc::new(Rules {
@@ -141,13 +210,14 @@ impl<'a> IgnoreMatcher<'a> {
         Ok(rules)
     }
 
-    fn read_patterns(&mut self, path: &[u8], patterns: &mut Vec<Pattern>) -> Result<()> {
-        if let Some((text, version)) = read_ignore_file(&mut self.cursor, path)? {
-            self.loaded_files.push((path.to_vec(), version));
-            patterns.extend(
-                gix_ignore::parse(&normalize_encoding(&text), false).map(|(pattern, ..)| pattern),
-            );
+    fn read_patterns(&mut self, path: &[u8]) -> Result<Vec<Pattern>> {
+        if let Some(text) = self.replaced_files.get(path) {
+            return Ok(parse_patterns(text));
         }
-        Ok(())
+        let Some((text, version)) = read_ignore_file(&mut self.cursor, path)? else {
+            return Ok(Vec::new());
+        };
+        self.loaded_files.push((path.to_vec(), version));
+        Ok(parse_patterns(&text))
     }
 }

@@ -5,29 +5,34 @@
 //! untracked directories that the previous one found.
 
 mod detector;
+mod directory;
+mod exceptions;
 mod file_watches;
 mod ignore;
+mod masks;
+mod moves;
 mod scope;
 mod watch_quota;
 mod watch_registry;
 pub(crate) mod watcher;
 
 use std::collections::BTreeMap;
-use std::os::fd::{AsFd, BorrowedFd};
 
-use rustix::fs::FileType;
-use weir_format::Mode;
-use weir_format::path::{is_reserved, split_path, to_path, to_prefix};
+use weir_format::path::{split_path, to_path, to_prefix};
 use weir_os::threads::map_parallel;
 
 pub(crate) use self::detector::{Backlog, ChangeDetector, create_change_detector};
+use self::directory::DirectoryScan;
+pub(crate) use self::exceptions::{Exception, IgnoreExceptions};
 use self::ignore::{IgnoreFileVersion, IgnoreMatcher};
+pub(crate) use self::ignore::{is_ignore_file_name, may_ignore_less, read_ignore_file};
+pub(crate) use self::masks::list_masked_paths;
+pub(crate) use self::moves::find_ignored_moves;
 pub(crate) use self::scope::Scope;
 use self::watch_registry::WatchRegistry;
-use self::watcher::{UnwatchedFile, UnwatchedFiles};
-use crate::disk::{DirectoryCursor, Disk, FileStat, list_directory, open_directory};
-use crate::error::IoContext;
-use crate::index::{Directory, Index, IndexEntry};
+use self::watcher::UnwatchedFiles;
+use crate::disk::{DirectoryCursor, Disk, FileStat};
+use crate::index::Index;
 use crate::{Error, Result};
 
 const DIRECTORIES_PER_THREAD: usize = 16;
@@ -39,10 +44,40 @@ pub(crate) struct Candidate {
     pub stat: Option<FileStat>,
 }
 
+impl Candidate {
+    /// Returns the regular file or symlink at `path`, if there is one.
+    pub(crate) fn find_file(cursor: &mut DirectoryCursor<'_>, path: &[u8]) -> Result<Option<Self>> {
+        let stat = cursor.stat(path)?.filter(|stat| stat.get_mode().is_some());
+        Ok(stat.map(|stat| Self {
+            path: path.to_vec(),
+            stat: Some(stat),
+        }))
+    }
+}
+
+/// An untracked file or directory that the rules ignore.
+pub(crate) struct IgnoredEntry {
+    pub path: Vec<u8>,
+    pub is_directory: bool,
+}
+
+/// What a scan is for.
+#[derive(Clone, Copy)]
+enum Purpose<'a> {
+    FindCandidates,
+    /// Also adds a watch to each directory before listing it.
+    FindCandidatesAndWatch(&'a WatchRegistry),
+    /// Examines no tracked file.
+    ListIgnoredEntries,
+}
+
 #[derive(Default)]
 pub(crate) struct ScanResult {
     /// In path order.
     pub candidates: Vec<Candidate>,
+    /// The untracked directories that this process may not read.
+    pub unreadable_paths: Vec<Vec<u8>>,
+    ignored_entries: Vec<IgnoredEntry>,
     /// With the prefix of their directory. Only a scan that watches lists them.
     unwatched_files: Vec<(Vec<u8>, UnwatchedFiles)>,
     ignore_files: Vec<(Vec<u8>, IgnoreFileVersion)>,
@@ -54,6 +89,8 @@ pub(crate) struct ScanResult {
 pub(crate) struct Scanner<'a> {
     pub disk: &'a Disk,
     pub index: &'a Index,
+    /// The text of git's global excludes file.
+    pub global_excludes: &'a str,
     /// Makes this a background scan: it uses one thread, and fails with [`Error::Interrupted`] once this is true.
     pub should_stop: Option<&'a (dyn Fn() -> bool + Sync)>,
 }
@@ -70,16 +107,26 @@ type ThreadState<'root> = (DirectoryCursor<'root>, IgnoreMatcher<'root>);
 impl<'root> Scanner<'root> {
     /// Examines everything in `scope`.
     pub(crate) fn scan(&self, scope: &Scope) -> Result<ScanResult> {
-        self.scan_and_watch(scope, None)
+        self.run_scan(scope, Purpose::FindCandidates)
     }
 
-    /// Also adds a watch to each directory before listing it.
-    fn scan_and_watch(&self, scope: &Scope, watches: Option<&WatchRegistry>) -> Result<ScanResult> {
+    /// Returns the topmost ignored files and directories in `scope`.
+    pub(crate) fn list_ignored_entries(&self, scope: &Scope) -> Result<Vec<IgnoredEntry>> {
+        Ok(self
+            .run_scan(scope, Purpose::ListIgnoredEntries)?
+            .ignored_entries)
+    }
+
+    pub(crate) fn create_matcher(&self) -> IgnoreMatcher<'root> {
+        IgnoreMatcher::new(self.disk, self.global_excludes)
+    }
+
+    fn run_scan(&self, scope: &Scope, purpose: Purpose<'_>) -> Result<ScanResult> {
         let mut result = ScanResult::default();
         let mut state = self.create_thread_state();
         let mut prefixes = self.run_wave(
             &self.plan_first_wave(scope),
-            watches,
+            purpose,
             &mut state,
             &mut result,
         )?;
@@ -91,7 +138,7 @@ impl<'root> Scanner<'root> {
                     names: None,
                 })
                 .collect();
-            prefixes = self.run_wave(&tasks, watches, &mut state, &mut result)?;
+            prefixes = self.run_wave(&tasks, purpose, &mut state, &mut result)?;
         }
         result
             .candidates
@@ -108,7 +155,7 @@ impl<'root> Scanner<'root> {
     }
 
     fn create_thread_state(&self) -> ThreadState<'root> {
-        (self.disk.create_cursor(), IgnoreMatcher::new(self.disk))
+        (self.disk.create_cursor(), self.create_matcher())
     }
 
     fn plan_first_wave<'a>(&'a self, scope: &'a Scope) -> Vec<Task<'a>> {
@@ -144,7 +191,7 @@ impl<'root> Scanner<'root> {
     fn run_wave(
         &self,
         tasks: &[Task<'_>],
-        watches: Option<&WatchRegistry>,
+        purpose: Purpose<'_>,
         state: &mut ThreadState<'root>,
         result: &mut ScanResult,
     ) -> Result<Vec<Vec<u8>>> {
@@ -155,27 +202,25 @@ impl<'root> Scanner<'root> {
         };
         let run_task = |(cursor, ignore): &mut ThreadState<'root>, task: &Task<'_>| {
             self.check_interruption()?;
-            let mut scan = DirectoryScan {
-                disk: self.disk,
-                index: self.index,
-                prefix: task.prefix,
-                tracked: self.index.get_directory(task.prefix),
-                ignore,
-                watches,
-                unwatched_files: UnwatchedFiles::new(),
-                result: ScanResult::default(),
+            let mut scan = DirectoryScan::new(self, task.prefix, ignore, purpose);
+            let outcome = match &task.names {
+                Some(names) => scan.examine_names(cursor, names),
+                None => scan.examine_all(cursor),
             };
-            match &task.names {
-                Some(names) => scan.examine_names(cursor, names)?,
-                None => scan.examine_all(cursor)?,
+            match outcome {
+                Err(error)
+                    if error.is_permission_denied()
+                        && !task.prefix.is_empty()
+                        && !self.index.has_files_below(task.prefix) =>
+                {
+                    return Ok(ScanResult {
+                        unreadable_paths: vec![to_path(task.prefix).to_vec()],
+                        ..ScanResult::default()
+                    });
+                }
+                outcome => outcome?,
             }
-            if !scan.unwatched_files.is_empty() {
-                scan.result
-                    .unwatched_files
-                    .push((task.prefix.to_vec(), scan.unwatched_files));
-            }
-            scan.result.ignore_files = std::mem::take(&mut scan.ignore.loaded_files);
-            Ok(scan.result)
+            Ok(scan.into_result())
         };
         let task_results: Vec<ScanResult> = if tasks.len() < DIRECTORIES_PER_THREAD {
             tasks
@@ -189,163 +234,12 @@ impl<'root> Scanner<'root> {
         let mut prefixes = Vec::new();
         for task_result in task_results {
             result.candidates.extend(task_result.candidates);
+            result.unreadable_paths.extend(task_result.unreadable_paths);
+            result.ignored_entries.extend(task_result.ignored_entries);
             result.unwatched_files.extend(task_result.unwatched_files);
             result.ignore_files.extend(task_result.ignore_files);
             prefixes.extend(task_result.subdirectory_prefixes);
         }
         Ok(prefixes)
-    }
-}
-
-/// The scan of one directory.
-struct DirectoryScan<'a, 'root> {
-    disk: &'a Disk,
-    index: &'a Index,
-    prefix: &'a [u8],
-    tracked: Option<&'a Directory>,
-    ignore: &'a mut IgnoreMatcher<'root>,
-    watches: Option<&'a WatchRegistry>,
-    unwatched_files: UnwatchedFiles,
-    result: ScanResult,
-}
-
-impl DirectoryScan<'_, '_> {
-    fn examine_names(&mut self, cursor: &mut DirectoryCursor<'_>, names: &[&[u8]]) -> Result<()> {
-        let directory = cursor.find(self.prefix)?;
-        for name in names {
-            match (
-                self.tracked.and_then(|tracked| tracked.get(*name)),
-                directory,
-            ) {
-                (Some(entry), _) => self.examine_tracked(directory, name, entry)?,
-                (None, Some(directory)) => {
-                    self.examine_untracked(directory, name, FileType::Unknown)?
-                }
-                (None, None) => {}
-            }
-        }
-        Ok(())
-    }
-
-    fn examine_all(&mut self, cursor: &mut DirectoryCursor<'_>) -> Result<()> {
-        let path = to_path(self.prefix);
-        let (parent_prefix, name) = split_path(path);
-        let directory = match cursor.find(parent_prefix)? {
-            Some(parent) => open_directory(parent, name).in_operation("open directory", path)?,
-            None => None,
-        };
-        let directory = directory.as_ref().map(AsFd::as_fd);
-        if let Some(directory) = directory {
-            if let Some(watches) = self.watches {
-                watches.watch_directory(directory, self.prefix);
-            }
-            list_directory(directory, self.prefix, |name, file_type| {
-                if self
-                    .tracked
-                    .is_some_and(|tracked| tracked.contains_key(name))
-                {
-                    return Ok(());
-                }
-                self.examine_untracked(directory, name, file_type)
-            })?;
-        }
-        let mut entries = self.tracked.into_iter().flatten();
-        entries.try_for_each(|(name, entry)| self.examine_tracked(directory, name, entry))
-    }
-
-    fn examine_tracked(
-        &mut self,
-        directory: Option<BorrowedFd<'_>>,
-        name: &[u8],
-        entry: &IndexEntry,
-    ) -> Result<()> {
-        let stat = match directory {
-            Some(directory) => self.stat_name(directory, name)?,
-            None => None,
-        };
-        if let Some(stat) = stat.filter(|stat| entry.matches(stat)) {
-            self.record_unchanged_file(name, &stat);
-        } else {
-            let path = [self.prefix, name].concat();
-            if stat.is_some_and(|stat| stat.is_directory()) {
-                self.examine_subdirectory(&path)?;
-            }
-            self.result.candidates.push(Candidate {
-                path,
-                stat: stat.filter(|stat| stat.get_mode().is_some()),
-            });
-        }
-        Ok(())
-    }
-
-    fn record_unchanged_file(&mut self, name: &[u8], stat: &FileStat) {
-        // A symlink cannot change in place.
-        if let Some(watches) = self.watches
-            && stat.get_mode() != Some(Mode::Symlink)
-            && !watches
-                .files
-                .contains(&[self.prefix, name].concat(), stat.inode)
-        {
-            // An inode has one watch, which cannot stand for two paths.
-            let file = UnwatchedFile {
-                fingerprint: stat.get_fingerprint(),
-                changed: stat.changed,
-                is_watchable: !stat.is_hard_linked(),
-            };
-            self.unwatched_files.insert(name.into(), file);
-        }
-    }
-
-    fn examine_untracked(
-        &mut self,
-        directory: BorrowedFd<'_>,
-        name: &[u8],
-        file_type: FileType,
-    ) -> Result<()> {
-        if is_reserved(name) {
-            return Ok(());
-        }
-        let path = [self.prefix, name].concat();
-        if file_type == FileType::Directory {
-            return self.examine_subdirectory(&path);
-        }
-        if file_type != FileType::Unknown && self.ignore.is_ignored(&path, false)? {
-            return Ok(());
-        }
-        let Some(stat) = self.stat_name(directory, name)? else {
-            return Ok(());
-        };
-        if stat.is_directory() {
-            return self.examine_subdirectory(&path);
-        }
-        if stat.get_mode().is_some()
-            && (file_type != FileType::Unknown || !self.ignore.is_ignored(&path, false)?)
-        {
-            self.result.candidates.push(Candidate {
-                path,
-                stat: Some(stat),
-            });
-        }
-        Ok(())
-    }
-
-    fn examine_subdirectory(&mut self, path: &[u8]) -> Result<()> {
-        let prefix = to_prefix(path);
-        let is_needed = match self.index.iterate_directories(&prefix).next() {
-            // A directory that directly holds tracked files was in the first wave.
-            Some(first_tracked_prefix) => first_tracked_prefix != prefix,
-            None => !self.ignore.is_ignored(path, true)?,
-        };
-        if is_needed {
-            self.result.subdirectory_prefixes.push(prefix);
-        }
-        Ok(())
-    }
-
-    fn stat_name(&self, directory: BorrowedFd<'_>, name: &[u8]) -> Result<Option<FileStat>> {
-        self.disk
-            .system
-            .stat_at(directory, name)
-            .or_else(|error| Err(error).in_operation("stat", &[self.prefix, name].concat()))
     }
 }

@@ -23,6 +23,14 @@ impl Scope {
         }
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(crate) fn iterate_paths(&self) -> impl Iterator<Item = &[u8]> {
+        self.0.iter().map(Vec::as_slice)
+    }
+
     pub(crate) fn is_all(&self) -> bool {
         self.0.first().is_some_and(Vec::is_empty)
     }
@@ -42,9 +50,7 @@ impl Scope {
 
     /// Iterates in order over the paths that are not below another.
     pub(crate) fn iterate_roots(&self) -> impl Iterator<Item = &[u8]> {
-        self.0
-            .iter()
-            .map(Vec::as_slice)
+        self.iterate_paths()
             .filter(|path| !self.contains_ancestor(path))
     }
 

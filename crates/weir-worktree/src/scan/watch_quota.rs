@@ -1,10 +1,10 @@
 //! Divides half of the user's inotify watches among that user's working trees, in any number of processes.
 //!
 //! The kernel does not report how many watches are in use. So a tree claims each block of watches by locking one
-//! byte of the file that holds the limit. That needs no state on disk, and a claim ends with its process.
+//! byte of files that every process can open. That needs no state on disk, and a claim ends with its process.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 
@@ -16,7 +16,7 @@ const MAX_BLOCK_COUNT: usize = 256;
 
 /// How many files one tree may watch. The other half of the limit is left to directories and to other programs.
 pub(crate) struct WatchQuota {
-    limit_file: File,
+    shared_files: Vec<File>,
     /// The byte offsets that stand for this user's blocks.
     block_offsets: Range<i64>,
     watches_per_block: usize,
@@ -30,25 +30,25 @@ pub(crate) struct WatchQuota {
 
 impl WatchQuota {
     pub(crate) fn open(system: &dyn System) -> io::Result<Self> {
-        Self::from_limit_file(system.open_watch_limit_file()?)
+        Ok(Self::new(
+            system.read_watch_limit()?,
+            system.open_shared_files()?,
+        ))
     }
 
-    fn from_limit_file(mut limit_file: File) -> io::Result<Self> {
-        let mut text = String::new();
-        limit_file.read_to_string(&mut text)?;
-        let user_watch_count: usize = text.trim().parse().map_err(io::Error::other)?;
+    fn new(user_watch_count: usize, shared_files: Vec<File>) -> Self {
         let first_offset = i64::from(rustix::process::geteuid().as_raw()) << 24;
         let watches_per_block = (user_watch_count / 2 / MAX_BLOCK_COUNT).max(MIN_WATCHES_PER_BLOCK);
         let block_count = (user_watch_count / 2 / watches_per_block) as i64;
-        Ok(Self {
-            limit_file,
+        Self {
+            shared_files,
             block_offsets: first_offset..first_offset + block_count,
             watches_per_block,
             claimed_offsets: Vec::new(),
             next_offset: first_offset,
             max_watch_count: usize::MAX,
             lock_command_count: 0,
-        })
+        }
     }
 
     /// Returns whether the tree may have `watch_count` watches, and claims a block if that takes one.
@@ -87,31 +87,33 @@ impl WatchQuota {
     }
 
     fn is_locked_by_other_tree(&mut self, offset: i64) -> io::Result<bool> {
-        let lock = self.run_lock_command(libc::F_OFD_GETLK, libc::F_WRLCK, offset)?;
-        Ok(libc::c_int::from(lock.l_type) != libc::F_UNLCK)
+        self.run_lock_command(libc::F_OFD_GETLK, libc::F_WRLCK, offset)
     }
 
+    /// Runs `command` on each file, and returns whether any of them then reports a lock.
     fn run_lock_command(
         &mut self,
         command: libc::c_int,
         lock_type: libc::c_int,
         offset: i64,
-    ) -> io::Result<libc::flock> {
+    ) -> io::Result<bool> {
         self.lock_command_count += 1;
-        let mut lock = libc::flock {
-            l_type: lock_type as libc::c_short,
-            l_whence: libc::SEEK_SET as libc::c_short,
-            l_start: offset,
-            l_len: 1,
-            l_pid: 0,
-        };
-        // SAFETY: the file is open, and the lock commands take a pointer to one `flock`.
-        let status = unsafe { libc::fcntl(self.limit_file.as_raw_fd(), command, &raw mut lock) };
-        if status == 0 {
-            Ok(lock)
-        } else {
-            Err(io::Error::last_os_error())
+        let mut is_locked = false;
+        for file in &self.shared_files {
+            let mut lock = libc::flock {
+                l_type: lock_type as libc::c_short,
+                l_whence: libc::SEEK_SET as libc::c_short,
+                l_start: offset,
+                l_len: 1,
+                l_pid: 0,
+            };
+            // SAFETY: the file is open, and the lock commands take a pointer to one `flock`.
+            if unsafe { libc::fcntl(file.as_raw_fd(), command, &raw mut lock) } != 0 {
+                return Err(io::Error::last_os_error());
+            }
+            is_locked |= libc::c_int::from(lock.l_type) != libc::F_UNLCK;
         }
+        Ok(is_locked)
     }
 }
 
@@ -127,10 +129,10 @@ mod tests {
 
     #[test]
     fn trees_share_half_of_the_limit_and_a_closed_tree_returns_its_blocks() {
-        let limit_file = tempfile::NamedTempFile::new().unwrap();
-        std::fs::write(&limit_file, "8192\n").unwrap();
+        let shared_file = tempfile::NamedTempFile::new().unwrap();
+        let limit = 8192;
         let [mut first, mut second, mut third] =
-            [(); 3].map(|()| WatchQuota::from_limit_file(limit_file.reopen().unwrap()).unwrap());
+            [(); 3].map(|()| WatchQuota::new(limit, vec![shared_file.reopen().unwrap()]));
         assert_eq!(reserve_up_to(&mut first, 1000), 1000);
         assert_eq!(reserve_up_to(&mut second, 10_000), 3072);
         assert_eq!(reserve_up_to(&mut third, 10_000), 0);
@@ -141,10 +143,10 @@ mod tests {
 
     #[test]
     fn trees_that_grow_together_each_pass_over_the_blocks_once() {
-        let limit_file = tempfile::NamedTempFile::new().unwrap();
-        std::fs::write(&limit_file, "4194304\n").unwrap();
+        let shared_file = tempfile::NamedTempFile::new().unwrap();
+        let limit = 4_194_304;
         let mut quotas =
-            [(); 24].map(|()| WatchQuota::from_limit_file(limit_file.reopen().unwrap()).unwrap());
+            [(); 24].map(|()| WatchQuota::new(limit, vec![shared_file.reopen().unwrap()]));
         for watch_count in 1..=60_000 {
             assert!(
                 quotas

@@ -15,7 +15,6 @@ use weir_format::path::{is_reserved, to_path};
 use super::Scope;
 use super::file_watches::FileWatches;
 use super::ignore::affects_ignore_rules;
-use crate::disk::check_file_system_is_local;
 use crate::system::System;
 
 /// The inotify instance and what each of its watches stands for.
@@ -53,10 +52,14 @@ impl WatchRegistry {
             | WatchFlags::MODIFY
             | WatchFlags::ATTRIB
             | WatchFlags::ONLYDIR;
-        let result = check_file_system_is_local(directory).and_then(|()| {
-            self.system
-                .add_watch(self.inotify.as_fd(), directory, flags)
-        });
+        let result = match self.system.read_file_system(directory) {
+            Ok(file_system) if file_system.reveals_open_files() => {
+                self.system
+                    .add_watch(self.inotify.as_fd(), directory, flags)
+            }
+            Ok(_) => Err(Errno::NOTSUP),
+            Err(error) => Err(error),
+        };
         match result {
             Ok(descriptor) => {
                 self.prefixes.lock().insert(descriptor, prefix.to_vec());

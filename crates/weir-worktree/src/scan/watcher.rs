@@ -16,7 +16,7 @@ use weir_format::path::{split_path, to_path};
 use super::file_watches::WatchOutcome;
 use super::ignore::{IgnoreFileVersion, read_ignore_file};
 use super::watch_registry::WatchRegistry;
-use super::{Backlog, ChangeDetector, DIRECTORIES_PER_THREAD, ScanResult, Scanner, Scope};
+use super::{Backlog, ChangeDetector, DIRECTORIES_PER_THREAD, Purpose, ScanResult, Scanner, Scope};
 use crate::Result;
 use crate::disk::{DirectoryCursor, Disk, Fingerprint, Timestamp};
 use crate::system::System;
@@ -31,6 +31,8 @@ pub(crate) struct UnwatchedFile {
     pub fingerprint: Fingerprint,
     pub changed: Timestamp,
     pub is_watchable: bool,
+    /// Whether the fingerprint proves nothing, so that the file is a candidate until it has a watch.
+    pub needs_hash: bool,
 }
 
 /// The unwatched files directly in one directory, by name.
@@ -153,7 +155,11 @@ impl Watcher {
     }
 
     fn scan_dirty_paths(&mut self, scanner: Scanner<'_>) -> Result<ScanResult> {
-        let mut result = scanner.scan_and_watch(&self.dirty, self.watches.as_ref())?;
+        let purpose = self
+            .watches
+            .as_ref()
+            .map_or(Purpose::FindCandidates, Purpose::FindCandidatesAndWatch);
+        let mut result = scanner.run_scan(&self.dirty, purpose)?;
         if let Some(error) = self
             .watches
             .as_ref()
@@ -167,6 +173,7 @@ impl Watcher {
                 .candidates
                 .iter()
                 .map(|candidate| candidate.path.clone())
+                .chain(result.unreadable_paths.iter().cloned())
                 .collect();
             for (prefix, mut files) in result.unwatched_files.drain(..) {
                 self.unwatched_files
@@ -189,7 +196,7 @@ impl Watcher {
         let mut attempt_count = 0;
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let is_recent = |file: &UnwatchedFile| {
-            file.changed > now.saturating_sub(min_age).as_nanos() as Timestamp
+            !file.needs_hash && file.changed > now.saturating_sub(min_age).as_nanos() as Timestamp
         };
         let mut recent_files = self
             .unwatched_files
@@ -211,10 +218,21 @@ impl Watcher {
                     break;
                 };
                 let path = [prefix, &*name].concat();
-                match watches
-                    .files
-                    .add(watches.inotify.as_fd(), directory, &path, file.fingerprint)
-                {
+                let mut expected_content = None;
+                if file.needs_hash {
+                    let Some(tracked) = scanner.index.get_file(&path) else {
+                        files.remove(&name);
+                        continue;
+                    };
+                    expected_content = Some(tracked.content);
+                }
+                match watches.files.add(
+                    watches.inotify.as_fd(),
+                    directory,
+                    &path,
+                    file.fingerprint,
+                    expected_content,
+                ) {
                     WatchOutcome::Added => {
                         files.remove(&name);
                     }

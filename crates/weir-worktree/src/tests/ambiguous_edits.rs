@@ -6,20 +6,15 @@ use std::fs;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use weir_format::path::is_within;
+use weir_format::path::{is_within, iterate_ancestors};
 use weir_format::{Id, Kind, Mode};
 
-use super::faults::{FAULTS, Fault, PAGE_BYTES};
+use super::faults::{Fault, PAGE_BYTES};
 use super::fixture::{Fixture, list_different_paths, make_files};
 use super::operation::get_seed_count;
 use super::simulation::Simulation;
-use crate::REPAIR_REPORT_PATH;
 use crate::disk::FileStat;
-
-fn reboot(fixture: &mut Fixture) {
-    FAULTS.with_borrow_mut(|faults| faults.boot_count += 1);
-    fixture.reopen();
-}
+use crate::{REPAIR_REPORT_PATH, WarningKind};
 
 /// Returns what was found at each path, if the user is told of a report.
 fn read_report(fixture: &Fixture) -> BTreeMap<Vec<u8>, String> {
@@ -46,9 +41,9 @@ fn create_overwritten_tree(should_watch: bool) -> Fixture {
 fn the_deletion_of_an_overwritten_file_survives_a_power_loss() {
     let mut fixture = create_overwritten_tree(false);
     fixture.remove(b"a");
-    fixture.write("b", "old");
+    fixture.damage("b", "old");
     for _ in 0..2 {
-        reboot(&mut fixture);
+        fixture.reboot();
         assert_eq!(fixture.get_status_lines(), ["deleted a"]);
         let expected = (
             b"b".to_vec(),
@@ -77,7 +72,8 @@ fn the_deletion_of_a_file_that_was_edited_in_place_and_committed_survives_a_powe
     fixture.commit(&[]).unwrap();
     fixture.remove(b"a/edited");
     fixture.remove(b"b/replaced");
-    reboot(&mut fixture);
+    fixture.hide_last_change(b"b");
+    fixture.reboot();
     assert_eq!(fixture.get_status_lines(), ["deleted a/edited"]);
     assert_eq!(
         read_report(&fixture),
@@ -93,7 +89,7 @@ fn edits_that_the_background_thread_saw_survive_a_power_loss() {
     let (scanner, watcher) = fixture.tree.create_scanner();
     let candidates = watcher.scan(scanner).unwrap().candidates;
     crate::commands::record_recent_edits(&mut fixture.tree, candidates).unwrap();
-    reboot(&mut fixture);
+    fixture.reboot();
     assert_eq!(fixture.get_status_lines(), ["modified a", "modified b"]);
     assert_eq!(read_report(&fixture), BTreeMap::new());
 }
@@ -101,7 +97,10 @@ fn edits_that_the_background_thread_saw_survive_a_power_loss() {
 #[test]
 fn a_journal_of_the_first_release_is_read() {
     let mut fixture = create_overwritten_tree(false);
-    // That release ended before the repair count, the conflict records and the four fields of the one transition.
+    // Both files then hold the finished transition.
+    for _ in 0..2 {
+        fixture.set_branch("main").unwrap();
+    }
     for name in ["journal-0", "journal-1"] {
         let path = fixture
             .root
@@ -111,22 +110,22 @@ fn a_journal_of_the_first_release_is_read() {
         let body = crate::frame::read_frame(&mut weir_format::codec::Reader::new(&bytes), seed)
             .unwrap()
             .0;
-        let old_body = body.strip_suffix(&[0, 0, 1, 0, 0, 0]).unwrap();
+        // That release ended before the repair count, the conflict records and the four fields of the one transition.
+        let later_fields = [0, 0, 1, 0, 0, 0, 0, 0, 0, 3];
+        let old_body = &body[..memchr::memmem::rfind(body, &later_fields).unwrap()];
         fs::write(path, crate::frame::encode_frame(old_body, seed).0).unwrap();
     }
     fixture.remove(b"a");
-    reboot(&mut fixture);
-    assert_eq!(fixture.get_status_lines(), [""; 0]);
-    assert_eq!(
-        read_report(&fixture),
-        [(b"a".to_vec(), "absent".to_owned())].into()
-    );
+    fixture.reboot();
+    assert_eq!(fixture.get_status_lines(), ["deleted a"]);
+    assert_eq!(fixture.list_warnings(WarningKind::PossiblyDamaged), ["a"]);
 }
 
-/// An edit stays if a status saw it. Otherwise it stays, or is reversed and reported with its content. No damage stays.
+/// An edit stays, and needs no confirmation if a status saw it. No damage stays.
 #[test]
-fn an_edit_that_looks_like_damage_is_kept_or_reported() {
-    let (mut kept_count, mut reported_count) = (0, 0);
+fn an_edit_that_looks_like_damage_is_kept() {
+    let mut kept_count = 0;
+    let mut unconfirmed_count = 0;
     for seed in 0..get_seed_count(600) {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let (mut simulation, command) = Simulation::prepare(seed);
@@ -162,6 +161,10 @@ fn an_edit_that_looks_like_damage_is_kept_or_reported() {
                 );
             }
             simulation.unsynced_versions.remove(&path);
+            let directories = iterate_ancestors(&path).chain([b"", &*path]);
+            simulation
+                .edited_directories
+                .extend(directories.map(<[u8]>::to_vec));
         }
         let edited_files = simulation.fixture.read_disk();
         let was_seen = random.random_bool(0.5);
@@ -175,35 +178,28 @@ fn an_edit_that_looks_like_damage_is_kept_or_reported() {
             });
         }
         let (_, files, _) = simulation.observe();
-        let report = read_report(&simulation.fixture);
-        kept_count += list_different_paths(&files, &written_files).len();
-        for path in list_different_paths(&files, &edited_files) {
+        let unconfirmed_paths = simulation
+            .fixture
+            .list_warnings(WarningKind::PossiblyDamaged);
+        let is_unconfirmed =
+            |path: &[u8]| unconfirmed_paths.contains(&path.escape_ascii().to_string());
+        let edited_paths = list_different_paths(&edited_files, &written_files);
+        for path in &edited_paths {
             let description = format!("seed {seed}, {}", path.escape_ascii());
-            assert!(!was_seen, "{description}");
-            assert_eq!(files.get(&path), written_files.get(&path), "{description}");
-            let found = &report[&path];
-            match edited_files.get(&path) {
-                None => assert_eq!(found, "absent", "{description}"),
-                Some((_, content)) if content.is_empty() => {
-                    assert_eq!(found, "empty", "{description}")
-                }
-                Some((_, content)) => {
-                    let id = Id::compute(Kind::Blob, content);
-                    let copy_path = simulation
-                        .fixture
-                        .get_path(REPAIR_REPORT_PATH)
-                        .with_file_name(id.to_string());
-                    let saved = if *found == format!("stored {id}") {
-                        simulation.fixture.history.read_blob(id).unwrap().to_vec()
-                    } else {
-                        fs::read(copy_path).unwrap()
-                    };
-                    assert!(saved == *content, "{description}");
-                }
-            }
-            reported_count += 1;
+            assert_eq!(files.get(path), edited_files.get(path), "{description}");
+            assert!(!(was_seen && is_unconfirmed(path)), "{description}");
+            kept_count += 1;
+            unconfirmed_count += usize::from(is_unconfirmed(path));
+        }
+        // Only a file that was lost from a directory that the agent changed is not repaired. It is not committed either.
+        for path in list_different_paths(&files, &edited_files) {
+            assert!(
+                !files.contains_key(&path) && is_unconfirmed(&path),
+                "seed {seed}, {}",
+                path.escape_ascii()
+            );
         }
     }
-    println!("{kept_count} edits kept, {reported_count} reversed and reported");
-    assert!(kept_count >= 30 && reported_count >= 30);
+    println!("{kept_count} edits kept, of which {unconfirmed_count} need confirmation");
+    assert!(kept_count - unconfirmed_count >= 30 && unconfirmed_count >= 30);
 }

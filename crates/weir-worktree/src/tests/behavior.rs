@@ -120,18 +120,9 @@ fn any_name_mode_and_size_survives_a_handoff_between_background_trees() {
     }
 
     let (repository, history) = MemoryRepository::create_with_history();
-    let context = Context {
-        history: &history,
-        sink: &*repository,
-        progress: None,
-        timings: None,
-    };
+    let context = Context::new(&history, &*repository);
     let options = Options { background: true };
-    let request = CommitRequest {
-        description: DESCRIPTION,
-        branch: None,
-        paths: &[],
-    };
+    let request = CommitRequest::new(DESCRIPTION);
     let id = WorkingTree::open(&source.root, options)
         .unwrap()
         .commit(context, request)
@@ -271,8 +262,8 @@ fn a_power_loss_keeps_edits_and_repairs_damage() {
     ] {
         fixture.write(path, text);
     }
-    FAULTS.with_borrow_mut(|faults| faults.boot_count += 1);
-    fixture.reopen();
+    fixture.hide_last_change(b"zeroed");
+    fixture.reboot();
     assert_eq!(
         fixture.get_status_lines(),
         ["modified cut", "modified edited"]
@@ -298,11 +289,13 @@ fn leftover_markers_are_refused_unless_a_parent_documents_them() {
         fixture.get_state().merge.unwrap().conflicts[0].kind,
         ConflictKind::Content
     );
-    assert!(matches!(fixture.commit(&[]), Err(Error::ConflictMarkers(paths)) if paths == [b"a"]));
+    assert!(
+        matches!(fixture.commit(&[]), Err(Error::UnresolvedConflicts(conflicts)) if conflicts.len() == 1 && conflicts[0].path == b"a")
+    );
     fixture.write("a", &format!("{example}both\n>>>>>>> theirs\n"));
     assert!(matches!(
         fixture.commit(&[]),
-        Err(Error::ConflictMarkers(_))
+        Err(Error::UnresolvedConflicts(_))
     ));
 
     fixture.write("a", &format!("{example}both\n"));
@@ -339,9 +332,8 @@ fn conflict_markers_are_not_stored_and_survive_a_power_loss() {
             .unwrap()
     );
 
-    fixture.write("a", &make_text("ours"));
-    FAULTS.with_borrow_mut(|faults| faults.boot_count += 1);
-    fixture.reopen();
+    fixture.damage("a", &make_text("ours"));
+    fixture.reboot();
     assert_eq!(fixture.get_status_lines(), ["modified a"]);
     assert_eq!(fixture.read_disk(), merged_files);
 

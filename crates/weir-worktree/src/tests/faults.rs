@@ -1,7 +1,7 @@
 //! Fault injection. The state is per thread: a simulated tree is small enough to be processed on the test's thread.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::os::fd::BorrowedFd;
@@ -9,10 +9,10 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::time::UNIX_EPOCH;
 
 use rustix::fs::inotify::WatchFlags;
-use rustix::fs::{AtFlags, MemfdFlags, Timestamps, memfd_create};
+use rustix::fs::{AtFlags, Timestamps};
 use rustix::io::{Errno, Result};
 
-use crate::disk::{FileStat, Timestamp};
+use crate::disk::{FileStat, FileSystem, Timestamp};
 use crate::system::{Linux, System};
 
 pub(crate) const PAGE_BYTES: usize = 4096;
@@ -37,6 +37,17 @@ pub(crate) struct Faults {
     /// A fault, and how many fault points pass before it.
     pub scheduled: Option<(usize, Fault)>,
     pub boot_count: u64,
+    /// What identifies the mounted file system, if anything does.
+    pub superblock_id: Option<u64>,
+    /// The kind of every file system, if it is not [`FileSystem::Local`].
+    pub file_system: Option<FileSystem>,
+    /// Whether the next sync of the tree's files fails.
+    pub has_writeback_error: bool,
+    /// The next write of a file's content fails after this many bytes.
+    pub short_write_length: Option<usize>,
+    /// The inode number and the ctime of each change whose timestamps did not reach the disk.
+    pub hidden_changes: BTreeSet<(u64, Timestamp)>,
+    pub file_system_sync_count: usize,
     /// How many more directories and files can be watched.
     pub remaining_watch_count: Option<usize>,
     /// The granularity of file timestamps.
@@ -69,11 +80,24 @@ fn reach_fault_point() -> Result<()> {
     }
 }
 
+/// Like the kernel, this reports an error once.
+fn take_writeback_error() -> Result<()> {
+    if FAULTS.with_borrow_mut(|faults| std::mem::take(&mut faults.has_writeback_error)) {
+        return Err(Errno::IO);
+    }
+    Ok(())
+}
+
 fn is_simulating() -> bool {
     FAULTS.with_borrow(|faults| faults.is_simulating)
 }
 
 fn adjust_timestamps(mut stat: FileStat) -> FileStat {
+    if FAULTS.with_borrow(|faults| faults.hidden_changes.contains(&(stat.inode, stat.changed))) {
+        // The fingerprint must still differ from that of any other hidden change.
+        stat.changed /= 2;
+        stat.modified = stat.changed;
+    }
     if let Some(tick) = FAULTS.with_borrow(|faults| faults.tick_nanoseconds) {
         stat.modified -= stat.modified % tick;
         stat.changed -= stat.changed % tick;
@@ -105,6 +129,11 @@ impl System for SimulatedSystem {
 
     /// Splits the write at its first page, with a fault point before each part.
     fn write_content(&self, file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+        if let Some(length) = FAULTS.with_borrow_mut(|faults| faults.short_write_length.take()) {
+            Linux.write_content(file, &bytes[..length], offset)?;
+            reach_fault_point()?;
+            return Err(Errno::FBIG.into());
+        }
         let length = bytes.len().min(PAGE_BYTES - offset as usize % PAGE_BYTES);
         reach_fault_point()?;
         Linux.write_content(file, &bytes[..length], offset)?;
@@ -160,6 +189,7 @@ impl System for SimulatedSystem {
     }
 
     fn sync_file(&self, file: BorrowedFd<'_>) -> Result<()> {
+        take_writeback_error()?;
         if is_simulating() {
             return Ok(());
         }
@@ -167,6 +197,8 @@ impl System for SimulatedSystem {
     }
 
     fn sync_file_system(&self, file: BorrowedFd<'_>) -> Result<()> {
+        FAULTS.with_borrow_mut(|faults| faults.file_system_sync_count += 1);
+        take_writeback_error()?;
         if is_simulating() {
             return Ok(());
         }
@@ -175,6 +207,16 @@ impl System for SimulatedSystem {
 
     fn read_boot_id(&self) -> io::Result<Vec<u8>> {
         Ok(FAULTS.with_borrow(|faults| faults.boot_count.to_le_bytes().to_vec()))
+    }
+
+    fn read_superblock_id(&self, _device: u64) -> Option<u64> {
+        FAULTS.with_borrow(|faults| faults.superblock_id)
+    }
+
+    fn read_file_system(&self, _file: BorrowedFd<'_>) -> Result<FileSystem> {
+        Ok(FAULTS
+            .with_borrow(|faults| faults.file_system)
+            .unwrap_or(FileSystem::Local))
     }
 
     fn add_watch(
@@ -191,12 +233,13 @@ impl System for SimulatedSystem {
         })
     }
 
-    /// Returns a private copy, so that the machine's other working trees take nothing from a test's quota.
-    fn open_watch_limit_file(&self) -> io::Result<File> {
-        let copy = File::from(memfd_create("watch-limit", MemfdFlags::CLOEXEC)?);
-        let text = io::read_to_string(Linux.open_watch_limit_file()?)?;
-        copy.write_all_at(text.as_bytes(), 0)?;
-        Ok(copy)
+    fn read_watch_limit(&self) -> io::Result<usize> {
+        Linux.read_watch_limit()
+    }
+
+    /// Returns none, so that the machine's other working trees take nothing from a test's quota.
+    fn open_shared_files(&self) -> io::Result<Vec<File>> {
+        Ok(Vec::new())
     }
 
     fn get_max_thread_count(&self) -> usize {

@@ -9,17 +9,20 @@ use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tempfile::TempDir;
 use weir_format::path::{is_within, iterate_ancestors};
 use weir_format::{Entry, FileState, Id, Mode};
 use weir_history::{History, MemoryRepository, RecordSink};
 
 use super::faults::{FAULTS, Faults, SimulatedSystem};
+use crate::disk::FileStat;
 use crate::flush::{FlushJob, FlushPriority};
 use crate::open_tree::OpenTree;
 use crate::scan::watcher::Watcher;
 use crate::{
-    CheckoutRequest, CommitRequest, Context, Description, Options, Result, TreeState, commands,
+    Caller, CheckoutRequest, CommitRequest, Context, Description, Options, Result, TreeState,
+    Warning, WarningKind, commands,
 };
 
 pub(crate) const DESCRIPTION: Description<'static> = Description {
@@ -52,6 +55,9 @@ pub(crate) struct Fixture {
     pub repository: Arc<MemoryRepository>,
     pub history: History,
     pub tree: OpenTree,
+    pub caller: Caller,
+    /// Those of the last command.
+    warnings: Mutex<Vec<Warning>>,
     options: Options,
 }
 
@@ -75,6 +81,11 @@ impl Fixture {
             repository,
             history,
             tree,
+            caller: Caller {
+                global_excludes: Some(String::new()),
+                ..Caller::default()
+            },
+            warnings: Mutex::default(),
             options,
         }
     }
@@ -95,11 +106,13 @@ impl Fixture {
         &mut self,
         command: impl FnOnce(&mut OpenTree, Context<'_>) -> Result<T>,
     ) -> Result<T> {
+        let warnings = &self.warnings;
+        warnings.lock().clear();
+        let report_warning = |warning| warnings.lock().push(warning);
         let context = Context {
-            history: &self.history,
-            sink: &*self.repository,
-            progress: None,
-            timings: None,
+            caller: Some(&self.caller),
+            warnings: Some(&report_warning),
+            ..Context::new(&self.history, &*self.repository)
         };
         self.tree.prepare(context)?;
         command(&mut self.tree, context)
@@ -136,19 +149,54 @@ impl Fixture {
 
     pub(crate) fn commit(&mut self, paths: &[Vec<u8>]) -> Result<Id> {
         let request = CommitRequest {
-            description: DESCRIPTION,
-            branch: None,
             paths,
+            ..CommitRequest::new(DESCRIPTION)
         };
         self.run(|tree, context| Ok(commands::commit(tree, context, request)?.id))
     }
 
+    /// Commits every change, with `--allow` for each of `paths`.
+    pub(crate) fn commit_allowing(&mut self, paths: &[&str]) -> Result<Id> {
+        let allowed_paths: Vec<Vec<u8>> = paths.iter().map(|&path| path.into()).collect();
+        let request = CommitRequest {
+            allowed_paths: &allowed_paths,
+            ..CommitRequest::new(DESCRIPTION)
+        };
+        self.run(|tree, context| Ok(commands::commit(tree, context, request)?.id))
+    }
+
+    /// Returns the paths for which the last command reported `kind`.
+    pub(crate) fn list_warnings(&self, kind: WarningKind) -> Vec<String> {
+        let warnings = self.warnings.lock();
+        let warnings = warnings.iter().filter(|warning| warning.kind == kind);
+        warnings
+            .map(|warning| warning.path.escape_ascii().to_string())
+            .collect()
+    }
+
+    /// Starts a new process after a new boot.
+    pub(crate) fn reboot(&mut self) {
+        FAULTS.with_borrow_mut(|faults| faults.boot_count += 1);
+        self.reopen();
+    }
+
+    /// Leaves `text` at `path` as a lost write does, without a new timestamp.
+    pub(crate) fn damage(&self, path: &str, text: &str) {
+        self.write(path, text);
+        self.hide_last_change(path.as_bytes());
+    }
+
+    /// Makes the current timestamps of the file or directory `path` read as long ago.
+    pub(crate) fn hide_last_change(&self, path: &[u8]) {
+        if let Ok(stat) = rustix::fs::lstat(self.get_path(path)).map(FileStat::from) {
+            FAULTS
+                .with_borrow_mut(|faults| faults.hidden_changes.insert((stat.inode, stat.changed)));
+        }
+    }
+
     /// Returns the status as lines such as `modified a/b`.
     pub(crate) fn get_status_lines(&mut self) -> Vec<String> {
-        let changes = self
-            .run(|tree, _| commands::get_status(tree))
-            .unwrap()
-            .changes;
+        let changes = self.run(commands::get_status).unwrap().changes;
         changes
             .iter()
             .map(|change| format!("{} {}", change.kind.as_str(), change.path.escape_ascii()))
@@ -158,8 +206,8 @@ impl Fixture {
     pub(crate) fn flush(&mut self) {
         self.get_state();
         let job = FlushJob::begin(&mut self.tree).unwrap();
-        let result = job.run(|| FlushPriority::Awaited);
-        job.finish(&mut self.tree, result).unwrap();
+        let outcome = job.run(|| FlushPriority::Awaited).unwrap();
+        job.finish(&mut self.tree, outcome).unwrap();
     }
 
     /// Stores a manifest of exactly `files`.

@@ -2,12 +2,16 @@
 
 mod ambiguous_edits;
 mod behavior;
+mod conflicts;
 mod crash;
 mod detection;
 pub(crate) mod faults;
 mod fixture;
+mod ignore_rules;
+mod lost_writes;
 mod model;
 mod operation;
+mod other_processes;
 mod silent_writes;
 mod simulation;
 mod staging;

@@ -11,6 +11,7 @@ use weir_history::{HistoryError, MergeRequest, TreeMerge};
 use super::faults::FAULTS;
 use super::fixture::{Files, Fixture, assert_same_files, list_different_paths, remove_overlapping};
 use super::operation::{Command, Edit, IGNORE_RULE, get_seed_count, store_random_commit};
+use crate::scan::Exception;
 use crate::{Error, TreeState};
 
 /// The tree before a command.
@@ -18,14 +19,26 @@ struct Model {
     state: TreeState,
     tracked: Files,
     disk: Files,
+    /// The files that the tree includes or excludes in spite of the rules. `check_exceptions` checks that set.
+    exceptions: BTreeMap<Vec<u8>, Exception>,
 }
 
 impl Model {
     fn read(fixture: &mut Fixture) -> Self {
         let state = fixture.get_state();
+        let disk = fixture.read_disk();
+        let exceptions = disk
+            .keys()
+            .filter_map(|path| Some((path, fixture.tree.exceptions.find_exception(path)?)))
+            .filter(|&(path, (exception_path, exception))| {
+                exception == Exception::Excluded || exception_path == path
+            })
+            .map(|(path, (_, exception))| (path.clone(), exception))
+            .collect();
         Self {
+            exceptions,
             tracked: fixture.read_manifest_files(state.id),
-            disk: fixture.read_disk(),
+            disk,
             state,
         }
     }
@@ -55,13 +68,61 @@ impl Model {
         let is_included = |path: &Vec<u8>| {
             self.tracked.contains_key(path)
                 || self.get_merged_paths().contains(path)
-                || !self.is_ignored(path)
+                || self
+                    .exceptions
+                    .get(path)
+                    .map_or(!self.is_ignored(path), |&exception| {
+                        exception == Exception::Included
+                    })
         };
-        self.disk
-            .clone()
-            .into_iter()
-            .filter(|(path, _)| is_included(path))
-            .collect()
+        let mut files = self.disk.clone();
+        files.retain(|path, _| is_included(path));
+        files
+    }
+
+    /// Whether the ignored `path` may count as the new path of a deleted file, with the same content if `is_unchanged`.
+    fn may_be_moved(&self, path: &[u8], is_unchanged: bool) -> bool {
+        let mut deleted_files = self
+            .tracked
+            .iter()
+            .filter(|(other, _)| !self.disk.contains_key(*other));
+        !self.get_committable_files().contains_key(path)
+            && self.disk.contains_key(path)
+            && deleted_files.any(|(other, (_, content))| {
+                split_path(other).1 == split_path(path).1
+                    && (!is_unchanged || self.disk[path].1 == *content)
+            })
+    }
+
+    /// A command exposes no ignored file that it leaves alone, and excludes only such files.
+    fn check_exceptions(&self, after: &Self, command: &Command, description: &str) {
+        let old_files = self.get_committable_files();
+        let new_files = after.get_committable_files();
+        for path in after
+            .disk
+            .keys()
+            .filter(|&path| !after.tracked.contains_key(path))
+        {
+            let was_ignored = self.disk.contains_key(path) && !old_files.contains_key(path);
+            match after.exceptions.get(path) {
+                Some(Exception::Excluded) => assert!(
+                    !old_files.contains_key(path)
+                        || self.exceptions.contains_key(path)
+                        || self.get_merged_paths().contains(path),
+                    "{description}"
+                ),
+                Some(Exception::Included) => assert!(
+                    !was_ignored || matches!(command, Command::Restore { .. }),
+                    "{description}"
+                ),
+                None => assert!(
+                    !was_ignored
+                        || !new_files.contains_key(path)
+                        || after.get_merged_paths().contains(path),
+                    "{description}"
+                ),
+            }
+        }
     }
 
     fn get_status_lines(&self) -> Vec<String> {
@@ -149,11 +210,23 @@ impl Model {
             }
             Command::AbortMerge => self.update(&self.tracked, self.get_merged_paths(), |_| true),
             Command::Restore { paths, source } => {
-                let source = fixture.read_manifest_files(source.or(self.state.id));
+                let merge = if source.is_none() {
+                    self.state.merge.as_ref()
+                } else {
+                    None
+                };
+                let mut source = fixture.read_manifest_files(source.or(self.state.id));
+                for (path, file) in merge
+                    .iter()
+                    .flat_map(|merge| merge.paths.iter().zip(merge.files.as_ref().unwrap()))
+                {
+                    source.remove(path);
+                    source.extend(file.map(|file| (path.clone(), fixture.read_content(file))));
+                }
                 let merged_paths = self
                     .get_merged_paths()
                     .iter()
-                    .filter(|&path| self.disk.contains_key(path));
+                    .filter(|&path| merge.is_some() || self.disk.contains_key(path));
                 let known_paths = self.tracked.keys().chain(source.keys()).chain(merged_paths);
                 let mut selected: Vec<Vec<u8>> = known_paths
                     .filter(|known| paths.iter().any(|path| is_within(known, path)))
@@ -231,8 +304,13 @@ fn check_command(fixture: &mut Fixture, command: &Command, description: &str) ->
         let is_marked =
             |path| model.disk[path].0 != Mode::Symlink && model.disk[path].1.contains(&b'>');
         let is_expected = match error {
-            Error::ConflictMarkers(paths) => paths.iter().all(is_marked),
+            Error::UnresolvedConflicts(conflicts) => conflicts
+                .iter()
+                .all(|conflict| !conflict.kind.has_markers() || is_marked(&conflict.path)),
             Error::History(HistoryError::AmbiguousRevert(_)) => expected_disk.is_none(),
+            Error::IgnoredAfterMove(paths) => {
+                paths.iter().all(|path| model.may_be_moved(path, false))
+            }
             Error::Io { .. } | Error::History(_) | Error::Format(_) => false,
             _ => expected_disk.is_none(),
         };
@@ -244,10 +322,13 @@ fn check_command(fixture: &mut Fixture, command: &Command, description: &str) ->
     let expected_disk =
         expected_disk.unwrap_or_else(|| panic!("{description}: it must be refused"));
     assert_same_files(&fixture.read_disk(), &expected_disk, description);
+    model.check_exceptions(&Model::read(fixture), command, description);
     match command {
         Command::Commit { paths } => {
+            let mut committed = fixture.read_manifest_files(state.id);
+            committed.retain(|path, _| !model.may_be_moved(path, true));
             assert_same_files(
-                &fixture.read_manifest_files(state.id),
+                &committed,
                 &model.predict_commit(paths).unwrap(),
                 description,
             );
@@ -283,12 +364,14 @@ fn random_commands_match_the_model() {
                 9 if random.random_bool(0.3) => fixture.reopen(),
                 9 => fixture.flush(),
                 10..13 => {
-                    let expected_lines = Model::read(&mut fixture).get_status_lines();
-                    assert_eq!(
-                        fixture.get_status_lines(),
-                        expected_lines,
-                        "seed {seed}, step {step}"
-                    );
+                    let model = Model::read(&mut fixture);
+                    let mut lines = fixture.get_status_lines();
+                    lines.retain(|line| {
+                        !line
+                            .strip_prefix("added ")
+                            .is_some_and(|path| model.may_be_moved(path.as_bytes(), true))
+                    });
+                    assert_eq!(lines, model.get_status_lines(), "seed {seed}, step {step}");
                 }
                 _ => {
                     let command = Command::generate(&mut random, &mut fixture);

@@ -223,6 +223,7 @@ impl Command {
                     others: &[other],
                     keep_all_parents: false,
                     branch: None,
+                    landing_branch: None,
                     commit,
                 };
                 fixture.run(|tree, context| commands::merge(tree, context, request).map(drop))

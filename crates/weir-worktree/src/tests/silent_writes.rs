@@ -12,6 +12,7 @@ use super::faults::FAULTS;
 use super::fixture::{Fixture, assert_same_files, list_different_paths, make_files};
 use super::operation::get_seed_count;
 use crate::Error;
+use crate::disk::FileSystem;
 
 const NO_CHANGES: [&str; 0] = [];
 
@@ -118,11 +119,42 @@ fn a_write_through_a_mapping_that_changes_no_timestamp_is_found() {
             );
             watch_files(&mut fixture, 0);
         }
-        // The checkout overwrites the file in place, so the mapping stays valid.
+        // The checkout replaces the mapped file, so the mapping no longer reaches the tree.
         fixture.checkout(first_id).unwrap();
         mapping[0] = b'4';
         drop(mapping);
-        assert_eq!(fixture.get_status_lines(), ["modified a"]);
+        assert_eq!(fixture.get_status_lines(), NO_CHANGES);
+        assert_eq!(fixture.read_disk(), make_files(&[("a", "old")]));
+    }
+}
+
+#[test]
+fn a_write_through_a_mapping_that_was_read_first_is_found_on_tmpfs() {
+    for should_watch in [true, false] {
+        let mut fixture = Fixture::with_files(should_watch, &[("a", "old"), ("b", "old")]);
+        FAULTS.with_borrow_mut(|faults| faults.file_system = Some(FileSystem::Memory));
+        fixture.reopen();
+        let other_id = fixture.store_files(None, &make_files(&[("a", "new")]));
+        for _ in 0..2 {
+            watch_files(&mut fixture, 0);
+            let mut mapping = map_file(&fixture, "a");
+            mapping[0] = std::hint::black_box(mapping[0]) + 1;
+            drop(mapping);
+            refresh_watcher(&mut fixture);
+            assert!(matches!(
+                fixture.checkout(other_id),
+                Err(Error::UncommittedChanges(_))
+            ));
+            assert_eq!(fixture.get_status_lines(), ["modified a"]);
+            fixture.commit(&[]).unwrap();
+        }
+        // A watched file is not read again.
+        watch_files(&mut fixture, 0);
+        let (scanner, detector) = fixture.tree.create_scanner();
+        assert_eq!(
+            detector.scan(scanner).unwrap().candidates.is_empty(),
+            should_watch
+        );
     }
 }
 

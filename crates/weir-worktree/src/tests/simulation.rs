@@ -8,7 +8,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use weir_format::path::is_within;
+use weir_format::path::{is_within, iterate_ancestors};
 use weir_format::{Id, Kind, Mode, Reference};
 use weir_history::Repository;
 
@@ -32,6 +32,8 @@ pub(crate) struct Simulation {
     /// The paths that a command, or the agent, gave another inode or none. Only these can lose their file.
     replaced_paths: BTreeSet<Vec<u8>>,
     agent_replaced_paths: BTreeSet<Vec<u8>>,
+    /// The directories whose entries the agent changed since the last command. They keep their timestamps.
+    pub edited_directories: BTreeSet<Vec<u8>>,
     /// The files with conflict markers that merges have written.
     conflict_ids: BTreeSet<Id>,
 }
@@ -44,6 +46,7 @@ impl Simulation {
             unsynced_versions: BTreeMap::new(),
             replaced_paths: BTreeSet::new(),
             agent_replaced_paths: BTreeSet::new(),
+            edited_directories: BTreeSet::new(),
             conflict_ids: BTreeSet::new(),
         };
         simulation.mark_journals_synced();
@@ -234,7 +237,10 @@ impl Simulation {
             let is_blocked = |other: &Vec<u8>| {
                 other != path && (is_within(other, path) || is_within(path, other))
             };
-            if random.random_bool(0.3) || self.fixture.read_disk().keys().any(is_blocked) {
+            if random.random_bool(0.3)
+                || self.edited_directories.contains(path)
+                || self.fixture.read_disk().keys().any(is_blocked)
+            {
                 continue;
             }
             match random.random_range(0..4) {
@@ -250,10 +256,17 @@ impl Simulation {
                     }
                 }
             }
+            self.fixture.hide_last_change(path);
+        }
+        for path in self.unsynced_versions.keys() {
+            for directory in iterate_ancestors(path).chain([&b""[..]]) {
+                if !self.edited_directories.contains(directory) {
+                    self.fixture.hide_last_change(directory);
+                }
+            }
         }
         self.mark_journals_synced();
-        FAULTS.with_borrow_mut(|faults| faults.boot_count += 1);
-        self.fixture.reopen();
+        self.fixture.reboot();
     }
 
     /// Returns a file whose size and pages each come from some version, or were never written.

@@ -69,12 +69,7 @@ fn a_tree_that_has_a_file_or_lacks_the_manifest_adopts_nothing() {
     let id = fixture.store_files(None, &make_tree_files());
     let staged = stage(&mut fixture, id).unwrap();
     let (empty_repository, history) = MemoryRepository::create_with_history();
-    let context = Context {
-        history: &history,
-        sink: &*empty_repository,
-        progress: None,
-        timings: None,
-    };
+    let context = Context::new(&history, &*empty_repository);
     assert_eq!(
         adopt_checkout(&mut fixture.tree, context, staged).unwrap(),
         None

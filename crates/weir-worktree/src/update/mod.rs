@@ -1,36 +1,47 @@
 //! Changes the files on disk as one transaction.
 //!
-//! 1. [`plan`] looks at every path, and refuses if uncommitted work is in the way.
+//! 1. [`plan`] looks at every path, and refuses if uncommitted work conflicts with it.
 //! 2. The journal records the transition, with the only fsync.
 //! 3. [`write`] writes and deletes files, without syncing them.
-//! 4. The journal records the end, without an fsync.
+//! 4. A new manifest is stored, and so published, only now that nothing else can fail.
+//! 5. The journal records the end, without an fsync.
 //!
-//! If step 3 fails, [`recovery`] undoes it. After a crash it finishes the update, and after a power loss it also
-//! checks the files of every transition that [`crate::flush`] has not made durable.
+//! If step 3 or 4 fails, [`recovery`] undoes the update. After a crash it finishes or undoes it, and checks the files
+//! of every transition that [`crate::flush`] has not made durable.
 
+mod commit;
+mod damage;
 mod plan;
 mod recovery;
 mod report;
+mod rule_changes;
 mod staged;
 mod torn;
 mod write;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use weir_format::path::{iterate_ancestors, split_path};
-use weir_format::{FileState, Manifest, Record};
+use bytes::Bytes;
+use weir_format::{FileState, Id, Manifest, Record};
 use weir_history::{Change, History};
 
+pub(crate) use self::commit::apply_commit;
 pub(crate) use self::plan::Overwrite;
-use self::plan::{PathState, Plan, Planner, Step};
+use self::plan::{Plan, Planner, Step};
 pub(crate) use self::recovery::recover;
+use self::recovery::undo_failed_update;
 pub use self::report::REPAIR_REPORT_PATH;
+use self::rule_changes::list_exposed_paths;
 pub use self::staged::StagedCheckout;
 pub(crate) use self::staged::{adopt_checkout, remove_abandoned_staging_directory};
-use self::write::{Outcome, Prefetched, execute_plan, prefetch_content};
-use crate::disk::Fingerprint;
-use crate::journal::{Phase, ReplacedPaths, Transition, TreeState};
+pub(crate) use self::torn::{ZeroCheck, has_zeroed_sector};
+use self::write::{Outcome, Writer};
+use crate::flush::UnsyncedFile;
+use crate::journal::{Journal, Phase, Transition, TreeState, WriteProgress};
 use crate::open_tree::OpenTree;
+use crate::scan::Exception;
+use crate::state_directory::UpdateTag;
 use crate::{Context, Error, Result};
 
 /// An update of at most this many files reads all their blobs first, so that a damaged one changes not even a
@@ -46,10 +57,12 @@ pub(crate) struct Update<'a> {
     pub overwrite: Overwrite,
     /// Further paths to write or delete, with what may be overwritten there. They take precedence over `changes`.
     pub overrides: BTreeMap<Vec<u8>, (Option<FileState>, Overwrite)>,
-    /// The manifest of `state`, if it must be stored first.
+    /// The manifest of `state`, if it must be stored. Its blobs already are.
     pub new_manifest: Option<&'a Manifest>,
     /// The content of `overrides` that the repository lacks, if the update begins a pending merge.
     pub conflict_records: Vec<Record>,
+    /// The untracked paths of `overrides` that the next commit takes even if they are ignored.
+    pub included_paths: Vec<Vec<u8>>,
 }
 
 impl Update<'_> {
@@ -63,6 +76,7 @@ impl Update<'_> {
             overrides,
             new_manifest: None,
             conflict_records: Vec::new(),
+            included_paths: Vec::new(),
         }
     }
 
@@ -108,104 +122,140 @@ pub(crate) fn apply_update(
         history: &history,
         ..context
     };
+    let steps = update.list_steps();
+    for step in &steps {
+        context.check_is_shared(step.path)?;
+    }
+    let disk = Arc::clone(&tree.disk);
+    let writer = Writer::new(context, &disk);
     let (plan, prefetched) = context.measure("plan", || -> Result<_> {
-        let plan = create_planner(tree, &history)?
-            .plan_update(&update.list_steps(), update.new_manifest.is_none())?;
-        let prefetched =
-            if update.new_manifest.is_none() && plan.actions.len() <= MAX_SMALL_UPDATE_FILE_COUNT {
-                prefetch_content(context, &tree.disk, &plan)?
-            } else {
-                Prefetched::new()
-            };
+        let plan = create_planner(tree, &history)?.plan_update(&steps)?;
+        // A forced update also deletes what conflicts with its steps.
+        for action in &plan.actions {
+            context.check_is_shared(&action.path)?;
+        }
+        let mut prefetched = Vec::new();
+        if plan.actions.len() <= MAX_SMALL_UPDATE_FILE_COUNT {
+            prefetched = writer.prefetch_content(&plan)?;
+        }
         Ok((plan, prefetched))
     })?;
-    let transition = Transition {
-        conflict_records,
-        ..describe_transition(tree, &update, &plan)
+
+    // If the update does not happen, the next scan drops these exceptions.
+    let exposed_paths = context.measure("plan", || list_exposed_paths(tree, context, &plan))?;
+    tree.exceptions
+        .insert_paths(exposed_paths, Exception::Excluded)?;
+    tree.exceptions
+        .insert_paths(update.included_paths.clone(), Exception::Included)?;
+
+    // A manifest that is not stored gives no diff, so its transition lists every path.
+    let mut transition = match update.new_manifest {
+        Some(_) => describe_transition(tree, tree.state().id, &[], &plan),
+        None => describe_transition(tree, update.state.id, &update.changes, &plan),
     };
-    let is_first_checkout = transition.from.is_none();
+    let tag = UpdateTag::generate();
+    transition.progress = WriteProgress::Writing { tag };
+    transition.conflict_records = conflict_records;
     context.measure("sync", || {
         tree.journal
             .begin_transition(update.state.clone(), transition, |previous| {
                 Phase::Updating { previous }
-            })?;
-        update
-            .new_manifest
-            .map_or(Ok(()), |manifest| store_manifest(context, manifest))
+            })
     })?;
 
-    let outcomes = context.measure("files", || {
-        execute_plan(context, &tree.disk, &plan, &prefetched)
-    });
-    let outcomes = outcomes.map_err(|error| undo_failed_update(tree, plain_context, error))?;
-    let paths = plan.actions.iter().map(|action| &*action.path);
-    tree.unsynced_files
-        .extend(paths.zip(outcomes.iter().map(|outcome| !outcome.was_overwritten)));
-    context.measure("index", || update_index(tree, &update, &plan, &outcomes));
-    tree.journal.finish_transition()?;
-    if is_first_checkout {
-        tree.unsynced_files.clean_time = tree.state_directory.read_clock().ok();
+    let outcomes = context
+        .measure("files", || {
+            write_files(&writer, &mut tree.journal, &plan, &prefetched)
+        })
+        .map_err(|error| undo_failed_update(tree, plain_context, error))?;
+    if let Some(manifest) = update.new_manifest {
+        if let Err(error) = context.measure("sync", || store_manifest(context, manifest)) {
+            // The manifest may be stored all the same. If it is not, the recovery undoes the update.
+            return match recover(tree, plain_context) {
+                Ok(()) if *tree.state() == update.state => Ok(plan.count_changed_files()),
+                Ok(()) => Err(error),
+                Err(_) => Err(Error::UpdateIncomplete(Box::new(error))),
+            };
+        }
+        tree.journal
+            .compact_transition(list_overrides(&update.changes, &plan));
     }
+    context.measure("index", || update_index(tree, &update, &plan, &outcomes));
+    let files = plan.actions.iter().zip(&outcomes).map(|(action, outcome)| {
+        (
+            &*action.path,
+            action.new,
+            !matches!(outcome, Outcome::Overwritten(_)),
+        )
+    });
+    finish_update(tree, tag, files, |path| plan.find_action(path).is_some())?;
     Ok(plan.count_changed_files())
 }
 
-/// Stores `manifest`, whose `changes` are already on disk with `fingerprints`, and checks it out.
-pub(crate) fn apply_commit(
-    tree: &mut OpenTree,
-    context: Context<'_>,
-    manifest: &Manifest,
-    changes: &[Change],
-    fingerprints: &[Option<Fingerprint>],
-) -> Result<()> {
-    let id = Some(manifest.id());
-    let state = TreeState {
-        id,
-        branch: manifest.header().branch.clone(),
-        merge: None,
-    };
-    // A merged file that the agent reset is in no diff, and a recovery must not bring the merge's version back.
-    let merged_paths = tree.state().merge.iter().flat_map(|merge| &merge.paths);
-    let overrides: Vec<Change> = merged_paths
-        .filter(|&path| {
-            changes
-                .binary_search_by(|change| change.path.cmp(path))
-                .is_err()
-        })
-        .map(|path| Change {
-            path: path.clone(),
-            old: None,
-            new: tree.cache.index().get_file(path),
-        })
-        .collect();
-    tree.unsynced_files.extend(
-        changes
-            .iter()
-            .chain(&overrides)
-            .map(|change| (change.path.as_slice(), true)),
-    );
-    let replaced_paths = list_replaced_paths(tree, changes);
-    let transition = Transition {
-        from: tree.state().id,
-        to: id,
-        overrides,
-        replaced_paths,
-        conflict_records: tree.journal.conflict_records().to_vec(),
-        ..Transition::default()
-    };
-    context.measure("sync", || {
-        tree.journal
-            .begin_transition(state, transition, |previous| Phase::Committing { previous })?;
-        store_manifest(context, manifest)
-    })?;
-    tree.move_index(id, changes.iter().zip(fingerprints.iter().copied()));
-    tree.journal.finish_transition()
+/// Carries out `plan`. A file that is in use costs a second fsync, since the journal says that it is overwritten.
+fn write_files(
+    writer: &Writer<'_>,
+    journal: &mut Journal,
+    plan: &Plan<'_>,
+    prefetched: &[Option<Bytes>],
+) -> Result<Vec<Outcome>> {
+    let mut outcomes = writer.execute_plan(plan, prefetched)?;
+    let (actions, slots): (Vec<_>, Vec<_>) = plan
+        .actions
+        .iter()
+        .zip(&mut outcomes)
+        .filter(|(_, outcome)| **outcome == Outcome::InUse)
+        .unzip();
+    if !actions.is_empty() {
+        journal.record_replacements(actions.iter().map(|action| &*action.path))?;
+        for (slot, outcome) in slots.into_iter().zip(writer.replace_files(&actions)?) {
+            *slot = outcome;
+        }
+    }
+    Ok(outcomes)
 }
 
-/// Lists what recovery cannot derive from the diff of the two manifests.
-fn describe_transition(tree: &OpenTree, update: &Update<'_>, plan: &Plan<'_>) -> Transition {
+/// Ends the update with `tag`. Each of `files` is a path, its content, and whether its directory entry changed.
+fn finish_update<'a>(
+    tree: &mut OpenTree,
+    tag: UpdateTag,
+    files: impl Iterator<Item = (&'a [u8], Option<FileState>, bool)>,
+    is_updated: impl Fn(&[u8]) -> bool,
+) -> Result<()> {
+    let to_incomplete = |error| Error::UpdateIncomplete(Box::new(error));
+    let marked_time = tree.state_directory.mark_update_end(tag);
+    let is_marked = marked_time.is_ok();
+    let end_time = marked_time
+        .or_else(|_| tree.state_directory.read_clock())
+        .map_err(to_incomplete)?;
+    tree.unsynced_files
+        .extend(files.map(|(path, file, is_entry_changed)| UnsyncedFile {
+            path: path.into(),
+            is_entry_changed,
+            expected: file.map(|file| (file, end_time)),
+        }));
+    if matches!(tree.journal.phase(), Phase::Updating { previous } if previous.id.is_none()) {
+        tree.unsynced_files.clean_time = Some(end_time);
+    }
+    // Either record of the end keeps a recovery from undoing the update.
+    match tree.journal.finish_transition(end_time, is_updated) {
+        Err(error) if is_marked => tracing::warn!(%error, "cannot record the end of an update"),
+        result => result.map_err(to_incomplete)?,
+    }
+    Ok(())
+}
+
+/// Returns the transition of `plan` to the manifest `to`, whose diff from the checked-out one is `changes`.
+fn describe_transition(
+    tree: &OpenTree,
+    to: Option<Id>,
+    changes: &[Change],
+    plan: &Plan<'_>,
+) -> Transition {
     let mut transition = Transition {
         from: tree.state().id,
-        to: update.state.id,
+        to,
+        overrides: list_overrides(changes, plan),
         ..Transition::default()
     };
     // A file that is not the tracked version may have been replaced by the agent.
@@ -215,27 +265,13 @@ fn describe_transition(tree: &OpenTree, update: &Update<'_>, plan: &Plan<'_>) ->
         .filter(|action| action.old.is_some() && action.new.is_some());
     let replacements = modifications.filter(|action| {
         action.old != tree.cache.index().get_file(&action.path)
-            || action.is_needed() && !action.must_overwrite()
+            || action.is_needed() && !action.is_in_place()
     });
     transition
         .replaced_paths
         .extend(replacements.map(|action| &*action.path));
-    let mut changes = update.changes.iter().peekable();
     for action in &plan.actions {
-        let is_override = match changes.next_if(|change| *change.path == *action.path) {
-            Some(change) => (change.old, change.new) != (action.old, action.new),
-            None => action.is_needed(),
-        };
-        if is_override {
-            transition.overrides.push(Change {
-                path: action.path.to_vec(),
-                old: action.old,
-                new: action.new,
-            });
-        }
-        if let PathState::File {
-            file: Some(file), ..
-        } = action.found
+        if let Some(file) = action.found.get_file()
             && action.old != Some(file)
         {
             transition.discarded.push((action.path.to_vec(), file));
@@ -244,15 +280,24 @@ fn describe_transition(tree: &OpenTree, update: &Update<'_>, plan: &Plan<'_>) ->
     transition
 }
 
-fn undo_failed_update(tree: &mut OpenTree, context: Context<'_>, error: Error) -> Error {
-    match tree
-        .journal
-        .begin_undo()
-        .and_then(|()| recover(tree, context))
-    {
-        Ok(()) => error,
-        Err(_) => Error::UpdateIncomplete(Box::new(error)),
+/// Lists what recovery cannot derive from the diff `changes`.
+fn list_overrides(changes: &[Change], plan: &Plan<'_>) -> Vec<Change> {
+    let mut overrides = Vec::new();
+    let mut changes = changes.iter().peekable();
+    for action in &plan.actions {
+        let is_override = match changes.next_if(|change| *change.path == *action.path) {
+            Some(change) => (change.old, change.new) != (action.old, action.new),
+            None => action.is_needed(),
+        };
+        if is_override {
+            overrides.push(Change {
+                path: action.path.to_vec(),
+                old: action.old,
+                new: action.new,
+            });
+        }
     }
+    overrides
 }
 
 /// `outcomes` has one element for each action of `plan`.
@@ -260,11 +305,10 @@ fn update_index(tree: &mut OpenTree, update: &Update<'_>, plan: &Plan<'_>, outco
     let mut results = plan.actions.iter().zip(outcomes);
     let changes = update.changes.iter().map(|change| {
         let result = results.find(|(action, _)| *action.path == *change.path);
+        let result = result.filter(|(action, _)| action.new == change.new);
         (
             change,
-            result.and_then(|(action, outcome)| {
-                outcome.fingerprint.filter(|_| action.new == change.new)
-            }),
+            result.and_then(|(_, outcome)| outcome.get_fingerprint()),
         )
     });
     tree.move_index(update.state.id, changes);
@@ -273,7 +317,7 @@ fn update_index(tree: &mut OpenTree, update: &Update<'_>, plan: &Plan<'_>, outco
             && update.overrides.contains_key(&*action.path)
         {
             tree.cache
-                .record_file(&action.path, file, outcome.fingerprint);
+                .record_file(&action.path, file, outcome.get_fingerprint());
         }
     }
 }
@@ -290,31 +334,4 @@ fn create_planner<'a>(tree: &'a OpenTree, history: &'a History) -> Result<Planne
 fn store_manifest(context: Context<'_>, manifest: &Manifest) -> Result<()> {
     context.sink.write_manifest(manifest)?;
     Ok(context.sink.flush()?)
-}
-
-/// Returns the modified paths of a commit that the agent may have replaced instead of overwritten: those in a
-/// directory that has changed since the tree was last without changes.
-fn list_replaced_paths(tree: &OpenTree, changes: &[Change]) -> ReplacedPaths {
-    let mut cursor = tree.disk.create_cursor();
-    let mut is_unchanged = |directory: &[u8]| {
-        // A directory that cannot be examined counts as changed.
-        let stat = cursor.stat(directory).ok().flatten();
-        stat.zip(tree.unsynced_files.clean_time)
-            .is_some_and(|(stat, clean_time)| stat.changed < clean_time)
-    };
-    let mut is_entry_unchanged = |path: &[u8]| match split_path(path).0 {
-        b"" => is_unchanged(b"."),
-        // Renaming a directory changes its own ctime.
-        _ => iterate_ancestors(path).all(&mut is_unchanged),
-    };
-    let modifications = changes
-        .iter()
-        .filter(|change| change.old.is_some() && change.new.is_some());
-    let mut replaced_paths = ReplacedPaths::default();
-    replaced_paths.extend(
-        modifications
-            .map(|change| &*change.path)
-            .filter(|path| !is_entry_unchanged(path)),
-    );
-    replaced_paths
 }

@@ -3,12 +3,13 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use weir_format::path::{is_reserved, split_path};
+use weir_format::path::{is_reserved, split_path, to_prefix};
 use weir_format::{FileState, Kind, Mode, Reference};
 use weir_history::{History, HistoryError};
 
 use crate::disk::{
-    DirectoryCursor, Disk, FileStat, Fingerprint, Lookup, Timestamp, hash_path, list_subtree,
+    DirectoryCursor, Disk, FileStat, FileSystem, Fingerprint, Lookup, Timestamp, hash_path,
+    list_subtree,
 };
 use crate::error::IoContext;
 use crate::index::Index;
@@ -47,6 +48,7 @@ pub(crate) enum PathState {
         stat: FileStat,
         file: Option<FileState>,
         fingerprint: Option<Fingerprint>,
+        file_system: FileSystem,
     },
 }
 
@@ -78,16 +80,17 @@ impl Action<'_> {
         }
     }
 
-    /// Whether the file is overwritten in place if it can be opened.
+    /// Whether the file is overwritten in place, unless another process turns out to have it open or mapped.
     ///
     /// Overwriting frees no blocks and no inode, which makes it 3 to 25 times faster than replacing
-    /// (journal/checkout-writes.md). A running script or another hard link would see it, so those are replaced.
+    /// (journal/checkout-writes.md). Another hard link would see it, so such a file is replaced.
     /// So is content that the repository lacks, since recovery could not recognize its remains.
-    pub(crate) fn may_overwrite(&self) -> bool {
+    pub(crate) fn is_in_place(&self) -> bool {
         let (
             PathState::File {
                 stat,
                 file: Some(found),
+                file_system,
                 ..
             },
             Some(new),
@@ -95,14 +98,12 @@ impl Action<'_> {
         else {
             return false;
         };
-        let is_plain = new.mode == Mode::File && found.mode == Mode::File && !stat.is_hard_linked();
-        is_plain && new.content.kind == Kind::Blob && self.old == Some(found)
-    }
-
-    /// Whether the journal says that the file is overwritten in place, so that it must not be replaced.
-    pub(crate) fn must_overwrite(&self) -> bool {
-        self.may_overwrite()
-            && matches!(self.found, PathState::File { stat, .. } if stat.is_writable_as_owner())
+        let is_plain =
+            new.mode == Mode::File && found.mode == Mode::File && new.content.kind == Kind::Blob;
+        let is_private = file_system.reveals_open_files()
+            && stat.is_writable_as_owner()
+            && !stat.is_hard_linked();
+        is_plain && is_private && self.old == Some(found)
     }
 }
 
@@ -111,7 +112,27 @@ pub(crate) struct Plan<'a> {
     pub actions: Vec<Action<'a>>,
 }
 
-impl Plan<'_> {
+impl<'a> Plan<'a> {
+    /// Whether the plan leaves a file below the directory `path`.
+    pub(crate) fn writes_below(&self, path: &[u8]) -> bool {
+        let prefix = to_prefix(path);
+        let start = self
+            .actions
+            .partition_point(|action| *action.path < *prefix);
+        let mut below = self.actions[start..]
+            .iter()
+            .take_while(|action| action.path.starts_with(&prefix));
+        below.any(|action| action.new.is_some())
+    }
+
+    pub(crate) fn find_action(&self, path: &[u8]) -> Option<&Action<'a>> {
+        let index = self
+            .actions
+            .binary_search_by(|action| (*action.path).cmp(path))
+            .ok()?;
+        Some(&self.actions[index])
+    }
+
     pub(crate) fn count_changed_files(&self) -> usize {
         self.actions
             .iter()
@@ -145,16 +166,11 @@ pub(crate) struct Planner<'a> {
 
 impl Planner<'_> {
     /// Plans `steps`, which are in path order, or fails with every path at which uncommitted work is in the way.
-    /// With `is_content_stored`, it also fails if the repository lacks any content that the plan writes.
-    pub(super) fn plan_update<'a>(
-        &self,
-        steps: &[Step<'a>],
-        is_content_stored: bool,
-    ) -> Result<Plan<'a>> {
+    /// It also fails if the repository lacks any content that the plan writes.
+    pub(super) fn plan_update<'a>(&self, steps: &[Step<'a>]) -> Result<Plan<'a>> {
         let plan_step = |cursor: &mut DirectoryCursor<'_>, step| {
             let (action, is_allowed) = self.plan_step(cursor, step)?;
             if let Some(file) = action.new
-                && is_content_stored
                 && is_allowed
                 && action.is_needed()
             {
@@ -255,15 +271,13 @@ impl Planner<'_> {
                 vec![action.path[..path_length].to_vec()]
             }
             (Some(_), PathState::Directory) => {
-                list_subtree(&mut self.disk.create_cursor(), &action.path)?.file_paths
+                list_subtree(&mut self.disk.create_cursor(), &action.path, usize::MAX)?.file_paths
             }
             _ => Vec::new(),
         };
         paths.retain(|path| {
-            let index = plan
-                .actions
-                .binary_search_by(|other| (*other.path).cmp(path));
-            !index.is_ok_and(|index| plan.actions[index].new.is_none())
+            plan.find_action(path)
+                .is_none_or(|other| other.new.is_some())
         });
         Ok(paths)
     }
@@ -276,35 +290,38 @@ pub(crate) fn inspect_path(
     read_time: Timestamp,
     identify: impl FnOnce(&FileStat) -> Option<FileState>,
 ) -> Result<PathState> {
-    let system = cursor.disk.system;
+    let disk = cursor.disk;
     let (prefix, name) = split_path(path);
-    let stat = match cursor.look_up(prefix)? {
-        Lookup::Found(directory) => system.stat_at(directory, name).in_operation("stat", path)?,
-        Lookup::Absent => None,
+    let directory = match cursor.look_up(prefix)? {
+        Lookup::Found(directory) => directory,
+        Lookup::Absent => return Ok(PathState::Absent),
         Lookup::Blocked { path_length } => return Ok(PathState::Blocked { path_length }),
     };
-    let Some(stat) = stat else {
+    let Some(stat) = disk
+        .system
+        .stat_at(directory, name)
+        .in_operation("stat", path)?
+    else {
         return Ok(PathState::Absent);
     };
     if stat.is_directory() {
         return Ok(PathState::Directory);
     }
-    if let Some(file) = identify(&stat) {
-        return Ok(PathState::File {
-            stat,
-            file: Some(file),
-            fingerprint: Some(stat.get_fingerprint()),
-        });
-    }
-    let hashed = if stat.get_mode().is_some() {
+    let file_system = disk.get_file_system(directory, path, &stat)?;
+    let observation = if file_system.has_reliable_timestamps()
+        && let Some(file) = identify(&stat)
+    {
+        Some((file, Some(stat.get_fingerprint())))
+    } else if stat.get_mode().is_some() {
         hash_path(cursor, path, read_time)?
     } else {
         None
     };
-    let fingerprint = hashed.and_then(|(_, fingerprint)| fingerprint);
+    let (file, fingerprint) = observation.unzip();
     Ok(PathState::File {
         stat,
-        file: hashed.map(|(file, _)| file),
-        fingerprint,
+        file,
+        fingerprint: fingerprint.flatten(),
+        file_system,
     })
 }

@@ -1,278 +1,350 @@
-//! Brings the files in line with the journal after a crash, a power loss or a failed update.
+//! Brings the files in line with the journal after a crash, a power loss, a failed update or a failed writeback.
 //!
 //! Recovery is idempotent, and keeps every transition in the journal.
 
-use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::ErrorKind;
 
-use rustix::fs::{AtFlags, StatxFlags};
+use rustix::fs::OFlags;
+use rustix::io::Errno;
 use weir_format::FileState;
+use weir_format::path::split_path;
 
 use super::create_planner;
-use super::plan::{Action, PathState, Plan, Planner, inspect_path};
+use super::damage::{DamageDetector, Exposure, PathHistory, Verdict, collect_path_histories};
+use super::plan::{Action, PathState, Plan, Planner};
 use super::report::report_repairs;
-use super::torn::is_torn;
-use super::write::execute_plan;
-use crate::disk::{DirectoryCursor, Disk};
-use crate::journal::{Phase, Transition};
+use super::write::Writer;
+use crate::disk::{CacheIdentity, CacheState, DirectoryCursor, mark_pages_dirty};
+use crate::error::IoContext;
+use crate::flush::{FlushPriority, SyncOutcome, UnsyncedFile, sync_files};
+use crate::journal::{Findings, Phase, Readiness};
 use crate::open_tree::OpenTree;
 use crate::{Context, Error, Result};
 
 const PATHS_PER_THREAD: usize = 32;
-/// `STATX_MNT_ID_UNIQUE` (Linux 6.8): a mount id that is never reused.
-const UNIQUE_MOUNT_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
 
-/// What the unsynced transitions did to one path.
-#[derive(Default)]
-struct PathHistory {
-    /// Every file that the path has held, or was about to.
-    versions: Vec<FileState>,
-    target: Option<FileState>,
-    /// Whether a transition created, replaced or deleted the file, so that a crash can leave the path without one.
-    is_entry_changed: bool,
-    /// What the agent was seen to leave at the path after its last transition.
-    edit: Option<Option<FileState>>,
-}
-
-/// Finishes the last transition or else undoes it, and repairs whatever a power loss damaged.
+/// Finishes the last transition or else undoes it, and repairs whatever was lost of the others.
 pub(crate) fn recover(tree: &mut OpenTree, context: Context<'_>) -> Result<()> {
-    let cache_epoch = read_cache_epoch(&tree.disk);
-    let was_cache_lost =
-        tree.journal.cache_epoch() != cache_epoch && !tree.journal.transitions().is_empty();
-    let needs_save = *tree.journal.phase() != Phase::Finished || was_cache_lost;
-    if needs_save {
-        tree.journal.begin_recovery()?;
+    let identity = CacheIdentity::read(&tree.disk);
+    if tree.journal.transitions().is_empty() {
+        tree.catch_up_index(context.history)?;
+        tree.journal.skip_recovery(identity);
+        return Ok(());
     }
-    drop_unstored_transition(tree, context)?;
-    if !tree.journal.transitions().is_empty() {
-        tree.unsynced_files.invalidate();
-    }
+    tree.journal.begin_recovery()?;
+    let mut recovery = Recovery::new(tree, context, identity);
+    recovery.cancel_unstored_transition()?;
     let mut undo_cause = None;
-    let mut result = repair_files(tree, context, was_cache_lost);
-    if matches!(tree.journal.phase(), Phase::Updating { .. }) && result.is_err() {
+    let mut result = recovery.repair_files();
+    if matches!(recovery.tree.journal.phase(), Phase::Updating { .. }) && result.is_err() {
         undo_cause = result.err();
-        tree.journal.begin_undo()?;
-        result = repair_files(tree, context, was_cache_lost);
+        recovery.tree.journal.begin_undo()?;
+        result = recovery.repair_files();
     }
     result.map_err(|error| Error::UpdateIncomplete(Box::new(error)))?;
-    tree.catch_up_index(context.history)?;
-    tree.journal.finish_recovery(cache_epoch, needs_save)?;
-    // A killed update never reported success. One whose end was lost with the power may have.
-    undo_cause
-        .filter(|_| was_cache_lost)
-        .map_or(Ok(()), |cause| Err(Error::UpdateUndone(Box::new(cause))))
+    match undo_cause {
+        // A killed update never reported success. One whose end was lost with the power may have.
+        Some(cause) if recovery.cache_state == CacheState::Lost => {
+            Err(Error::UpdateUndone(Box::new(cause)))
+        }
+        _ => Ok(()),
+    }
 }
 
-/// Returns a number that changes whenever unsynced writes may have been lost: at each boot and each mount.
-fn read_cache_epoch(disk: &Disk) -> u64 {
-    let mask = StatxFlags::MNT_ID | UNIQUE_MOUNT_ID;
-    let mount_id = rustix::fs::statx(disk.root(), "", AtFlags::EMPTY_PATH, mask)
-        .map_or(0, |stat| stat.stx_mnt_id);
-    // Without a boot id, every process must assume a reboot.
-    let boot_id = disk
-        .system
-        .read_boot_id()
-        .unwrap_or_else(|_| format!("{:?}", std::time::SystemTime::now()).into_bytes());
-    xxhash_rust::xxh3::xxh3_64_with_seed(&boot_id, mount_id)
-}
-
-/// A manifest is stored before any file is written for it. So if it is not visible, nothing has happened.
-fn drop_unstored_transition(tree: &mut OpenTree, context: Context<'_>) -> Result<()> {
-    if let Phase::Committing { .. } | Phase::Updating { .. } = tree.journal.phase()
-        && let Some(id) = tree.journal.state().id
+/// Undoes the unfinished update, which failed with `error`, and returns the error of the command.
+pub(crate) fn undo_failed_update(tree: &mut OpenTree, context: Context<'_>, error: Error) -> Error {
+    let identity = tree.journal.cache_identity();
+    let mut recovery = Recovery::new(tree, context, identity);
+    if let Error::ConcurrentModification(path) = &error {
+        recovery.edited_path = Some(path);
+    }
+    match recovery
+        .tree
+        .journal
+        .begin_undo()
+        .and_then(|()| recovery.repair_files())
     {
-        let is_visible = || {
-            context
-                .history
-                .repository()
-                .get_graph_node(id)
-                .map(|node| node.is_some())
+        Ok(()) => error,
+        Err(_) => Error::UpdateIncomplete(Box::new(error)),
+    }
+}
+
+struct Recovery<'a> {
+    tree: &'a mut OpenTree,
+    context: Context<'a>,
+    identity: CacheIdentity,
+    cache_state: CacheState,
+    /// Whether the finished transitions are examined too.
+    should_verify: bool,
+    /// A path that another process is known to have written, whatever it looks like.
+    edited_path: Option<&'a [u8]>,
+}
+
+/// The verdicts on all paths.
+struct Assessment<'a> {
+    /// Makes every file that is not the agent's work hold its target.
+    plan: Plan<'a>,
+    /// The paths of `plan` that the user is told of, sorted.
+    damaged_paths: Vec<&'a [u8]>,
+    findings: Findings,
+    /// The agent's work that conflicts with the unfinished update.
+    conflicting_paths: Vec<Vec<u8>>,
+}
+
+impl<'a> Recovery<'a> {
+    fn new(tree: &'a mut OpenTree, context: Context<'a>, identity: CacheIdentity) -> Self {
+        let should_verify = tree.journal.readiness() == Readiness::NeedsVerification;
+        let cache_state = if should_verify {
+            identity.compare_with(tree.journal.cache_identity())
+        } else {
+            CacheState::Intact
         };
-        // The manifest may still be on its way to the disk, if the command that wrote it timed out.
-        if !is_visible()? && !context.sink.flush().and_then(|()| is_visible())? {
-            tree.journal.drop_unfinished_transition();
+        Self {
+            tree,
+            context,
+            identity,
+            cache_state,
+            should_verify,
+            edited_path: None,
         }
     }
-    Ok(())
-}
 
-fn repair_files(tree: &mut OpenTree, context: Context<'_>, was_cache_lost: bool) -> Result<()> {
-    let transitions = match tree.journal.phase() {
-        _ if was_cache_lost => tree.journal.transitions(),
-        Phase::Updating { .. } | Phase::Undoing => tree
-            .journal
-            .transitions()
-            .rchunks(1)
-            .next()
-            .unwrap_or_default(),
-        Phase::Finished | Phase::Committing { .. } => return Ok(()),
-    };
-    let conflict_records = transitions
-        .iter()
-        .flat_map(|transition| &transition.conflict_records);
-    let history = context.history.with_local_blobs(conflict_records);
-    let (plain_context, context) = (
-        context,
-        Context {
+    /// Notes the end of an update that only the journal missed, and cancels a transition whose manifest is not stored.
+    fn cancel_unstored_transition(&mut self) -> Result<()> {
+        let journal = &mut self.tree.journal;
+        if matches!(journal.phase(), Phase::Finished | Phase::Undoing) {
+            return Ok(());
+        }
+        if let Some(id) = journal.state().id {
+            let repository = self.context.history.repository();
+            if repository.get_graph_node(id)?.is_none() {
+                // The manifest may still be on its way to the disk, if the command that wrote it timed out.
+                self.context.sink.flush()?;
+                if repository.get_graph_node(id)?.is_none() {
+                    return journal.cancel_transition();
+                }
+            }
+        }
+        if let Some(tag) = journal.get_unfinished_update_tag()
+            && let Some(end_time) = self.tree.state_directory.read_update_end(tag)?
+        {
+            journal.end_transition(end_time);
+        }
+        Ok(())
+    }
+
+    fn repair_files(&mut self) -> Result<()> {
+        let transitions = self.tree.journal.transitions();
+        let start_index = if self.should_verify {
+            0
+        } else {
+            transitions
+                .iter()
+                .take_while(|transition| transition.progress.get_end_time().is_some())
+                .count()
+        };
+        let transitions = &transitions[start_index..];
+        let conflict_records = transitions
+            .iter()
+            .flat_map(|transition| &transition.conflict_records);
+        let history = self.context.history.with_local_blobs(conflict_records);
+        let context = Context {
             history: &history,
-            ..context
-        },
-    );
-    let histories: Vec<_> = collect_path_histories(context, transitions)?
-        .into_iter()
-        .collect();
-    let (plan, edited_paths) = create_planner(tree, &history)?.plan_repairs(&histories)?;
-    // An edit after the kill may be based on the old version. On top of the new manifest it would revert others'
-    // changes, so the update is refused, as it would have been if the edit had come first.
-    if matches!(tree.journal.phase(), Phase::Updating { .. })
-        && !was_cache_lost
-        && !edited_paths.is_empty()
-    {
-        return Err(Error::UncommittedChanges(edited_paths));
-    }
-    if plan.count_changed_files() > 0 {
-        begin_repairs(tree, plain_context, &plan, was_cache_lost)?;
-    }
-    let outcomes = execute_plan(context, &tree.disk, &plan, &[])?;
-    tracing::info!(
-        file_count = plan.count_changed_files(),
-        was_cache_lost,
-        "repaired the working tree"
-    );
-    tree.catch_up_index(context.history)?;
-    for (action, outcome) in plan.actions.iter().zip(outcomes) {
-        if let Some(file) = action.new {
-            tree.cache
-                .record_file(&action.path, file, outcome.fingerprint);
+            ..self.context
+        };
+        let histories = collect_path_histories(&history, transitions, self.cache_state)?;
+        let exposure = self.sync_finished_files(&histories)?;
+        let assessment =
+            self.assess(&create_planner(self.tree, &history)?, exposure, &histories)?;
+        let Assessment {
+            plan, mut findings, ..
+        } = assessment;
+
+        // An edit after the kill may be based on the old version. On top of the new manifest it would revert others'
+        // changes, so the update is refused, as it would have been if the edit had come first.
+        if matches!(self.tree.journal.phase(), Phase::Updating { .. })
+            && self.cache_state != CacheState::Lost
+            && !assessment.conflicting_paths.is_empty()
+        {
+            return Err(Error::UncommittedChanges(assessment.conflicting_paths));
         }
+        if !assessment.damaged_paths.is_empty() {
+            let is_damaged = |action: &&Action<'_>| {
+                assessment
+                    .damaged_paths
+                    .binary_search(&&*action.path)
+                    .is_ok()
+            };
+            let actions = plan.actions.iter().filter(is_damaged);
+            findings.repaired_file_count = Some(report_repairs(self.tree, self.context, actions)?);
+        }
+        self.tree.journal.add_findings(findings);
+        if plan.count_changed_files() > 0 || exposure.has_failed_sync {
+            let actions = plan.actions.iter().filter(|action| action.is_needed());
+            self.tree
+                .journal
+                .begin_repairs(start_index, actions.map(|action| &*action.path))?;
+        }
+        let outcomes = Writer::new(context, &self.tree.disk).execute_plan(&plan, &[])?;
+        if exposure.has_failed_sync {
+            self.tree.disk.map_with_cursors(
+                &histories,
+                PATHS_PER_THREAD,
+                |cursor, (path, _)| schedule_rewrite(cursor, path),
+            )?;
+        }
+        tracing::info!(
+            file_count = plan.count_changed_files(),
+            ?exposure,
+            "recovered the working tree"
+        );
+
+        self.tree.catch_up_index(self.context.history)?;
+        for (action, outcome) in plan.actions.iter().zip(outcomes) {
+            if let Some(file) = action.new {
+                self.tree
+                    .cache
+                    .record_file(&action.path, file, outcome.get_fingerprint());
+            }
+        }
+        let end_time = self.tree.state_directory.read_clock()?;
+        self.tree
+            .unsynced_files
+            .extend(histories.iter().map(|(path, _)| {
+                UnsyncedFile {
+                    path: path.as_slice().into(),
+                    is_entry_changed: true,
+                    expected: plan
+                        .find_action(path)
+                        .and_then(|action| Some((action.new?, end_time))),
+                }
+            }));
+        self.tree.journal.finish_recovery(self.identity, end_time)
     }
-    Ok(())
-}
 
-/// Durably records that `plan` replaces its files. After a power loss it also reports them.
-fn begin_repairs(
-    tree: &mut OpenTree,
-    context: Context<'_>,
-    plan: &Plan<'_>,
-    was_cache_lost: bool,
-) -> Result<()> {
-    let repaired_file_count = if was_cache_lost {
-        report_repairs(tree, context, plan)?
-    } else {
-        tree.journal.repaired_file_count()
-    };
-    let paths = plan
-        .actions
-        .iter()
-        .filter(|action| action.is_needed())
-        .map(|action| &*action.path);
-    tree.journal.begin_repairs(paths, repaired_file_count)
-}
-
-impl Planner<'_> {
-    /// Returns the plan, and the paths that it leaves out because the agent's work is in the way.
-    fn plan_repairs<'a>(
-        &self,
-        histories: &'a [(Vec<u8>, PathHistory)],
-    ) -> Result<(Plan<'a>, Vec<Vec<u8>>)> {
-        let plan_repair = |cursor: &mut DirectoryCursor<'_>, (path, history): &'a (Vec<u8>, _)| {
-            self.plan_repair(cursor, path, history)
-        };
-        let actions = self
-            .disk
-            .map_with_cursors(histories, PATHS_PER_THREAD, plan_repair)?;
-        let edited = histories
+    /// Writes back what is still in the cache, so that the files can be read from the device.
+    fn sync_finished_files(&mut self, histories: &[(Vec<u8>, PathHistory)]) -> Result<Exposure> {
+        let finished = histories
             .iter()
-            .zip(&actions)
-            .filter(|(_, action)| action.is_none());
-        let mut edited_paths: Vec<Vec<u8>> = edited.map(|((path, _), _)| path.clone()).collect();
-        let mut plan = Plan {
-            actions: actions.into_iter().flatten().collect(),
+            .filter(|(_, history)| history.end_time.is_some());
+        let files: Vec<UnsyncedFile> = finished
+            .map(|(path, _)| UnsyncedFile {
+                path: path.as_slice().into(),
+                is_entry_changed: false,
+                expected: None,
+            })
+            .collect();
+        if let SyncOutcome::Failed(error) =
+            sync_files(&self.tree.disk, files.iter(), || FlushPriority::Awaited)?
+        {
+            tracing::warn!(%error, "an earlier write to the working tree failed");
+            self.tree.journal.record_failed_sync()?;
+        }
+        Ok(Exposure {
+            cache_state: self.cache_state,
+            has_failed_sync: self.tree.journal.has_failed_sync(),
+        })
+    }
+
+    fn assess<'path>(
+        &self,
+        planner: &Planner<'_>,
+        exposure: Exposure,
+        histories: &'path [(Vec<u8>, PathHistory)],
+    ) -> Result<Assessment<'path>> {
+        let detector = DamageDetector { planner, exposure };
+        let results = planner.disk.map_with_cursors(
+            histories,
+            PATHS_PER_THREAD,
+            |cursor, (path, history)| detector.examine(cursor, path, history),
+        )?;
+        let mut assessment = Assessment {
+            plan: Plan {
+                actions: Vec::new(),
+            },
+            damaged_paths: Vec::new(),
+            findings: Findings::default(),
+            conflicting_paths: Vec::new(),
         };
-        let conflicting_paths = plan
+        for ((path, history), (found, mut verdict)) in histories.iter().zip(results) {
+            if self.edited_path == Some(path) {
+                verdict = Verdict::Edited;
+            }
+            assessment.add_path(path, history, found, verdict);
+        }
+
+        // A file cannot be written where the agent has put a directory, or below a file of the agent's.
+        let mut obstructed_paths = Vec::new();
+        for action in &assessment.plan.actions {
+            let paths = planner.list_conflicting_paths(&assessment.plan, action)?;
+            if !paths.is_empty() {
+                obstructed_paths.push(action.path.clone());
+                assessment.conflicting_paths.extend(paths);
+            }
+        }
+        assessment
+            .plan
             .actions
-            .iter()
-            .map(|action| self.list_conflicting_paths(&plan, action));
-        let conflicting_paths = conflicting_paths.collect::<Result<Vec<_>>>()?;
-        let mut is_unobstructed = conflicting_paths.iter().map(Vec::is_empty);
-        plan.actions
-            .retain(|_| is_unobstructed.next() == Some(true));
-        edited_paths.extend(conflicting_paths.into_iter().flatten());
-        Ok((plan, edited_paths))
+            .retain(|action| obstructed_paths.binary_search(&action.path).is_err());
+        Ok(assessment)
     }
+}
 
-    /// Returns `None` if the agent has edited the file.
-    fn plan_repair<'a>(
-        &self,
-        cursor: &mut DirectoryCursor<'_>,
+impl<'a> Assessment<'a> {
+    fn add_path(
+        &mut self,
         path: &'a [u8],
         history: &PathHistory,
-    ) -> Result<Option<Action<'a>>> {
-        // An inode can reach the disk without its data, so no fingerprint is trusted.
-        let found = inspect_path(cursor, path, self.read_time, |_| None)?;
-        let is_repairable = match found {
-            PathState::File { file: None, .. } => false,
-            _ if found.get_file() == history.target => true,
-            _ if history.edit == Some(found.get_file()) => false,
-            PathState::File {
-                file: Some(file),
-                stat,
-                ..
-            } => {
-                history.versions.contains(&file)
-                    || self
-                        .index
-                        .get(path)
-                        .is_some_and(|entry| entry.matches(&stat))
-                    || is_torn(self.history, cursor, path, &history.versions)?
+        found: PathState,
+        verdict: Verdict,
+    ) {
+        let found_file: Option<FileState> = found.get_file();
+        match verdict {
+            Verdict::Damaged => self.damaged_paths.push(path),
+            Verdict::Ambiguous => self
+                .findings
+                .ambiguous_files
+                .push((path.to_vec(), found_file)),
+            Verdict::Intact | Verdict::Incomplete | Verdict::Edited => {}
+        }
+        if matches!(verdict, Verdict::Edited | Verdict::Ambiguous) {
+            self.findings.edits.push((path.to_vec(), found_file));
+            if history.end_time.is_none() {
+                self.conflicting_paths.push(path.to_vec());
             }
-            _ => history.is_entry_changed,
-        };
-        Ok(is_repairable.then_some(Action {
-            path: path.into(),
-            found,
-            old: None,
-            new: history.target,
-        }))
+        } else {
+            self.plan.actions.push(Action {
+                path: path.into(),
+                found,
+                old: None,
+                new: history.target,
+            });
+        }
     }
 }
 
-fn collect_path_histories(
-    context: Context<'_>,
-    transitions: &[Transition],
-) -> Result<BTreeMap<Vec<u8>, PathHistory>> {
-    let mut histories: BTreeMap<Vec<u8>, PathHistory> = BTreeMap::new();
-    for transition in transitions {
-        let changes = context.history.diff(transition.from, transition.to)?;
-        for change in changes
-            .into_iter()
-            .chain(transition.overrides.iter().cloned())
-        {
-            let history = histories.entry(change.path).or_default();
-            history
-                .versions
-                .extend([change.old, change.new].into_iter().flatten());
-            history.is_entry_changed |= change.old.is_none() || change.new.is_none();
-            (history.target, history.edit) = (change.new, None);
-        }
-        for (path, file) in &transition.edits {
-            if let Some(history) = histories.get_mut(path) {
-                history.edit = Some(*file);
-            }
-        }
-        for (path, file) in &transition.discarded {
-            histories
-                .entry(path.clone())
-                .or_default()
-                .versions
-                .push(*file);
-        }
+/// Marks the pages of `path` dirty. A failed writeback left them clean, and those of an edited or mapped file were
+/// not evicted, so reading it has proved nothing.
+fn schedule_rewrite(cursor: &mut DirectoryCursor<'_>, path: &[u8]) -> Result<()> {
+    let (prefix, name) = split_path(path);
+    if cursor
+        .stat(path)?
+        .is_none_or(|stat| stat.get_mode().is_none())
+    {
+        return Ok(());
     }
-    for (path, history) in &mut histories {
-        history.is_entry_changed |= transitions
-            .iter()
-            .any(|transition| transition.replaced_paths.may_contain(path));
-        history.versions.sort_unstable();
-        history.versions.dedup();
+    let Some(directory) = cursor.find(prefix)? else {
+        return Ok(());
+    };
+    let flags = OFlags::RDWR | OFlags::NOFOLLOW | OFlags::NOCTTY | OFlags::CLOEXEC;
+    let file = match rustix::fs::openat(directory, name, flags, 0.into()) {
+        Err(Errno::NOENT | Errno::LOOP | Errno::ACCESS | Errno::TXTBSY) => return Ok(()),
+        result => File::from(result.in_operation("open", path)?),
+    };
+    match mark_pages_dirty(&file) {
+        // Linux before 5.14 cannot do it.
+        Err(error) if error.kind() == ErrorKind::InvalidInput => Ok(()),
+        result => result.in_operation("rewrite", path),
     }
-    Ok(histories)
 }

@@ -1,6 +1,7 @@
-//! Lists the files that a recovery rewrites after a power loss, and saves the content that the repository lacks.
+//! Lists the files that a recovery rewrites, and saves the content that the repository lacks.
 //!
-//! Some of them may be the agent's work: a deletion or a return to an old version looks like a lost write.
+//! No timestamp shows an edit of these files. But that proves nothing during an unfinished update, or if the clock was
+//! set back.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -8,9 +9,9 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use weir_format::escape_path;
-use weir_os::files::{replace_file, sync_directory};
+use weir_os::files::{allow_absence, replace_file, sync_directory};
 
-use super::plan::{Action, PathState, Plan, check_is_stored};
+use super::plan::{Action, PathState, check_is_stored};
 use crate::disk::{DirectoryCursor, open_file};
 use crate::error::IoContext;
 use crate::open_tree::OpenTree;
@@ -19,11 +20,11 @@ use crate::{Context, Result};
 /// The list of repaired paths, relative to the root. Each line has a path, a tab and what was found there.
 pub const REPAIR_REPORT_PATH: &str = ".weir/repaired/paths";
 
-/// Durably adds the files that `plan` changes to the report, and returns how many it lists.
-pub(super) fn report_repairs(
+/// Durably adds the files of `actions` to the report, and returns how many it lists.
+pub(super) fn report_repairs<'a>(
     tree: &OpenTree,
     context: Context<'_>,
-    plan: &Plan<'_>,
+    actions: impl Iterator<Item = &'a Action<'a>>,
 ) -> Result<usize> {
     let report_path = tree.disk.root_path.join(REPAIR_REPORT_PATH);
     let directory = report_path.parent().expect("the path has a directory");
@@ -32,11 +33,13 @@ pub(super) fn report_repairs(
     // The first line of a path stays: a later one may describe the remains of an interrupted repair.
     let earlier_report = match tree.journal.repaired_file_count() {
         0 => String::new(),
-        _ => fs::read_to_string(&report_path).unwrap_or_default(),
+        _ => allow_absence(fs::read_to_string(&report_path))
+            .in_operation("read", path_bytes)?
+            .unwrap_or_default(),
     };
     let mut lines = BTreeMap::new();
     let mut cursor = tree.disk.create_cursor();
-    for action in plan.actions.iter().filter(|action| action.is_needed()) {
+    for action in actions {
         lines.insert(
             escape_path(&action.path),
             save_found_file(context, &mut cursor, action, directory)?,

@@ -10,16 +10,17 @@ use std::path::{Path, PathBuf};
 
 use weir_format::Id;
 use weir_format::path::is_reserved;
-use weir_history::HistoryError;
+use weir_history::{Change, HistoryError};
 
 use super::plan::{Action, PathState, Plan};
-use super::recover;
-use super::write::execute_plan;
+use super::write::Writer;
+use super::{finish_update, recover};
 use crate::disk::Disk;
 use crate::error::IoContext;
 use crate::index::{Index, IndexEntry};
-use crate::journal::{Phase, Transition, TreeState};
+use crate::journal::{Phase, Transition, TreeState, WriteProgress};
 use crate::open_tree::OpenTree;
+use crate::state_directory::UpdateTag;
 use crate::system::{Linux, System};
 use crate::{Context, Result};
 
@@ -30,7 +31,7 @@ pub struct StagedCheckout {
     directory: StagingDirectory,
     state: TreeState,
     index: Index,
-    paths: Vec<Vec<u8>>,
+    changes: Vec<Change>,
 }
 
 impl StagedCheckout {
@@ -55,9 +56,8 @@ impl StagedCheckout {
             old: None,
             new: change.new,
         });
-        let outcomes = execute_plan(
-            context,
-            &Disk::open(&directory.path, system)?,
+        let disk = Disk::open(&directory.path, system)?;
+        let outcomes = Writer::new(context, &disk).execute_plan(
             &Plan {
                 actions: actions.collect(),
             },
@@ -71,21 +71,16 @@ impl StagedCheckout {
                     change.path.as_slice(),
                     IndexEntry {
                         file: change.new?,
-                        fingerprint: outcome.fingerprint,
+                        fingerprint: outcome.get_fingerprint(),
                     },
                 ))
             });
         let index = Index::from_entries(id, entries);
-        let paths = changes.into_iter().map(|change| change.path).collect();
         Ok(Self {
             directory,
-            state: TreeState {
-                id: Some(id),
-                branch,
-                merge: None,
-            },
+            state: TreeState::new(Some(id), branch),
             index,
-            paths,
+            changes,
         })
     }
 }
@@ -146,7 +141,7 @@ pub(crate) fn adopt_checkout(
         directory,
         state,
         index,
-        paths,
+        changes,
     } = staged;
     let is_visible =
         |id| Ok::<_, HistoryError>(context.history.repository().get_graph_node(id)?.is_some());
@@ -160,7 +155,9 @@ pub(crate) fn adopt_checkout(
         return Ok(None);
     }
     let names = list_names(&directory.path)?;
+    let tag = UpdateTag::generate();
     let transition = Transition {
+        progress: WriteProgress::Writing { tag },
         to: state.id,
         ..Transition::default()
     };
@@ -176,13 +173,13 @@ pub(crate) fn adopt_checkout(
         // Recovery writes the remaining files or undoes the update. Some file systems have no `NOREPLACE`.
         drop(directory);
         recover(tree, context)?;
-        return Ok(tree.state().id.map(|_| paths.len()));
+        return Ok(tree.state().id.map(|_| changes.len()));
     }
-    tree.unsynced_files
-        .extend(paths.iter().map(|path| (path.as_slice(), true)));
     tree.cache.replace_index(index);
     tree.detector.mark_dirty(b"");
-    tree.journal.finish_transition()?;
-    tree.unsynced_files.clean_time = tree.state_directory.read_clock().ok();
-    Ok(Some(paths.len()))
+    let files = changes
+        .iter()
+        .map(|change| (&*change.path, change.new, true));
+    finish_update(tree, tag, files, |_| true)?;
+    Ok(Some(changes.len()))
 }

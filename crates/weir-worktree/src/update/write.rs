@@ -9,11 +9,15 @@ use bytes::Bytes;
 use rustix::fs::{AtFlags, OFlags, Timespec, Timestamps, UTIME_OMIT};
 use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
-use weir_format::path::{iterate_ancestors, split_path, to_prefix};
+use weir_format::path::{iterate_ancestors, split_path};
 use weir_format::{FileState, Kind, Mode};
+use weir_os::files::close_file;
 
 use super::plan::{Action, PathState, Plan};
-use crate::disk::{DirectoryCursor, Disk, FileStat, Fingerprint, list_subtree};
+use crate::caller::Umask;
+use crate::disk::{
+    DirectoryCursor, Disk, FileStat, Fingerprint, list_subtree, try_take_write_lease,
+};
 use crate::error::IoContext;
 use crate::system::System;
 use crate::{Context, Error, Result};
@@ -21,305 +25,338 @@ use crate::{Context, Error, Result};
 const FILES_PER_THREAD: usize = 8;
 const MAX_PREFETCH_BYTES: usize = 32 << 20;
 
-/// The blob that each action of a plan writes, if it was read ahead.
-pub(crate) type Prefetched = Vec<Option<Bytes>>;
-
-/// Reads the blobs of `plan` in bounded memory.
-pub(crate) fn prefetch_content(
-    context: Context<'_>,
-    disk: &Disk,
-    plan: &Plan<'_>,
-) -> Result<Prefetched> {
-    let byte_count = AtomicUsize::new(0);
-    let read_action_blob = |_: &mut DirectoryCursor<'_>, action: &Action<'_>| {
-        if byte_count.load(Ordering::Relaxed) > MAX_PREFETCH_BYTES {
-            return Ok(None);
-        }
-        let file = action
-            .new
-            .filter(|file| file.content.kind == Kind::Blob && action.is_needed());
-        let blob = file
-            .map(|file| read_blob(context, &action.path, file))
-            .transpose()?;
-        byte_count.fetch_add(blob.as_ref().map_or(0, Bytes::len), Ordering::Relaxed);
-        Ok(blob)
-    };
-    disk.map_with_cursors(&plan.actions, FILES_PER_THREAD, read_action_blob)
-}
-
-/// What an action left on disk.
-#[derive(Default)]
-pub(crate) struct Outcome {
-    /// The file's fingerprint, if that proves its content.
-    pub fingerprint: Option<Fingerprint>,
-    /// Whether the file was written in place, so that its directory did not change.
-    pub was_overwritten: bool,
+/// What an action left on disk. A fingerprint is one that proves the content.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Outcome {
+    /// The file was written in place, so its directory did not change.
+    Overwritten(Option<Fingerprint>),
+    /// The file was created, replaced or deleted, or already was as it must be.
+    Done(Option<Fingerprint>),
+    /// Nothing was done: the file was to be overwritten, and another process may have it open or mapped.
+    InUse,
 }
 
 impl Outcome {
-    fn new(fingerprint: Option<Fingerprint>) -> Self {
+    pub(crate) fn get_fingerprint(self) -> Option<Fingerprint> {
+        match self {
+            Self::Overwritten(fingerprint) | Self::Done(fingerprint) => fingerprint,
+            Self::InUse => None,
+        }
+    }
+}
+
+/// Changes the files below one root, as the caller of a command would.
+pub(crate) struct Writer<'a> {
+    context: Context<'a>,
+    disk: &'a Disk,
+    system: &'a dyn System,
+    umask: Umask,
+}
+
+impl<'a> Writer<'a> {
+    pub(crate) fn new(context: Context<'a>, disk: &'a Disk) -> Self {
+        let umask = Umask::new(context.caller.and_then(|caller| caller.umask));
         Self {
-            fingerprint,
-            was_overwritten: false,
+            context,
+            disk,
+            system: disk.system,
+            umask,
         }
     }
-}
 
-/// Returns the outcome of each action.
-pub(crate) fn execute_plan(
-    context: Context<'_>,
-    disk: &Disk,
-    plan: &Plan<'_>,
-    prefetched: &[Option<Bytes>],
-) -> Result<Vec<Outcome>> {
-    let deletions: Vec<&Action<'_>> = plan
-        .actions
-        .iter()
-        .filter(|action| action.new.is_none())
-        .collect();
-    disk.map_with_cursors(&deletions, FILES_PER_THREAD, |cursor, action| {
-        match (action.found, cursor.find(split_path(&action.path).0)?) {
-            (PathState::File { stat, .. }, Some(directory)) => {
-                unlink_file(disk.system, directory, &action.path, &stat)
-            }
-            _ => Ok(()),
-        }
-    })?;
-    remove_directories(&mut disk.create_cursor(), plan)?;
-
-    let report_progress = context.start_progress(plan.actions.len());
-    let indexed_actions: Vec<(usize, &Action<'_>)> = plan.actions.iter().enumerate().collect();
-    disk.map_with_cursors(
-        &indexed_actions,
-        FILES_PER_THREAD,
-        |cursor, &(index, action)| {
-            report_progress();
-            match (action.new, action.found) {
-                (None, _) => Ok(Outcome::default()),
-                (Some(_), PathState::File { fingerprint, .. }) if !action.is_needed() => {
-                    Ok(Outcome::new(fingerprint))
+    /// Reads the blob that each action of `plan` writes, as far as bounded memory allows.
+    pub(crate) fn prefetch_content(&self, plan: &Plan<'_>) -> Result<Vec<Option<Bytes>>> {
+        let byte_count = AtomicUsize::new(0);
+        self.disk
+            .map_with_cursors(&plan.actions, FILES_PER_THREAD, |_, action| {
+                if !action.is_needed() || byte_count.load(Ordering::Relaxed) > MAX_PREFETCH_BYTES {
+                    return Ok(None);
                 }
-                (Some(file), _) => write_file(
-                    context,
-                    cursor,
-                    action,
-                    file,
-                    prefetched.get(index).cloned().flatten(),
-                ),
-            }
-        },
-    )
-}
+                let blob = self.read_blob(action)?;
+                byte_count.fetch_add(blob.as_ref().map_or(0, Bytes::len), Ordering::Relaxed);
+                Ok(blob)
+            })
+    }
 
-/// Removes the directories that deletions left empty, and those that files replace.
-fn remove_directories(cursor: &mut DirectoryCursor<'_>, plan: &Plan<'_>) -> Result<()> {
-    let system = cursor.disk.system;
-    let is_refilled = |path: &[u8]| {
-        let prefix = to_prefix(path);
-        let start = plan
+    /// Returns the outcome of each action. `prefetched` is empty or a result of [`Self::prefetch_content`].
+    pub(crate) fn execute_plan(
+        &self,
+        plan: &Plan<'_>,
+        prefetched: &[Option<Bytes>],
+    ) -> Result<Vec<Outcome>> {
+        let deletions: Vec<&Action<'_>> = plan
             .actions
-            .partition_point(|action| *action.path < *prefix);
-        let mut below = plan.actions[start..]
             .iter()
-            .take_while(|action| action.path.starts_with(&prefix));
-        below.any(|action| action.new.is_some())
-    };
-    let mut replaced_paths = Vec::new();
-    let mut paths = BTreeSet::new();
-    for action in &plan.actions {
-        match (action.new, action.found) {
-            (None, _) => paths.extend(iterate_ancestors(&action.path)),
-            (Some(_), PathState::Directory) => {
-                replaced_paths.extend(list_subtree(cursor, &action.path)?.directory_paths)
-            }
-            _ => {}
-        }
-    }
-    paths.retain(|path| !is_refilled(path));
-    paths.extend(replaced_paths.iter().map(Vec::as_slice));
-    for path in paths.into_iter().rev() {
-        let (prefix, name) = split_path(path);
-        if let Some(parent) = cursor.find(prefix)? {
-            // A directory that is not empty stays. If it is in the way, creating the file reports that.
-            let _ = system.unlink(parent, name, AtFlags::REMOVEDIR);
-        }
-    }
-    Ok(())
-}
-
-fn write_file(
-    context: Context<'_>,
-    cursor: &mut DirectoryCursor<'_>,
-    action: &Action<'_>,
-    file: FileState,
-    prefetched_blob: Option<Bytes>,
-) -> Result<Outcome> {
-    let system = cursor.disk.system;
-    let path: &[u8] = &action.path;
-    let blob = match prefetched_blob {
-        None if file.content.kind == Kind::Blob => Some(read_blob(context, path, file)?),
-        blob => blob,
-    };
-    let directory = cursor.create(split_path(path).0)?;
-    if let PathState::File {
-        stat, fingerprint, ..
-    } = action.found
-    {
-        if let Some(blob) = blob.as_ref().filter(|_| action.may_overwrite()) {
-            match open_for_writing(directory, path) {
-                Ok(output) => {
-                    // A file without a fingerprint may have a writer, whose mapping stays valid.
-                    let fingerprint =
-                        fingerprint.and(overwrite_file(system, output, path, &stat, blob)?);
-                    return Ok(Outcome {
-                        fingerprint,
-                        was_overwritten: true,
-                    });
-                }
-                Err(Errno::NOENT | Errno::LOOP | Errno::ISDIR | Errno::NXIO) => {
-                    return Err(Error::ConcurrentModification(path.to_vec()));
-                }
-                Err(error) if action.must_overwrite() => {
-                    return Err(error).in_operation("open", path);
-                }
-                Err(_) => {}
-            }
-        }
-        unlink_file(system, directory, path, &stat)?;
-    }
-    if let (Mode::Symlink, Some(target)) = (file.mode, &blob) {
-        return create_symlink(system, directory, path, target).map(Outcome::new);
-    }
-    let permissions = if file.mode == Mode::Executable {
-        0o777
-    } else {
-        0o666
-    };
-    let output = match system.create_file(directory, split_path(path).1, permissions) {
-        Err(Errno::EXIST) => return Err(Error::ConcurrentModification(path.to_vec())),
-        result => result.in_operation("create", path)?,
-    };
-    match blob {
-        Some(blob) => system
-            .write_content(&output, &blob, 0)
-            .in_operation("write", path)?,
-        None => {
-            let to_error = |error| Error::from_content(path, error);
-            let mut offset = 0;
-            for chunk in context
-                .history
-                .read_chunks(file.content)
-                .map_err(to_error)?
+            .filter(|action| action.new.is_none())
+            .collect();
+        self.disk
+            .map_with_cursors(&deletions, FILES_PER_THREAD, |cursor, action| match cursor
+                .find(split_path(&action.path).0)?
             {
-                let chunk = chunk.map_err(to_error)?;
-                system
-                    .write_content(&output, &chunk, offset)
-                    .in_operation("write", path)?;
-                offset += chunk.len() as u64;
+                Some(directory) => self.unlink_found_file(directory, action),
+                None => Ok(()),
+            })?;
+        self.remove_directories(plan)?;
+
+        let report_progress = self.context.start_progress(plan.actions.len());
+        let indexed_actions: Vec<(usize, &Action<'_>)> = plan.actions.iter().enumerate().collect();
+        self.disk.map_with_cursors(
+            &indexed_actions,
+            FILES_PER_THREAD,
+            |cursor, &(index, action)| {
+                report_progress();
+                self.write_file(cursor, action, prefetched.get(index).cloned().flatten())
+            },
+        )
+    }
+
+    /// Carries out the `actions` whose outcome was [`Outcome::InUse`]. Their processes keep the old content.
+    pub(crate) fn replace_files(&self, actions: &[&Action<'_>]) -> Result<Vec<Outcome>> {
+        self.disk
+            .map_with_cursors(actions, FILES_PER_THREAD, |cursor, action| {
+                self.replace_file(cursor, action, self.read_blob(action)?)
+            })
+    }
+
+    /// Removes the directories that deletions left empty, and those that files replace.
+    fn remove_directories(&self, plan: &Plan<'_>) -> Result<()> {
+        let mut cursor = self.disk.create_cursor();
+        let mut replaced_paths = BTreeSet::new();
+        let mut paths = BTreeSet::new();
+        for action in &plan.actions {
+            match (action.new, action.found) {
+                (None, _) => paths.extend(iterate_ancestors(&action.path)),
+                (Some(_), PathState::Directory) => {
+                    replaced_paths.extend(
+                        list_subtree(&mut cursor, &action.path, usize::MAX)?.directory_paths,
+                    );
+                }
+                _ => {}
             }
         }
+        paths.retain(|path| !plan.writes_below(path));
+        paths.extend(replaced_paths.iter().map(Vec::as_slice));
+        for path in paths.into_iter().rev() {
+            if !replaced_paths.contains(path) && self.is_current_directory(&mut cursor, path)? {
+                continue;
+            }
+            let (prefix, name) = split_path(path);
+            if let Some(parent) = cursor.find(prefix)? {
+                // A directory that is not empty stays. If a file must replace it, creating the file reports that.
+                let _ = self.system.unlink(parent, name, AtFlags::REMOVEDIR);
+            }
+        }
+        Ok(())
     }
-    finish_file(system, &output, path).map(Outcome::new)
-}
 
-fn read_blob(context: Context<'_>, path: &[u8], file: FileState) -> Result<Bytes> {
-    context
-        .history
-        .read_blob(file.content.id)
-        .map_err(|error| Error::from_content(path, error))
-}
-
-fn open_for_writing(directory: BorrowedFd<'_>, path: &[u8]) -> rustix::io::Result<File> {
-    let flags =
-        OFlags::WRONLY | OFlags::NONBLOCK | OFlags::NOFOLLOW | OFlags::NOCTTY | OFlags::CLOEXEC;
-    rustix::fs::openat(directory, split_path(path).1, flags, 0.into()).map(File::from)
-}
-
-/// `O_TRUNC` is not used: on ext4 it frees the blocks and makes `close` start a writeback.
-fn overwrite_file(
-    system: &dyn System,
-    output: File,
-    path: &[u8],
-    planned: &FileStat,
-    content: &[u8],
-) -> Result<Option<Fingerprint>> {
-    let current = system.stat(output.as_fd()).in_operation("stat", path)?;
-    check_unmodified(path, planned, &current)?;
-    system
-        .write_content(&output, content, 0)
-        .in_operation("write", path)?;
-    if planned.size > content.len() as u64 {
-        system
-            .set_length(&output, content.len() as u64)
-            .in_operation("truncate", path)?;
+    fn is_current_directory(&self, cursor: &mut DirectoryCursor<'_>, path: &[u8]) -> Result<bool> {
+        let Some(identity) = self
+            .context
+            .caller
+            .and_then(|caller| caller.current_directory)
+        else {
+            return Ok(false);
+        };
+        Ok(cursor
+            .stat(path)?
+            .is_some_and(|stat| (stat.device, stat.inode) == identity))
     }
-    finish_file(system, &output, path)
-}
 
-/// Sets an explicit mtime, so that [`FileStat::get_fingerprint_after_write`] can trust the fingerprint at once.
-fn finish_file(system: &dyn System, output: &File, path: &[u8]) -> Result<Option<Fingerprint>> {
-    // Only the owner may set the time. Without it, the next status hashes the file.
-    if system.set_times(output, &get_precise_timestamps()).is_err() {
-        return Ok(None);
+    /// Returns the content that `action` writes, if it is one blob.
+    fn read_blob(&self, action: &Action<'_>) -> Result<Option<Bytes>> {
+        let file = action.new.filter(|file| file.content.kind == Kind::Blob);
+        file.map(|file| self.context.history.read_blob(file.content.id))
+            .transpose()
+            .map_err(|error| Error::from_content(&action.path, error))
     }
-    Ok(system
-        .stat(output.as_fd())
-        .in_operation("stat", path)?
-        .get_fingerprint_after_write())
-}
 
-fn create_symlink(
-    system: &dyn System,
-    directory: BorrowedFd<'_>,
-    path: &[u8],
-    target: &[u8],
-) -> Result<Option<Fingerprint>> {
-    let name = split_path(path).1;
-    weir_format::validate_symlink_target(path, target)?;
-    system
-        .create_symlink(directory, name, target)
-        .in_operation("create symlink", path)?;
-    if rustix::fs::utimensat(
-        directory,
-        name,
-        &get_precise_timestamps(),
-        AtFlags::SYMLINK_NOFOLLOW,
-    )
-    .is_err()
-    {
-        return Ok(None);
+    fn write_file(
+        &self,
+        cursor: &mut DirectoryCursor<'_>,
+        action: &Action<'_>,
+        mut blob: Option<Bytes>,
+    ) -> Result<Outcome> {
+        if action.new.is_none() {
+            return Ok(Outcome::Done(None));
+        }
+        if let PathState::File { fingerprint, .. } = action.found
+            && !action.is_needed()
+        {
+            return Ok(Outcome::Done(fingerprint));
+        }
+        if blob.is_none() {
+            blob = self.read_blob(action)?;
+        }
+        match (action.found, &blob) {
+            (PathState::File { stat, .. }, Some(blob)) if action.is_in_place() => {
+                self.overwrite_file(cursor, &action.path, &stat, blob)
+            }
+            _ => self.replace_file(cursor, action, blob),
+        }
     }
-    Ok(system
-        .stat_at(directory, name)
-        .in_operation("stat", path)?
-        .and_then(|stat| stat.get_fingerprint_after_write()))
+
+    /// `O_TRUNC` is not used: on ext4 it frees the blocks and makes `close` start a writeback.
+    fn overwrite_file(
+        &self,
+        cursor: &mut DirectoryCursor<'_>,
+        path: &[u8],
+        planned: &FileStat,
+        content: &[u8],
+    ) -> Result<Outcome> {
+        let (prefix, name) = split_path(path);
+        let directory = cursor.create(prefix, self.umask)?;
+        let flags =
+            OFlags::WRONLY | OFlags::NONBLOCK | OFlags::NOFOLLOW | OFlags::NOCTTY | OFlags::CLOEXEC;
+        let output = match rustix::fs::openat(directory, name, flags, 0.into()) {
+            Err(Errno::NOENT | Errno::LOOP | Errno::ISDIR | Errno::NXIO) => {
+                return Err(Error::ConcurrentModification(path.to_vec()));
+            }
+            Err(Errno::AGAIN | Errno::TXTBSY) => return Ok(Outcome::InUse),
+            result => File::from(result.in_operation("open", path)?),
+        };
+        // A kernel that grants no lease does not tell who else has the file open.
+        if !try_take_write_lease(output.as_fd()).unwrap_or(false) {
+            return Ok(Outcome::InUse);
+        }
+        let current = self
+            .system
+            .stat(output.as_fd())
+            .in_operation("stat", path)?;
+        check_unmodified(path, planned, &current)?;
+        self.system
+            .write_content(&output, content, 0)
+            .in_operation("write", path)?;
+        if planned.size > content.len() as u64 {
+            self.system
+                .set_length(&output, content.len() as u64)
+                .in_operation("truncate", path)?;
+        }
+        self.finish_file(output, path).map(Outcome::Overwritten)
+    }
+
+    fn replace_file(
+        &self,
+        cursor: &mut DirectoryCursor<'_>,
+        action: &Action<'_>,
+        blob: Option<Bytes>,
+    ) -> Result<Outcome> {
+        let path: &[u8] = &action.path;
+        let file = action.new.expect("the action writes a file");
+        let (prefix, name) = split_path(path);
+        let directory = cursor.create(prefix, self.umask)?;
+        self.unlink_found_file(directory, action)?;
+        if let (Mode::Symlink, Some(target)) = (file.mode, &blob) {
+            return self
+                .create_symlink(directory, path, target)
+                .map(Outcome::Done);
+        }
+        let mode = self.umask.apply(if file.mode == Mode::Executable {
+            0o777
+        } else {
+            0o666
+        });
+        let output = match self.system.create_file(directory, name, mode) {
+            Err(Errno::EXIST) => return Err(Error::ConcurrentModification(path.to_vec())),
+            result => result.in_operation("create", path)?,
+        };
+        if self.umask.needs_chmod() {
+            rustix::fs::fchmod(&output, mode.into()).in_operation("set the mode of", path)?;
+        }
+        match blob {
+            Some(blob) => self
+                .system
+                .write_content(&output, &blob, 0)
+                .in_operation("write", path)?,
+            None => self.write_chunks(&output, path, file)?,
+        }
+        self.finish_file(output, path).map(Outcome::Done)
+    }
+
+    fn write_chunks(&self, output: &File, path: &[u8], file: FileState) -> Result<()> {
+        let to_error = |error| Error::from_content(path, error);
+        let mut offset = 0;
+        for chunk in self
+            .context
+            .history
+            .read_chunks(file.content)
+            .map_err(to_error)?
+        {
+            let chunk = chunk.map_err(to_error)?;
+            self.system
+                .write_content(output, &chunk, offset)
+                .in_operation("write", path)?;
+            offset += chunk.len() as u64;
+        }
+        Ok(())
+    }
+
+    /// Sets an explicit mtime, so that [`FileStat::get_fingerprint_after_write`] can trust the fingerprint at once.
+    fn finish_file(&self, output: File, path: &[u8]) -> Result<Option<Fingerprint>> {
+        let mut fingerprint = None;
+        // Without the time, the next status hashes the file.
+        if self
+            .system
+            .set_times(&output, &get_precise_timestamps())
+            .is_ok()
+        {
+            let stat = self
+                .system
+                .stat(output.as_fd())
+                .in_operation("stat", path)?;
+            fingerprint = stat.get_fingerprint_after_write();
+        }
+        close_file(output).in_operation("write", path)?;
+        Ok(fingerprint)
+    }
+
+    fn create_symlink(
+        &self,
+        directory: BorrowedFd<'_>,
+        path: &[u8],
+        target: &[u8],
+    ) -> Result<Option<Fingerprint>> {
+        let name = split_path(path).1;
+        weir_format::validate_symlink_target(path, target)?;
+        self.system
+            .create_symlink(directory, name, target)
+            .in_operation("create symlink", path)?;
+        let times = get_precise_timestamps();
+        if rustix::fs::utimensat(directory, name, &times, AtFlags::SYMLINK_NOFOLLOW).is_err() {
+            return Ok(None);
+        }
+        let stat = self
+            .system
+            .stat_at(directory, name)
+            .in_operation("stat", path)?;
+        Ok(stat.and_then(|stat| stat.get_fingerprint_after_write()))
+    }
+
+    fn unlink_found_file(&self, directory: BorrowedFd<'_>, action: &Action<'_>) -> Result<()> {
+        let path: &[u8] = &action.path;
+        let name = split_path(path).1;
+        if let PathState::File { stat: planned, .. } = action.found
+            && let Some(current) = self
+                .system
+                .stat_at(directory, name)
+                .in_operation("stat", path)?
+        {
+            check_unmodified(path, &planned, &current)?;
+            self.system
+                .unlink(directory, name, AtFlags::empty())
+                .in_operation("delete", path)?;
+        }
+        Ok(())
+    }
 }
 
 fn get_precise_timestamps() -> Timestamps {
-    let last_access = Timespec {
-        tv_sec: 0,
-        tv_nsec: UTIME_OMIT,
-    };
     Timestamps {
-        last_access,
+        last_access: Timespec {
+            tv_sec: 0,
+            tv_nsec: UTIME_OMIT,
+        },
         last_modification: clock_gettime(ClockId::Realtime),
     }
-}
-
-fn unlink_file(
-    system: &dyn System,
-    directory: BorrowedFd<'_>,
-    path: &[u8],
-    planned: &FileStat,
-) -> Result<()> {
-    let name = split_path(path).1;
-    let Some(current) = system.stat_at(directory, name).in_operation("stat", path)? else {
-        return Ok(());
-    };
-    check_unmodified(path, planned, &current)?;
-    system
-        .unlink(directory, name, AtFlags::empty())
-        .in_operation("delete", path)
 }
 
 fn check_unmodified(path: &[u8], planned: &FileStat, current: &FileStat) -> Result<()> {

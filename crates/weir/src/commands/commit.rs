@@ -27,6 +27,9 @@ pub struct CommitArguments {
     /// List what would be committed, and store nothing
     #[arg(long, conflicts_with = "push")]
     dry_run: bool,
+    /// Take this file even if it is ignored or seems to hold credentials. May be repeated
+    #[arg(long = "allow", value_name = "PATH")]
+    allowed_paths: Vec<PathBuf>,
     /// Commit only these files or directories
     #[arg(value_name = "PATH")]
     paths: Vec<PathBuf>,
@@ -43,6 +46,7 @@ pub fn run_commit(
         branch: arguments.branch,
         push: arguments.push,
         paths: unescape_arguments(&arguments.paths),
+        allowed_paths: unescape_arguments(&arguments.allowed_paths),
     };
     if arguments.dry_run {
         let preview = client.run(&PreviewCommitRequest(request))?;

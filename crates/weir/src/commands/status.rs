@@ -60,11 +60,11 @@ fn format_tree_status(status: &StatusResult) -> String {
     if status.merge_parents.is_some() {
         text +=
             "A merge is in progress. Finish it with `weir commit`, or run `weir merge --abort`.\n";
-        if !status.conflicts.is_empty() {
+        if !status.unresolved_conflicts.is_empty() {
             let _ = write!(
                 text,
-                "It had conflicts in:\n{}",
-                format_conflicts(&status.conflicts)
+                "Unresolved conflicts:\n{}",
+                format_conflicts(&status.unresolved_conflicts)
             );
         }
     }

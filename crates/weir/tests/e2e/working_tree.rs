@@ -1,5 +1,7 @@
 //! The working tree's guarantees with real processes. weir-worktree's own tests cover every crash point.
 
+mod environments;
+
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::process::Stdio;

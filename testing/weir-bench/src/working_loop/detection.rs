@@ -38,22 +38,13 @@ pub fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> Result<R
         fs::write(path, index.to_string())?;
     }
     let (repository, history) = MemoryRepository::create_with_history();
-    let context = Context {
-        history: &history,
-        sink: &*repository,
-        progress: None,
-        timings: None,
-    };
+    let context = Context::new(&history, &*repository);
     let description = Description {
         author: "benchmark",
         message: "Edit",
         time_microseconds: 0,
     };
-    let request = CommitRequest {
-        description,
-        branch: None,
-        paths: &[],
-    };
+    let request = CommitRequest::new(description);
     WorkingTree::create(directory, "main", Default::default())?.commit(context, request)?;
 
     let mut report = Report::default();

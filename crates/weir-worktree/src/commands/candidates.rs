@@ -1,0 +1,204 @@
+//! Selects the paths that a commit may take: the result of a scan, and the exceptions to the ignore rules.
+
+use std::collections::BTreeSet;
+
+use weir_format::path::{is_reserved, iterate_ancestors, split_path, to_prefix};
+use weir_format::validate_path;
+
+use crate::disk::list_subtree;
+use crate::open_tree::OpenTree;
+use crate::scan::{Candidate, Exception, Scanner, Scope, find_ignored_moves, list_masked_paths};
+use crate::{Context, Result, WarningKind};
+
+/// Returns the candidates in `scope`, in path order. `allowed` is as [`crate::CommitRequest::allowed_paths`].
+pub(crate) fn find_candidates(
+    tree: &mut OpenTree,
+    context: Context<'_>,
+    scope: &Scope,
+    allowed: &Scope,
+) -> Result<Vec<Candidate>> {
+    for path in scope.iterate_paths().chain(allowed.iterate_paths()) {
+        if !path.is_empty() {
+            validate_path(path)?;
+        }
+    }
+    for path in context.foreign_paths {
+        if !is_excluded(tree, context, path)? {
+            context.check_is_shared(path)?;
+        }
+    }
+    tree.load_global_excludes(context)?;
+    let (scanner, detector) = tree.create_scanner();
+    let result = if scope.is_all() {
+        detector.scan(scanner)?
+    } else {
+        scanner.scan(scope)?
+    };
+    for path in &result.unreadable_paths {
+        context.warn(WarningKind::Unreadable, path);
+    }
+    let mut candidates = result.candidates;
+
+    let mut masked_paths = list_masked_paths(scanner, &candidates)?;
+    masked_paths.retain(|path| !allowed.contains(path));
+    for path in &masked_paths {
+        context.warn(WarningKind::Masked, path);
+    }
+    let masked = Scope::from_iter(masked_paths);
+    candidates
+        .retain(|candidate| !masked.contains(&candidate.path) || allowed.contains(&candidate.path));
+
+    let mut additions = list_moved_files(scanner, context, &candidates, scope, allowed)?;
+    additions.extend(list_allowed_files(scanner, allowed)?);
+    additions.extend(list_written_files(tree, scope)?);
+    additions.extend(list_replaced_ancestors(tree, scope)?);
+    for file in &additions {
+        context.check_is_shared(&file.path)?;
+    }
+    apply_exceptions(tree, context, &mut candidates, &additions, scope, allowed)?;
+    if !additions.is_empty() {
+        candidates.extend(additions);
+        candidates.sort_by(|left, right| left.path.cmp(&right.path));
+        candidates.dedup_by(|left, right| left.path == right.path);
+    }
+    if scope.is_all() {
+        tree.cache.retain_modified_files(|path| {
+            candidates
+                .binary_search_by(|candidate| (*candidate.path).cmp(path))
+                .is_ok()
+        });
+    }
+    Ok(candidates)
+}
+
+/// Returns whether no command reads or writes at or below `path`, unless a manifest or the user names it.
+pub(crate) fn is_excluded(tree: &mut OpenTree, context: Context<'_>, path: &[u8]) -> Result<bool> {
+    if path.split(|&byte| byte == b'/').any(is_reserved) {
+        return Ok(true);
+    }
+    tree.load_global_excludes(context)?;
+    if path.is_empty() || !list_written_files(tree, &Scope::from_iter([path.to_vec()]))?.is_empty()
+    {
+        return Ok(false);
+    }
+    let (scanner, _) = tree.create_scanner();
+    if scanner.index.is_tracked(path) {
+        return Ok(false);
+    }
+    let is_directory = scanner
+        .disk
+        .create_cursor()
+        .stat(path)?
+        .is_some_and(|stat| stat.is_directory());
+    let mut matcher = scanner.create_matcher();
+    if is_directory {
+        matcher.is_directory_excluded(&to_prefix(path))
+    } else {
+        matcher.is_ignored(path, false)
+    }
+}
+
+fn list_moved_files(
+    scanner: Scanner<'_>,
+    context: Context<'_>,
+    candidates: &[Candidate],
+    scope: &Scope,
+    allowed: &Scope,
+) -> Result<Vec<Candidate>> {
+    let moves = find_ignored_moves(scanner, candidates)?;
+    let mut files = moves.unchanged_files;
+    files.retain(|file| scope.contains(&file.path));
+    for file in moves.edited_files {
+        if allowed.contains(&file.path) {
+            files.push(file);
+        } else if scope.contains(&file.path) {
+            context.warn(WarningKind::IgnoredAfterMove, &file.path);
+        }
+    }
+    Ok(files)
+}
+
+/// Returns the files that `allowed` names, and all those in a directory that it names and that is itself ignored.
+fn list_allowed_files(scanner: Scanner<'_>, allowed: &Scope) -> Result<Vec<Candidate>> {
+    let mut cursor = scanner.disk.create_cursor();
+    let mut files = Vec::new();
+    for path in allowed.iterate_paths().filter(|path| !path.is_empty()) {
+        let mut paths = vec![path.to_vec()];
+        if scanner.create_matcher().is_ignored(path, true)? {
+            paths.extend(list_subtree(&mut cursor, path, usize::MAX)?.file_paths);
+        }
+        paths.retain(|path| !is_reserved(split_path(path).1));
+        for path in paths {
+            files.extend(Candidate::find_file(&mut cursor, &path)?);
+        }
+    }
+    Ok(files)
+}
+
+/// Returns the untracked files that the pending merge or a restore wrote. They are committed even if they are ignored.
+fn list_written_files(tree: &OpenTree, scope: &Scope) -> Result<Vec<Candidate>> {
+    let mut cursor = tree.disk.create_cursor();
+    let merged_paths = tree.state().merge.iter().flat_map(|merge| &merge.paths);
+    let mut files = Vec::new();
+    for path in merged_paths.chain(tree.exceptions.iterate_included_paths()) {
+        if scope.contains(path) && tree.cache.index().get(path).is_none() {
+            files.extend(Candidate::find_file(&mut cursor, path)?);
+        }
+    }
+    Ok(files)
+}
+
+/// A named path may lie in a directory that replaced a tracked file. Returns the deletions of those.
+fn list_replaced_ancestors(tree: &OpenTree, scope: &Scope) -> Result<Vec<Candidate>> {
+    let mut cursor = tree.disk.create_cursor();
+    let mut deletions = Vec::new();
+    for path in scope.iterate_roots().flat_map(iterate_ancestors) {
+        if tree.cache.index().get(path).is_some()
+            && cursor.stat(path)?.is_some_and(|stat| stat.is_directory())
+        {
+            deletions.push(Candidate {
+                path: path.to_vec(),
+                stat: None,
+            });
+        }
+    }
+    Ok(deletions)
+}
+
+/// Removes the previously ignored files from `candidates`. After a scan of the whole tree, it also drops each
+/// exception whose files have been deleted, tracked or ignored again.
+fn apply_exceptions(
+    tree: &mut OpenTree,
+    context: Context<'_>,
+    candidates: &mut Vec<Candidate>,
+    additions: &[Candidate],
+    scope: &Scope,
+    allowed: &Scope,
+) -> Result<()> {
+    let mut used_paths: BTreeSet<Vec<u8>> =
+        additions.iter().map(|file| file.path.clone()).collect();
+    let mut excluded_paths = BTreeSet::new();
+    candidates.retain(|candidate| {
+        let Some((path, Exception::Excluded)) = tree.exceptions.find_exception(&candidate.path)
+        else {
+            return true;
+        };
+        if tree.cache.index().get(&candidate.path).is_some() {
+            return true;
+        }
+        let is_allowed = allowed.contains(&candidate.path);
+        if !is_allowed {
+            excluded_paths.insert(path.to_vec());
+        }
+        used_paths.insert(path.to_vec());
+        is_allowed
+    });
+    for path in &excluded_paths {
+        context.warn(WarningKind::PreviouslyIgnored, path);
+    }
+    if scope.is_all() {
+        tree.exceptions
+            .retain_paths(|path| used_paths.contains(path))?;
+    }
+    Ok(())
+}

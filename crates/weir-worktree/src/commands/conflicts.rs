@@ -1,0 +1,169 @@
+//! Decides which conflicts of a pending merge are resolved, and lets the user declare that.
+
+use std::collections::HashMap;
+use std::io::{BufRead, BufReader, Read};
+
+use weir_format::FileState;
+use weir_format::limits::MAX_TEXT_MERGE_BYTES;
+use weir_format::path::is_within;
+use weir_history::{Conflict, ConflictKind, History, is_conflict_marker};
+
+use crate::disk::{DirectoryCursor, Timestamp, hash_path, open_file};
+use crate::error::IoContext;
+use crate::index::Index;
+use crate::open_tree::OpenTree;
+use crate::{Error, PendingMerge, Result};
+
+/// Marker lines are compared up to this length.
+const MAX_MARKER_BYTES: u64 = 256;
+
+/// Returns the conflicts that keep the pending merge from being committed.
+pub(crate) fn list_unresolved_conflicts(
+    tree: &OpenTree,
+    history: &History,
+) -> Result<Vec<Conflict>> {
+    let Some(merge) = &tree.state().merge else {
+        return Ok(Vec::new());
+    };
+    let mut checker = ConflictChecker {
+        merge,
+        history,
+        index: tree.cache.index(),
+        cursor: tree.disk.create_cursor(),
+    };
+    let mut unresolved = Vec::new();
+    for conflict in &merge.conflicts {
+        if !checker.is_resolved(conflict)? {
+            unresolved.push(conflict.clone());
+        }
+    }
+    Ok(unresolved)
+}
+
+/// Durably marks the conflicts at and below `paths` as resolved, and returns their paths.
+/// A file that may have markers must be named itself.
+pub(crate) fn resolve_conflicts(tree: &mut OpenTree, paths: &[Vec<u8>]) -> Result<Vec<Vec<u8>>> {
+    let mut merge = tree.state().merge.clone().ok_or(Error::NoMergeInProgress)?;
+    let mut resolved_paths = Vec::new();
+    for path in paths {
+        let is_selected = |conflict: &&Conflict| {
+            path.is_empty() || is_within(&conflict.path, path) || is_moved_file(conflict, path)
+        };
+        let conflicts: Vec<&Conflict> = merge.conflicts.iter().filter(is_selected).collect();
+        if conflicts.is_empty() {
+            return Err(Error::NoConflict(path.clone()));
+        }
+        for conflict in conflicts {
+            if conflict.path == *path || !conflict.kind.has_markers() {
+                resolved_paths.push(conflict.path.clone());
+            }
+        }
+    }
+    resolved_paths.sort();
+    resolved_paths.dedup();
+    merge.resolved_paths.extend(resolved_paths.iter().cloned());
+    tree.journal
+        .update_state(|state| state.merge = Some(merge))?;
+    Ok(resolved_paths)
+}
+
+/// Whether `path` is where the merge put the file that a directory displaced.
+fn is_moved_file(conflict: &Conflict, path: &[u8]) -> bool {
+    conflict.kind == ConflictKind::FileDirectory
+        && path
+            .strip_prefix(&*conflict.path)
+            .is_some_and(|suffix| suffix.starts_with(b"~conflict"))
+}
+
+struct ConflictChecker<'a> {
+    merge: &'a PendingMerge,
+    history: &'a History,
+    index: &'a Index,
+    cursor: DirectoryCursor<'a>,
+}
+
+impl ConflictChecker<'_> {
+    fn is_resolved(&mut self, conflict: &Conflict) -> Result<bool> {
+        if self.merge.resolved_paths.contains(&conflict.path) {
+            return Ok(true);
+        }
+        if conflict.kind.has_markers() {
+            return Ok(!self.has_new_markers(&conflict.path)?);
+        }
+        let moved_prefix = [&conflict.path, &b"~"[..]].concat();
+        let start = self
+            .merge
+            .paths
+            .partition_point(|path| *path < moved_prefix);
+        let similar_paths = self.merge.paths[start..]
+            .iter()
+            .take_while(|path| path.starts_with(&moved_prefix));
+        for path in similar_paths
+            .filter(|path| is_moved_file(conflict, path))
+            .chain([&conflict.path])
+        {
+            if self.is_edited(path)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns whether `path` differs from what the merge left there.
+    fn is_edited(&mut self, path: &[u8]) -> Result<bool> {
+        let found = hash_path(&mut self.cursor, path, Timestamp::MIN)?.map(|(file, _)| file);
+        match self.merge.find_result(path, self.index) {
+            Some(merged) => Ok(found != merged),
+            // A conflict without markers keeps the file of a parent.
+            None => Ok(!self.list_parent_files(path)?.contains(&found)),
+        }
+    }
+
+    /// Returns whether `path` has a marker line more often than every parent does. A file may document markers.
+    fn has_new_markers(&mut self, path: &[u8]) -> Result<bool> {
+        let Some(file) = open_file(&mut self.cursor, path)? else {
+            return Ok(false);
+        };
+        let mut counts = count_marker_lines(file).in_operation("read", path)?;
+        if counts.is_empty() {
+            return Ok(false);
+        }
+        for file in self.list_parent_files(path)?.into_iter().flatten() {
+            if let Some(content) = self
+                .history
+                .read_content(file.content, MAX_TEXT_MERGE_BYTES)?
+            {
+                let parent_counts = count_marker_lines(&*content).in_operation("read", path)?;
+                counts.retain(|line, count| parent_counts.get(line) < Some(count));
+            }
+        }
+        Ok(!counts.is_empty())
+    }
+
+    fn list_parent_files(&self, path: &[u8]) -> Result<Vec<Option<FileState>>> {
+        let find_file = |&parent| Ok(self.history.load_tree(parent)?.find_file(path));
+        self.merge.parents.iter().map(find_file).collect()
+    }
+}
+
+/// Returns how often each marker line occurs. `=======` is not counted, since it also underlines headings.
+fn count_marker_lines(source: impl Read) -> std::io::Result<HashMap<Vec<u8>, usize>> {
+    let mut reader = BufReader::new(source);
+    let mut counts = HashMap::new();
+    let mut line = Vec::new();
+    while reader
+        .by_ref()
+        .take(MAX_MARKER_BYTES)
+        .read_until(b'\n', &mut line)?
+        > 0
+    {
+        if is_conflict_marker(&line) {
+            *counts.entry(line.trim_ascii_end().to_vec()).or_default() += 1;
+        }
+        if !line.ends_with(b"\n") {
+            reader.skip_until(b'\n')?;
+        }
+        line.clear();
+    }
+    Ok(counts)
+}

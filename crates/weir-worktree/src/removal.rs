@@ -1,0 +1,152 @@
+//! Deletes a linked working tree, so that a failure at any point can be followed by another attempt.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::CWD;
+use weir_os::files::{allow_absence, sync_directory};
+
+use crate::disk::is_mount_point;
+use crate::error::IoContext;
+use crate::links::{LEAF_LINK, REGISTRATION_LINK};
+use crate::state_directory::STATE_DIRECTORY;
+use crate::{Error, Result};
+
+const METADATA_DIRECTORY: &str = ".weir";
+/// Exists once a removal has passed its checks.
+const MARKER_FILE: &str = ".weir/removing";
+
+/// What lies below a working tree and is not its own.
+#[derive(Debug, Default)]
+pub struct NestedContent {
+    /// The roots of working trees, of any leaf.
+    pub tree_roots: Vec<PathBuf>,
+    /// Directories on which something is mounted.
+    pub mount_points: Vec<PathBuf>,
+    /// Why a directory that this process may not read was not searched.
+    pub permission_error: Option<Error>,
+}
+
+impl NestedContent {
+    /// Searches everything below `root`. No symlink is followed.
+    pub fn find(root: &Path) -> Result<Self> {
+        let mut content = Self::default();
+        let mut directories = vec![root.to_owned()];
+        while let Some(directory) = directories.pop() {
+            match content.search_directory(root, &directory) {
+                Err(error) if error.is_permission_denied() => {
+                    content.permission_error = Some(error)
+                }
+                result => directories.extend(result?),
+            }
+        }
+        Ok(content)
+    }
+
+    /// Returns the subdirectories that must be searched too.
+    fn search_directory(&mut self, root: &Path, directory: &Path) -> Result<Vec<PathBuf>> {
+        let mut subdirectories = Vec::new();
+        for path in list_subdirectories(directory).at_path("list directory", directory)? {
+            if is_mount_point(CWD, path.as_os_str().as_encoded_bytes()).at_path("stat", &path)? {
+                self.mount_points.push(path);
+                continue;
+            }
+            if directory != root && path.ends_with(METADATA_DIRECTORY) {
+                self.tree_roots.push(directory.to_owned());
+            }
+            subdirectories.push(path);
+        }
+        Ok(subdirectories)
+    }
+}
+
+/// Returns whether an earlier [`remove_tree`] of `root` did not finish.
+pub fn is_partly_removed(root: &Path) -> Result<bool> {
+    let marker_path = root.join(MARKER_FILE);
+    if marker_path.try_exists().at_path("stat", &marker_path)? {
+        return Ok(true);
+    }
+    Ok(root.try_exists().at_path("stat", root)? && list_content(root)?.is_empty())
+}
+
+/// Deletes `root`, with any read-only directories in it. The tree must have no handle.
+pub fn remove_tree(root: &Path) -> Result<()> {
+    let content = list_content(root)?;
+    if !content.is_empty() {
+        let marker_path = root.join(MARKER_FILE);
+        File::create(&marker_path).at_path("create", &marker_path)?;
+        // The state goes first. Otherwise the files deleted before an interruption would be changes to commit.
+        remove_path(&root.join(STATE_DIRECTORY))?;
+        sync_directory(&root.join(METADATA_DIRECTORY)).at_path("sync", root)?;
+    }
+    for path in content.iter().chain(&list_last_paths(root)) {
+        remove_path(path)?;
+    }
+    remove_path(root)
+}
+
+/// Returns what identifies a partly removed tree, in the order of its deletion.
+fn list_last_paths(root: &Path) -> [PathBuf; 4] {
+    [
+        MARKER_FILE,
+        REGISTRATION_LINK,
+        LEAF_LINK,
+        METADATA_DIRECTORY,
+    ]
+    .map(|path| root.join(path))
+}
+
+/// Returns the other entries of `root` and of its metadata directory.
+fn list_content(root: &Path) -> Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    for directory in [root, &root.join(METADATA_DIRECTORY)] {
+        for entry in allow_absence(fs::read_dir(directory))
+            .at_path("list directory", directory)?
+            .into_iter()
+            .flatten()
+        {
+            paths.push(entry.at_path("list directory", directory)?.path());
+        }
+    }
+    let last_paths = list_last_paths(root);
+    paths.retain(|path| !last_paths.contains(path));
+    Ok(paths)
+}
+
+fn remove_path(path: &Path) -> Result<()> {
+    let result = match allow_absence(fs::remove_file(path)) {
+        Err(error) if error.kind() == ErrorKind::IsADirectory => match fs::remove_dir_all(path) {
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                make_directories_writable(path).and_then(|()| fs::remove_dir_all(path))
+            }
+            result => result,
+        },
+        result => result.map(|_| ()),
+    };
+    result.at_path("delete", path)
+}
+
+/// Go's module cache and Bazel's output, among others, consist of read-only directories.
+fn make_directories_writable(path: &Path) -> io::Result<()> {
+    let mut directories = vec![path.to_owned()];
+    while let Some(directory) = directories.pop() {
+        if directory.symlink_metadata()?.permissions().mode() & 0o700 != 0o700 {
+            fs::set_permissions(&directory, Permissions::from_mode(0o700))?;
+        }
+        directories.extend(list_subdirectories(&directory)?);
+    }
+    Ok(())
+}
+
+fn list_subdirectories(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            paths.push(entry.path());
+        }
+    }
+    Ok(paths)
+}

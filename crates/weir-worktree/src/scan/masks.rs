@@ -1,0 +1,67 @@
+//! Finds tracked files that a sandbox hides from this process, so that they are not committed as deleted or emptied.
+//!
+//! Sandboxes mount `/dev/null` or an empty file over a file, and an empty tmpfs over a directory.
+
+use std::collections::{BTreeSet, HashSet};
+
+use weir_format::path::{iterate_ancestors, split_path, to_prefix};
+
+use super::{Candidate, Scanner};
+use crate::Result;
+use crate::disk::{DirectoryCursor, is_mount_point};
+use crate::error::IoContext;
+use crate::index::Index;
+
+/// Returns the masked files and directories among and above `candidates`.
+pub(crate) fn list_masked_paths(
+    scanner: Scanner<'_>,
+    candidates: &[Candidate],
+) -> Result<BTreeSet<Vec<u8>>> {
+    let mut cursor = scanner.disk.create_cursor();
+    let mut masked_paths = BTreeSet::new();
+    let mut examined_directories = HashSet::new();
+    for Candidate { path, stat } in candidates {
+        if stat.is_some_and(|stat| stat.size > 0) {
+            continue;
+        }
+        if let Some(stat) = cursor.stat(path)? {
+            if stat.is_device() || has_mount(&mut cursor, path)? {
+                masked_paths.insert(path.clone());
+            }
+            continue;
+        }
+        for directory in iterate_ancestors(path) {
+            // A volume that shows some of its tracked files is the user's, and so are its deletions.
+            if examined_directories.insert(directory)
+                && has_mount(&mut cursor, directory)?
+                && !shows_tracked_file(&mut cursor, scanner.index, directory)?
+            {
+                masked_paths.insert(directory.to_vec());
+            }
+        }
+    }
+    Ok(masked_paths)
+}
+
+fn has_mount(cursor: &mut DirectoryCursor<'_>, path: &[u8]) -> Result<bool> {
+    let (prefix, name) = split_path(path);
+    let Some(directory) = cursor.find(prefix)? else {
+        return Ok(false);
+    };
+    is_mount_point(directory, name).in_operation("stat", path)
+}
+
+fn shows_tracked_file(
+    cursor: &mut DirectoryCursor<'_>,
+    index: &Index,
+    directory: &[u8],
+) -> Result<bool> {
+    for prefix in index.iterate_directories(&to_prefix(directory)) {
+        for (name, _) in index.get_directory(prefix).into_iter().flatten() {
+            if cursor.stat(&[prefix, name].concat())?.is_some() {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}

@@ -1,0 +1,220 @@
+//! Failed and short writes are repaired, and a restart without a power loss reverses no edit.
+
+use std::fs;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use weir_format::Mode;
+
+use super::faults::{FAULTS, Fault};
+use super::fixture::{Fixture, make_files};
+use super::operation::Command;
+use crate::flush::{FlushJob, FlushPriority};
+use crate::{Error, WarningKind};
+
+const NO_CHANGES: [&str; 0] = [];
+
+fn generate_lines(word: &str, line_count: usize) -> String {
+    (0..line_count)
+        .map(|index| format!("{word} {index}\n"))
+        .collect()
+}
+
+/// Returns a tree whose `a` a checkout has just overwritten with the returned text, and whose `b` it has created.
+fn create_unsynced_tree() -> (Fixture, String) {
+    let mut fixture = Fixture::new(false);
+    FAULTS.with_borrow_mut(|faults| faults.superblock_id = Some(1));
+    fixture.write("a", "old");
+    fixture.commit(&[]).unwrap();
+    fixture.flush();
+    let text = generate_lines("new", 200);
+    let id = fixture.store_files(
+        None,
+        &make_files(&[("a", &text), ("b", "new"), ("c", "new")]),
+    );
+    fixture.checkout(id).unwrap();
+    (fixture, text)
+}
+
+fn fail_flush(fixture: &mut Fixture) {
+    FAULTS.with_borrow_mut(|faults| faults.has_writeback_error = true);
+    let job = FlushJob::begin(&mut fixture.tree).unwrap();
+    let outcome = job.run(|| FlushPriority::Background).unwrap();
+    assert!(matches!(
+        job.finish(&mut fixture.tree, outcome),
+        Err(Error::Io { .. })
+    ));
+}
+
+#[test]
+fn files_whose_writeback_failed_are_repaired_whether_or_not_the_kernel_reports_it() {
+    for (is_reported, should_reopen) in [(true, false), (true, true), (false, false), (false, true)]
+    {
+        let (mut fixture, text) = create_unsynced_tree();
+        let files = fixture.read_disk();
+        fixture.damage("a", &"\0".repeat(text.len()));
+        if is_reported {
+            fail_flush(&mut fixture);
+        } else {
+            fixture.flush();
+        }
+        if should_reopen {
+            fixture.reopen();
+        }
+        assert_eq!(fixture.get_status_lines(), NO_CHANGES);
+        assert_eq!(fixture.read_disk(), files);
+        assert_eq!(fixture.tree.journal.repaired_file_count(), 1);
+        fixture.flush();
+        assert_eq!(fixture.tree.journal.transitions(), []);
+    }
+}
+
+#[test]
+fn a_failed_sync_is_remembered_until_the_files_have_been_written_again() {
+    let (mut fixture, _) = create_unsynced_tree();
+    fail_flush(&mut fixture);
+    assert!(FlushJob::begin(&mut fixture.tree).is_none());
+    fixture.reopen();
+    assert!(fixture.tree.journal.has_failed_sync());
+    assert_eq!(fixture.get_status_lines(), NO_CHANGES);
+    assert!(!fixture.tree.journal.has_failed_sync());
+    assert_eq!(fixture.tree.journal.transitions().len(), 1);
+}
+
+#[test]
+fn an_edit_of_a_damaged_file_is_kept_and_not_committed() {
+    let events: [fn(&mut Fixture); 4] = [|_| {}, fail_flush, Fixture::reopen, Fixture::reboot];
+    for run_event in events {
+        let (mut fixture, text) = create_unsynced_tree();
+        fixture.write("a", &("\0".repeat(text.len()) + "appended\n"));
+        let files = fixture.read_disk();
+        run_event(&mut fixture);
+        assert!(
+            matches!(fixture.commit(&[]), Err(Error::PossiblyDamaged(paths)) if paths == [b"a"])
+        );
+        assert_eq!(fixture.read_disk(), files);
+        fixture.write("a", &(text + "appended\n"));
+        fixture.commit(&[]).unwrap();
+    }
+}
+
+#[test]
+fn edits_that_look_like_lost_writes_need_confirmation_only_if_the_cache_was_lost() {
+    for (superblock_id, needs_confirmation) in [(Some(1), false), (None, false), (Some(2), true)] {
+        let (mut fixture, _) = create_unsynced_tree();
+        fixture.write("a", "old");
+        fixture.write("b", "");
+        fixture.remove(b"c");
+        let files = fixture.read_disk();
+        FAULTS.with_borrow_mut(|faults| faults.superblock_id = superblock_id);
+        fixture.reopen();
+        let mut result = fixture.commit(&[]);
+        if needs_confirmation {
+            assert!(
+                matches!(result, Err(Error::PossiblyDamaged(paths)) if paths == [b"a", b"b", b"c"])
+            );
+            fixture.flush();
+            fixture.reopen();
+            fixture.get_status_lines();
+            assert_eq!(
+                fixture.list_warnings(WarningKind::PossiblyDamaged),
+                ["a", "b", "c"]
+            );
+            result = fixture.commit_allowing(&["a", "b", "c"]);
+        }
+        assert_eq!(fixture.read_manifest_files(Some(result.unwrap())), files);
+        assert_eq!(fixture.read_disk(), files);
+        assert!(fixture.tree.journal.ambiguous_files().is_empty());
+    }
+}
+
+#[test]
+fn damage_is_repaired_after_a_remount_that_nothing_identifies() {
+    let (mut fixture, _) = create_unsynced_tree();
+    let files = fixture.read_disk();
+    fixture.damage("a", "old");
+    fixture.damage("b", "");
+    fixture.remove(b"c");
+    fixture.hide_last_change(b"");
+    FAULTS.with_borrow_mut(|faults| faults.superblock_id = None);
+    fixture.reopen();
+    assert_eq!(fixture.get_status_lines(), NO_CHANGES);
+    assert_eq!(fixture.read_disk(), files);
+}
+
+#[test]
+fn a_write_that_stops_at_any_byte_is_finished_or_undone() {
+    let new_text = generate_lines("new", 80);
+    for old_text in [
+        None,
+        Some("short".to_owned()),
+        Some(generate_lines("older", 200)),
+    ] {
+        let mut old_files = make_files(&[("other", "")]);
+        old_files.extend(old_text.map(|text| (b"a".to_vec(), (Mode::File, text.into()))));
+        let new_files = make_files(&[("a", &new_text), ("other", "")]);
+        let mut fixture = Fixture::new(false);
+        let [old_id, new_id] =
+            [&old_files, &new_files].map(|files| fixture.store_files(None, files));
+        for length in 0..new_text.len() {
+            fixture.checkout(old_id).unwrap();
+            fixture.flush();
+            FAULTS.with_borrow_mut(|faults| faults.short_write_length = Some(length));
+            assert!(matches!(fixture.checkout(new_id), Err(Error::Io { .. })));
+            assert_eq!(fixture.read_disk(), old_files, "length {length}");
+
+            // The fault points before the write are the journal's, and the creation of a new file.
+            let kill_index = 3 - old_files.len();
+            FAULTS.with_borrow_mut(|faults| {
+                faults.short_write_length = Some(length);
+                faults.scheduled = Some((kill_index, Fault::Kill));
+            });
+            assert!(catch_unwind(AssertUnwindSafe(|| fixture.checkout(new_id))).is_err());
+            assert!(
+                fs::read_to_string(fixture.get_path("a"))
+                    .unwrap()
+                    .starts_with(&new_text[..length])
+            );
+            fixture.reopen();
+            assert_eq!(fixture.get_state().id, Some(new_id), "length {length}");
+            assert_eq!(fixture.read_disk(), new_files, "length {length}");
+        }
+    }
+}
+
+#[test]
+fn a_revert_that_fails_has_stored_no_manifest() {
+    let mut failure_count = 0;
+    for step in 0.. {
+        let mut fixture = Fixture::with_files(false, &[("a", "old")]);
+        fixture.write("a", "new");
+        let target = fixture.commit(&[]).unwrap();
+        FAULTS.with_borrow_mut(|faults| {
+            faults.is_simulating = true;
+            faults.scheduled = Some((step, Fault::DiskFull));
+        });
+        let has_failed = Command::Revert { target }.run(&mut fixture).is_err();
+        failure_count += usize::from(has_failed);
+        assert_eq!(
+            fixture.repository.list_manifests().len(),
+            3 - usize::from(has_failed),
+            "step {step}"
+        );
+        if FAULTS.with_borrow(|faults| faults.scheduled.is_some()) {
+            break;
+        }
+    }
+    assert!(failure_count >= 4);
+}
+
+#[test]
+fn a_symlink_is_synced_without_the_whole_file_system() {
+    let mut fixture = Fixture::new(false);
+    fixture.put(b"link", &(Mode::Symlink, b"target".to_vec()));
+    fixture.commit(&[]).unwrap();
+    fixture.flush();
+    assert_eq!(fixture.tree.journal.transitions(), []);
+    assert_eq!(
+        FAULTS.with_borrow(|faults| faults.file_system_sync_count),
+        0
+    );
+}

@@ -1,0 +1,101 @@
+//! The transition of a commit. It writes no files, but the agent's may be as unsynced as those of a checkout.
+
+use weir_format::Manifest;
+use weir_format::path::{iterate_ancestors, split_path};
+use weir_history::Change;
+
+use super::store_manifest;
+use crate::disk::{Fingerprint, Timestamp};
+use crate::flush::UnsyncedFile;
+use crate::journal::{Phase, ReplacedPaths, Transition, TreeState, WriteProgress};
+use crate::open_tree::OpenTree;
+use crate::{Context, Result};
+
+/// Stores `manifest`, whose `changes` were read after `read_time` with `fingerprints`, and checks it out.
+pub(crate) fn apply_commit(
+    tree: &mut OpenTree,
+    context: Context<'_>,
+    manifest: &Manifest,
+    changes: &[Change],
+    fingerprints: &[Option<Fingerprint>],
+    read_time: Timestamp,
+) -> Result<()> {
+    let id = Some(manifest.id());
+    let mut state = TreeState::new(id, manifest.header().branch.clone());
+    if tree.state().merge.is_some() {
+        state
+            .landing_branch
+            .clone_from(&tree.state().landing_branch);
+    }
+    let is_changed = |path: &[u8]| {
+        changes
+            .binary_search_by(|change| (*change.path).cmp(path))
+            .is_ok()
+    };
+    // A merged file that the agent reset is in no diff, and a recovery must not bring the merge's version back.
+    let merged_paths = tree.state().merge.iter().flat_map(|merge| &merge.paths);
+    let overrides: Vec<Change> = merged_paths
+        .filter(|path| !is_changed(path))
+        .map(|path| Change {
+            path: path.clone(),
+            old: None,
+            new: tree.cache.index().get_file(path),
+        })
+        .collect();
+    tree.unsynced_files
+        .extend(changes.iter().chain(&overrides).map(|change| UnsyncedFile {
+            path: change.path.as_slice().into(),
+            is_entry_changed: true,
+            expected: change.new.map(|file| (file, read_time)),
+        }));
+    let replaced_paths = list_replaced_paths(tree, changes);
+    let transition = Transition {
+        from: tree.state().id,
+        to: id,
+        overrides,
+        replaced_paths,
+        progress: WriteProgress::Finished {
+            end_time: read_time,
+        },
+        conflict_records: tree.journal.conflict_records().to_vec(),
+        ..Transition::default()
+    };
+    context.measure("sync", || {
+        tree.journal
+            .begin_transition(state, transition, |previous| Phase::Committing { previous })?;
+        store_manifest(context, manifest)
+    })?;
+    tree.move_index(id, changes.iter().zip(fingerprints.iter().copied()));
+    // The commit exists and is being pushed, so the command must not fail. A recovery finishes the transition.
+    if let Err(error) = tree.journal.finish_transition(read_time, is_changed) {
+        tracing::warn!(%error, "cannot record the end of a commit");
+    }
+    Ok(())
+}
+
+/// Returns the modified paths of a commit that the agent may have replaced instead of overwritten: those in a
+/// directory that has changed since the tree was last without changes.
+fn list_replaced_paths(tree: &OpenTree, changes: &[Change]) -> ReplacedPaths {
+    let mut cursor = tree.disk.create_cursor();
+    let mut is_unchanged = |directory: &[u8]| {
+        // A directory that cannot be examined counts as changed.
+        let stat = cursor.stat(directory).ok().flatten();
+        stat.zip(tree.unsynced_files.clean_time)
+            .is_some_and(|(stat, clean_time)| stat.changed < clean_time)
+    };
+    let mut is_entry_unchanged = |path: &[u8]| match split_path(path).0 {
+        b"" => is_unchanged(b"."),
+        // Renaming a directory changes its own ctime.
+        _ => iterate_ancestors(path).all(&mut is_unchanged),
+    };
+    let modifications = changes
+        .iter()
+        .filter(|change| change.old.is_some() && change.new.is_some());
+    let mut replaced_paths = ReplacedPaths::default();
+    replaced_paths.extend(
+        modifications
+            .map(|change| &*change.path)
+            .filter(|path| !is_entry_unchanged(path)),
+    );
+    replaced_paths
+}

@@ -1,0 +1,198 @@
+//! Working trees under mounts, permissions and limits, and beside git.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+
+use serde_json::json;
+
+use crate::support::{Agent, Cluster, CommandExt, Outcome, collect_field, run_git};
+
+/// Runs a shell script in the tree of `agent`, under the command `wrapper`. `$WEIR` is the executable.
+fn run_script(agent: &Agent, wrapper: &[&str], script: &str) -> Outcome {
+    let mut command = Command::new("env");
+    command.args(wrapper).args(["sh", "-ec", script]);
+    command
+        .current_dir(&agent.directory)
+        .env("WEIR", env!("CARGO_BIN_EXE_weir"))
+        .run()
+}
+
+const MOUNT_NAMESPACE: [&str; 2] = ["unshare", "-rm"];
+/// A user namespace in which the process is not root, and so overrides no permission.
+const NO_CAPABILITIES: [&str; 3] = ["unshare", "--map-user=1000", "--map-group=1000"];
+
+/// Returns a cluster, and a leaf without a daemon whose commit has `files`.
+fn create_leaf(files: &[(&str, &str)]) -> (Cluster, Agent) {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("parent/leaf", &["--no-daemon"]);
+    for (path, text) in files {
+        agent.write_file(path, text);
+    }
+    agent.commit_and_push("Add files");
+    (cluster, agent)
+}
+
+#[test]
+fn files_that_a_sandbox_masks_are_not_committed_and_those_on_a_volume_are() {
+    let paths = [
+        "device",
+        "emptied",
+        "hidden/file",
+        "volume/deleted",
+        "volume/kept",
+    ];
+    let (_cluster, agent) = create_leaf(&paths.map(|path| (path, "base")));
+    let script = "touch ../empty
+        mount --bind /dev/null device
+        mount --bind ../empty emptied
+        mount -t tmpfs tmpfs hidden
+        mount --bind volume volume
+        rm volume/deleted
+        $WEIR commit -m Delete >&2
+        $WEIR status --json";
+    let status = run_script(&agent, &MOUNT_NAMESPACE, script).expect_json();
+    assert_eq!(
+        collect_field(&status["warnings"], "path"),
+        ["device", "emptied", "hidden"]
+    );
+    assert_eq!(agent.run_json(&["status"])["changes"], json!([]));
+}
+
+#[test]
+fn a_tree_in_the_lower_layer_of_an_overlay_is_used_and_removed() {
+    let (_cluster, agent) = create_leaf(&[("file", "base")]);
+    agent.run_json(&["worktree", "add", "../lower/tree"]);
+    let script = "mkdir ../layers
+        mount -t tmpfs tmpfs ../layers
+        mkdir ../layers/upper ../layers/work
+        mount -t overlay -o userxattr,lowerdir=../lower,upperdir=../layers/upper,workdir=../layers/work none ../lower
+        echo edit >../lower/tree/file
+        $WEIR -C ../lower/tree commit -m Edit
+        $WEIR worktree remove ../lower/tree
+        test ! -e ../lower/tree";
+    run_script(&agent, &MOUNT_NAMESPACE, script).expect_success();
+}
+
+#[test]
+fn a_removal_never_deletes_the_content_of_a_mount() {
+    let (_cluster, agent) = create_leaf(&[(".gitignore", "cache")]);
+    agent.run_json(&["worktree", "add", "../tree"]);
+    agent.write_file("../shared/file", "kept");
+    let script = "mkdir ../tree/cache
+        mount --bind ../shared ../tree/cache
+        $WEIR worktree remove ../tree --force --json";
+    run_script(&agent, &MOUNT_NAMESPACE, script).expect_error(1, "invalid_state");
+    assert_eq!(agent.read_file("../shared/file"), "kept");
+}
+
+#[test]
+fn an_unreadable_directory_is_skipped_only_if_it_is_untracked() {
+    let (_cluster, agent) = create_leaf(&[("tracked/file", "base")]);
+    agent.write_file("untracked/file", "");
+    let read_status = |directory: &str| {
+        let set_mode = |mode| {
+            fs::set_permissions(
+                agent.directory.join(directory),
+                fs::Permissions::from_mode(mode),
+            )
+            .unwrap()
+        };
+        set_mode(0);
+        let outcome = run_script(&agent, &NO_CAPABILITIES, "$WEIR status --json");
+        set_mode(0o755);
+        outcome
+    };
+    assert_eq!(
+        read_status("untracked").expect_json()["warnings"],
+        json!([{ "path": "untracked", "kind": "unreadable" }])
+    );
+    assert_eq!(read_status("tracked").exit_status, Some(1));
+}
+
+#[test]
+fn a_tree_with_a_read_only_directory_is_removed() {
+    let (_cluster, agent) = create_leaf(&[(".gitignore", "cache")]);
+    agent.run_json(&["worktree", "add", "../tree"]);
+    agent.write_file("../tree/cache/module/file", "");
+    let script = "chmod -R a-w ../tree/cache; $WEIR worktree remove ../tree; test ! -e ../tree";
+    run_script(&agent, &NO_CAPABILITIES, script).expect_success();
+}
+
+#[test]
+fn a_daemon_serves_more_trees_than_its_descriptor_limit_could_keep_open() {
+    let (_cluster, agent) = create_leaf(&[("file", "base")]);
+    run_script(&agent, &[], "ulimit -n 160; $WEIR daemon start").expect_success();
+    for index in 0..30 {
+        agent.run_json(&["worktree", "add", &format!("../tree-{index}")]);
+        agent.write_file(format!("../tree-{index}/file"), "edit");
+    }
+    for index in 0..30 {
+        let status = agent.run_json(&["-C", &format!("../tree-{index}"), "status"]);
+        assert_eq!(collect_field(&status["changes"], "path"), ["file"]);
+    }
+}
+
+#[test]
+fn a_tree_that_is_copied_or_moved_with_its_leaf_uses_that_leaf() {
+    let (cluster, agent) = create_leaf(&[("file", "base")]);
+    agent.run_json(&["worktree", "add", "../tree"]);
+    run_script(&agent, &[], "cd ../..; cp -a parent copy; mv parent moved").expect_success();
+    for name in ["copy", "moved"] {
+        let parent = cluster.get_root().canonicalize().unwrap().join(name);
+        let list = Agent::new(parent.join("tree"), name).run_json(&["worktree", "list"]);
+        let expected = ["leaf", "tree"].map(|tree| parent.join(tree).display().to_string());
+        assert_eq!(collect_field(&list["worktrees"], "directory"), expected);
+    }
+}
+
+#[test]
+fn git_neither_adds_nor_cleans_the_metadata_and_its_excludes_apply() {
+    let (cluster, agent) = create_leaf(&[("file", "base")]);
+    let run_in_tree = |arguments: &[&str]| run_git(&agent.directory, arguments, b"");
+    run_in_tree(&["init"]);
+    run_in_tree(&["add", "-A"]);
+    assert_eq!(run_in_tree(&["ls-files"]), "file\n");
+    run_in_tree(&["clean", "-fdx"]);
+    run_in_tree(&["clean", "-fdX"]);
+
+    agent.run_json(&["daemon", "start"]);
+    let home = cluster.get_root();
+    fs::write(
+        home.join(".gitconfig"),
+        "[core]\nexcludesFile = ~/excludes\n",
+    )
+    .unwrap();
+    fs::write(home.join("excludes"), "*.env\n").unwrap();
+    agent.write_file("secret.env", "");
+    agent.write_file("new", "");
+    let mut command = agent.build_command(&["--json", "status"]);
+    let status = command
+        .env("HOME", home)
+        .env_remove("GIT_CONFIG_GLOBAL")
+        .run()
+        .expect_json();
+    assert_eq!(collect_field(&status["changes"], "path"), ["new"]);
+}
+
+#[test]
+fn the_configuration_files_of_a_cluster_are_committed_only_if_they_are_allowed() {
+    let (cluster, agent) = create_leaf(&[("tests/file", "base")]);
+    let paths = ["tests/admin.toml", "tests/client.toml", "tests/hub-1.toml"];
+    for path in paths {
+        let source = cluster
+            .get_directory()
+            .join(path.strip_prefix("tests/").unwrap());
+        fs::copy(source, agent.directory.join(path)).unwrap();
+    }
+    for arguments in [["commit", "--dry-run"], ["commit", "-mAdd"]] {
+        let error = agent
+            .try_json(&arguments)
+            .expect_error(1, "credentials_found");
+        assert_eq!(error["paths"], json!(paths));
+    }
+    assert_eq!(
+        agent.run_json(&["commit", "-mAdd", "--allow", "tests"])["changed_file_count"],
+        3
+    );
+}
