@@ -26,14 +26,14 @@ pub(crate) enum Blocker {
 /// Returns the highest term and last entry of the hub `name`, whose state is `own_report`, and of every other voter.
 ///
 /// A voter that was revoked or has lost its log can never report. It may have been the only link from an old
-/// configuration to the current one, so all members must report in its place. `is_serving` says that the hub has
+/// configuration to the current one, so all members must report in its place. `has_recovered` says that the hub has
 /// caught up under I9, and so knows the current members.
 pub(crate) fn compute_bound(
     name: &str,
     own_report: &Report,
     reports: &Reports,
     membership: &Membership,
-    is_serving: bool,
+    has_recovered: bool,
 ) -> Result<LowerBound, Blocker> {
     let own_log = own_report
         .log
@@ -84,7 +84,7 @@ pub(crate) fn compute_bound(
     if needs_all_members {
         let peers = membership.list_peers();
         awaited_hubs.extend(peers.filter(|peer| get_report(peer).is_none()).cloned());
-        if !is_serving {
+        if !has_recovered {
             awaited_hubs.insert(name.to_owned());
         }
     }

@@ -68,6 +68,7 @@ impl Consensus {
                 now,
                 unix_time: 0,
                 is_serving: false,
+                has_recovered: false,
                 can_flush: true,
             },
             writer: LogWriter::new(disk),
@@ -110,7 +111,12 @@ impl Consensus {
         self.environment.membership = membership;
     }
 
-    /// Says whether the hub has caught up under I9 and can write. A leader that cannot transfers its leadership.
+    /// Says whether the hub has caught up under I9, so that it knows the current members.
+    pub fn set_recovered(&mut self, has_recovered: bool) {
+        self.environment.has_recovered = has_recovered;
+    }
+
+    /// Says whether the hub has recovered, is a member and can write. A leader that cannot transfers its leadership.
     pub fn set_serving(&mut self, is_serving: bool) {
         self.environment.is_serving = is_serving;
     }
@@ -292,6 +298,11 @@ impl Consensus {
                 Some(Blocker::LostEntries) => status.needs_rebuild = true,
                 None => {}
             }
+        }
+        // The hubs abandon a group that has committed nothing by themselves.
+        if let Some(replica) = &self.replica {
+            status.needs_rebuild &= replica.node.summarize_log().is_established
+                || self.reports.list_logs().any(|log| log.is_established);
         }
         status
     }
@@ -488,7 +499,7 @@ impl Consensus {
             &self.make_report(host, false),
             &self.reports,
             &self.environment.membership,
-            self.environment.is_serving,
+            self.environment.has_recovered,
         );
         self.blocker = Some(match result {
             Ok(bound) => {

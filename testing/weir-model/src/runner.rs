@@ -56,7 +56,8 @@ impl Runner {
         println!("{name}: {actual:?}{marker} ({detail})");
     }
 
-    /// Searches every state. An expected failure uses one thread, which gives a shortest trace.
+    /// Searches every state. A quick check that must fail is searched breadth first, which gives a shortest trace
+    /// but needs far more memory.
     pub(crate) fn check_model<M>(&mut self, name: &str, expected: Outcome, model: M)
     where
         M: Model<State: Clone + Hash + PartialEq + Send + Sync> + Send + Sync + 'static,
@@ -66,14 +67,11 @@ impl Runner {
             return;
         }
         let (start, builder) = (Instant::now(), model.checker());
-        match expected {
-            Outcome::Fails => self.report_search(name, expected, start, builder.spawn_bfs()),
-            Outcome::Holds => self.report_search(
-                name,
-                expected,
-                start,
-                builder.threads(self.thread_count).spawn_dfs(),
-            ),
+        if expected == Outcome::Fails && name.starts_with("quick/") {
+            self.report_search(name, expected, start, builder.spawn_bfs());
+        } else {
+            let checker = builder.threads(self.thread_count).spawn_dfs();
+            self.report_search(name, expected, start, checker);
         }
     }
 

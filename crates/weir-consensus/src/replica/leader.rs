@@ -204,7 +204,7 @@ impl Leader {
                 continue;
             }
             // A hub that is recovering under I9 may not know all members yet.
-            if environment.is_serving && !environment.membership.members.contains(name) {
+            if environment.has_recovered && !environment.membership.members.contains(name) {
                 observations.obsolete.insert(id);
             }
             if contacts.is_reachable(now, id) {

@@ -46,6 +46,7 @@ pub(crate) struct Environment {
     pub(crate) now: Time,
     pub(crate) unix_time: u64,
     pub(crate) is_serving: bool,
+    pub(crate) has_recovered: bool,
     /// Whether the last flush succeeded, and none hangs.
     pub(crate) can_flush: bool,
 }

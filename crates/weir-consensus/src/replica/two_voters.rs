@@ -44,12 +44,22 @@ pub(crate) fn replace_other_voter(
             && (is_joining || is_learner)
     })?;
 
+    // A learner may have been elected with a vote that this hub lost in a rollback, and its term must not be reused.
+    let mut term = node.raw.raft.term;
+    for peer in membership.list_peers() {
+        if *peer != configuration.voters[&node.get_id()]
+            && let Some(log) = &reports.get(peer)?.log
+        {
+            term = term.max(log.term);
+        }
+    }
+
     let mut state = node.get_state().clone();
     for entry in node.raw.store().list_entries_after(state.position.index) {
         state.apply_entry(entry);
     }
     state.position = LogPosition {
-        term: node.raw.raft.term + 1,
+        term: term + 1,
         index: state.position.index + 1,
     };
     state

@@ -213,6 +213,7 @@ impl Cluster {
         let mut consensus = Consensus::open(Time::ZERO, options, Arc::new(disk.clone())).unwrap();
         consensus.set_membership(self.membership.clone());
         consensus.set_serving(true);
+        consensus.set_recovered(true);
         consensus.set_unix_time(1_800_000_000);
         let hub = Hub {
             consensus,

@@ -87,6 +87,7 @@ fn test_three_voters_restart_although_one_has_lost_its_disk() {
     cluster.restart_hub('a');
     cluster.wipe_hub('b');
     cluster.restart_hub('c');
+    cluster.get_hub('c').consensus.set_serving(false);
     cluster.assert_progress("abc");
 }
 

@@ -192,6 +192,9 @@ fn test_waiver_of_a_revoked_voter_needs_reports_from_all_members() {
     cluster.restore_hub('a', &image);
     cluster.assert_no_leader("ac");
     assert_eq!(cluster.get_status('a').awaited_hubs, ["d"]);
+    cluster.get_hub('a').consensus.set_recovered(false);
+    cluster.run_ticks("a", 1);
+    assert_eq!(cluster.get_status('a').awaited_hubs, ["a", "d"]);
     cluster.assert_progress("acd");
 }
 

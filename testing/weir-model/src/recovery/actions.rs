@@ -73,6 +73,7 @@ pub(crate) enum Action {
     },
     ReconfigureAlone {
         node: usize,
+        term: u8,
     },
 }
 
@@ -303,11 +304,16 @@ pub(super) fn add_fault_actions(
     let may_reconfigure = (!rule.checks_pending_change
         || model.get_possible_voters(node) == voters)
         && (!rule.checks_recovery || node.is_recovered());
-    let is_within_limits = node.term < model.max_term && node.log.len() < model.max_entries;
+    let reporters = state
+        .nodes
+        .iter()
+        .filter(|other| other.role != Role::Destroyed);
+    let term = reporters.map(|other| other.term).fold(node.term, u8::max) + 1;
+    let is_within_limits = term <= model.max_term && node.log.len() < model.max_entries;
     if destroyed == 0 && contains_node(voters, id) {
         actions.push(Action::LoseDisk { node: id });
     } else if destroyed != 0 && voters == destroyed | 1 << id && may_reconfigure && is_within_limits
     {
-        actions.push(Action::ReconfigureAlone { node: id });
+        actions.push(Action::ReconfigureAlone { node: id, term });
     }
 }

@@ -109,9 +109,9 @@ pub(super) fn apply_action(
         }
         Action::WaiveReport { node } => finish_with_reports(model, &mut state.nodes[node], node),
         Action::LoseDisk { node } => state.nodes[node].role = Role::Destroyed,
-        Action::ReconfigureAlone { node: id } => {
+        Action::ReconfigureAlone { node: id, term } => {
             let node = &mut state.nodes[id];
-            node.term += 1;
+            node.term = term;
             node.vote = 1 << id;
             node.role = Role::Leader;
             state.has_duplicate_leader |= state.leader_logs[node.term as usize].is_some();
