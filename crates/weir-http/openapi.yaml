@@ -614,7 +614,7 @@ components:
       required:
         [name, state, state_age_seconds, detail, waiting_for, peers, client_count, unacknowledged_count,
          backlog_batch_count, digest_alarm, visible_count, visible_digest, deferred_count, head_count, blob_count,
-         damaged_count, log_bytes]
+         damaged_count, log_bytes, consensus, recent_landings]
       properties:
         name: { type: string }
         state: { $ref: "#/components/schemas/NodeState" }
@@ -633,6 +633,31 @@ components:
         blob_count: { type: integer }
         damaged_count: { type: integer }
         log_bytes: { type: integer }
+        consensus: { $ref: "#/components/schemas/Consensus" }
+        recent_landings:
+          type: object
+          description: The landings that this hub's clients requested in about the last minute.
+          required: [per_second, p50_seconds, p99_seconds]
+          properties:
+            per_second: { type: number }
+            p50_seconds: { type: [number, "null"], description: The upper bound of the median's histogram bucket. }
+            p99_seconds: { type: [number, "null"] }
+
+    Consensus:
+      type: object
+      description: This hub's view of the group that orders landings.
+      required: [epoch, term, role, leader, voters, learners, awaited_hubs, has_reached_bound, needs_rebuild, flush_error]
+      properties:
+        epoch: { type: integer, description: It rises when the group is rebuilt. }
+        term: { type: integer }
+        role: { enum: [joining, waiting, learner, follower, leader] }
+        leader: { type: [string, "null"] }
+        voters: { type: array, items: { type: string } }
+        learners: { type: array, items: { type: string } }
+        awaited_hubs: { type: array, items: { type: string }, description: The hubs that it needs before it can vote. }
+        has_reached_bound: { type: boolean, description: Whether it has caught up since its start. }
+        needs_rebuild: { type: boolean, description: Whether too many voters have lost their logs. }
+        flush_error: { type: [string, "null"], description: Why it cannot write its tip log. }
 
     Peer:
       type: object

@@ -1,4 +1,4 @@
-# Example alerts. `page` means that pushes fail or a promise is at risk; `ticket` can wait for working hours.
+# Example alerts. `page` means that pushes or landings fail or a promise is at risk; `ticket` can wait for working hours.
 groups:
   - name: weir
     rules:
@@ -8,6 +8,27 @@ groups:
         labels: { severity: page }
         annotations:
           summary: Fewer than two hubs are serving, so no push is acknowledged.
+
+      - alert: WeirNoLeader
+        expr: sum(weir_is_leader) == 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: No hub leads, so nothing lands. Pushes continue. `weir cluster status` gives the cause.
+
+      - alert: WeirVoterAwaited
+        expr: max by (peer) (weir_peer_awaited) == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "A restarted hub cannot vote until it hears from {{ $labels.peer }}. Start that hub, or remove it."
+
+      - alert: WeirNeedsRebuild
+        expr: max(weir_needs_rebuild) == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: Too many voters have lost their logs. Run `weir cluster rebuild`.
 
       - alert: WeirDigestMismatch
         expr: weir_digest_alarm == 1
@@ -73,3 +94,23 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The p99 of acknowledgements on {{ $labels.instance }} is over 100 ms."
+
+      - alert: WeirSlowLandings
+        expr: histogram_quantile(0.99, sum by (le) (rate(weir_landing_seconds_bucket[5m]))) > 0.5
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: The p99 of landings is over 500 ms.
+
+      - alert: WeirFrequentElections
+        expr: changes(max(weir_consensus_term)[15m:1m]) > 5
+        labels: { severity: ticket }
+        annotations:
+          summary: The leader keeps changing. Check the voters' disks, load and network.
+
+      - alert: WeirTipLogUnwritable
+        expr: weir_tip_log_unwritable == 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its tip log, so it cannot vote. Check its disk."

@@ -166,11 +166,17 @@ pub struct HubStatus {
     /// Artifacts that failed a hash check and await a good copy.
     pub damaged_count: u64,
     pub log_bytes: u64,
+    /// The landings that this hub's clients requested in about the last minute.
+    pub recent_landings: weir_node::RecentRequests,
 }
 
 impl HubStatus {
     /// Combines the status of a hub's state machine with that of its store.
-    pub fn new(node: weir_sync::Status, store: &weir_store::StoreStatus) -> Self {
+    pub fn new(
+        node: weir_sync::Status,
+        store: &weir_store::StoreStatus,
+        recent_landings: weir_node::RecentRequests,
+    ) -> Self {
         let &weir_store::StoreStatus {
             head_count,
             blob_count,
@@ -185,6 +191,7 @@ impl HubStatus {
             blob_count,
             damaged_count,
             log_bytes,
+            recent_landings,
         }
     }
 }

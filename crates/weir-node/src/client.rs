@@ -8,6 +8,7 @@ use bytes::Bytes;
 use tokio::io::{ReadHalf, WriteHalf};
 use weir_format::limits::MAX_FRAME_BYTES;
 use weir_format::{Lane, Record, encode_records};
+use weir_protocol::{BranchMessage, BranchRequest, BranchResponse};
 use weir_sync::{Hello, HubAddress, Message, NodeState};
 
 use crate::config::ClientConfig;
@@ -65,6 +66,34 @@ impl WireClient {
         Self {
             sender: WireSender(write_half),
             receiver: WireReceiver(FrameReader::new(read_half)),
+        }
+    }
+
+    /// Sends `request` to the leader through this hub, and returns the answer. Discards all other messages.
+    pub async fn ask_leader(
+        &mut self,
+        request: BranchRequest,
+    ) -> Result<BranchResponse, NodeError> {
+        let sent_id = u64::from(rand::random::<u32>());
+        self.sender
+            .send(&Message::Branch(BranchMessage::Request {
+                request_id: sent_id,
+                request,
+            }))
+            .await?;
+        loop {
+            match self.receiver.receive().await? {
+                Message::Branch(BranchMessage::Response {
+                    request_id,
+                    response,
+                }) if request_id == sent_id => return Ok(response),
+                Message::Branch(BranchMessage::Rejected { request_id, error })
+                    if request_id == sent_id =>
+                {
+                    return Err(error.into());
+                }
+                _ => {}
+            }
         }
     }
 

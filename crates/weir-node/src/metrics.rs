@@ -10,6 +10,7 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+use weir_consensus::Role;
 use weir_store::{Store, StoreStatus};
 use weir_sync::{NodeState, PeerStatus, Status};
 
@@ -117,6 +118,7 @@ impl Collector for Snapshot {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         self.encode_gauges(&mut encoder)?;
         self.encode_counters(&mut encoder)?;
+        self.encode_landings(&mut encoder)?;
         self.encode_peers(&mut encoder)?;
         self.encode_histograms(&mut encoder)
     }
@@ -285,6 +287,82 @@ impl Snapshot {
         Ok(())
     }
 
+    fn encode_landings(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let Some(group) = &self.status.consensus else {
+            return Ok(());
+        };
+        for (name, help, value) in [
+            (
+                "has_leader",
+                "Whether the hub is in contact with a leader",
+                group.leader.is_some().into(),
+            ),
+            (
+                "is_leader",
+                "Whether the hub orders the landings",
+                (group.role == Role::Leader).into(),
+            ),
+            (
+                "is_voter",
+                "Whether the hub is a voter that has reached its lower bound",
+                (group.has_reached_bound && matches!(group.role, Role::Leader | Role::Follower))
+                    .into(),
+            ),
+            (
+                "voters",
+                "Voters of the consensus group",
+                group.voters.len() as u64,
+            ),
+            (
+                "consensus_term",
+                "The Raft term, which each election raises",
+                group.term,
+            ),
+            (
+                "consensus_commit_index",
+                "The last committed entry of the tip log",
+                group.commit_index,
+            ),
+            (
+                "needs_rebuild",
+                "Whether too many voters have lost their logs",
+                group.needs_rebuild.into(),
+            ),
+            (
+                "tip_log_unwritable",
+                "Whether the last flush of the tip log failed",
+                group.flush_error.is_some().into(),
+            ),
+        ] {
+            let gauge = ConstGauge::new(i64::try_from(value).unwrap_or(i64::MAX));
+            gauge.encode(encoder.encode_descriptor(name, help, None, MetricType::Gauge)?)?;
+        }
+        let help = "Whether the hub waits for the peer before it can vote or form a group";
+        let mut family =
+            encoder.encode_descriptor("peer_awaited", help, None, MetricType::Gauge)?;
+        for peer in &self.status.peers {
+            ConstGauge::new(i64::from(group.awaited_hubs.contains(&peer.name)))
+                .encode(family.encode_family(&[("peer", peer.name.as_str())])?)?;
+        }
+        let counters = &self.status.counters;
+        let help = "Landings that this hub's clients requested";
+        let mut family = encoder.encode_descriptor("landings", help, None, MetricType::Counter)?;
+        for (outcome, count) in [
+            ("landed", counters.successful_landing_count),
+            ("conflicted", counters.conflicted_landing_count),
+            ("refused", counters.refused_landing_count),
+        ] {
+            ConstCounter::new(count).encode(family.encode_family(&[("outcome", outcome)])?)?;
+        }
+        encode_latencies(
+            encoder,
+            "landing_seconds",
+            "Time from the arrival of a landing request to its outcome",
+            &counters.landing_histogram,
+            counters.landing_microseconds,
+        )
+    }
+
     fn encode_peers(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
         let mut encode_family = |name, help, get_value: fn(&PeerStatus) -> f64| {
             let mut family = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
@@ -305,34 +383,13 @@ impl Snapshot {
 
     fn encode_histograms(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
         let counters = &self.status.counters;
-        let counts = &counters.acknowledgement_histogram;
-
-        let get_bound = |index| {
-            if index + 1 < counts.len() {
-                get_acknowledgement_bound(index)
-            } else {
-                f64::INFINITY
-            }
-        };
-        let buckets: Vec<_> = counts
-            .iter()
-            .enumerate()
-            .map(|(index, &count)| (get_bound(index), count))
-            .collect();
-        let help = "Time from the arrival of a push to its acknowledgement";
-        encoder
-            .encode_descriptor(
-                "push_acknowledgement_seconds",
-                help,
-                None,
-                MetricType::Histogram,
-            )?
-            .encode_histogram::<NoLabelSet>(
-                counters.acknowledgement_microseconds as f64 / 1e6,
-                counts.iter().sum(),
-                &buckets,
-                None,
-            )?;
+        encode_latencies(
+            encoder,
+            "push_acknowledgement_seconds",
+            "Time from the arrival of a push to its acknowledgement",
+            &counters.acknowledgement_histogram,
+            counters.acknowledgement_microseconds,
+        )?;
         let help = "Time spent in each stage of handling a frame";
         let mut family =
             encoder.encode_descriptor("stage_seconds", help, None, MetricType::Histogram)?;
@@ -343,4 +400,27 @@ impl Snapshot {
                 histogram.encode(family.encode_family(&[("stage", *name)])?)
             })
     }
+}
+
+/// Encodes a histogram of [`weir_sync::Counters`].
+fn encode_latencies(
+    encoder: &mut DescriptorEncoder,
+    name: &str,
+    help: &str,
+    counts: &[u64],
+    sum_microseconds: u64,
+) -> fmt::Result {
+    let bounds = (0..counts.len() - 1).map(get_acknowledgement_bound);
+    let buckets: Vec<_> = bounds
+        .chain([f64::INFINITY])
+        .zip(counts.iter().copied())
+        .collect();
+    encoder
+        .encode_descriptor(name, help, None, MetricType::Histogram)?
+        .encode_histogram::<NoLabelSet>(
+            sum_microseconds as f64 / 1e6,
+            counts.iter().sum(),
+            &buckets,
+            None,
+        )
 }

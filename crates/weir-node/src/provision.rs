@@ -3,6 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use weir_format::limits::MIN_HUB_COUNT;
+pub use weir_protocol::ADMIN_TOKEN_NAME;
 use weir_sync::{Access, AdminKey, HubAddress, Token, hash_token};
 
 use crate::certificates::{CertifiedKey, generate_authority, issue_hub_certificate};
@@ -11,8 +12,6 @@ use crate::config::{
 };
 use crate::error::NodeError;
 
-/// The name of the token in `admin.toml`.
-pub const ADMIN_TOKEN_NAME: &str = "admin";
 /// The name of the token in the first `client.toml`.
 const DEFAULT_TOKEN_NAME: &str = "default";
 

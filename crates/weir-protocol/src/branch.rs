@@ -107,6 +107,13 @@ pub enum BranchRequest {
     Land(LandingRequest),
     /// Answered by [`BranchResponse::ConfirmedTips`].
     ConfirmTips,
+    /// Protects a branch or ends its protection. It needs the administrator's token, and is answered like `ConfirmTips`.
+    SetProtection {
+        /// The name of the branch.
+        branch: String,
+        /// Whether it is to be protected.
+        is_protected: bool,
+    },
 }
 
 /// The answer to a [`BranchRequest`].
@@ -278,6 +285,14 @@ impl BranchRequest {
                 }
             }
             Self::ConfirmTips => output.push(1),
+            Self::SetProtection {
+                branch,
+                is_protected,
+            } => {
+                output.push(2);
+                write_bytes(output, branch.as_bytes());
+                output.push(u8::from(*is_protected));
+            }
         }
     }
 
@@ -299,6 +314,10 @@ impl BranchRequest {
                 }))
             }
             1 => Ok(Self::ConfirmTips),
+            2 => Ok(Self::SetProtection {
+                branch: read_branch(reader)?,
+                is_protected: read_flag(reader, "is protected")?,
+            }),
             tag => Err(make_tag_error("branch request", tag)),
         }
     }

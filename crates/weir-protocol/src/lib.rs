@@ -10,7 +10,8 @@ mod message;
 mod ordering;
 
 pub use admin::{
-    Access, AdminChange, AdminKey, HubAddress, Membership, Removal, Token, hash_token,
+    ADMIN_TOKEN_NAME, Access, AdminChange, AdminKey, HubAddress, Membership, Removal, Token,
+    hash_token,
 };
 pub use branch::{
     BranchMessage, BranchRecord, BranchRequest, BranchResponse, BranchState, LandingConflict,

@@ -49,6 +49,12 @@ impl Contacts {
         self.by_id.get(&id)?.healthy_time
     }
 
+    pub(super) fn has_sent_after(&self, id: RaftId, time: Time) -> bool {
+        self.by_id
+            .get(&id)
+            .is_some_and(|contact| contact.time > time)
+    }
+
     pub(super) fn is_reachable(&self, now: Time, id: RaftId) -> bool {
         let contact = self.by_id.get(&id);
         contact.is_some_and(|contact| now < contact.time + self.timeout)

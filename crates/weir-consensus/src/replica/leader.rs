@@ -10,7 +10,7 @@ use super::node::Node;
 use super::reads::Reads;
 use super::reconfiguration::{Observations, plan_configuration};
 use crate::message::Message;
-use crate::state::{Command, LogPosition, Nodes, has_name};
+use crate::state::{Command, Configuration, LogPosition, Nodes, has_name};
 use crate::{BranchChange, Leadership, Output, Time};
 
 /// A node that lacks at most this many committed entries has caught up.
@@ -37,6 +37,8 @@ pub(super) struct Leader {
     /// The newest barrier for each hub.
     barriers: BTreeMap<String, Barrier>,
     next_transfer_time: Time,
+    /// The next configuration, and since when it has been planned.
+    plan: Option<(Configuration, Time)>,
 }
 
 impl Leader {
@@ -51,6 +53,7 @@ impl Leader {
             reads: Reads::default(),
             barriers: BTreeMap::new(),
             next_transfer_time: now,
+            plan: None,
         }
     }
 
@@ -176,7 +179,7 @@ impl Leader {
 
     /// Proposes the next step towards a configuration that has the current members, with `joining` among them.
     pub(super) fn reconfigure_group(
-        &self,
+        &mut self,
         environment: &Environment,
         node: &mut Node,
         contacts: &Contacts,
@@ -220,8 +223,26 @@ impl Leader {
             }
         }
         observations.joining = joining;
-        if let Some(configuration) = plan_configuration(state, &observations) {
-            node.append_command(&Command::Configure(configuration));
+        let previous_plan = self.plan.take();
+        let Some(next) = plan_configuration(state, &observations) else {
+            return;
+        };
+        let plan_time = match previous_plan {
+            Some((planned, time)) if planned == next => time,
+            _ => now,
+        };
+        // A voter that has just died still counts as reachable, so both majorities must have answered since.
+        let has_answered = |voters: &Nodes| {
+            let answered = voters
+                .keys()
+                .filter(|&&id| id == node.get_id() || contacts.has_sent_after(id, plan_time));
+            2 * answered.count() > voters.len()
+        };
+        let voters = &state.configuration.voters;
+        if next.voters == *voters || (has_answered(voters) && has_answered(&next.voters)) {
+            node.append_command(&Command::Configure(next));
+        } else {
+            self.plan = Some((next, plan_time));
         }
     }
 }

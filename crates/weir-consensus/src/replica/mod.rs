@@ -504,6 +504,10 @@ impl Replica {
             required_reporters: list_names(&summary.required_reporters),
             is_reconfiguring: summary.required_reporters.len()
                 > list_names(&configuration.voters).len()
+                || configuration
+                    .voters
+                    .values()
+                    .any(|name| !environment.membership.members.contains(name))
                 || !self.node.list_pending_configurations().is_empty(),
             commit_index: self.node.raw.raft.raft_log.committed,
             last_index: summary.last_position.index,

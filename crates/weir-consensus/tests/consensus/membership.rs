@@ -4,6 +4,18 @@ use weir_consensus::{MessageKind, Role};
 
 use crate::cluster::{Cluster, TICK};
 
+/// Runs the leader `a` until it has proposed a configuration, whose appends are still in flight.
+fn propose_promotion(cluster: &mut Cluster) {
+    for _ in 0..100 {
+        cluster.advance_clock('a', TICK);
+        if cluster.get_status('a').is_reconfiguring {
+            return;
+        }
+        cluster.deliver_matching(|_| true);
+    }
+    panic!("the leader proposed no configuration");
+}
+
 #[test]
 fn test_added_hubs_are_promoted_until_there_are_five_voters() {
     let mut cluster = Cluster::form_group("ab", 0);
@@ -52,7 +64,6 @@ fn test_no_restart_waits_for_a_removed_voter() {
 #[test]
 fn test_removal_that_would_leave_no_reachable_majority_waits() {
     let mut cluster = Cluster::form_group("abc", 0);
-    cluster.run_ticks("ab", 60);
     cluster.remove_hub('b');
     cluster.assert_progress("ab");
     assert_eq!(cluster.get_status('a').voters.concat(), "abc");
@@ -134,7 +145,7 @@ fn test_one_of_two_voters_with_an_unapplied_promotion_does_not_continue_alone() 
     let mut cluster = Cluster::form_group("ab", 0);
     cluster.add_hub('c');
     cluster.run_until("abc", |cluster| cluster.get_status('c').learners == ["c"]);
-    cluster.advance_clock('a', TICK);
+    propose_promotion(&mut cluster);
     cluster.deliver_matching(|packet| packet.kind == MessageKind::Append);
     cluster.deliver_matching(|packet| packet.to != 'b');
     let status = cluster.get_status('b');
@@ -157,7 +168,8 @@ fn lose_promotion_on_all_voters() -> Cluster {
     cluster.assert_progress("abcd");
     cluster.get_hub('d').consensus.set_serving(true);
     let image = cluster.copy_disk('a');
-    cluster.run_until("ad", |cluster| cluster.get_status('d').is_reconfiguring);
+    propose_promotion(&mut cluster);
+    cluster.deliver_within("ad");
     cluster.network.clear();
     cluster.restore_hub('a', &image);
     cluster

@@ -190,11 +190,11 @@ fn test_waiver_of_a_revoked_voter_needs_reports_from_all_members() {
     cluster.assert_progress("ad");
     cluster.network.clear();
     cluster.restore_hub('a', &image);
-    cluster.assert_no_leader("ac");
-    assert_eq!(cluster.get_status('a').awaited_hubs, ["d"]);
+    cluster.assert_no_leader("a");
+    assert_eq!(cluster.get_status('a').awaited_hubs, ["c", "d"]);
     cluster.get_hub('a').consensus.set_recovered(false);
     cluster.run_ticks("a", 1);
-    assert_eq!(cluster.get_status('a').awaited_hubs, ["a", "d"]);
+    assert_eq!(cluster.get_status('a').awaited_hubs, ["a", "c", "d"]);
     cluster.assert_progress("acd");
 }
 

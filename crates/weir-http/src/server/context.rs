@@ -127,9 +127,12 @@ impl Context {
     }
 
     pub async fn get_status(&self) -> ApiResult<HubStatus> {
+        let node = self.hub().get_status().await?;
+        let recent_landings = self.hub().get_recent_landings(&node);
         Ok(HubStatus::new(
-            self.hub().get_status().await?,
+            node,
             &self.hub().store().get_status(),
+            recent_landings,
         ))
     }
 

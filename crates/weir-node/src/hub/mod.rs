@@ -17,7 +17,7 @@ use weir_sync::{
     ErrorCode, Hub, HubOptions, Request, Response, SharedState, Status, SyncError, Token, Tuning,
 };
 
-pub use recent::RecentPushes;
+pub use recent::RecentRequests;
 
 use crate::config::HubConfig;
 use crate::driver::{Dialer, DriverHandle, StopReason, get_unix_time, start_driver};
@@ -28,7 +28,7 @@ use crate::tls::{ServerStream, WIRE_PROTOCOL, build_client_config, build_server_
 use recent::CounterHistory;
 
 /// The subdirectory of the data directory that holds the tip log.
-const TIP_LOG_DIRECTORY: &str = "consensus";
+pub const TIP_LOG_DIRECTORY: &str = "consensus";
 /// The first and the longest pause before a failed store is opened again.
 const REOPEN_DELAYS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(30));
 
@@ -228,8 +228,16 @@ impl HubHandle {
     }
 
     /// Returns the rate and latency of pushes in about the last minute, up to `status`.
-    pub fn get_recent_pushes(&self, status: &Status) -> RecentPushes {
-        self.history.summarize(&status.counters)
+    pub fn get_recent_pushes(&self, status: &Status) -> RecentRequests {
+        self.history.summarize(&status.counters, |counters| {
+            counters.acknowledgement_histogram
+        })
+    }
+
+    /// Returns the same for the landings that this hub's clients requested.
+    pub fn get_recent_landings(&self, status: &Status) -> RecentRequests {
+        self.history
+            .summarize(&status.counters, |counters| counters.landing_histogram)
     }
 
     /// Returns the names of two hubs once each holds `records` durably (P1) and, with `require_visible`,

@@ -1,4 +1,4 @@
-//! The rate and latency of a hub's recent pushes, from samples of its cumulative counters.
+//! The rate and latency of a hub's recent pushes and landings, from samples of its cumulative counters.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -12,14 +12,14 @@ use crate::metrics::get_acknowledgement_bound;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
 const SAMPLE_COUNT: usize = 6;
 
-/// The pushes that a hub acknowledged in about the last minute.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct RecentPushes {
-    pub pushes_per_second: f64,
-    /// The upper bound of the histogram bucket that holds the median. `None` without pushes.
-    pub acknowledgement_p50_seconds: Option<f64>,
+/// The pushes or landings that a hub answered in about the last minute.
+#[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
+pub struct RecentRequests {
+    pub per_second: f64,
+    /// The upper bound of the histogram bucket that holds the median. `None` without requests.
+    pub p50_seconds: Option<f64>,
     /// The same for the 99th percentile.
-    pub acknowledgement_p99_seconds: Option<f64>,
+    pub p99_seconds: Option<f64>,
 }
 
 #[derive(Default)]
@@ -43,30 +43,33 @@ impl CounterHistory {
     }
 
     /// Summarizes the change from the oldest sample to `current`.
-    pub fn summarize(&self, current: &Counters) -> RecentPushes {
+    pub fn summarize(
+        &self,
+        current: &Counters,
+        get_histogram: fn(&Counters) -> [u64; 16],
+    ) -> RecentRequests {
         let Some((sample_time, oldest)) = self.0.lock().front().copied() else {
-            return RecentPushes::default();
+            return RecentRequests::default();
         };
-        let buckets = current
-            .acknowledgement_histogram
-            .iter()
-            .zip(oldest.acknowledgement_histogram);
+        let buckets = get_histogram(current)
+            .into_iter()
+            .zip(get_histogram(&oldest));
         let cumulative_counts: Vec<u64> = buckets
             .scan(0, |total, (current, oldest)| {
                 *total += current.saturating_sub(oldest);
                 Some(*total)
             })
             .collect();
-        let push_count = cumulative_counts.last().copied().unwrap_or(0);
+        let request_count = cumulative_counts.last().copied().unwrap_or(0);
         let get_percentile = |percent: u64| {
             let index =
-                cumulative_counts.partition_point(|count| count * 100 < push_count * percent);
-            (push_count > 0).then(|| get_acknowledgement_bound(index))
+                cumulative_counts.partition_point(|count| count * 100 < request_count * percent);
+            (request_count > 0).then(|| get_acknowledgement_bound(index))
         };
-        RecentPushes {
-            pushes_per_second: push_count as f64 / sample_time.elapsed().as_secs_f64().max(1.0),
-            acknowledgement_p50_seconds: get_percentile(50),
-            acknowledgement_p99_seconds: get_percentile(99),
+        RecentRequests {
+            per_second: request_count as f64 / sample_time.elapsed().as_secs_f64().max(1.0),
+            p50_seconds: get_percentile(50),
+            p99_seconds: get_percentile(99),
         }
     }
 }
@@ -81,11 +84,14 @@ mod tests {
         let mut counters = Counters::default();
         counters.acknowledgement_histogram[10] = 1000;
         history.add_sample(counters);
-        assert_eq!(history.summarize(&counters), RecentPushes::default());
+        assert_eq!(
+            history.summarize(&counters, |counters| counters.acknowledgement_histogram),
+            RecentRequests::default()
+        );
         counters.acknowledgement_histogram[1] = 98;
         counters.acknowledgement_histogram[4] = 2;
-        let recent = history.summarize(&counters);
-        assert_eq!(recent.acknowledgement_p50_seconds, Some(0.0005));
-        assert_eq!(recent.acknowledgement_p99_seconds, Some(0.004));
+        let recent = history.summarize(&counters, |counters| counters.acknowledgement_histogram);
+        assert_eq!(recent.p50_seconds, Some(0.0005));
+        assert_eq!(recent.p99_seconds, Some(0.004));
     }
 }

@@ -10,6 +10,9 @@ pub use record::{Access, AdminChange, AdminKey, HubAddress, Removal, Token, hash
 
 use crate::{ErrorCode, SyncError};
 
+/// The name of the token in `admin.toml`. It cannot be revoked, so no other token can have the name.
+pub const ADMIN_TOKEN_NAME: &str = "admin";
+
 /// The hubs and tokens of a cluster. It depends on the set of applied changes, never on their order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Membership {

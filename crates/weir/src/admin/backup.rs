@@ -285,6 +285,7 @@ fn restore_backup(directory: &Path, hub: &HubArguments, context: &Context) -> Ap
         copy.discard()?;
         return Err(error);
     }
+    StoreCopy::mark_restored(destination)?;
     copy.finish()?;
     let document = json!({
         "data_directory": escape_local_path(destination),

@@ -10,6 +10,7 @@ use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_format::limits::{MAX_HUB_COUNT, MIN_HUB_COUNT};
 use weir_sync::{HubAddress, NodeState};
 
+use super::consensus::{rebuild_group, wait_for_leader, wait_until_stable};
 use super::directory::{ClusterDirectory, DirectoryOption};
 use super::process::{LocalHub, POLL_INTERVAL, find_free_addresses, stop_hub_processes};
 use super::reconfigure::{NewHub, Reconfiguration, parse_new_hub};
@@ -35,8 +36,18 @@ pub enum ClusterCommand {
         #[arg(long = "hubs", value_name = "N", value_parser = parse_hub_count)]
         hub_count: Option<usize>,
     },
-    /// Show the state of each hub
+    /// Show the state of each hub, and the leader that orders landings
     Status(DirectoryOption),
+    /// Wait until every hub serves and has caught up with a leader, so that any one may be restarted
+    Wait(DirectoryOption),
+    /// Choose new voters after a majority has lost its data; keeps the newest tips that any hub has
+    Rebuild {
+        #[command(flatten)]
+        directory: DirectoryOption,
+        /// Rebuild although there is a leader, as is needed after most hubs were restored from snapshots
+        #[arg(long)]
+        force: bool,
+    },
     /// Stop the hubs that run on this machine, and keep their data
     Down(DirectoryOption),
     /// Write keys and a configuration for each hub, for real machines
@@ -79,7 +90,8 @@ pub struct RemovalArguments {
     name: String,
     #[command(flatten)]
     directory: DirectoryOption,
-    /// Remove it although another hub is down or recovering, which can lose pushes that only those two hold
+    /// Remove it although another hub is down or recovering, which can lose pushes that only those two hold, or
+    /// although the voters have no majority
     #[arg(long)]
     force: bool,
 }
@@ -141,6 +153,13 @@ pub(super) fn run_cluster_command(command: ClusterCommand, context: &Context) ->
         ClusterCommand::Status(directory) => {
             ClusterStatus::collect(&ClusterDirectory::open(&directory.resolve(context))?)?
         }
+        ClusterCommand::Wait(directory) => wait_until_stable(
+            &ClusterDirectory::open(&directory.resolve(context))?,
+            context,
+        )?,
+        ClusterCommand::Rebuild { directory, force } => {
+            rebuild_group(&directory.resolve(context), force, context)?
+        }
         ClusterCommand::Down(directory) => {
             stop_local_cluster(&directory.resolve(context), context)?
         }
@@ -194,7 +213,8 @@ fn run_init(
     )
 }
 
-/// Creates a loopback cluster in `path` or restarts its stopped hubs, and returns when all serve.
+/// Creates a loopback cluster in `path` or restarts its stopped hubs, and returns when all serve. It waits only a few seconds
+/// for a leader.
 pub fn start_local_cluster(
     path: &Path,
     hub_count: Option<usize>,
@@ -213,7 +233,7 @@ pub fn start_local_cluster(
     }
     let local_hubs = spawn_stopped_hubs(&cluster, cluster.get_hubs())?;
     wait_until_serving(&cluster, cluster.get_hubs(), local_hubs, context)?;
-    ClusterStatus::collect(&cluster)
+    wait_for_leader(&cluster, context)
 }
 
 /// Stops the hubs of the cluster in `path` that run on this machine.

@@ -1,14 +1,15 @@
 //! Reading a running cluster's hubs and tokens, and publishing signed changes to them.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use tokio::task::JoinSet;
+use futures_util::future::select_ok;
 use weir_api::{ApiError, ApiResult, ErrorCode};
-use weir_format::{Lane, Record};
+use weir_format::Lane;
 use weir_http::HubClient;
 use weir_node::provision::ADMIN_TOKEN_NAME;
-use weir_node::{ClientConfig, NodeError, WireClient};
+use weir_node::{ClientConfig, IoContext, NodeError, WireClient};
 use weir_sync::{AdminChange, AdminKey, HubAddress, Membership, NodeState, Removal};
 
 use super::directory::ClusterDirectory;
@@ -16,7 +17,7 @@ use super::process::POLL_INTERVAL;
 use super::status::{PROBE_TIMEOUT, map_hubs};
 use crate::context::Context;
 
-const PUSH_RETRY_DELAY: Duration = Duration::from_millis(100);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The cluster's hubs and tokens, as far as the hubs that answer know.
 #[derive(Default)]
@@ -127,20 +128,19 @@ pub fn publish_changes(
         .iter()
         .map(|change| key.sign_change(change))
         .collect::<Result<Vec<_>, _>>()?;
-    let deadline = Instant::now() + context.get_timeout();
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build()?;
-    let push = push_to_all(&cluster.admin.client, hubs, &records);
-    let result = runtime.block_on(async { tokio::time::timeout_at(deadline.into(), push).await });
-    runtime.shutdown_background();
-    result.map_err(|_| {
-        ApiError::new(
-            ErrorCode::OutcomeUnknown,
-            "two hubs did not acknowledge the change in time",
-        )
-        .with_hint("run `weir cluster status`; once two hubs serve, run the same command again")
-    })??;
+    let push = async |client: &mut WireClient| client.push(&records, false).await;
+    call_any_hub(&cluster.admin.client, hubs, context.get_timeout(), push).map_err(|error| {
+        match error {
+            NodeError::Timeout { .. } => ApiError::new(
+                ErrorCode::OutcomeUnknown,
+                "two hubs did not acknowledge the change in time",
+            )
+            .with_hint(
+                "run `weir cluster status`; once two hubs serve, run the same command again",
+            ),
+            error => error.into(),
+        }
+    })?;
 
     let wait_until_applied = |hub: &HubAddress| -> ApiResult<bool> {
         let client = connect_as_admin(cluster, hub)?;
@@ -170,42 +170,38 @@ pub fn apply_changes(membership: &Membership, changes: &[AdminChange]) -> Member
     membership
 }
 
-/// Returns at the first acknowledgement, or when every hub has refused permanently.
-async fn push_to_all(
+/// Runs `call` on a connection to each of `hubs`, with retries. Returns at the first success, when every hub has refused
+/// permanently, or after `timeout`.
+pub(super) fn call_any_hub<T>(
     config: &ClientConfig,
     hubs: &[HubAddress],
-    records: &[Record],
-) -> Result<(), NodeError> {
-    let start_push =
-        |hub: &HubAddress| push_until_acknowledged(config.clone(), hub.clone(), records.to_vec());
-    let mut pushes: JoinSet<_> = hubs.iter().map(start_push).collect();
-    let mut result = Err(NodeError::Stopped);
-    while let Some(Ok(push_result)) = pushes.join_next().await {
-        result = push_result;
-        if result.is_ok() {
-            break;
-        }
-    }
-    result
-}
-
-async fn push_until_acknowledged(
-    config: ClientConfig,
-    hub: HubAddress,
-    records: Vec<Record>,
-) -> Result<(), NodeError> {
-    loop {
-        let push = async {
+    timeout: Duration,
+    call: impl AsyncFn(&mut WireClient) -> Result<T, NodeError>,
+) -> Result<T, NodeError> {
+    let last_failure = Cell::new(None);
+    let call_hub = async |hub| loop {
+        let attempt = async {
             let (mut client, _) =
-                WireClient::connect(&config, &hub, ADMIN_TOKEN_NAME, Lane::Small).await?;
-            client.push(&records, false).await
+                WireClient::connect(config, hub, ADMIN_TOKEN_NAME, Lane::Small).await?;
+            call(&mut client).await
         };
-        match push.await {
-            Ok(_) => return Ok(()),
+        match attempt.await {
+            Ok(value) => return Ok(value),
             Err(NodeError::Refused(error)) if !error.code.is_retryable() => {
-                return Err(error.into());
+                return Err(NodeError::Refused(error));
             }
-            Err(_) => tokio::time::sleep(PUSH_RETRY_DELAY).await,
+            Err(error) => last_failure.set(Some(error.to_string())),
         }
-    }
+        tokio::time::sleep(RETRY_DELAY).await;
+    };
+    let calls = select_ok(hubs.iter().map(|hub| Box::pin(call_hub(hub))));
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()
+        .with_operation(|| "start a runtime".into())?;
+    let result = runtime.block_on(async { tokio::time::timeout(timeout, calls).await });
+    runtime.shutdown_background();
+    let detail = last_failure.take();
+    let (value, _) = result.map_err(|_| NodeError::Timeout { timeout, detail })??;
+    Ok(value)
 }

@@ -2,10 +2,13 @@
 
 mod backup;
 mod cluster;
+mod consensus;
 mod directory;
+mod group_report;
 mod hub;
 mod membership;
 mod process;
+mod protection;
 mod reconfigure;
 mod status;
 mod store_copy;
@@ -14,6 +17,7 @@ mod token;
 use clap::Subcommand;
 use weir_api::ApiResult;
 
+pub use self::protection::{ProtectionArguments, set_protection};
 use crate::context::Context;
 
 /// The administration commands. They run in the calling process.

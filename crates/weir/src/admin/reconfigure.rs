@@ -13,6 +13,10 @@ use weir_node::validate_hubs;
 use weir_sync::{AdminChange, HubAddress, NodeState, Removal};
 
 use super::cluster::{CONTINUE_HINT, parse_hub, spawn_stopped_hubs, stop_hubs, wait_until_serving};
+use super::consensus::{
+    VoterRemoval, make_rebuild_change, plan_voter_removal, wait_for_leader,
+    wait_until_voter_removed,
+};
 use super::directory::{ClusterDirectory, check_file_name};
 use super::membership::{ClusterView, apply_changes, connect_as_admin, publish_changes};
 use super::process::{POLL_INTERVAL, find_free_addresses};
@@ -78,7 +82,7 @@ impl Reconfiguration {
             view = ClusterView::fetch(&cluster)?;
         }
         self.apply_step(&mut cluster, &view, context)?;
-        ClusterStatus::collect(&cluster)
+        wait_for_leader(&cluster, context)
     }
 
     fn apply_step(
@@ -107,11 +111,7 @@ impl Reconfiguration {
             .removed_name
             .as_ref()
             .is_some_and(|name| view.states.contains_key(name));
-        changes.extend(make_removal(if is_live {
-            Removal::Draining
-        } else {
-            Removal::Revoked
-        }));
+        changes.extend(make_removal(Removal::Draining));
         let members = cluster.list_members(&apply_changes(&view.membership, &changes));
         let removed = self
             .removed_name
@@ -119,6 +119,18 @@ impl Reconfiguration {
             .map(|name| self.check_removal(name, cluster, view, &members));
         let removed = removed.transpose()?.flatten();
         let draining = removed.clone().filter(|_| is_live);
+        let mut voter_removal = VoterRemoval::Commit;
+        if let (Some(name), false) = (&self.removed_name, is_live) {
+            voter_removal =
+                plan_voter_removal(cluster, &view.membership, name, self.force, context)?;
+        }
+        if voter_removal != VoterRemoval::Commit {
+            changes.extend(make_removal(Removal::Revoked));
+        }
+        if voter_removal == VoterRemoval::Rebuild {
+            context.print_notice("Another hub may have lost data too, so the voters are rebuilt");
+            changes.push(make_rebuild_change(cluster, &view.membership)?);
+        }
         // A draining hub stays listed, so that `cluster status` shows it and a repeated command finds it.
         let listed_hubs: Vec<_> = draining.iter().chain(&members).cloned().collect();
         validate_hubs(&listed_hubs)?;
@@ -148,17 +160,20 @@ impl Reconfiguration {
         }
         publish_changes(cluster, &listed_hubs, &changes, context)?;
         cluster.update_configs(&members)?;
-        wait_until_serving(cluster, local_hub.as_slice(), spawned_hubs, context)?;
         if let Some(hub) = &draining {
             wait_until_drained(cluster, hub, &members, context)?;
+        }
+        if let (Some(name), VoterRemoval::Commit) = (&self.removed_name, voter_removal) {
+            wait_until_voter_removed(cluster, name, &members, self.force, context)?;
             publish_changes(
                 cluster,
                 &members,
                 make_removal(Removal::Revoked).as_slice(),
                 context,
             )?;
-            stop_hubs(cluster, slice::from_ref(hub))?;
         }
+        stop_hubs(cluster, draining.as_slice())?;
+        wait_until_serving(cluster, local_hub.as_slice(), spawned_hubs, context)?;
         cluster.save_listed_hubs(members)
     }
 

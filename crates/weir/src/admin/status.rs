@@ -4,11 +4,14 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use serde::Serialize;
-use weir_api::ApiResult;
+use weir_api::{ApiError, ApiResult, ErrorCode};
+use weir_consensus::{ConsensusStatus, MAX_VOTER_COUNT, Role};
+use weir_node::RecentRequests;
 use weir_os::threads::map_on_threads;
 use weir_sync::{HubAddress, NodeState};
 
 use super::directory::ClusterDirectory;
+use super::group_report::GroupReport;
 use super::membership::connect_as_admin;
 use super::process::{HubProcess, find_hub_process};
 use crate::output::{escape_local_path, format_variant};
@@ -21,6 +24,7 @@ pub(super) const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug, Serialize)]
 pub struct ClusterStatus {
     pub hubs: Vec<HubReport>,
+    pub consensus: GroupReport,
     /// The file to pass to `weir clone`.
     pub client_config: String,
 }
@@ -40,6 +44,13 @@ pub struct HubReport {
     pub config: String,
     /// `None` if the configuration is no longer in the cluster's directory.
     pub data_directory: Option<String>,
+    /// The hub's view of the group that orders landings, if it answered.
+    pub consensus: Option<ConsensusStatus>,
+    /// The peers that a recovering hub waits for (I9).
+    #[serde(skip)]
+    pub awaited_peers: Vec<String>,
+    #[serde(skip)]
+    pub recent_landings: RecentRequests,
 }
 
 /// A hub's state as seen from outside.
@@ -58,14 +69,73 @@ pub enum HubState {
 impl ClusterStatus {
     /// Asks every hub of `cluster`, concurrently.
     pub(super) fn collect(cluster: &ClusterDirectory) -> ApiResult<Self> {
-        let hubs = map_hubs(cluster.get_hubs(), |hub| report_hub(cluster, hub));
+        Self::collect_from(cluster, cluster.get_hubs())
+    }
+
+    pub(super) fn collect_from(cluster: &ClusterDirectory, hubs: &[HubAddress]) -> ApiResult<Self> {
+        let reports = map_hubs(hubs, |hub| report_hub(cluster, hub));
+        let hubs: Vec<_> = reports.into_iter().collect::<ApiResult<_>>()?;
         Ok(Self {
-            hubs: hubs.into_iter().collect::<ApiResult<_>>()?,
+            consensus: GroupReport::new(&hubs),
+            hubs,
             client_config: escape_local_path(&cluster.get_client_config_path()),
         })
     }
 
-    /// Formats one line for each hub.
+    /// Returns the view of the consensus group of each hub that answered.
+    pub(super) fn list_groups(&self) -> impl Iterator<Item = &ConsensusStatus> {
+        self.hubs.iter().filter_map(|hub| hub.consensus.as_ref())
+    }
+
+    /// Returns the name of the leader, or else of any hub that answered.
+    pub(super) fn choose_hub(&self) -> ApiResult<&String> {
+        let answering_hub = self.hubs.iter().find(|hub| hub.consensus.is_some());
+        let name = self
+            .consensus
+            .leader
+            .as_ref()
+            .or(answering_hub.map(|hub| &hub.name));
+        name.ok_or_else(|| {
+            ApiError::new(ErrorCode::Unavailable, "no hub answers")
+                .with_hint("run `weir cluster status`, and start the hubs")
+        })
+    }
+
+    /// Describes the hubs that do not serve, if there are any.
+    pub(super) fn describe_absent_hubs(&self) -> Option<String> {
+        let absent_hubs = self
+            .hubs
+            .iter()
+            .filter(|hub| hub.state != HubState::Reported(NodeState::Serving));
+        absent_hubs
+            .map(HubReport::describe_state)
+            .reduce(|text, state| format!("{text}, {state}"))
+    }
+
+    /// Says what the consensus group has yet to do with the hubs that serve, if anything.
+    pub(super) fn describe_instability(&self) -> Option<String> {
+        if self.consensus.leader.is_none() {
+            return Some(self.consensus.describe_outage());
+        }
+        let voters = &self.consensus.voters;
+        for hub in &self.hubs {
+            let (HubState::Reported(NodeState::Serving), Some(group)) = (hub.state, &hub.consensus)
+            else {
+                continue;
+            };
+            if !group.has_reached_bound || group.leader != self.consensus.leader {
+                return Some(format!("{} has not caught up with the leader", hub.name));
+            }
+            let awaits_promotion = group.role == Role::Learner
+                && (voters.len() < MAX_VOTER_COUNT || voters.contains(&hub.name));
+            if awaits_promotion || group.is_reconfiguring || group.voters != *voters {
+                return Some("the voters are changing".to_owned());
+            }
+        }
+        None
+    }
+
+    /// Formats one line for each hub, and one for the consensus group if any hub answered.
     pub(super) fn format_table(&self) -> String {
         let name_width = self
             .hubs
@@ -90,7 +160,11 @@ impl ClusterStatus {
                 hub.api_url
             )
         };
-        self.hubs.iter().map(format_line).collect()
+        let mut table: String = self.hubs.iter().map(format_line).collect();
+        if self.list_groups().next().is_some() {
+            table += &self.consensus.format_line();
+        }
+        table
     }
 }
 
@@ -121,28 +195,37 @@ pub(super) fn report_hub(cluster: &ClusterDirectory, hub: &HubAddress) -> ApiRes
     let is_loopback = config
         .as_ref()
         .is_some_and(|config| config.listen.ip().is_loopback());
-    let (state, detail, backlog_batch_count) = if is_loopback && process.is_none() {
-        (HubState::Stopped, None, None)
-    } else {
-        match connect_as_admin(cluster, hub).and_then(|client| client.get_status()) {
-            Ok(status) => (
-                HubState::Reported(status.node.state),
-                status.node.detail,
-                Some(status.node.backlog_batch_count),
-            ),
-            Err(error) => (HubState::Unreachable, Some(error.message), None),
-        }
-    };
-    Ok(HubReport {
+    let mut report = HubReport {
         name: hub.name.clone(),
-        state,
-        detail,
-        backlog_batch_count,
+        state: HubState::Stopped,
+        detail: None,
+        backlog_batch_count: None,
         pid: process
             .and_then(HubProcess::get_pid)
             .map(|pid| pid.as_raw_pid()),
         api_url: format!("https://{}", hub.address),
         config: escape_local_path(&cluster.get_hub_config_path(&hub.name)),
         data_directory: config.map(|config| escape_local_path(&config.data_directory)),
-    })
+        consensus: None,
+        awaited_peers: Vec::new(),
+        recent_landings: RecentRequests::default(),
+    };
+    if is_loopback && process.is_none() {
+        return Ok(report);
+    }
+    match connect_as_admin(cluster, hub).and_then(|client| client.get_status()) {
+        Ok(status) => {
+            report.state = HubState::Reported(status.node.state);
+            report.detail = status.node.detail;
+            report.backlog_batch_count = Some(status.node.backlog_batch_count);
+            report.consensus = status.node.consensus;
+            report.awaited_peers = status.node.waiting_for;
+            report.recent_landings = status.recent_landings;
+        }
+        Err(error) => {
+            report.state = HubState::Unreachable;
+            report.detail = Some(error.message);
+        }
+    }
+    Ok(report)
 }

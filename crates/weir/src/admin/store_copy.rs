@@ -6,11 +6,13 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use weir_api::{ApiError, ApiResult, ErrorCode};
-use weir_node::IoContext;
+use weir_node::{IoContext, TIP_LOG_DIRECTORY};
+use weir_os::files::create_directory;
 use weir_store::INCOMPLETE_RESTORE_NAME;
 use weir_store::disk::{Disk, FileDisk};
 
@@ -33,7 +35,9 @@ impl StoreCopy {
         let source_files = list_files(source)?;
         let mut existing_files = list_files(destination)?;
         let has_marker = existing_files.remove(INCOMPLETE_RESTORE_NAME).is_some();
-        if !has_marker && !existing_files.is_empty() && existing_files != source_files {
+        let is_empty = existing_files.is_empty();
+        existing_files.remove(TIP_LOG_DIRECTORY);
+        if !has_marker && !is_empty && existing_files != source_files {
             return Err(create_not_empty_error(destination));
         }
         let disk = FileDisk::open(destination)?;
@@ -75,6 +79,17 @@ impl StoreCopy {
         io::copy(&mut File::open(self.source.join(name))?, &mut file)?;
         file.sync_all()?;
         file.set_modified(modification_time)
+    }
+
+    /// Lets the hubs rebuild their consensus group from the copy's tips, if none of them has a tip log.
+    pub(super) fn mark_restored(destination: &Path) -> io::Result<()> {
+        let directory = destination.join(TIP_LOG_DIRECTORY);
+        create_directory(&directory, 0o700)?;
+        if rustix::process::geteuid().is_root() {
+            let owner = fs::metadata(destination)?;
+            lchown(&directory, Some(owner.uid()), Some(owner.gid()))?;
+        }
+        weir_consensus::mark_restored(&FileDisk::open(directory)?)
     }
 
     /// Lets a node open the copy.

@@ -5,6 +5,7 @@ use weir_lib::operations::branch::ListBranchesRequest;
 use weir_lib::text::{escape_text, format_count};
 use weir_lib::{ApiResult, ProtectedBranch};
 
+use crate::admin::ProtectionArguments;
 use crate::client::LeafClient;
 use crate::context::Context;
 
@@ -12,16 +13,17 @@ use crate::context::Context;
 pub enum BranchCommand {
     /// List the protected branches, with their tips
     List,
+    /// Give a branch one tip that only landings move; its open heads are landed
+    Protect(ProtectionArguments),
+    /// Let a branch's name mean its newest head again
+    Unprotect(ProtectionArguments),
 }
 
-/// Runs `branch`.
-pub fn run_branch(command: BranchCommand, client: &LeafClient, context: &Context) -> ApiResult<()> {
-    match command {
-        BranchCommand::List => context
-            .print_output(&client.run(&ListBranchesRequest {})?, |list| {
-                list.branches.iter().map(format_branch).collect()
-            }),
-    }
+/// Runs `branch list`.
+pub fn run_list(client: &LeafClient, context: &Context) -> ApiResult<()> {
+    context.print_output(&client.run(&ListBranchesRequest {})?, |list| {
+        list.branches.iter().map(format_branch).collect()
+    })
 }
 
 fn format_branch(branch: &ProtectedBranch) -> String {

@@ -34,6 +34,8 @@ use weir_lib::ApiResult;
 use weir_lib::location::Location;
 pub use weir_lib::operations::get_time_microseconds;
 
+use self::branch::BranchCommand;
+use crate::admin::set_protection;
 use crate::client::LeafClient;
 use crate::context::Context;
 
@@ -98,6 +100,18 @@ pub enum LeafCommand {
 /// Runs `command` on the leaf of the current directory, prints its outcome, and returns the exit
 /// status.
 pub fn run_leaf_command(command: LeafCommand, context: &Context) -> ApiResult<u8> {
+    // These two are administration, and need no leaf.
+    if let LeafCommand::Branch(
+        command @ (BranchCommand::Protect(arguments) | BranchCommand::Unprotect(arguments)),
+    ) = &command
+    {
+        set_protection(
+            arguments,
+            matches!(command, BranchCommand::Protect(_)),
+            context,
+        )?;
+        return Ok(0);
+    }
     let location = Location::find(&context.environment.working_directory)?;
     let client = LeafClient::new(&location, context)?;
     let exit_status = match dispatch_command(command, &client, context) {
@@ -123,7 +137,7 @@ fn dispatch_command(command: LeafCommand, client: &LeafClient, context: &Context
         LeafCommand::Close(arguments) => close::run_close(arguments, client, context),
         LeafCommand::Log(arguments) => log::run_log(arguments, client, context),
         LeafCommand::Show(arguments) => show::run_show(arguments, client, context),
-        LeafCommand::Branch(command) => branch::run_branch(command, client, context),
+        LeafCommand::Branch(_) => branch::run_list(client, context),
         LeafCommand::Heads(arguments) => heads::run_heads(arguments, client, context),
         LeafCommand::Files(arguments) => files::run_files(arguments, client, context),
         LeafCommand::Cat(arguments) => cat::run_cat(arguments, client, context),

@@ -16,6 +16,21 @@ const RULES_PATH: &str = concat!(
 /// name, with their values for 30 minutes in promtool's notation. The rest keep a healthy hub's values.
 const FAULTS: &[(&str, &[(&str, &str)])] = &[
     ("WeirCannotAcknowledge", &[("weir_serving", "0x30")]),
+    ("WeirNoLeader", &[("weir_is_leader", "0x30")]),
+    ("WeirVoterAwaited", &[("weir_peer_awaited", "1x30")]),
+    ("WeirNeedsRebuild", &[("weir_needs_rebuild", "1x30")]),
+    (
+        "WeirSlowLandings",
+        &[(r#"weir_landing_seconds_bucket{le="+Inf"}"#, "100+100x30")],
+    ),
+    (
+        "WeirFrequentElections",
+        &[("weir_consensus_term", "2+1x30")],
+    ),
+    (
+        "WeirTipLogUnwritable",
+        &[("weir_tip_log_unwritable", "1x30")],
+    ),
     ("WeirDigestMismatch", &[("weir_digest_alarm", "1x30")]),
     ("WeirDiskFull", &[("weir_disk_full", "1x30")]),
     ("WeirDiskStalled", &[("weir_stalled", "1x30")]),

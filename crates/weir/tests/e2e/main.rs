@@ -29,5 +29,6 @@ mod stores;
 mod support;
 mod tls;
 mod usage;
+mod voters;
 mod workflow;
 mod working_tree;

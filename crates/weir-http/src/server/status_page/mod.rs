@@ -8,7 +8,8 @@ use weir_api::{
     ApiResult, DeferredQuery, DeferredRecord, HubStatus, LogQuery, ManifestRecord, PageRequest,
     Queries,
 };
-use weir_node::RecentPushes;
+use weir_consensus::ConsensusStatus;
+use weir_node::RecentRequests;
 use weir_sync::NodeState;
 
 use super::context::Context;
@@ -47,7 +48,7 @@ pub async fn get_status_page(State(context): State<Context>) -> HttpResult {
 
 fn render_page(
     status: &HubStatus,
-    recent_pushes: RecentPushes,
+    recent_pushes: RecentRequests,
     deferred: &ApiResult<Vec<DeferredRecord>>,
     manifests: &ApiResult<Vec<ManifestRecord>>,
 ) -> Markup {
@@ -73,6 +74,8 @@ fn render_page(
                     p.bad { "A peer has the same version vector and different manifests. Reconciliation is running." }
                 }
                 (render_figures(status, recent_pushes))
+                h2 { "Landings" }
+                @if let Some(group) = &node.consensus { (render_group(group)) }
                 h2 { "Peers" }
                 section { (render_peers(status)) }
                 h2 { "Deferred manifests" }
@@ -84,7 +87,7 @@ fn render_page(
     }
 }
 
-fn render_figures(status: &HubStatus, recent_pushes: RecentPushes) -> Markup {
+fn render_figures(status: &HubStatus, recent_pushes: RecentRequests) -> Markup {
     let format_bound = |seconds: Option<f64>| {
         seconds.map_or("none".to_owned(), |seconds| {
             format!("≤ {} ms", seconds * 1000.0)
@@ -93,15 +96,17 @@ fn render_figures(status: &HubStatus, recent_pushes: RecentPushes) -> Markup {
     let figures = [
         (
             "Pushes a minute",
-            format!("{:.0}", recent_pushes.pushes_per_second * 60.0),
+            format!("{:.0}", recent_pushes.per_second * 60.0),
+        ),
+        ("Push latency p50", format_bound(recent_pushes.p50_seconds)),
+        ("Push latency p99", format_bound(recent_pushes.p99_seconds)),
+        (
+            "Landings a minute",
+            format!("{:.0}", status.recent_landings.per_second * 60.0),
         ),
         (
-            "Push latency p50",
-            format_bound(recent_pushes.acknowledgement_p50_seconds),
-        ),
-        (
-            "Push latency p99",
-            format_bound(recent_pushes.acknowledgement_p99_seconds),
+            "Landing latency p99",
+            format_bound(status.recent_landings.p99_seconds),
         ),
         ("Clients", status.node.client_count.to_string()),
         (
@@ -116,6 +121,22 @@ fn render_figures(status: &HubStatus, recent_pushes: RecentPushes) -> Markup {
         ("Damaged artifacts", status.damaged_count.to_string()),
     ];
     html! { dl { @for (label, value) in figures { div { dt { (label) } dd { (value) } } } } }
+}
+
+fn render_group(group: &ConsensusStatus) -> Markup {
+    html! {
+        p #consensus {
+            @match &group.leader {
+                Some(leader) => { "The leader is " strong.good { (leader) } ", in term " (group.term) "." },
+                None => strong.bad { "There is no leader, so landings wait." },
+            }
+            " This hub's role: " (group.role.as_str()) "."
+            @if !group.voters.is_empty() { " Voters: " (group.voters.join(", ")) "." }
+            @if !group.awaited_hubs.is_empty() { " It waits for " (group.awaited_hubs.join(", ")) "." }
+            @if group.needs_rebuild { " Too many voters have lost their logs: run " code { "weir cluster rebuild" } "." }
+            @if let Some(error) = &group.flush_error { " It cannot write its tip log: " (error) "." }
+        }
+    }
 }
 
 fn render_peers(status: &HubStatus) -> Markup {

@@ -58,7 +58,8 @@ impl Origin {
 
 /// A landing with all the concurrent requests for it. Retries of a slow merge thus share one.
 struct PendingLanding {
-    key: (Id, String),
+    /// The source and the branch, or `None` for a change of protection.
+    key: Option<(Id, String)>,
     origins: Vec<Origin>,
 }
 
@@ -127,6 +128,16 @@ impl Leading {
                 origin,
                 outcome: None,
             }),
+            BranchRequest::SetProtection {
+                branch,
+                is_protected,
+            } => {
+                let ticket = replica.allocate_number();
+                let origins = vec![origin];
+                self.landings
+                    .insert(ticket, PendingLanding { key: None, origins });
+                self.leader.set_protection(ticket, &branch, is_protected);
+            }
             BranchRequest::Land(request) => {
                 let (hub, source) = (origin.hub.clone(), request.source);
                 self.add_landing(replica, origin, request);
@@ -258,7 +269,7 @@ impl Leading {
         self.landings.insert(
             ticket,
             PendingLanding {
-                key,
+                key: Some(key),
                 origins: vec![origin],
             },
         );
@@ -280,7 +291,9 @@ impl Leading {
                 .landings
                 .remove(&ticket)
                 .expect("a ticket has one answer");
-            self.tickets.remove(&landing.key);
+            if let Some(key) = &landing.key {
+                self.tickets.remove(key);
+            }
             for origin in landing.origins {
                 match &mut result {
                     Err(error) => origin.answer(replica, mesh, Err(error.clone())),
@@ -351,7 +364,7 @@ impl weir_landing::Host for LandingHost<'_> {
         if let Some(fault) = self.replica.storage.describe_fault() {
             return Err(SyncError::new(ErrorCode::StorageFailure, fault));
         }
-        let origins = self.replica.origins.expect("a hub writes streams");
+        let origins = self.replica.get_origins();
         self.replica.append(
             origins[Lane::Small as usize],
             records,

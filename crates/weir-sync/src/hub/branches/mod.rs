@@ -16,7 +16,9 @@ use rand::Rng;
 use weir_consensus::{Consensus, ConsensusStatus, FlushResult};
 use weir_format::Id;
 use weir_history::History;
-use weir_protocol::{BranchMessage, BranchRecord, BranchRequest, OrderingMessage};
+use weir_protocol::{
+    ADMIN_TOKEN_NAME, BranchMessage, BranchRecord, BranchRequest, OrderingMessage,
+};
 use weir_store::disk::Disk;
 use weir_store::{LogPosition, Store, StoreError};
 
@@ -25,6 +27,7 @@ use self::forwarder::{Caller, Forwarder};
 use self::leading::{Leading, Origin};
 use self::mesh::Mesh;
 use self::sources::SourceWatches;
+use super::quotas::get_token_name;
 use crate::job::Output;
 use crate::replica::{Replica, Role};
 use crate::tips::TipTable;
@@ -157,6 +160,14 @@ impl Branches {
                     let error =
                         SyncError::new(ErrorCode::PermissionDenied, "the token is read-only");
                     caller.reply(replica, Err(error));
+                } else if matches!(request, BranchRequest::SetProtection { .. })
+                    && get_token_name(&replica.connections[&id].name) != ADMIN_TOKEN_NAME
+                {
+                    let message = "only the administrator's token can change a branch's protection";
+                    caller.reply(
+                        replica,
+                        Err(SyncError::new(ErrorCode::PermissionDenied, message)),
+                    );
                 } else {
                     self.forwarder.add_request(replica, caller, request);
                 }
@@ -224,6 +235,8 @@ impl Branches {
         let is_flush_stalled = self.probe_flush(replica);
         self.consensus
             .set_serving(is_serving && !is_stopping && !is_flush_stalled);
+        self.consensus
+            .set_recovered(replica.get_state() != NodeState::Recovering);
         self.consensus.set_unix_time(replica.unix_time);
         self.watches.remove_expired(replica.now);
         loop {

@@ -1,0 +1,248 @@
+//! Administration of the group that orders landings: waiting for it, asking its leader, and rebuilding it.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use weir_api::{ApiError, ApiResult, ErrorCode};
+use weir_consensus::{ConsensusStatus, MIN_VOTER_COUNT, Role};
+use weir_node::NodeError;
+use weir_protocol::{BranchRequest, BranchResponse};
+use weir_sync::{AdminChange, HubAddress, Membership, Removal};
+
+use super::cluster::CONTINUE_HINT;
+use super::directory::ClusterDirectory;
+use super::membership::{ClusterView, call_any_hub, publish_changes};
+use super::status::ClusterStatus;
+use crate::context::Context;
+
+/// How long a command that has done its work waits for the group to settle.
+const SETTLING_TIMEOUT: Duration = Duration::from_secs(5);
+/// A group that confirms no read for this long has no majority. It is longer than an election, and than the time for
+/// which a hub with an intact disk waits for an absent peer (I9).
+const MAJORITY_TIMEOUT: Duration = Duration::from_secs(3);
+/// Each poll costs every hub a TLS handshake.
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+/// How a dead hub leaves the group.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum VoterRemoval {
+    /// The group commits the change of voters, and then the hub is revoked.
+    Commit,
+    /// The hub is revoked at once, which waives its report (I12).
+    Revoke,
+    /// The hub is revoked and the group is rebuilt, because another hub has lost data too.
+    Rebuild,
+}
+
+/// Polls `hubs` until `condition` holds or `timeout` has passed, and returns the last status.
+fn poll_status(
+    cluster: &ClusterDirectory,
+    hubs: &[HubAddress],
+    timeout: Duration,
+    condition: impl Fn(&ClusterStatus) -> bool,
+) -> ApiResult<ClusterStatus> {
+    let deadline = Instant::now() + timeout;
+    loop {
+        let status = ClusterStatus::collect_from(cluster, hubs)?;
+        if condition(&status) || Instant::now() >= deadline {
+            return Ok(status);
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// Waits a few seconds for a leader that every running hub follows, and prints a notice if there is none.
+pub(super) fn wait_for_leader(
+    cluster: &ClusterDirectory,
+    context: &Context,
+) -> ApiResult<ClusterStatus> {
+    let timeout = SETTLING_TIMEOUT.min(context.get_timeout());
+    let status = poll_status(cluster, cluster.get_hubs(), timeout, |status| {
+        status.describe_instability().is_none()
+    })?;
+    if status.consensus.leader.is_none() {
+        context.print_notice(&format!(
+            "Landings wait, and pushes do not: {}",
+            status.consensus.describe_outage()
+        ));
+    }
+    Ok(status)
+}
+
+/// `weir cluster wait`: returns once any one hub may be stopped.
+pub(super) fn wait_until_stable(
+    cluster: &ClusterDirectory,
+    context: &Context,
+) -> ApiResult<ClusterStatus> {
+    let find_obstacle = |status: &ClusterStatus| {
+        status
+            .describe_absent_hubs()
+            .or_else(|| status.describe_instability())
+    };
+    let status = poll_status(
+        cluster,
+        cluster.get_hubs(),
+        context.get_timeout(),
+        |status| find_obstacle(status).is_none(),
+    )?;
+    match find_obstacle(&status) {
+        None => Ok(status),
+        Some(obstacle) => Err(
+            ApiError::new(ErrorCode::Timeout, format!("timed out: {obstacle}"))
+                .with_hint(CONTINUE_HINT),
+        ),
+    }
+}
+
+/// Sends `request` to every hub as the administrator, and returns the first answer from a leader.
+pub(super) fn ask_leader(
+    cluster: &ClusterDirectory,
+    hubs: &[HubAddress],
+    request: &BranchRequest,
+    timeout: Duration,
+) -> Result<BranchResponse, NodeError> {
+    call_any_hub(&cluster.admin.client, hubs, timeout, async |client| {
+        client.ask_leader(request.clone()).await
+    })
+}
+
+fn has_majority(cluster: &ClusterDirectory, context: &Context) -> ApiResult<bool> {
+    match ask_leader(
+        cluster,
+        cluster.get_hubs(),
+        &BranchRequest::ConfirmTips,
+        MAJORITY_TIMEOUT.min(context.get_timeout() / 2),
+    ) {
+        Ok(_) => Ok(true),
+        Err(NodeError::Timeout { .. }) => Ok(false),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// Decides how to remove the hub `name`, which does not answer. Without a majority that needs `force`.
+pub(super) fn plan_voter_removal(
+    cluster: &ClusterDirectory,
+    membership: &Membership,
+    name: &str,
+    force: bool,
+    context: &Context,
+) -> ApiResult<VoterRemoval> {
+    if membership.get_removal(name) == Some(Removal::Revoked) {
+        return Ok(VoterRemoval::Revoke);
+    }
+    if has_majority(cluster, context)? {
+        return Ok(VoterRemoval::Commit);
+    }
+    let status = ClusterStatus::collect(cluster)?;
+    if !status
+        .list_groups()
+        .any(|group| is_required_reporter(group, name))
+    {
+        return Ok(VoterRemoval::Revoke);
+    }
+    if status
+        .hubs
+        .iter()
+        .any(|hub| hub.awaited_peers.iter().any(|peer| peer == name))
+    {
+        return Ok(VoterRemoval::Rebuild);
+    }
+    // Two voters can commit nothing without both, so the intact one replaces a revoked one alone.
+    if force || status.consensus.voters.len() == MIN_VOTER_COUNT {
+        return Ok(VoterRemoval::Revoke);
+    }
+    let message = format!(
+        "the voters cannot commit the removal of {name}: {}",
+        status.consensus.describe_outage()
+    );
+    Err(
+        ApiError::new(ErrorCode::Unavailable, message).with_hint(format!(
+            "start the absent hubs; if {name} is lost permanently, add `--force`"
+        )),
+    )
+}
+
+/// Returns once no restart would wait for the removed hub `name`. With `force` it gives up after a few seconds.
+pub(super) fn wait_until_voter_removed(
+    cluster: &ClusterDirectory,
+    name: &str,
+    members: &[HubAddress],
+    force: bool,
+    context: &Context,
+) -> ApiResult<()> {
+    let is_removed = |status: &ClusterStatus| {
+        let mut voters = status
+            .list_groups()
+            .filter(|group| !matches!(group.role, Role::Joining | Role::Learner));
+        status.list_groups().next().is_some()
+            && voters.all(|group| !is_required_reporter(group, name))
+    };
+    let timeout = if force {
+        SETTLING_TIMEOUT.min(context.get_timeout() / 2)
+    } else {
+        context.get_timeout()
+    };
+    let status = poll_status(cluster, members, timeout, is_removed)?;
+    if force || is_removed(&status) {
+        return Ok(());
+    }
+    let message = format!(
+        "timed out while the voters commit the removal of {name}, which needs a majority of those that remain"
+    );
+    Err(ApiError::new(ErrorCode::Timeout, message).with_hint(
+        "`weir cluster status` gives the cause; then run the same command again, or add `--force`",
+    ))
+}
+
+fn is_required_reporter(group: &ConsensusStatus, name: &str) -> bool {
+    group
+        .required_reporters
+        .iter()
+        .any(|reporter| reporter == name)
+}
+
+/// Returns the change that makes the hubs form a group with a later epoch than any of them knows.
+pub(super) fn make_rebuild_change(
+    cluster: &ClusterDirectory,
+    membership: &Membership,
+) -> ApiResult<AdminChange> {
+    let status = ClusterStatus::collect(cluster)?;
+    let known_epochs = status.list_groups().map(|group| group.known_epoch);
+    let known_epoch = known_epochs.fold(membership.get_min_epoch(), u64::max);
+    let unix_milliseconds = jiff::Timestamp::now().as_millisecond().unsigned_abs();
+    Ok(AdminChange::RebuildGroup {
+        min_epoch: unix_milliseconds.max(known_epoch + 1),
+    })
+}
+
+/// `weir cluster rebuild`. Without `force` it leaves a group that has a majority alone, so it can be repeated.
+pub(super) fn rebuild_group(
+    path: &Path,
+    force: bool,
+    context: &Context,
+) -> ApiResult<ClusterStatus> {
+    let cluster = ClusterDirectory::open_locked(path, context)?;
+    let view = ClusterView::fetch(&cluster)?;
+    if !force && has_majority(&cluster, context)? {
+        context.print_notice("The voters have a leader, so nothing was rebuilt");
+        return ClusterStatus::collect(&cluster);
+    }
+    let mut peers = view.membership.list_peers();
+    if let Some(absent) = peers.find(|peer| !view.states.contains_key(&peer.name)) {
+        let name = absent.name;
+        let message = format!("{name} does not answer, and may hold landings that the others lack");
+        return Err(
+            ApiError::new(ErrorCode::Unavailable, message).with_hint(format!(
+                "start it; if it is lost permanently, run `weir cluster remove-hub {name} --force`"
+            )),
+        );
+    }
+    let change = make_rebuild_change(&cluster, &view.membership)?;
+    publish_changes(
+        &cluster,
+        &cluster.list_members(&view.membership),
+        &[change],
+        context,
+    )?;
+    wait_until_stable(&cluster, context)
+}
