@@ -98,7 +98,7 @@ fn demo_passes_its_checks_and_leaves_nothing_behind() {
         .env("TMPDIR", directory.path())
         .run()
         .expect_json();
-    assert_eq!(document["checks"].as_array().unwrap().len(), 9);
+    assert_eq!(document["checks"].as_array().unwrap().len(), 10);
     assert_eq!(std::fs::read_dir(directory.path()).unwrap().count(), 0);
 }
 
