@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use weir_format::Id;
 use weir_format::path::is_within;
 
-use super::branch::{check_branch_choice, check_new_name};
+use super::branch::{check_branch_choice, check_branch_name};
 use super::history::load_merge_bases;
 use super::new_directory::is_incomplete;
 use super::outcome::{CommitOutcome, CommitResult};
@@ -40,10 +40,7 @@ impl Operation for PreviewCommitRequest {
     fn run(&self, session: &Session, context: &Context) -> ApiResult<CommitPreview> {
         let request = &self.0;
         if let Some(branch) = &request.branch {
-            weir_format::validate_branch(branch)?;
-            if session.leaf.queries.find_branch_head(branch)?.is_none() {
-                check_new_name(branch)?;
-            }
+            check_branch_name(branch, session)?;
         }
         let paths = session.to_tree_paths(&request.paths, context)?;
         let allowed_paths = session.convert_paths(&request.allowed_paths, context)?;

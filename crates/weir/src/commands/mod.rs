@@ -69,8 +69,8 @@ pub enum LeafCommand {
     Log(log::LogArguments),
     /// Print a revision's whole message and its changes
     Show(show::ShowArguments),
-    /// List the heads; a protected branch has its tip first
-    #[command(visible_alias = "leaves")]
+    /// List the heads, with the tip of a protected branch first; also named `leaves`
+    #[command(alias = "leaves")]
     Heads(heads::HeadsArguments),
     /// Operate on protected branches
     #[command(subcommand)]
