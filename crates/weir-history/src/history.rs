@@ -97,9 +97,15 @@ impl History {
         let mut layers = Vec::new();
         let mut next_id = id.into();
         while let Some(id) = next_id {
-            let manifest = self.read_layer(id)?;
-            next_id = manifest.header().baseline;
-            layers.push(manifest);
+            let layer = self.read_layer(id)?;
+            next_id = layer.header().baseline;
+            layers.push(layer);
+            // Most of a chain is cached, and many threads load trees at once.
+            let mut cache = self.cache.lock();
+            while let Some(layer) = next_id.and_then(|id| cache.manifests.get(&id)) {
+                next_id = layer.header().baseline;
+                layers.push(layer.clone());
+            }
         }
         Ok(Tree::from_layers(layers))
     }
