@@ -2,11 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use clap::{Parser, ValueEnum};
 use rayon::prelude::*;
-use weir_sim::{Report, Scenario, ScenarioProfile, Statistics, list_crash_scenarios, run_scenario};
+use weir_sim::{
+    Check, Report, Scenario, ScenarioProfile, Statistics, list_crash_scenarios, run_scenario,
+};
 
 /// Runs weir's store and replication code over a simulated network and disk, and checks P1 to P6.
 #[derive(Parser)]
@@ -20,6 +23,9 @@ enum Command {
         /// Draws only scenarios of one kind
         #[arg(long, value_enum, default_value_t)]
         profile: ScenarioProfile,
+        /// Starts no further seed after a violation of this check
+        #[arg(long, value_enum)]
+        stop_at: Vec<Check>,
     },
     /// Crashes each node at each write and fsync of short storms, with and without power loss
     Crashes {
@@ -46,8 +52,7 @@ struct Summary {
     statistics: Statistics,
     /// The virtual time that each passing run took to converge, with its arguments of `replay`.
     convergence_times: Vec<(Duration, String)>,
-    /// The arguments of `replay` for each failed run, with its report.
-    failures: Vec<(String, Report)>,
+    violation_counts: BTreeMap<Check, u64>,
 }
 
 impl Summary {
@@ -55,7 +60,13 @@ impl Summary {
         self.run_count += 1;
         self.statistics.merge(&report.statistics);
         match report.violation {
-            Some(_) => self.failures.push((replay_arguments, report)),
+            Some(violation) => {
+                println!(
+                    "replay {replay_arguments}: at {:.3?}: {violation}",
+                    report.end_time
+                );
+                *self.violation_counts.entry(violation.check).or_default() += 1;
+            }
             None => self
                 .convergence_times
                 .push((report.convergence_time, replay_arguments)),
@@ -67,23 +78,13 @@ impl Summary {
         self.run_count += other.run_count;
         self.statistics.merge(&other.statistics);
         self.convergence_times.extend(other.convergence_times);
-        self.failures.extend(other.failures);
+        for (check, count) in other.violation_counts {
+            *self.violation_counts.entry(check).or_default() += count;
+        }
         self
     }
 
     fn print(&mut self) {
-        let mut counts = BTreeMap::new();
-        for (replay_arguments, report) in &self.failures {
-            let violation = report
-                .violation
-                .as_ref()
-                .expect("a failure has a violation");
-            *counts.entry(violation.check).or_insert(0) += 1;
-            println!(
-                "replay {replay_arguments}: at {:.3?}: {violation}",
-                report.end_time
-            );
-        }
         for (name, count) in &self.statistics.0 {
             println!("{count:>12} {name}");
         }
@@ -100,16 +101,32 @@ impl Summary {
             println!("virtual time to converge: {}", percentiles.join(", "));
         }
         println!(
-            "{} runs, {} violations {counts:?}",
+            "{} runs, {} violations {:?}",
             self.run_count,
-            self.failures.len()
+            self.violation_counts.values().sum::<u64>(),
+            self.violation_counts
         );
     }
 }
 
-fn summarize_runs(scenarios: impl ParallelIterator<Item = (String, Scenario)>) -> Summary {
+fn summarize_runs(
+    stopping_checks: &[Check],
+    scenarios: impl ParallelIterator<Item = (String, Scenario)>,
+) -> Summary {
+    let is_stopped = AtomicBool::new(false);
     let reports = scenarios
-        .map(|(replay_arguments, scenario)| (replay_arguments, run_scenario(&scenario, false)));
+        .take_any_while(|_| !is_stopped.load(Ordering::Relaxed))
+        .map(|(replay_arguments, scenario)| {
+            let report = run_scenario(&scenario, false);
+            if report
+                .violation
+                .as_ref()
+                .is_some_and(|violation| stopping_checks.contains(&violation.check))
+            {
+                is_stopped.store(true, Ordering::Relaxed);
+            }
+            (replay_arguments, report)
+        });
     reports
         .fold(Summary::default, Summary::add_report)
         .reduce(Summary::default, Summary::merge)
@@ -132,20 +149,25 @@ fn main() -> ExitCode {
             first_seed,
             count,
             profile,
+            stop_at,
         } => {
             let seeds = (first_seed..first_seed.saturating_add(count)).into_par_iter();
-            summarize_runs(seeds.map(|seed| {
-                (
-                    format_replay_arguments(seed, profile),
-                    Scenario::from_profile_seed(seed, profile),
-                )
-            }))
+            summarize_runs(
+                &stop_at,
+                seeds.map(|seed| {
+                    (
+                        format_replay_arguments(seed, profile),
+                        Scenario::from_profile_seed(seed, profile),
+                    )
+                }),
+            )
         }
         Command::Crashes { first_seed, count } => {
             let seeds = (first_seed..first_seed.saturating_add(count)).into_par_iter();
             let scenarios =
                 seeds.flat_map(|seed| list_crash_scenarios(seed).into_par_iter().enumerate());
             summarize_runs(
+                &[],
                 scenarios.map(|(index, run)| (format!("{} --crash-index {index}", run.seed), run)),
             )
         }
@@ -171,5 +193,5 @@ fn main() -> ExitCode {
     };
     summary.print();
     eprintln!("{:.1?} of wall time", start.elapsed());
-    ExitCode::from(u8::from(!summary.failures.is_empty()))
+    ExitCode::from(u8::from(!summary.violation_counts.is_empty()))
 }

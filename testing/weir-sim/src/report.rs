@@ -6,7 +6,7 @@ use std::fmt;
 use weir_sync::Time;
 
 /// The property that a run violated.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Check {
     /// An acknowledged artifact is durable on two hubs.
     P1,
