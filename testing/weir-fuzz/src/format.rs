@@ -24,7 +24,7 @@ fn create_edited_content() -> Vec<u8> {
 }
 
 /// An accepted manifest or chunk list has one encoding, and a manifest's paths stay inside a working tree.
-pub fn check_manifest(input: &[u8]) -> bool {
+pub(crate) fn check_manifest(input: &[u8]) -> bool {
     let bytes = Bytes::copy_from_slice(input);
     if let Ok(chunk_list) = ChunkList::parse(bytes.clone()) {
         assert_eq!(
@@ -69,7 +69,7 @@ pub fn check_manifest(input: &[u8]) -> bool {
 }
 
 /// Valid inputs of [`check_manifest`].
-pub fn create_manifest_seeds() -> Vec<Vec<u8>> {
+pub(crate) fn create_manifest_seeds() -> Vec<Vec<u8>> {
     let ids = [1, 2, 3].map(|byte| Id([byte; 32]));
     let create_entry = |path, mode, content| Entry {
         path,
@@ -118,7 +118,7 @@ pub fn create_manifest_seeds() -> Vec<Vec<u8>> {
 }
 
 /// Accepted records have one encoding, and decode only to content of the declared length and id.
-pub fn check_records(input: &[u8]) -> bool {
+pub(crate) fn check_records(input: &[u8]) -> bool {
     let Ok(records) = parse_records(Bytes::copy_from_slice(input)) else {
         return false;
     };
@@ -141,7 +141,7 @@ pub fn check_records(input: &[u8]) -> bool {
 }
 
 /// Valid inputs of [`check_records`], in every encoding.
-pub fn create_record_seeds() -> Vec<Vec<u8>> {
+pub(crate) fn create_record_seeds() -> Vec<Vec<u8>> {
     let records = create_records();
     let singles = records
         .iter()
@@ -169,7 +169,7 @@ pub(crate) fn create_records() -> Vec<Record> {
 
 /// `input` is a two-byte target length and a delta. An accepted delta yields that length, and any bytes survive
 /// being encoded as a delta.
-pub fn check_delta(input: &[u8]) -> bool {
+pub(crate) fn check_delta(input: &[u8]) -> bool {
     let (base, target) = input.split_at(input.len() / 2);
     assert_eq!(
         apply_delta(base, &encode_delta(base, target), target.len()).as_deref(),
@@ -196,7 +196,7 @@ pub fn check_delta(input: &[u8]) -> bool {
 }
 
 /// Valid inputs of [`check_delta`].
-pub fn create_delta_seeds() -> Vec<Vec<u8>> {
+pub(crate) fn create_delta_seeds() -> Vec<Vec<u8>> {
     let base = create_base_content();
     let rotated = [&base[400..], b"inserted", &base[..400]].concat();
     [create_edited_content(), rotated, b"unrelated".to_vec()]

@@ -1,7 +1,11 @@
 //! Properties and seed inputs of weir's parsers. The libFuzzer targets in fuzz/ and this crate's seeded mutation
 //! test run the same checks.
 
+#![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
+
+mod consensus;
 mod format;
+mod merge;
 mod wire;
 
 /// A parser under test.
@@ -38,5 +42,38 @@ pub const WIRE: Target = Target {
     check: wire::check_message,
     create_seeds: wire::create_message_seeds,
 };
+/// Payloads of consensus messages.
+pub const CONSENSUS: Target = Target {
+    name: "consensus",
+    check: consensus::check_message,
+    create_seeds: consensus::create_message_seeds,
+};
+/// The file of the tip log.
+pub const TIP_LOG: Target = Target {
+    name: "tip-log",
+    check: consensus::check_log,
+    create_seeds: consensus::create_log_seeds,
+};
+/// The header extension in which a merge records its edits.
+pub const MERGE_RECORD: Target = Target {
+    name: "merge-record",
+    check: merge::check_merge_record,
+    create_seeds: merge::create_merge_record_seeds,
+};
+/// `.gitattributes` files.
+pub const ATTRIBUTES: Target = Target {
+    name: "attributes",
+    check: merge::check_attributes,
+    create_seeds: merge::create_attribute_seeds,
+};
 /// Every target.
-pub const TARGETS: [Target; 4] = [MANIFEST, RECORD, DELTA, WIRE];
+pub const TARGETS: [Target; 8] = [
+    MANIFEST,
+    RECORD,
+    DELTA,
+    WIRE,
+    CONSENSUS,
+    TIP_LOG,
+    MERGE_RECORD,
+    ATTRIBUTES,
+];

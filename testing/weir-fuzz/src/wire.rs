@@ -4,16 +4,18 @@ use bytes::Bytes;
 use weir_format::{
     Batch, Id, Lane, Origin, Reference, VersionVector, encode_records, parse_records,
 };
-use weir_sync::{
-    AdminChange, BatchHash, BatchIdentity, Capabilities, Condition, Digest, ErrorCode,
-    FRAME_HEADER_BYTES, Hello, HubAddress, Message, NodeState, PeerState, Progress, SyncError,
-    Welcome, parse_frame_header,
+use weir_protocol::{
+    AdminChange, BatchHash, BatchIdentity, BranchMessage, BranchRecord, BranchRequest,
+    BranchResponse, BranchRule, BranchState, Capabilities, Condition, Digest, ErrorCode,
+    FRAME_HEADER_BYTES, Hello, HubAddress, LandingConflict, LandingOutcome, LandingRequest,
+    Listing, ListingQuery, Message, NodeState, PeerState, Progress, RefusalReason, SyncError,
+    TipPosition, Welcome, parse_frame_header,
 };
 
 use crate::format::create_records;
 
 /// `input` is a frame body. An accepted message survives encoding, in a frame whose header has its length.
-pub fn check_message(input: &[u8]) -> bool {
+pub(crate) fn check_message(input: &[u8]) -> bool {
     let Ok(message) = Message::decode(&Bytes::copy_from_slice(input)) else {
         return false;
     };
@@ -36,7 +38,7 @@ pub fn check_message(input: &[u8]) -> bool {
 }
 
 /// Valid inputs of [`check_message`]. Mutations of the tag byte reach the messages with simple fields.
-pub fn create_message_seeds() -> Vec<Vec<u8>> {
+pub(crate) fn create_message_seeds() -> Vec<Vec<u8>> {
     let (id, name) = (Id([7; 32]), "hub-1".to_owned());
     let origins = [Lane::Small, Lane::Bulk].map(|lane| Origin::from_random(42, lane));
     let vector: VersionVector = origins.into_iter().zip([1, 300]).collect();
@@ -104,7 +106,104 @@ pub fn create_message_seeds() -> Vec<Vec<u8>> {
         Message::HubChanges(vec![AdminChange::AddHub { hub, generation: 1 }]),
     ];
     messages
-        .iter()
+        .into_iter()
+        .chain(create_branch_messages(id))
+        .chain(create_listing_messages(id))
         .map(|message| message.encode()[FRAME_HEADER_BYTES..].to_vec())
         .collect()
+}
+
+fn create_branch_messages(id: Id) -> impl Iterator<Item = Message> {
+    let record = BranchRecord {
+        branch: "main".to_owned(),
+        position: TipPosition {
+            epoch: 1_800_000_000,
+            index: 300,
+        },
+        state: BranchState::Tip(id),
+    };
+    let request = BranchRequest::Land(LandingRequest {
+        source: id,
+        branch: record.branch.clone(),
+        message: Some("Land".to_owned()),
+    });
+    let conflicts = vec![LandingConflict {
+        path: b"a/b".to_vec(),
+        kind: "content".to_owned(),
+    }];
+    let outcomes = [
+        LandingOutcome::Landed {
+            id,
+            already_landed: true,
+            record: record.clone(),
+        },
+        LandingOutcome::Conflicted {
+            conflicts,
+            record: record.clone(),
+        },
+        LandingOutcome::Refused {
+            reason: RefusalReason::UnknownBranch,
+            message: "unknown".to_owned(),
+        },
+    ];
+    let responses = outcomes
+        .map(BranchResponse::Landing)
+        .into_iter()
+        .chain([BranchResponse::ConfirmedTips(vec![record.clone()])]);
+    responses
+        .map(|response| BranchMessage::Response {
+            request_id: 1,
+            response,
+        })
+        .chain([
+            BranchMessage::Request {
+                request_id: 1,
+                request,
+            },
+            BranchMessage::Records(vec![record]),
+        ])
+        .map(Message::Branch)
+}
+
+fn create_listing_messages(id: Id) -> impl Iterator<Item = Message> {
+    let rules = vec![BranchRule {
+        pattern: "task-*".to_owned(),
+        depth: 2,
+    }];
+    let queries = [
+        ListingQuery::Heads {
+            rules: rules.clone(),
+            after: Some(id),
+        },
+        ListingQuery::Timeline {
+            rules,
+            cursor: 300,
+            should_wait: true,
+            unchecked_heads: vec![id],
+        },
+        ListingQuery::Branch {
+            branch: "main".to_owned(),
+            unchecked_heads: vec![id],
+        },
+        ListingQuery::Ancestors {
+            roots: vec![(id, 3)],
+            limit: 100,
+        },
+        ListingQuery::MergeBases([id; 2]),
+    ];
+    let listing = Listing {
+        entries: vec![(id, 1)],
+        retired_heads: vec![id],
+        ..Listing::default()
+    };
+    queries
+        .into_iter()
+        .map(|query| Message::List {
+            request_id: 1,
+            query,
+        })
+        .chain([Message::Listing {
+            request_id: 1,
+            listing,
+        }])
 }

@@ -27,15 +27,22 @@ fn mutate_input(input: &mut Vec<u8>, seeds: &[Vec<u8>], random: &mut ChaCha8Rng)
     let end = input.len().min(start + random.random_range(0..4));
     let fragment = *FRAGMENTS.choose(random).unwrap();
     match random.random_range(0..5) {
-        0 => input[start..end]
-            .iter_mut()
-            .for_each(|byte| *byte ^= 1 << random.random_range(0..8)),
-        1 => input[start..]
-            .iter_mut()
-            .zip(fragment)
-            .for_each(|(byte, replacement)| *byte = *replacement),
-        2 => drop(input.splice(start..end, fragment.iter().copied())),
-        3 => drop(input.drain(start..end)),
+        0 => {
+            for byte in &mut input[start..end] {
+                *byte ^= 1 << random.random_range(0..8);
+            }
+        }
+        1 => {
+            for (byte, replacement) in input[start..].iter_mut().zip(fragment) {
+                *byte = *replacement;
+            }
+        }
+        2 => {
+            input.splice(start..end, fragment.iter().copied());
+        }
+        3 => {
+            input.drain(start..end);
+        }
         _ => {
             let other = seeds.choose(random).unwrap();
             input.splice(
