@@ -102,40 +102,31 @@ impl Repository {
 /// `input` is the record of a merge that is one of two bases of a later merge. That merge succeeds, and takes a file
 /// that one side added since. An input counts as accepted if it changes nothing else, as a true or invalid one must not.
 pub(crate) fn check_merge_record(input: &[u8]) -> bool {
-    let merge_descendants = |record| {
-        let repository = Repository::new();
-        let sides = repository.commit_conflicting_sides();
-        let bases = [
-            repository.commit(&sides, &[(TEXT_PATH, b"a\nboth\nc\nd\nf\n")], record),
-            repository.commit(&sides[..1], &[("other", b"edited\n")], None),
-        ];
-        let ours = repository.commit(
-            &bases,
-            &[(TEXT_PATH, b"a\nours\nc\nd\nf\n"), ("other", b"ours\n")],
-            None,
-        );
-        let theirs = repository.commit(&bases, &[("other", b"edited\n")], None);
-        let theirs = repository.commit(
-            &[theirs],
-            &[("added", b"added\n"), (TEXT_PATH, b"a\nboth\nc\nd\ng\n")],
-            None,
-        );
-        let merge = repository.merge(ours, theirs);
-        assert_eq!(
-            repository.read_change(&merge, "added").as_deref(),
-            Some(&b"added\n"[..])
-        );
-        (repository.read_change(&merge, TEXT_PATH), merge.conflicts)
-    };
-    merge_descendants(Some(input)) == (Some(b"a\nours\nc\nd\ng\n".to_vec()), Vec::new())
+    let repository = Repository::new();
+    let sides = repository.commit_conflicting_sides();
+    let bases = [
+        repository.commit(&sides, &[(TEXT_PATH, b"a\nboth\nc\nd\ng\n")], Some(input)),
+        repository.commit(&sides, &[(TEXT_PATH, b"a\nboth\nc\nd\nf\n")], None),
+    ];
+    let ours = repository.commit(&bases, &[(TEXT_PATH, b"a\nours\nc\nd\ng\n")], None);
+    let theirs = repository.commit(
+        &bases,
+        &[("added", b"added\n"), (TEXT_PATH, b"a\nboth\nc\nd\nh\n")],
+        None,
+    );
+    let merge = repository.merge(ours, theirs);
+    assert_eq!(
+        repository.read_change(&merge, "added").as_deref(),
+        Some(&b"added\n"[..])
+    );
+    (repository.read_change(&merge, TEXT_PATH), merge.conflicts)
+        == (Some(b"a\nours\nc\nd\nh\n".to_vec()), Vec::new())
 }
 
-/// Valid inputs of [`check_merge_record`]: the records of other merges.
+/// Valid inputs of [`check_merge_record`]: the true record, with an edit of another file.
 pub(crate) fn create_merge_record_seeds() -> Vec<Vec<u8>> {
     let repository = Repository::new();
     let sides = repository.commit_conflicting_sides();
-    let conflicted_text = repository.read_change(&repository.merge(sides[0], sides[1]), TEXT_PATH);
-    let conflicted_text = conflicted_text.expect("the sides conflict");
     let read_record = |text: &[u8]| {
         let id = repository.commit(&sides, &[(TEXT_PATH, text), ("other", b"")], None);
         let manifest = repository
@@ -144,10 +135,7 @@ pub(crate) fn create_merge_record_seeds() -> Vec<Vec<u8>> {
             .expect("it was just written");
         manifest.header().extensions[MERGE_EDITS_EXTENSION].clone()
     };
-    vec![
-        read_record(&conflicted_text),
-        read_record(b"a\nboth\nc\nd\nf\n"),
-    ]
+    vec![read_record(b"a\nboth\nc\nd\ng\n")]
 }
 
 /// `input` is a `.gitattributes`. Two appended lines conflict, or are both kept. An input counts as accepted if they are kept.

@@ -8,8 +8,8 @@ use weir_protocol::{
     AdminChange, BatchHash, BatchIdentity, BranchMessage, BranchRecord, BranchRequest,
     BranchResponse, BranchRule, BranchState, Capabilities, Condition, Digest, ErrorCode,
     FRAME_HEADER_BYTES, Hello, HubAddress, LandingConflict, LandingOutcome, LandingRequest,
-    Listing, ListingQuery, Message, NodeState, PeerState, Progress, RefusalReason, SyncError,
-    TipPosition, Welcome, parse_frame_header,
+    Listing, ListingQuery, Message, NodeState, OrderingMessage, PeerState, Progress, RefusalReason,
+    SyncError, TipPosition, Welcome, parse_frame_header,
 };
 
 use crate::format::create_records;
@@ -29,6 +29,11 @@ pub(crate) fn check_message(input: &[u8]) -> bool {
         Ok(body.len())
     );
     assert_eq!(Message::decode(&body).as_ref(), Ok(&message));
+    if let Message::Ordering(body) = &message
+        && let Ok(inner) = OrderingMessage::decode(body)
+    {
+        assert_eq!(OrderingMessage::decode(&inner.encode()), Ok(inner));
+    }
     if let Some(bytes) = message.get_records()
         && let Ok(records) = parse_records(bytes.clone())
     {
@@ -150,6 +155,22 @@ fn create_branch_messages(id: Id) -> impl Iterator<Item = Message> {
         .map(BranchResponse::Landing)
         .into_iter()
         .chain([BranchResponse::ConfirmedTips(vec![record.clone()])]);
+    let ordering_messages = [
+        OrderingMessage::Forward {
+            request_id: 1,
+            request: request.clone(),
+            is_source_visible: true,
+        },
+        OrderingMessage::Answer {
+            request_id: 1,
+            result: Ok(BranchResponse::ConfirmedTips(Vec::new())),
+        },
+        OrderingMessage::Answer {
+            request_id: 1,
+            result: Err(SyncError::new(ErrorCode::Overloaded, "overloaded")),
+        },
+        OrderingMessage::WatchVisible(vec![id]),
+    ];
     responses
         .map(|response| BranchMessage::Response {
             request_id: 1,
@@ -163,6 +184,7 @@ fn create_branch_messages(id: Id) -> impl Iterator<Item = Message> {
             BranchMessage::Records(vec![record]),
         ])
         .map(Message::Branch)
+        .chain(ordering_messages.map(|message| Message::Ordering(message.encode())))
 }
 
 fn create_listing_messages(id: Id) -> impl Iterator<Item = Message> {

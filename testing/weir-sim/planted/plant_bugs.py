@@ -43,7 +43,7 @@ def read_sources() -> dict[Path, bytes]:
 def plant_bug(sources: dict[Path, bytes], bug: Bug) -> None:
     """Applies the edits of `bug` to `sources`."""
     condition = (
-        "({ static IS_PLANTED: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| "
+        "bool::from({ static IS_PLANTED: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| "
         f'std::env::var("{BUG_VARIABLE}").is_ok_and(|name| name == "{bug.name}")); *IS_PLANTED }})'
     )
     for edit in bug.edits:
