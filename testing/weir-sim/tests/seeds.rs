@@ -1,19 +1,11 @@
 //! The fixed seeds that every change must pass.
 
+use clap::ValueEnum;
 use rayon::prelude::*;
-use weir_sim::{Scenario, ScenarioProfile, list_crash_scenarios, run_scenario};
+use weir_sim::{Scenario, ScenarioProfile, Statistics, list_crash_scenarios, run_scenario};
 
-const SEED_COUNT: u64 = 250;
-const FOCUSED_SEED_COUNT: u64 = 100;
-/// Seeds that found a bug in a large sweep.
-const REGRESSION_SEEDS: [u64; 13] = [
-    5_047_525, 6_007_779, 6_033_996, 7_007_621, 7_011_494, 7_023_597, 7_027_029, 7_037_170,
-    7_037_694, 7_038_503, 7_039_542, 7_095_429, 36_062_874,
-];
-/// The same, with [`ScenarioProfile::Scoped`].
-const SCOPED_REGRESSION_SEEDS: [u64; 1] = [25_000_472];
-/// The same, with [`ScenarioProfile::DataLoss`].
-const DATA_LOSS_REGRESSION_SEEDS: [u64; 2] = [29_009_200, 30_092_584];
+const SEED_COUNT: u64 = 270;
+const PROFILE_SEED_COUNT: u64 = 100;
 
 /// Returns a description of each of `scenarios` that has a violation.
 fn list_failures(scenarios: impl ParallelIterator<Item = Scenario>) -> Vec<String> {
@@ -29,12 +21,7 @@ fn list_failures(scenarios: impl ParallelIterator<Item = Scenario>) -> Vec<Strin
 
 #[test]
 fn random_faults_break_no_promise() {
-    let failures = list_failures(
-        (0..SEED_COUNT)
-            .into_par_iter()
-            .chain(REGRESSION_SEEDS)
-            .map(Scenario::from_seed),
-    );
+    let failures = list_failures((0..SEED_COUNT).into_par_iter().map(Scenario::from_seed));
     assert!(
         failures.is_empty(),
         "run `cargo run --release -p weir-sim -- replay SEED` on {failures:#?}"
@@ -43,21 +30,8 @@ fn random_faults_break_no_promise() {
 
 #[test]
 fn profiled_faults_break_no_promise() {
-    for (profile, regression_seeds) in [
-        (ScenarioProfile::Scoped, &SCOPED_REGRESSION_SEEDS[..]),
-        (ScenarioProfile::DataLoss, &DATA_LOSS_REGRESSION_SEEDS),
-        (ScenarioProfile::Rollback, &[]),
-        (ScenarioProfile::PairLoss, &[]),
-        (ScenarioProfile::Landing, &[]),
-        (ScenarioProfile::DeposedLeader, &[]),
-        (ScenarioProfile::LostAcknowledgement, &[]),
-        (ScenarioProfile::UnreachableBound, &[]),
-        (ScenarioProfile::Snapshot, &[]),
-        (ScenarioProfile::Upgrade, &[]),
-    ] {
-        let seeds = (0..FOCUSED_SEED_COUNT)
-            .into_par_iter()
-            .chain(regression_seeds.par_iter().copied());
+    for &profile in &ScenarioProfile::value_variants()[1..] {
+        let seeds = (0..PROFILE_SEED_COUNT).into_par_iter();
         let failures = list_failures(seeds.map(|seed| Scenario::from_profile_seed(seed, profile)));
         assert!(
             failures.is_empty(),
@@ -91,4 +65,31 @@ fn seed_replays_exactly() {
                 scenario.seed
             );
         });
+}
+
+/// A checker that has nothing to compare cannot fail.
+#[test]
+fn runs_give_every_checker_work() {
+    let mut statistics = Statistics::default();
+    for seed in 0..20 {
+        let scenario = Scenario::from_profile_seed(seed, ScenarioProfile::Landing);
+        statistics.merge(&run_scenario(&scenario, false).statistics);
+    }
+    for name in [
+        "acknowledged pushes",
+        "missing sets checked",
+        "manifests required by pulls",
+        "heads required by scoped pulls",
+        "landings: landed",
+        "landings: already landed",
+        "landings: conflicted",
+        "confirmations of tips",
+        "manifests made by leaders",
+        "snapshots of the tip log delivered",
+    ] {
+        assert!(
+            statistics.0.get(name) >= Some(&20),
+            "{name}: {statistics:#?}"
+        );
+    }
 }

@@ -53,7 +53,9 @@ fn check_against_model(store: &Store, model: &Model, delivered: &BTreeSet<Refere
         model.compute_missing(|reference| delivered.contains(&reference), |_, _| false)
     {
         match owner.kind {
-            Kind::Manifest if expected.is_empty() => drop(visible.insert(owner.id)),
+            Kind::Manifest if expected.is_empty() => {
+                visible.insert(owner.id);
+            }
             Kind::Manifest => {
                 let missing = resolver
                     .resolve(owner)
