@@ -20,6 +20,7 @@ mod merge;
 mod options;
 mod pull;
 mod push;
+mod resolve;
 mod restore;
 mod revert;
 mod scope;
@@ -61,6 +62,8 @@ pub enum LeafCommand {
     Land(land::LandArguments),
     /// Commit the inverse of a revision's changes
     Revert(revert::RevertArguments),
+    /// Mark conflicts as resolved where no edit can show it, or where marker text is intended
+    Resolve(resolve::ResolveArguments),
     /// Discard the working tree's changes to paths, or take them from another revision
     Restore(restore::RestoreArguments),
     /// Retire a head, so that it is no longer open
@@ -133,6 +136,7 @@ fn dispatch_command(command: LeafCommand, client: &LeafClient, context: &Context
         LeafCommand::Merge(arguments) => merge::run_merge(arguments, client, context),
         LeafCommand::Land(arguments) => land::run_land(arguments, client, context),
         LeafCommand::Revert(arguments) => revert::run_revert(arguments, client, context),
+        LeafCommand::Resolve(arguments) => resolve::run_resolve(arguments, client, context),
         LeafCommand::Restore(arguments) => restore::run_restore(arguments, client, context),
         LeafCommand::Close(arguments) => close::run_close(arguments, client, context),
         LeafCommand::Log(arguments) => log::run_log(arguments, client, context),
