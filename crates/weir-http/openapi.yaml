@@ -110,7 +110,94 @@ paths:
                         - $ref: "#/components/schemas/DryRunManifest"
                         - $ref: "#/components/schemas/StoredManifest"
                   acknowledged_by: { $ref: "#/components/schemas/HubNames" }
+                  landed: { type: [boolean, "null"], description: "False if one of `landings` is, or else null if one is." }
+                  landing_id: { $ref: "#/components/schemas/OptionalId", description: That of the last one that landed. }
+                  landings:
+                    type: array
+                    description: Present if a manifest is on a protected branch. Parents come first.
+                    items:
+                      $ref: "#/components/schemas/Landing"
+                      unevaluatedProperties: false
+                      required: [source, branch, landed, landing_id, reason]
+                      properties:
+                        source: { $ref: "#/components/schemas/Id" }
+                        branch: { type: string }
         "409": { $ref: "#/components/responses/Deferred" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/landings:
+    post:
+      operationId: postLanding
+      summary: Merge a stored manifest into a branch, which must exist and is protected from then on.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [source, branch]
+              properties:
+                source: { $ref: "#/components/schemas/Id" }
+                branch: { type: string }
+                message: { type: [string, "null"], description: The message of the landing manifest. }
+      responses:
+        "200":
+          description: The source is in the branch.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [id, already_landed, conflicts]
+                properties:
+                  id: { $ref: "#/components/schemas/Id", description: The first tip that contained the source. }
+                  already_landed: { type: boolean }
+                  conflicts: { type: array, maxItems: 0 }
+        "409":
+          description: The source conflicts with the tip, and the body has `conflicts`. Or it is deferred, or cannot land.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [error]
+                properties:
+                  error: { $ref: "#/components/schemas/Error" }
+                  conflicts:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [path, kind]
+                      properties:
+                        path: { $ref: "#/components/schemas/Path" }
+                        kind: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/branches:
+    get:
+      operationId: listBranches
+      summary: List the protected branches, with the tips that this hub shows.
+      responses:
+        "200":
+          description: In order of name.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [branches]
+                properties:
+                  branches:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [name, tip, fork_count]
+                      properties:
+                        name: { type: string }
+                        tip: { $ref: "#/components/schemas/OptionalId" }
+                        fork_count: { type: integer, description: The open heads that have not landed. }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/manifests/{id}:
@@ -298,6 +385,10 @@ paths:
       operationId: streamEvents
       summary: Follow newly visible manifests, with parents before their children.
       parameters:
+        - name: branch
+          in: query
+          description: Follow only this branch's tips and their first parents. These event ids are valid on every hub.
+          schema: { type: string }
         - name: cursor
           in: query
           description: An event's id to resume after, or `start` for the whole timeline. The default is now.
@@ -467,6 +558,8 @@ components:
 
   schemas:
     Id: { type: string, pattern: "^[0-9a-fA-F]{64}$" }
+    OptionalId:
+      oneOf: [{ $ref: "#/components/schemas/Id" }, { type: "null" }]
     Path:
       type: string
       description: |
@@ -543,8 +636,16 @@ components:
       properties:
         id: { $ref: "#/components/schemas/Id" }
 
-    StoredManifest:
+    Landing:
       type: object
+      description: These fields are present for an open manifest on a protected branch.
+      properties:
+        landed: { type: [boolean, "null"], description: "Null while it is deferred, or if no majority answered." }
+        landing_id: { $ref: "#/components/schemas/OptionalId", description: A tip that contains it. }
+        reason: { type: [string, "null"], description: Why it is not known to have landed. }
+
+    StoredManifest:
+      $ref: "#/components/schemas/Landing"
       required: [id, state, missing]
       properties:
         id: { $ref: "#/components/schemas/Id" }

@@ -32,7 +32,10 @@ pub use driver::frame_memory;
 pub use driver::{PendingRequest, StopReason, get_unix_time};
 pub use error::{IoContext, NodeError};
 pub use files::write_private_file;
-pub use hub::{HttpHandler, HubHandle, RecentRequests, TIP_LOG_DIRECTORY, run_hub};
+pub use hub::{
+    DeferredLandings, HttpHandler, HubHandle, RecentRequests, TIP_LOG_DIRECTORY, run_hub,
+    select_landing_sources,
+};
 pub use leaf::{Connectivity, LEAF_CONFIG_FILE, LEAF_DIRECTORY, LEAF_STORE_DIRECTORY, LeafHandle};
 pub use storage::lock_directory;
 pub use unix_socket::{bind_unix_socket, connect_unix_socket};

@@ -7,6 +7,7 @@ mod branch_events;
 mod content;
 mod context;
 mod events;
+mod landings;
 mod monitoring;
 mod reads;
 mod request;
@@ -76,6 +77,8 @@ fn create_router(context: Context) -> Router {
         .route("/v1/blobs/{id}", put(writes::put_blob))
         .route("/v1/manifests", post(writes::post_manifest))
         .route("/v1/push", post(writes::post_push))
+        .route("/v1/landings", post(landings::post_landing))
+        .route("/v1/branches", get(landings::list_branches))
         .route("/v1/revision", get(reads::resolve_revision))
         .route("/v1/timeline", get(reads::list_timeline))
         .route("/v1/leaves", get(reads::list_heads))

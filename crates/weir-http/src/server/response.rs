@@ -39,6 +39,9 @@ impl IntoResponse for HttpError {
             Some(missing) => {
                 json!({"id": error.details.get("id"), "state": "deferred", "missing": missing, "error": error})
             }
+            None if error.code == ErrorCode::MergeConflict => {
+                json!({"id": null, "conflicts": error.details.get("conflicts"), "error": error})
+            }
             None => json!({"error": error}),
         });
         *response.status_mut() = status;

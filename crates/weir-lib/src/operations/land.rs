@@ -238,7 +238,8 @@ fn add_retry_hint(error: ApiError) -> ApiError {
     }
 }
 
-fn build_refusal_error(reason: RefusalReason, message: String) -> ApiError {
+/// Returns the error for a landing that the leader refused.
+pub fn build_refusal_error(reason: RefusalReason, message: String) -> ApiError {
     match reason {
         RefusalReason::UnknownBranch => ApiError::new(ErrorCode::NotFound, message).with_hint("`weir branch list` and `weir heads --open` list the branches; a branch starts with `weir commit --branch NAME --push`"),
         RefusalReason::UnrelatedHistories => ApiError::new(ErrorCode::InvalidState, message).with_hint("if joining them is intended, run `weir merge BRANCH` first"),

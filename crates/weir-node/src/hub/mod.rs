@@ -1,5 +1,6 @@
 //! A hub: a store, its state machine, and one TLS port for peers, leaves and HTTPS.
 
+mod deferred_landings;
 mod listener;
 mod position;
 mod recent;
@@ -11,12 +12,14 @@ use std::time::{Duration, Instant};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use weir_format::Id;
+use weir_protocol::{LandingOutcome, LandingRequest};
 use weir_store::disk::FileDisk;
 use weir_store::{Store, StoreError, StoreOptions, VerifiedRecords};
 use weir_sync::{
     ErrorCode, Hub, HubOptions, Request, Response, SharedState, Status, SyncError, Token, Tuning,
 };
 
+pub use deferred_landings::{DeferredLandings, select_landing_sources};
 pub use recent::RecentRequests;
 
 use crate::config::HubConfig;
@@ -102,6 +105,7 @@ impl RunningHub {
                 .await
                 .map_err(|_| NodeError::Stopped)??;
         let start_time = Instant::now();
+        let deferred_landings = Arc::new(DeferredLandings::open(&config.data_directory)?);
         // The port opens only after recovery, so that clients fail over at once instead of timing out.
         let listener = listener::bind_listener(config.listen).await?;
         let (position_sender, positions) = watch::channel(Default::default());
@@ -114,6 +118,7 @@ impl RunningHub {
             driver,
             name: config.name.as_str().into(),
             history: Arc::default(),
+            deferred_landings,
         };
         tracing::info!(name = config.name, address = %config.listen, "listening");
 
@@ -123,6 +128,7 @@ impl RunningHub {
                 tokio::select! {
                     _ = hub.wait_until_stopped() => {}
                     () = listener::accept_connections(&hub, listener, server_config, http_handler) => {}
+                    () = deferred_landings::land_deferred_manifests(&hub) => {}
                     () = hub.history.record_samples(&hub.driver) => {}
                 }
             };
@@ -180,6 +186,7 @@ pub struct HubHandle {
     driver: DriverHandle,
     name: Arc<str>,
     history: Arc<CounterHistory>,
+    deferred_landings: Arc<DeferredLandings>,
 }
 
 impl HubHandle {
@@ -261,6 +268,28 @@ impl HubHandle {
             .map(Response::into_hubs)
     }
 
+    /// Returns the outcome of a landing, once this hub shows the tip that it names. After a timeout it is unknown.
+    pub async fn land(
+        &self,
+        request: LandingRequest,
+        timeout: Duration,
+    ) -> Result<LandingOutcome, NodeError> {
+        use weir_protocol::{BranchRequest, BranchResponse};
+        match self
+            .driver
+            .run_request(Request::Branch(BranchRequest::Land(request)), timeout)
+            .await?
+        {
+            Response::Branch(BranchResponse::Landing(outcome)) => Ok(outcome),
+            response => unreachable!("a landing was answered with {response:?}"),
+        }
+    }
+
+    /// The manifests that this hub lands once they are visible.
+    pub fn deferred_landings(&self) -> &DeferredLandings {
+        &self.deferred_landings
+    }
+
     /// Returns once the manifest `id` is visible here.
     pub async fn wait_until_visible(&self, id: Id, timeout: Duration) -> Result<(), NodeError> {
         self.driver
@@ -269,7 +298,8 @@ impl HubHandle {
             .map(drop)
     }
 
-    /// Returns a watch of the number of visible manifests, which is the last ordinal of the timeline.
+    /// Returns a watch of the number of visible manifests, which is the last ordinal of the timeline. It is also
+    /// notified when a tip moves.
     pub fn subscribe_visible_count(&self) -> watch::Receiver<u64> {
         self.driver.subscribe_visible_count()
     }

@@ -17,6 +17,7 @@ use weir_history::FileSplitter;
 use weir_store::gate::Lookup;
 
 use super::finish_file;
+use crate::server::landings::WrittenManifest;
 use crate::server::request::create_input_error;
 
 /// The body of `POST /v1/push`.
@@ -133,6 +134,15 @@ impl EncodedPush {
     pub fn from_manifest(document: ManifestDocument, queries: &LocalQueries) -> ApiResult<Self> {
         let mut push = Self::default();
         push.add_manifest(document, queries).map(|()| push)
+    }
+
+    pub fn list_manifests(&self) -> Vec<WrittenManifest> {
+        let describe = |manifest: &Manifest| WrittenManifest {
+            id: manifest.id(),
+            branch: manifest.header().branch.clone(),
+            closed: manifest.header().closed,
+        };
+        self.manifests.iter().map(describe).collect()
     }
 
     fn add_manifest(

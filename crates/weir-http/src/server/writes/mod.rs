@@ -4,13 +4,14 @@ mod documents;
 mod writer;
 
 use serde::{Deserialize, Serialize};
+use weir_api::operations::push::LandingReport;
 use weir_api::{ApiResult, ErrorCode};
 use weir_format::limits::MAX_BLOB_BYTES;
 use weir_format::{FormatError, Id, Kind, Record, Reference};
 use weir_history::FileSplitter;
 
 use self::documents::EncodedPush;
-use self::writer::{HubNames, Writer};
+use self::writer::{HubNames, StoredPush, Writer};
 use super::body::RequestBody;
 use super::context::convert_join_error;
 use super::request::{NoParameters, Parameters, PathId, deserialize_flag, parse_json};
@@ -39,6 +40,8 @@ struct Acknowledged<T> {
 struct PushResult<T> {
     blobs: Vec<Reference>,
     manifests: Vec<T>,
+    #[serde(flatten)]
+    landing: Option<LandingReport>,
 }
 
 #[derive(Serialize)]
@@ -141,9 +144,13 @@ pub async fn post_manifest(
             id: push.manifest_records[0].id,
         }));
     }
-    let (results, acknowledged_by) = writer.store_push(push).await?;
+    let StoredPush {
+        manifests,
+        acknowledged_by,
+        ..
+    } = writer.store_and_land(push).await?;
     Ok(create_json_response(&Acknowledged {
-        result: &results[0],
+        result: &manifests[0],
         acknowledged_by,
     }))
 }
@@ -166,11 +173,23 @@ pub async fn post_push(
             .iter()
             .map(|record| DryRunResult { id: record.id })
             .collect();
-        return Ok(create_json_response(&PushResult { blobs, manifests }));
+        return Ok(create_json_response(&PushResult {
+            blobs,
+            manifests,
+            landing: None,
+        }));
     }
-    let (manifests, acknowledged_by) = writer.store_push(push).await?;
+    let StoredPush {
+        manifests,
+        acknowledged_by,
+        landing,
+    } = writer.store_and_land(push).await?;
     Ok(create_json_response(&Acknowledged {
-        result: PushResult { blobs, manifests },
+        result: PushResult {
+            blobs,
+            manifests,
+            landing,
+        },
         acknowledged_by,
     }))
 }

@@ -1,11 +1,12 @@
 //! Sending a request's records to the hub, and waiting for two hubs to confirm them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
+use weir_api::operations::push::LandingReport;
 use weir_api::{ApiResult, LocalQueries, MissingRecord};
 use weir_format::{Id, Record};
 use weir_history::RecordGrouper;
@@ -14,6 +15,7 @@ use super::PIPELINE_DEPTH;
 use super::documents::EncodedPush;
 use crate::server::access::Caller;
 use crate::server::context::Context;
+use crate::server::landings::land_written_manifests;
 
 /// The records of a request go to the hub in groups of about this size.
 const GROUP_BYTES: usize = 4 << 20;
@@ -27,6 +29,23 @@ pub struct ManifestResult {
     state: &'static str,
     /// `None` if the reports of earlier manifests have filled the response.
     missing: Option<Vec<MissingRecord>>,
+    #[serde(flatten)]
+    landing: Option<ManifestLanding>,
+}
+
+/// What became of a manifest on a protected branch.
+#[derive(Serialize)]
+struct ManifestLanding {
+    landed: Option<bool>,
+    landing_id: Option<Id>,
+    reason: Option<String>,
+}
+
+/// An acknowledged push.
+pub struct StoredPush {
+    pub manifests: Vec<ManifestResult>,
+    pub acknowledged_by: HubNames,
+    pub landing: Option<LandingReport>,
 }
 
 impl ManifestResult {
@@ -35,6 +54,7 @@ impl ManifestResult {
             id,
             state: "visible",
             missing: Some(Vec::new()),
+            landing: None,
         }
     }
 
@@ -66,11 +86,33 @@ impl FromRequestParts<Context> for Writer {
 }
 
 impl Writer {
+    /// Stores a push on two hubs, and requests the landing of its manifests on protected branches.
+    pub async fn store_and_land(&self, push: EncodedPush) -> ApiResult<StoredPush> {
+        let written = push.list_manifests();
+        let (mut manifests, acknowledged_by) = self.store_push(push).await?;
+        let records = land_written_manifests(&self.context, written).await?;
+        let records_by_id: HashMap<_, _> = records
+            .iter()
+            .map(|record| (record.source, record))
+            .collect();
+        for manifest in &mut manifests {
+            manifest.landing = records_by_id
+                .get(&manifest.id)
+                .map(|record| ManifestLanding {
+                    landed: record.landed,
+                    landing_id: record.landing_id,
+                    reason: record.reason.clone(),
+                });
+        }
+        Ok(StoredPush {
+            manifests,
+            acknowledged_by,
+            landing: LandingReport::from_records(records),
+        })
+    }
+
     /// Stores a push on two hubs, and returns the state of each manifest.
-    pub async fn store_push(
-        &self,
-        push: EncodedPush,
-    ) -> ApiResult<(Vec<ManifestResult>, HubNames)> {
+    async fn store_push(&self, push: EncodedPush) -> ApiResult<(Vec<ManifestResult>, HubNames)> {
         let check_push = |queries: &LocalQueries| {
             let records = push.content_records.iter().chain(&push.manifest_records);
             let is_one_group = group_records(records.cloned()).len() <= 1;
@@ -141,6 +183,7 @@ fn describe_manifests(queries: &LocalQueries, ids: &[Id]) -> ApiResult<Vec<Manif
         Ok(ManifestResult {
             id,
             state: "deferred",
+            landing: None,
             missing,
         })
     };

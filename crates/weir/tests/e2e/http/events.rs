@@ -11,7 +11,7 @@ use crate::support::{Cluster, get_string};
 pub struct EventStream {
     lines: Lines<BufReader<BodyReader<'static>>>,
     /// The id of the last event.
-    cursor: String,
+    pub cursor: String,
 }
 
 impl EventStream {
@@ -44,7 +44,7 @@ impl EventStream {
         Some((name, serde_json::from_str(&read_field("data: ")?).unwrap()))
     }
 
-    fn read_messages(&mut self, count: usize) -> Vec<String> {
+    pub fn read_messages(&mut self, count: usize) -> Vec<String> {
         (0..count)
             .map(|_| get_string(&self.read_event().unwrap().1, "message"))
             .collect()
@@ -53,6 +53,12 @@ impl EventStream {
 
 #[test]
 fn events_follow_visibility_and_resume_after_a_restart_and_on_another_hub() {
+    // On a protected branch, landing manifests would be events too.
+    let build_manifest = |parents: &[&str], message: &str, entries: Value| {
+        let mut manifest = build_manifest(parents, message, entries);
+        manifest["branch"] = "topic".into();
+        manifest
+    };
     let cluster = Cluster::start(2);
     let api = Api::connect(&cluster, "hub-1");
     let root = api.push_manifest(&build_manifest(&[], "before", json!([])));

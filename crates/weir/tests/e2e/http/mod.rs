@@ -4,6 +4,7 @@ mod access;
 mod client;
 mod events;
 mod invalid_input;
+mod landings;
 mod openapi;
 mod repository;
 mod status_page;

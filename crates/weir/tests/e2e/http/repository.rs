@@ -383,7 +383,9 @@ fn the_reports_of_a_long_deferred_chain_are_bounded() {
     assert_eq!(results[99]["missing"].as_array().unwrap().len(), 100);
     assert_eq!(
         results[CHAIN_LENGTH - 1],
-        json!({"id": parent, "state": "deferred", "missing": null})
+        json!({"id": parent, "state": "deferred", "missing": null,
+            "landed": null, "landing_id": null,
+            "reason": "it is deferred, and this hub requests its landing once it is visible"})
     );
     assert_eq!(results[CHAIN_LENGTH]["state"], "visible");
     let page = api

@@ -1,0 +1,240 @@
+//! Landings: those that a client requests, and those that a write to a protected branch implies.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use axum::extract::State;
+use futures_util::{StreamExt, stream};
+use serde::Deserialize;
+use serde_json::json;
+use tokio::time::Instant;
+use weir_api::operations::land::build_refusal_error;
+use weir_api::operations::push::LandingRecord;
+use weir_api::text::format_count;
+use weir_api::{ApiError, ApiResult, ErrorCode, LocalQueries};
+use weir_format::limits::MAX_MESSAGE_BYTES;
+use weir_format::{FormatError, Id, escape_path, validate_branch};
+use weir_node::{NodeError, select_landing_sources};
+use weir_protocol::{LandingOutcome, LandingRequest};
+use weir_store::ManifestInfo;
+
+use super::body::RequestBody;
+use super::context::Context;
+use super::request::{NoParameters, Parameters, parse_json};
+use super::response::{HttpResult, create_json_response};
+
+/// How long a request waits for all its landings.
+const LANDING_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a source that another hub has acknowledged gets to arrive.
+const SOURCE_WAIT_SECONDS: f64 = 5.0;
+/// How many landings of one write are in flight.
+const PIPELINE_DEPTH: usize = 256;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct LandingDocument {
+    source: Id,
+    branch: String,
+    message: Option<String>,
+}
+
+/// `POST /v1/landings`
+pub async fn post_landing(
+    State(context): State<Context>,
+    _: Parameters<NoParameters>,
+    mut body: RequestBody,
+) -> HttpResult {
+    let content = body.read_json().await?;
+    let LandingDocument {
+        source,
+        branch,
+        message,
+    } = context.run_blocking(move |_| parse_json(&content)).await?;
+    validate_branch(&branch)?;
+    FormatError::check_limit(
+        "message length",
+        message.as_ref().map_or(0, String::len) as u64,
+        MAX_MESSAGE_BYTES,
+    )?;
+    context
+        .wait_until_visible(source, Some(SOURCE_WAIT_SECONDS))
+        .await?;
+    context
+        .run_blocking(move |queries| queries.require_visible(source))
+        .await?;
+    match request_landing(
+        &context,
+        LandingRequest {
+            source,
+            branch,
+            message,
+        },
+        LANDING_TIMEOUT,
+    )
+    .await?
+    {
+        LandingOutcome::Landed {
+            id, already_landed, ..
+        } => Ok(create_json_response(
+            &json!({"id": id, "already_landed": already_landed, "conflicts": []}),
+        )),
+        LandingOutcome::Conflicted { conflicts, record } => {
+            let message = format!(
+                "{source:.12} conflicts with the tip of {} in {}",
+                record.branch,
+                format_count(conflicts.len(), "file")
+            );
+            let conflicts: Vec<_> = conflicts
+                .iter()
+                .map(|conflict| json!({"path": escape_path(&conflict.path), "kind": conflict.kind}))
+                .collect();
+            Err(ApiError::new(ErrorCode::MergeConflict, message)
+                .with_hint(
+                    "store a merge of the source and `tip` that resolves them, and land that",
+                )
+                .with_detail("tip", record.get_tip())
+                .with_detail("conflicts", conflicts)
+                .into())
+        }
+        LandingOutcome::Refused { reason, message } => {
+            Err(build_refusal_error(reason, message).into())
+        }
+    }
+}
+
+/// `GET /v1/branches`
+pub async fn list_branches(
+    State(context): State<Context>,
+    _: Parameters<NoParameters>,
+) -> HttpResult {
+    context.answer_query(LocalQueries::list_branches).await
+}
+
+async fn request_landing(
+    context: &Context,
+    request: LandingRequest,
+    timeout: Duration,
+) -> ApiResult<LandingOutcome> {
+    let hint = "send the same request again, here or at another hub: landings are idempotent";
+    context
+        .hub()
+        .land(request, timeout)
+        .await
+        .map_err(|error| match error {
+            NodeError::Timeout { .. } | NodeError::Stopped => ApiError::new(
+                ErrorCode::OutcomeUnknown,
+                format!("the landing was not confirmed: {error}"),
+            )
+            .with_hint(hint),
+            NodeError::Refused(error) if error.code.is_retryable() => {
+                ApiError::new(ErrorCode::Unavailable, error.message).with_hint(hint)
+            }
+            error => error.into(),
+        })
+}
+
+/// Requests the landings of acknowledged `manifests`. Returns a record for each open one
+/// on a protected branch, unless a later one closes it.
+pub async fn land_written_manifests(
+    context: &Context,
+    manifests: Vec<WrittenManifest>,
+) -> ApiResult<Vec<LandingRecord>> {
+    let hub = context.hub().clone();
+    let sort_manifests = move |queries: &LocalQueries| {
+        let mut visible = Vec::new();
+        let mut deferred = Vec::new();
+        for manifest in manifests {
+            if queries.is_protected(&manifest.branch)? {
+                match queries.store().get_manifest_info(manifest.id)? {
+                    Some(info) => visible.push(info),
+                    None => deferred.push(manifest),
+                }
+            }
+        }
+        if !deferred.is_empty() {
+            let ids: Vec<Id> = deferred.iter().map(|manifest| manifest.id).collect();
+            hub.deferred_landings()
+                .add_manifests(&ids)
+                .map_err(|error| {
+                    ApiError::new(ErrorCode::Unavailable, error.to_string())
+                        .with_hint("retry at another hub")
+                })?;
+        }
+        visible.sort_by_key(|info| info.ordinal);
+        visible.dedup();
+        let mut requests = Vec::new();
+        for request in select_landing_sources(&visible) {
+            // A repeated write must not land what has been closed since.
+            if queries.find_closing_manifest(request.source)?.is_none() {
+                requests.push(request);
+            }
+        }
+        Ok((requests, visible, deferred))
+    };
+    let (requests, visible, deferred) = context.run_blocking(sort_manifests).await?;
+
+    let deadline = Instant::now() + LANDING_TIMEOUT;
+    let land = |request: LandingRequest| async move {
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        let result = request_landing(context, request.clone(), timeout).await;
+        (
+            request.source,
+            LandingRecord::from_result(request.source, request.branch, result),
+        )
+    };
+    let records = stream::iter(requests)
+        .map(land)
+        .buffered(PIPELINE_DEPTH)
+        .collect()
+        .await;
+    let mut records = extend_to_ancestors(records, &visible);
+    for manifest in deferred.into_iter().filter(|manifest| !manifest.closed) {
+        let error = ApiError::new(
+            ErrorCode::NotVisible,
+            "it is deferred, and this hub requests its landing once it is visible",
+        );
+        records.push(LandingRecord::from_result(
+            manifest.id,
+            manifest.branch,
+            Err(error),
+        ));
+    }
+    Ok(records)
+}
+
+/// A manifest that a request has stored.
+pub struct WrittenManifest {
+    pub id: Id,
+    pub branch: String,
+    pub closed: bool,
+}
+
+/// Gives each of `manifests`, which has parents first, the outcome of the source that descends from it.
+fn extend_to_ancestors(
+    mut records: HashMap<Id, LandingRecord>,
+    manifests: &[ManifestInfo],
+) -> Vec<LandingRecord> {
+    let mut ordered = Vec::new();
+    for info in manifests.iter().rev() {
+        let Some(record) = records
+            .remove(&info.id)
+            .filter(|record| record.branch == info.branch)
+        else {
+            continue;
+        };
+        for &source in &info.parents {
+            if record.landed == Some(true) || !records.contains_key(&source) {
+                records.insert(
+                    source,
+                    LandingRecord {
+                        source,
+                        ..record.clone()
+                    },
+                );
+            }
+        }
+        ordered.push(record);
+    }
+    ordered.reverse();
+    ordered
+}

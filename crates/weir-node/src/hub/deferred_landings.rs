@@ -1,0 +1,201 @@
+//! Lands the manifests that HTTP writes left deferred on protected branches, once they are visible.
+//!
+//! Their ids are in a file, so a restart forgets none. Landing is idempotent, so the file may keep ids that are done.
+
+use std::collections::{BTreeSet, HashSet};
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use weir_format::Id;
+use weir_protocol::{LandingOutcome, LandingRequest};
+use weir_store::disk::{Disk, FileDisk};
+use weir_store::{ManifestInfo, Store};
+
+use super::HubHandle;
+use crate::error::{IoContext, NodeError};
+
+const FILE_NAME: &str = "deferred-landings";
+const TEMPORARY_FILE_NAME: &str = "deferred-landings.new";
+const ID_BYTES: usize = size_of::<Id>();
+const LANDING_TIMEOUT: Duration = Duration::from_secs(60);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+const TIMELINE_PAGE_SIZE: usize = 4096;
+
+/// The manifests that wait to be landed. Its methods block on the disk.
+pub struct DeferredLandings {
+    disk: FileDisk,
+    state: Mutex<State>,
+    addition: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    /// Those that were not visible when the timeline had `checked_count` manifests.
+    deferred: BTreeSet<Id>,
+    checked_count: u64,
+    /// Those that are visible, or have not been looked up.
+    candidates: BTreeSet<Id>,
+    stored_count: usize,
+}
+
+impl DeferredLandings {
+    pub(super) fn open(directory: &Path) -> Result<Self, NodeError> {
+        let open = || {
+            let content = match std::fs::read(directory.join(FILE_NAME)) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+                result => result?,
+            };
+            let (ids, _torn_id) = content.as_chunks::<ID_BYTES>();
+            let state = State {
+                candidates: ids.iter().copied().map(Id).collect(),
+                stored_count: ids.len(),
+                ..State::default()
+            };
+            io::Result::Ok(Self {
+                disk: FileDisk::open(directory)?,
+                state: Mutex::new(state),
+                addition: Notify::new(),
+            })
+        };
+        open().with_operation(|| format!("read {FILE_NAME}"))
+    }
+
+    /// Returns once `ids` are recorded durably.
+    pub fn add_manifests(&self, ids: &[Id]) -> Result<(), NodeError> {
+        let mut state = self.state.lock();
+        let append = || {
+            let file = if state.stored_count == 0 {
+                self.disk.create(FILE_NAME)?
+            } else {
+                self.disk.open(FILE_NAME)?
+            };
+            file.write_all_at(&encode_ids(ids), (state.stored_count * ID_BYTES) as u64)?;
+            file.sync_data()?;
+            self.disk.sync_directory()
+        };
+        append().with_operation(|| format!("write {FILE_NAME}"))?;
+        state.stored_count += ids.len();
+        state.candidates.extend(ids);
+        self.addition.notify_one();
+        Ok(())
+    }
+
+    /// Returns the manifests that are visible, parents first, and whether any other is deferred.
+    fn find_visible(&self, store: &Store) -> Result<(Vec<ManifestInfo>, bool), NodeError> {
+        let state = &mut *self.state.lock();
+        let visible_count = store.get_visible_count();
+        while !state.deferred.is_empty() && state.checked_count < visible_count {
+            for info in store.list_timeline_after(state.checked_count, TIMELINE_PAGE_SIZE)? {
+                state.candidates.extend(state.deferred.take(&info.id));
+                state.checked_count = info.ordinal;
+            }
+        }
+        state.checked_count = visible_count;
+        let mut visible = Vec::new();
+        for id in state.candidates.clone() {
+            match store.get_manifest_info(id)? {
+                Some(info) => visible.push(info),
+                None => state.deferred.extend(state.candidates.take(&id)),
+            }
+        }
+        visible.sort_by_key(|info| info.ordinal);
+        Ok((visible, !state.deferred.is_empty()))
+    }
+
+    /// Forgets `manifests`, and rewrites the file once most of it is done.
+    fn remove_manifests(&self, manifests: &[ManifestInfo]) -> Result<(), NodeError> {
+        let mut state = self.state.lock();
+        for info in manifests {
+            state.candidates.remove(&info.id);
+        }
+        if 2 * (state.deferred.len() + state.candidates.len()) < state.stored_count {
+            let ids: Vec<Id> = state.deferred.union(&state.candidates).copied().collect();
+            let replace = || {
+                let file = self.disk.create(TEMPORARY_FILE_NAME)?;
+                file.write_all_at(&encode_ids(&ids), 0)?;
+                file.sync_data()?;
+                self.disk.rename(TEMPORARY_FILE_NAME, FILE_NAME)
+            };
+            replace().with_operation(|| format!("write {FILE_NAME}"))?;
+            state.stored_count = ids.len();
+        }
+        Ok(())
+    }
+}
+
+fn encode_ids(ids: &[Id]) -> Vec<u8> {
+    ids.iter().flat_map(|id| id.0).collect()
+}
+
+/// Returns those of `manifests` that are open and have no child on their branch among the others. Landing these lands
+/// the rest, but for those that were closed.
+pub fn select_landing_sources(manifests: &[ManifestInfo]) -> Vec<LandingRequest> {
+    let mut parents = HashSet::new();
+    for info in manifests {
+        parents.extend(info.parents.iter().map(|&parent| (parent, &info.branch)));
+    }
+    manifests
+        .iter()
+        .filter(|info| !info.closed && !parents.contains(&(info.id, &info.branch)))
+        .map(|info| LandingRequest {
+            source: info.id,
+            branch: info.branch.clone(),
+            message: None,
+        })
+        .collect()
+}
+
+/// Lands the manifests of `hub` as they become visible, forever.
+pub(super) async fn land_deferred_manifests(hub: &HubHandle) {
+    let mut visible_count = hub.subscribe_visible_count();
+    loop {
+        visible_count.mark_unchanged();
+        match land_visible_manifests(hub).await {
+            Ok(has_deferred) => tokio::select! {
+                () = hub.deferred_landings.addition.notified() => {}
+                Ok(()) = visible_count.changed(), if has_deferred => {}
+            },
+            Err(error) => {
+                tracing::debug!(%error, "a deferred write's landing will be retried");
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+/// Returns whether any manifest is still deferred.
+async fn land_visible_manifests(hub: &HubHandle) -> Result<bool, NodeError> {
+    let store = hub.store().clone();
+    let (visible, has_deferred) =
+        run_blocking(hub, move |landings| landings.find_visible(&store)).await?;
+    for request in select_landing_sources(&visible) {
+        // A landing would protect the branch again.
+        let record = weir_sync::read_branch_record(hub.store(), &request.branch)?;
+        if record.is_some_and(|record| !record.is_protected()) {
+            continue;
+        }
+        let source = request.source;
+        if !matches!(
+            hub.land(request, LANDING_TIMEOUT).await?,
+            LandingOutcome::Landed { .. }
+        ) {
+            tracing::info!("manifest {source} is visible now, and stays a fork: it cannot land");
+        }
+    }
+    run_blocking(hub, move |landings| landings.remove_manifests(&visible)).await?;
+    Ok(has_deferred)
+}
+
+async fn run_blocking<T: Send + 'static>(
+    hub: &HubHandle,
+    work: impl FnOnce(&DeferredLandings) -> Result<T, NodeError> + Send + 'static,
+) -> Result<T, NodeError> {
+    let landings = Arc::clone(&hub.deferred_landings);
+    // The inner task contains the panic of a process that can start no thread.
+    let task = tokio::spawn(async { tokio::task::spawn_blocking(move || work(&landings)).await });
+    task.await.flatten().map_err(|_| NodeError::Stopped)?
+}

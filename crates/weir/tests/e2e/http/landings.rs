@@ -1,0 +1,224 @@
+//! Protected branches.
+
+use serde_json::{Value, json};
+
+use super::client::Reply;
+use super::events::EventStream;
+use super::{Api, build_manifest, hash_blob};
+use crate::support::{Cluster, get_string, wait_until};
+
+/// Returns a manifest on `branch` whose message is `text`, and that writes `text` to `path`.
+fn build_commit(branch: &str, parents: &[&str], path: &str, text: &str) -> Value {
+    let mut manifest = build_manifest(
+        parents,
+        text,
+        json!([{"path": path, "mode": "file", "text": text}]),
+    );
+    manifest["branch"] = branch.into();
+    manifest
+}
+
+fn post_landing(api: &Api, source: &str, branch: &str) -> Reply {
+    api.post_json("/v1/landings", &json!({"source": source, "branch": branch}))
+}
+
+fn get_main(api: &Api) -> Value {
+    api.get("/v1/branches").expect_json()["branches"][0].take()
+}
+
+fn compute_id(api: &Api, manifest: &Value) -> String {
+    get_string(
+        &api.post_json("/v1/manifests?dry_run=true", manifest)
+            .expect_json(),
+        "id",
+    )
+}
+
+#[test]
+fn a_landing_merges_once_or_reports_its_own_conflicts() {
+    let cluster = Cluster::start(3);
+    let (api, other_api) = (
+        Api::connect(&cluster, "hub-1"),
+        Api::connect(&cluster, "hub-3"),
+    );
+    let root = api.push_manifest(&build_commit("main", &[], "shared", "root"));
+    let first = api.push_manifest(&build_commit("first", &[&root], "shared", "first"));
+    let second = api.push_manifest(&build_commit("second", &[&root], "shared", "second"));
+
+    let landing = post_landing(&other_api, &first, "main").expect_json();
+    assert_eq!(landing["already_landed"], false);
+    let expected_main = json!({"name": "main", "tip": landing["id"], "fork_count": 0});
+    assert_eq!(get_main(&other_api), expected_main);
+    let repeat = post_landing(&api, &first, "main").expect_json();
+    assert_eq!(
+        (&repeat["id"], &repeat["already_landed"]),
+        (&landing["id"], &json!(true))
+    );
+
+    let reply = post_landing(&api, &second, "main");
+    assert_eq!(
+        reply.expect_error(409, "merge_conflict")["tip"],
+        landing["id"]
+    );
+    assert_eq!(reply.parse_json()["conflicts"][0]["path"], "shared");
+    post_landing(&api, &second, "master").expect_error(404, "not_found");
+    post_landing(&api, &second, "").expect_error(400, "invalid_input");
+    let unrelated = api.push_manifest(&build_commit("unrelated", &[], "other", "unrelated"));
+    post_landing(&api, &unrelated, "main").expect_error(409, "invalid_state");
+    assert_eq!(get_main(&api), expected_main);
+}
+
+#[test]
+fn a_write_to_a_protected_branch_lands_or_stays_a_fork() {
+    let cluster = Cluster::start(2);
+    let api = Api::connect(&cluster, "hub-1");
+    let post = |manifest: Value| api.post_json("/v1/manifests", &manifest).expect_json();
+    let root_manifest = build_commit("main", &[], "shared", "root");
+    let root = compute_id(&api, &root_manifest);
+    let manifests = [
+        build_commit("main", &[&root], "shared", "child"),
+        root_manifest,
+    ];
+    let result = api
+        .post_json("/v1/push", &json!({"manifests": manifests}))
+        .expect_json();
+    for reported in [&result, &result["manifests"][0], &result["manifests"][1]] {
+        assert_eq!(
+            (&reported["landed"], &reported["landing_id"]),
+            (&json!(true), &result["manifests"][0]["id"])
+        );
+    }
+
+    let merged = post(build_commit("main", &[&root], "other", "stale parent"));
+    let tip = get_string(&merged, "landing_id");
+    assert_eq!(
+        api.get(&format!("/v1/manifests/{tip}/files/shared"))
+            .expect_bytes(),
+        b"child"
+    );
+    let conflicted = post(build_commit("main", &[&root], "shared", "conflicting"));
+    assert_eq!(
+        (&conflicted["state"], &conflicted["landed"]),
+        (&json!("visible"), &json!(false))
+    );
+    assert!(
+        post(build_commit("task", &[&tip], "other", "task"))
+            .get("landed")
+            .is_none()
+    );
+
+    let abandoned = build_commit("main", &[&tip], "other", "abandoned");
+    let mut closing = build_manifest(&[&compute_id(&api, &abandoned)], "Close", json!([]));
+    closing["closed"] = true.into();
+    api.post_json("/v1/push", &json!({"manifests": [abandoned, closing]}))
+        .expect_json();
+    assert!(post(abandoned).get("landed").is_none());
+    assert_eq!(
+        get_main(&api),
+        json!({"name": "main", "tip": tip, "fork_count": 1})
+    );
+}
+
+#[test]
+fn a_deferred_write_lands_once_it_is_visible_even_after_a_restart() {
+    let cluster = Cluster::start(3);
+    let mut parent =
+        Api::connect(&cluster, "hub-1").push_manifest(&build_commit("main", &[], "file", "root"));
+    for (content, restarts) in [("first", false), ("second", true)] {
+        let entries = json!([{"path": "file", "mode": "file", "id": hash_blob(content)}]);
+        let manifest = build_manifest(&[&parent], content, entries);
+        let result = Api::connect(&cluster, "hub-1")
+            .post_json("/v1/manifests", &manifest)
+            .expect_json();
+        assert_eq!(
+            (&result["state"], result.get("landed")),
+            (&json!("deferred"), Some(&Value::Null))
+        );
+        if restarts {
+            cluster.kill_hub("hub-1");
+        }
+        Api::connect(&cluster, "hub-2")
+            .send("POST", "/v1/blobs", content.as_bytes())
+            .expect_json();
+        cluster.restart();
+        let api = Api::connect(&cluster, "hub-1");
+        wait_until("the write has landed", || {
+            get_main(&api)["tip"] == result["id"]
+        });
+        parent = get_string(&result, "id");
+    }
+}
+
+#[test]
+fn without_a_majority_a_write_is_acknowledged_and_a_landing_is_unavailable() {
+    let cluster = Cluster::start(5);
+    let api = Api::connect(&cluster, "hub-1");
+    let root = api.push_manifest(&build_commit("main", &[], "file", "root"));
+    for name in ["hub-3", "hub-4", "hub-5"] {
+        cluster.kill_hub(name);
+    }
+    let result = api
+        .post_json(
+            "/v1/manifests",
+            &build_commit("main", &[&root], "file", "child"),
+        )
+        .expect_json();
+    assert_eq!(
+        (&result["state"], result.get("landed")),
+        (&json!("visible"), Some(&Value::Null))
+    );
+    post_landing(&api, &get_string(&result, "id"), "main").expect_error(503, "unavailable");
+    assert_eq!(get_main(&api)["tip"], root);
+}
+
+#[test]
+fn branch_events_give_each_tip_in_order_and_resume_on_any_hub() {
+    let cluster = Cluster::start(3);
+    let api = Api::connect(&cluster, "hub-1");
+    let mut events = EventStream::open(&api, "?branch=main", "");
+    assert_eq!(events.cursor, "start");
+    let root = api.push_manifest(&build_commit("main", &[], "file", "root"));
+    let fork = api.push_manifest(&build_commit("main", &[], "file", "unrelated"));
+    let mut landing_ids: Vec<String> = std::thread::scope(|scope| {
+        let (api, root) = (&api, &root);
+        let land_task = |name: String| {
+            scope.spawn(move || {
+                let source = api.push_manifest(&build_commit(&name, &[root], &name, &name));
+                get_string(&post_landing(api, &source, "main").expect_json(), "id")
+            })
+        };
+        let threads: Vec<_> = (0..12)
+            .map(|index| land_task(format!("task-{index}")))
+            .collect();
+        threads
+            .into_iter()
+            .map(|thread| thread.join().unwrap())
+            .collect()
+    });
+
+    assert_eq!(events.read_messages(1), ["root"]);
+    let mut tips = vec![root];
+    for _ in &landing_ids {
+        let (_, manifest) = events.read_event().unwrap();
+        assert_eq!(manifest["parents"][0], *tips.last().unwrap());
+        assert_eq!(manifest["id"], events.cursor);
+        tips.push(events.cursor.clone());
+    }
+    landing_ids.retain(|id| !tips.contains(id));
+    assert_eq!(landing_ids, [""; 0]);
+    for name in cluster.list_hub_names() {
+        let api = Api::connect(&cluster, &name);
+        api.get(&format!("/v1/manifests/{}?wait_seconds=60", tips[5]))
+            .expect_json();
+        for (cursor, expected) in [("start", &tips[..]), (&tips[5], &tips[6..])] {
+            let mut events = EventStream::open(&api, "?branch=main", cursor);
+            for id in expected {
+                assert_eq!(events.read_event().unwrap().1["id"], *id);
+            }
+        }
+    }
+    api.get(&format!("/v1/events?branch=main&cursor={fork}"))
+        .expect_error(400, "invalid_cursor");
+    api.get("/v1/events?branch=master")
+        .expect_error(404, "not_found");
+}
