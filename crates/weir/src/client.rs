@@ -1,23 +1,27 @@
 //! Runs a command's operations: in the leaf's daemon, or in this process if none is running.
 
 use std::cell::RefCell;
+use std::sync::Arc;
+use std::time::Instant;
 
-use serde_json::value::to_raw_value;
+use weir_history::History;
 use weir_lib::location::{LeafLock, Location};
+use weir_lib::operations::git::LeafStore;
 use weir_lib::operations::{Access, Operation, OperationRecord, run_operation};
 use weir_lib::{ApiResult, Context, ErrorCode, Leaf, Session};
 use weir_node::Connectivity;
 
 use crate::console::write_stdout;
 use crate::daemon::client::{DaemonClient, Dispatch};
-use crate::daemon::protocol::{Request, VERSION};
+use crate::daemon::query_or_lock;
+use crate::daemon::remote_store::RemoteStore;
 use crate::spool::SpoolGuard;
 
 /// One command's access to a leaf. It keeps its connection, or the open leaf, between operations.
 pub struct LeafClient<'a> {
     location: &'a Location,
     context: Context,
-    daemon: RefCell<DaemonClient<'a>>,
+    daemon: RefCell<DaemonClient>,
     local_leaf: RefCell<Option<LocalLeaf>>,
     /// The record of each operation that has ended, with its error code.
     finished_records: RefCell<Vec<(OperationRecord, Option<ErrorCode>)>>,
@@ -39,13 +43,12 @@ impl Drop for LocalLeaf {
 impl<'a> LeafClient<'a> {
     /// Connects, or opens the leaf, on the first operation.
     pub fn new(location: &'a Location, context: &'a Context) -> ApiResult<Self> {
-        let daemon = RefCell::new(DaemonClient::new(location, context));
         let mut context = context.clone();
         context.environment.tree_caller = weir_worktree::Caller::read(&location.tree_root)?;
         Ok(LeafClient {
             location,
+            daemon: DaemonClient::new(location, &context).into(),
             context,
-            daemon,
             local_leaf: RefCell::default(),
             finished_records: RefCell::default(),
         })
@@ -61,6 +64,35 @@ impl<'a> LeafClient<'a> {
             self.finished_records
                 .borrow_mut()
                 .push((record, error_code));
+        }
+        result
+    }
+
+    /// Calls `work` in this process, with the leaf's store. It must precede the command's operations.
+    pub fn use_store<T>(&self, work: impl FnOnce(LeafStore<'_>) -> ApiResult<T>) -> ApiResult<T> {
+        let mut local_leaf = self.local_leaf.borrow_mut();
+        assert!(local_leaf.is_none(), "this process holds the lock already");
+        let Dispatch::Locked(lock) = query_or_lock(self.location, &self.context)? else {
+            let store = Arc::new(RemoteStore::new(self.location, &self.context));
+            return work(LeafStore {
+                catalog: &*store,
+                history: &History::new(store.clone()),
+                sink: &*store,
+            });
+        };
+        let leaf = &local_leaf
+            .insert(self.open_leaf(lock, Connectivity::Client)?)
+            .leaf;
+        let result = work(LeafStore {
+            catalog: leaf.node.store(),
+            history: leaf.queries.history(),
+            sink: &Session::new(leaf, &self.location.tree_root).sink,
+        });
+        // Without a daemon, nothing would fetch the good copy afterwards.
+        if let Err(error) = &result
+            && error.code == ErrorCode::Damaged
+        {
+            leaf.wait_for_repairs(Instant::now() + self.context.get_timeout(), &self.context);
         }
         result
     }
@@ -98,15 +130,12 @@ impl<'a> LeafClient<'a> {
         let local = match &*local_leaf {
             Some(local) => local,
             None => {
-                let request = self.build_request(operation);
                 let mut daemon = self.daemon.borrow_mut();
-                match daemon.send_or_lock(&request, operation.list_input_paths())? {
+                match daemon.run_or_lock(operation, operation.list_input_paths())? {
                     Dispatch::Finished(output) => return Ok(output),
-                    Dispatch::Locked(lock) => local_leaf.insert(LocalLeaf {
-                        leaf: Leaf::open(&lock, connectivity, &self.context)?,
-                        _lock: lock,
-                        spool: SpoolGuard::new(&self.location.leaf_directory),
-                    }),
+                    Dispatch::Locked(lock) => {
+                        local_leaf.insert(self.open_leaf(lock, connectivity)?)
+                    }
                 }
             }
         };
@@ -114,22 +143,11 @@ impl<'a> LeafClient<'a> {
         run_operation(operation, &session, &self.context)
     }
 
-    fn build_request<R: Operation>(&self, operation: &R) -> Request {
-        let environment = &self.context.environment;
-        let has_timeout = self.context.explicit_timeout.is_some();
-        Request {
-            operation: R::NAME.to_owned(),
-            parameters: Some(to_raw_value(operation).expect("requests serialize to JSON")),
-            tree: Some(self.location.tree_root.clone().into()),
-            directory: Some(environment.working_directory.clone().into()),
-            author: Some(environment.author.clone()),
-            token: environment.token.clone(),
-            token_hash: None,
-            timeout_seconds: has_timeout.then(|| self.context.get_timeout().as_secs_f64()),
-            progress: environment.shows_progress,
-            caller: Some(environment.tree_caller.clone()),
-            keep_record: true,
-            version: Some(VERSION.to_owned()),
-        }
+    fn open_leaf(&self, lock: LeafLock, connectivity: Connectivity) -> ApiResult<LocalLeaf> {
+        Ok(LocalLeaf {
+            leaf: Leaf::open(&lock, connectivity, &self.context)?,
+            _lock: lock,
+            spool: SpoolGuard::new(&self.location.leaf_directory),
+        })
     }
 }

@@ -1,11 +1,12 @@
-//! `git import` and `git export`.
+//! `git import` and `git export`. They run git and use its files, so they run in the caller's
+//! process and reach the leaf through a [`LeafStore`].
 
 use std::io::{BufReader, BufWriter};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use weir_git::{Bridge, ExportReport, GitError, ImportOptions, ImportReport};
-use weir_history::HistoryError;
+use weir_git::{Bridge, Catalog, ExportReport, GitError, ImportOptions, ImportReport};
+use weir_history::{History, RecordSink};
 
 use super::push::{LandingReport, push_and_land};
 use super::unlanded::UnlandedSet;
@@ -16,20 +17,62 @@ use crate::{ApiError, ApiResult, Context, Encoding, ErrorCode, LocalPath, Sessio
 
 const STREAM_BUFFER_BYTES: usize = 256 << 10;
 
-/// Imports a git repository or a fast-import stream. Commits that are already here are skipped.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct GitImportRequest {
+/// A leaf's store, in this process or in its daemon.
+#[derive(Clone, Copy)]
+pub struct LeafStore<'a> {
+    /// Its heads, tips and timeline.
+    pub catalog: &'a dyn Catalog,
+    /// Its manifests and content.
+    pub history: &'a History,
+    /// Its outbox.
+    pub sink: &'a dyn RecordSink,
+}
+
+/// What to import.
+#[derive(Clone, Debug, Default)]
+pub struct GitImportOptions {
     /// A git repository, a file with a fast-import stream, or `-` for the caller's input.
     pub source: LocalPath,
     /// The git branch to import as `main`.
     pub main_branch: Option<String>,
-    /// Whether to wait until the import is acknowledged.
-    #[serde(default)]
+}
+
+/// Imports a git repository or a fast-import stream. Commits that are already here are skipped.
+/// Pass the report to a [`FinishImportRequest`].
+pub fn import_history(
+    options: &GitImportOptions,
+    store: LeafStore<'_>,
+    context: &Context,
+) -> ApiResult<ImportReport> {
+    let source = &*options.source;
+    refuse_url(source, "run `git clone --bare URL DIR`, and import DIR")?;
+    let path = context.resolve_path(source);
+    let options = ImportOptions {
+        main_branch: options.main_branch.clone(),
+    };
+    use_bridge(store, context, |bridge| {
+        let result = if source != Path::new("-") && path.is_dir() {
+            bridge.import_repository(&path, &options, store.sink)
+        } else {
+            let mut input =
+                BufReader::with_capacity(STREAM_BUFFER_BYTES, context.open_input(source)?);
+            bridge.import_stream(&mut input, &options, store.sink)
+        };
+        result.map_err(convert_error)
+    })
+}
+
+/// Records the imported heads of protected branches for the next push.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FinishImportRequest {
+    /// The result of [`import_history`].
+    pub report: ImportReport,
+    /// Whether to push now.
     pub push: bool,
 }
 
-/// The result of a [`GitImportRequest`].
+/// The result of a [`FinishImportRequest`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GitImportResult {
     /// What was imported.
@@ -43,85 +86,48 @@ pub struct GitImportResult {
     pub landing: Option<LandingReport>,
 }
 
-impl Operation for GitImportRequest {
-    const NAME: &str = "git_import";
+impl Operation for FinishImportRequest {
+    const NAME: &str = "finish_import";
     type Output = GitImportResult;
 
     fn get_access(&self) -> Access {
         Access::Network
     }
 
-    fn list_input_paths(&self) -> &[LocalPath] {
-        std::slice::from_ref(&self.source)
-    }
-
     fn run(&self, session: &Session, context: &Context) -> ApiResult<GitImportResult> {
-        let options = ImportOptions {
-            main_branch: self.main_branch.clone(),
-        };
-        let path = context.resolve_path(&self.source);
-        refuse_url(
-            &self.source,
-            "run `git clone --bare URL DIR`, and import DIR",
-        )?;
-        let report = use_bridge(session, context, |bridge| {
-            let result = if *self.source != *Path::new("-") && path.is_dir() {
-                bridge.import_repository(&path, &options, &session.sink)
-            } else {
-                let mut input = BufReader::with_capacity(
-                    STREAM_BUFFER_BYTES,
-                    context.open_input(&self.source)?,
-                );
-                bridge.import_stream(&mut input, &options, &session.sink)
-            };
-            result.map_err(convert_error)
-        })?;
-        finish_import(report, self.push, session, context)
-    }
-}
-
-/// Records the imported heads of protected branches for the next push, which is now if `push` is set.
-fn finish_import(
-    report: ImportReport,
-    push: bool,
-    session: &Session,
-    context: &Context,
-) -> ApiResult<GitImportResult> {
-    let unlanded = UnlandedSet::of_imports(session);
-    for head in &report.branches {
-        if session.leaf.is_protected(&head.branch, context)? {
-            unlanded.insert(head.id, &head.branch)?;
-            unlanded.sync()?;
+        let unlanded = UnlandedSet::of_imports(session);
+        for head in &self.report.branches {
+            if session.leaf.is_protected(&head.branch, context)? {
+                unlanded.insert(head.id, &head.branch)?;
+                unlanded.sync()?;
+            }
         }
+        let mut result = GitImportResult {
+            report: self.report.clone(),
+            acknowledged_by: None,
+            landing: None,
+        };
+        if self.push {
+            let pushed = push_and_land(&[unlanded], session, context)?;
+            result.acknowledged_by = Some(pushed.acknowledged_by);
+            result.landing = pushed.landing;
+        }
+        Ok(result)
     }
-    let mut result = GitImportResult {
-        report,
-        acknowledged_by: None,
-        landing: None,
-    };
-    if push {
-        let pushed = push_and_land(&[unlanded], session, context)?;
-        result.acknowledged_by = Some(pushed.acknowledged_by);
-        result.landing = pushed.landing;
-    }
-    Ok(result)
 }
 
-/// Exports into a git repository, or as a fast-import stream.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct GitExportRequest {
+/// What to export, and where to.
+#[derive(Clone, Debug, Default)]
+pub struct GitExportOptions {
     /// The git repository to update or create.
     pub destination: Option<LocalPath>,
     /// The branches to export. Empty means all.
-    #[serde(default)]
     pub branches: Vec<String>,
     /// Whether the bytes go to the caller's output stream, instead of into the result.
-    #[serde(default)]
     pub stream: bool,
 }
 
-/// The result of a [`GitExportRequest`].
+/// The result of [`export_history`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GitExportResult {
     /// What was exported.
@@ -135,26 +141,24 @@ pub struct GitExportResult {
     pub stream: Option<String>,
 }
 
-impl Operation for GitExportRequest {
-    const NAME: &str = "git_export";
-    type Output = GitExportResult;
-
-    fn get_access(&self) -> Access {
-        Access::Network
-    }
-
-    fn run(&self, session: &Session, context: &Context) -> ApiResult<GitExportResult> {
-        use_bridge(session, context, |bridge| run_export(self, bridge, context))
-    }
+/// Exports into a git repository, or as a fast-import stream.
+pub fn export_history(
+    options: &GitExportOptions,
+    store: LeafStore<'_>,
+    context: &Context,
+) -> ApiResult<GitExportResult> {
+    use_bridge(store, context, |bridge| {
+        run_export(options, bridge, context)
+    })
 }
 
 fn run_export(
-    request: &GitExportRequest,
+    options: &GitExportOptions,
     bridge: Bridge<'_>,
     context: &Context,
 ) -> ApiResult<GitExportResult> {
-    let branches = &request.branches;
-    let report = if let Some(destination) = &request.destination {
+    let branches = &options.branches;
+    let report = if let Some(destination) = &options.destination {
         refuse_url(
             destination,
             "export to a directory, and run `git push` there",
@@ -163,7 +167,7 @@ fn run_export(
         bridge
             .export_repository(branches, &path)
             .map_err(|error| convert_error(error).with_context(path.display()))?
-    } else if request.stream {
+    } else if options.stream {
         let mut output = BufWriter::with_capacity(STREAM_BUFFER_BYTES, context.get_output());
         bridge
             .export_stream(branches, &mut output)
@@ -188,22 +192,18 @@ fn run_export(
 }
 
 fn use_bridge<T>(
-    session: &Session,
+    store: LeafStore<'_>,
     context: &Context,
     convert: impl FnOnce(Bridge<'_>) -> ApiResult<T>,
 ) -> ApiResult<T> {
     let progress = Progress::start(context, "Converting commits");
     let report_progress = |commit_count| {
         progress.update(commit_count, 0);
-        session
-            .leaf
-            .check_caller(context)
-            .map_err(|error| HistoryError::Storage(error.into()))
+        Ok(())
     };
-    let (store, history) = (session.leaf.node.store(), session.leaf.queries.history());
     let bridge = Bridge {
-        store,
-        history,
+        store: store.catalog,
+        history: store.history,
         report_progress: &report_progress,
     };
     convert(bridge)

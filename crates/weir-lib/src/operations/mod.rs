@@ -31,6 +31,7 @@ pub mod scope;
 pub mod show;
 mod staging;
 pub mod status;
+pub mod store;
 mod unlanded;
 pub mod wait;
 pub mod worktree;

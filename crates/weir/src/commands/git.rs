@@ -5,7 +5,10 @@ use std::path::PathBuf;
 
 use clap::{Args, Subcommand};
 use weir_git::Warning;
-use weir_lib::operations::git::{GitExportRequest, GitImportRequest, GitImportResult};
+use weir_lib::operations::git::{
+    FinishImportRequest, GitExportOptions, GitImportOptions, GitImportResult, export_history,
+    import_history,
+};
 use weir_lib::text::{escape_text, format_count};
 use weir_lib::{ApiResult, LocalPath};
 
@@ -54,11 +57,13 @@ pub fn run_git(arguments: GitCommand, client: &LeafClient, context: &Context) ->
 }
 
 fn run_import(arguments: ImportArguments, client: &LeafClient, context: &Context) -> ApiResult<()> {
-    let result = client.run(&GitImportRequest {
+    let options = GitImportOptions {
         source: arguments.source.into(),
         main_branch: arguments.main_branch,
-        push: arguments.push,
-    })?;
+    };
+    let report = client.use_store(|store| import_history(&options, store, context))?;
+    let push = arguments.push;
+    let result = client.run(&FinishImportRequest { report, push })?;
     print_warnings(&result.report.warnings, context);
     context.print_output(&result, format_import)
 }
@@ -80,15 +85,15 @@ fn format_import(result: &GitImportResult) -> String {
 }
 
 fn run_export(arguments: ExportArguments, client: &LeafClient, context: &Context) -> ApiResult<()> {
-    let request = GitExportRequest {
+    let options = GitExportOptions {
         destination: arguments.destination.map(LocalPath),
         branches: arguments.branches,
         stream: !context.json,
     };
-    let result = client.run(&request)?;
+    let result = client.use_store(|store| export_history(&options, store, context))?;
     print_warnings(&result.report.warnings, context);
     context.print_output(&result, |result| {
-        if request.destination.is_none() {
+        if options.destination.is_none() {
             return String::new();
         }
         format!(

@@ -6,16 +6,18 @@ use std::time::{Duration, Instant};
 
 use rustix::process::Pid;
 use serde::de::DeserializeOwned;
+use serde_json::value::to_raw_value;
 use weir_format::Id;
 use weir_lib::location::{LeafLock, Location, is_trusted_user};
+use weir_lib::operations::Operation;
 use weir_lib::{ApiError, ApiResult, Context, ErrorCode, LocalPath, PathContext};
 use weir_node::connect_unix_socket;
 
 use super::callbacks::CallbackHandler;
 use super::peer::PeerCredentials;
 use super::protocol::{
-    CallbackResult, HEARTBEAT_INTERVAL, Reply, Request, encode_message, hash_token, read_message,
-    read_payload,
+    CallbackResult, HEARTBEAT_INTERVAL, Reply, Request, VERSION, encode_message, hash_token,
+    read_message, read_payload,
 };
 
 /// The least silence after which a daemon counts as paused, however small `--timeout` is.
@@ -35,9 +37,9 @@ pub enum Dispatch<T> {
 }
 
 /// Sends requests to a leaf's daemon, over one connection for as long as that lasts.
-pub struct DaemonClient<'a> {
-    location: &'a Location,
-    context: &'a Context,
+pub struct DaemonClient {
+    location: Location,
+    context: Context,
     connection: Option<BufReader<UnixStream>>,
     daemon: Option<PeerCredentials>,
 }
@@ -60,12 +62,12 @@ struct RequestState {
     committed_id: Option<Id>,
 }
 
-impl<'a> DaemonClient<'a> {
+impl DaemonClient {
     /// Connects on the first request.
-    pub fn new(location: &'a Location, context: &'a Context) -> Self {
+    pub fn new(location: &Location, context: &Context) -> Self {
         DaemonClient {
-            location,
-            context,
+            location: location.clone(),
+            context: context.clone(),
             connection: None,
             daemon: None,
         }
@@ -74,6 +76,15 @@ impl<'a> DaemonClient<'a> {
     /// Returns the process that accepted the last connection, if it is in this PID namespace.
     pub fn get_daemon_pid(&self) -> Option<Pid> {
         self.daemon?.pid
+    }
+
+    /// Sends `operation` for the context's caller, as [`DaemonClient::send_or_lock`] does.
+    pub fn run_or_lock<R: Operation>(
+        &mut self,
+        operation: &R,
+        input_paths: &[LocalPath],
+    ) -> ApiResult<Dispatch<R::Output>> {
+        self.send_or_lock(&self.build_request(operation), input_paths)
     }
 
     /// Runs `request` in the daemon, or takes the leaf's lock if there is no daemon.
@@ -121,6 +132,25 @@ impl<'a> DaemonClient<'a> {
         }
     }
 
+    fn build_request<R: Operation>(&self, operation: &R) -> Request {
+        let environment = &self.context.environment;
+        let has_timeout = self.context.explicit_timeout.is_some();
+        Request {
+            operation: R::NAME.to_owned(),
+            parameters: Some(to_raw_value(operation).expect("requests serialize to JSON")),
+            tree: Some(self.location.tree_root.clone().into()),
+            directory: Some(environment.working_directory.clone().into()),
+            author: Some(environment.author.clone()),
+            token: environment.token.clone(),
+            token_hash: None,
+            timeout_seconds: has_timeout.then(|| self.context.get_timeout().as_secs_f64()),
+            progress: environment.shows_progress,
+            caller: Some(environment.tree_caller.clone()),
+            keep_record: true,
+            version: Some(VERSION.to_owned()),
+        }
+    }
+
     fn send_request<T: DeserializeOwned>(
         &mut self,
         request: &Request,
@@ -140,7 +170,7 @@ impl<'a> DaemonClient<'a> {
             },
         };
         let mut state = RequestState::default();
-        let callbacks = CallbackHandler::new(self.context, &self.location.tree_root, input_paths);
+        let callbacks = CallbackHandler::new(&self.context, &self.location.tree_root, input_paths);
         let error = match self.exchange_messages(&mut connection, request, callbacks, &mut state) {
             Ok(None) => return Ok(Delivery::NotStarted),
             Ok(Some(result)) => {

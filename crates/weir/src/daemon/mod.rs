@@ -11,6 +11,7 @@ mod ownership;
 mod peer;
 pub mod protocol;
 mod remote_caller;
+pub mod remote_store;
 mod server;
 
 use std::fs::File;
@@ -64,7 +65,11 @@ pub fn run_command(command: DaemonCommand, context: &Context) -> ApiResult<()> {
     }
 }
 
-fn query_or_lock(location: &Location, context: &Context) -> ApiResult<Dispatch<DaemonStatus>> {
+/// Returns the status of the leaf's daemon, or the leaf's lock if no daemon is running.
+pub fn query_or_lock(
+    location: &Location,
+    context: &weir_lib::Context,
+) -> ApiResult<Dispatch<DaemonStatus>> {
     let request = Request {
         operation: STATUS_OPERATION.to_owned(),
         token: context.environment.token.clone(),

@@ -1,0 +1,175 @@
+//! The store of a leaf whose daemon is running, as the git bridge uses it.
+
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes};
+use parking_lot::Mutex;
+use weir_format::codec::Reader;
+use weir_format::{Artifact, Id, Record, Reference, encode_records};
+use weir_git::Catalog;
+use weir_history::{GraphNode, HistoryError, RecordGrouper, RecordSink, Repository};
+use weir_lib::location::Location;
+use weir_lib::operations::store::{StoreRequest, StoreResult};
+use weir_lib::progress::ProgressUpdate;
+use weir_lib::{ApiError, ApiResult, Caller, Context, ErrorCode};
+use weir_protocol::BranchRecord;
+use weir_store::{Head, ManifestInfo};
+
+use super::client::{DaemonClient, Dispatch};
+
+/// The limits of one request with records. Each request waits for an fsync.
+const MAX_GROUP_CONTENT_BYTES: usize = 64 << 20;
+const MAX_GROUP_PAYLOAD_BYTES: usize = 16 << 20;
+
+/// Makes each call of the store a request to the daemon.
+pub struct RemoteStore {
+    daemon: Mutex<DaemonClient>,
+    streams: Arc<MemoryStreams>,
+    grouper: Mutex<RecordGrouper>,
+}
+
+impl RemoteStore {
+    /// Connects on the first call.
+    pub fn new(location: &Location, context: &Context) -> Self {
+        let streams = Arc::new(MemoryStreams::default());
+        let context = Context::new(
+            context.environment.clone(),
+            context.explicit_timeout,
+            streams.clone(),
+        );
+        RemoteStore {
+            daemon: DaemonClient::new(location, &context).into(),
+            streams,
+            grouper: RecordGrouper::new(MAX_GROUP_CONTENT_BYTES, MAX_GROUP_PAYLOAD_BYTES).into(),
+        }
+    }
+
+    /// Returns the result and the output stream of `request`, whose input stream is `input`.
+    fn exchange_streams(
+        &self,
+        request: &StoreRequest,
+        input: Bytes,
+    ) -> Result<(StoreResult, Vec<u8>), HistoryError> {
+        let mut daemon = self.daemon.lock();
+        *self.streams.input.lock() = input;
+        let dispatch = daemon.run_or_lock(request, &["-".into()]);
+        let output = std::mem::take(&mut *self.streams.output.lock());
+        let error = match dispatch {
+            Ok(Dispatch::Finished(result)) => return Ok((result, output)),
+            Ok(Dispatch::Locked(_)) => {
+                ApiError::new(ErrorCode::Unavailable, "the daemon has stopped")
+                    .with_hint("run the command again")
+            }
+            Err(error) => error,
+        };
+        Err(match (request, error.code) {
+            (&StoreRequest::ReadArtifact(reference), ErrorCode::Damaged) => {
+                HistoryError::Damaged(reference)
+            }
+            _ => HistoryError::Storage(error.into()),
+        })
+    }
+
+    fn send_query(&self, request: &StoreRequest) -> Result<StoreResult, HistoryError> {
+        Ok(self.exchange_streams(request, Bytes::new())?.0)
+    }
+
+    fn send_group(&self, group: Option<Vec<Record>>) -> Result<(), HistoryError> {
+        if let Some(records) = group {
+            self.exchange_streams(&StoreRequest::WriteRecords, encode_records(&records))?;
+        }
+        Ok(())
+    }
+}
+
+impl Repository for RemoteStore {
+    fn read_artifact(&self, reference: Reference) -> Result<Artifact, HistoryError> {
+        let (result, content) =
+            self.exchange_streams(&StoreRequest::ReadArtifact(reference), Bytes::new())?;
+        if !result.is_stored {
+            return Err(HistoryError::Missing(reference));
+        }
+        Ok(Artifact::parse(reference.kind, content.into())?)
+    }
+
+    fn contains_artifact(&self, reference: Reference) -> Result<bool, HistoryError> {
+        let result = self.send_query(&StoreRequest::ContainsArtifact(reference))?;
+        Ok(result.is_stored)
+    }
+
+    fn get_graph_node(&self, id: Id) -> Result<Option<GraphNode>, HistoryError> {
+        let result = self.send_query(&StoreRequest::GetGraphNode(id))?;
+        Ok(result.graph_node.map(|node| node.0))
+    }
+}
+
+/// The grouper stays locked while a group is sent, so that a delta never overtakes its base.
+impl RecordSink for RemoteStore {
+    fn write_record(&self, record: Record) -> Result<(), HistoryError> {
+        let mut grouper = self.grouper.lock();
+        self.send_group(grouper.add_record(record))
+    }
+
+    fn flush(&self) -> Result<(), HistoryError> {
+        let mut grouper = self.grouper.lock();
+        self.send_group(grouper.take_group())
+    }
+}
+
+impl Catalog for RemoteStore {
+    fn list_heads(&self, branch: Option<&str>, open_only: bool) -> weir_git::Result<Vec<Head>> {
+        let branch = branch.map(str::to_owned);
+        let result = self.send_query(&StoreRequest::ListHeads { branch, open_only })?;
+        Ok(result.heads.into_iter().map(|head| head.0).collect())
+    }
+
+    fn list_timeline_after(
+        &self,
+        after_ordinal: u64,
+        limit: usize,
+    ) -> weir_git::Result<Vec<ManifestInfo>> {
+        let result = self.send_query(&StoreRequest::ListTimeline {
+            after_ordinal,
+            limit,
+        })?;
+        Ok(result.timeline.into_iter().map(|info| info.0).collect())
+    }
+
+    fn list_branch_records(&self) -> weir_git::Result<Vec<BranchRecord>> {
+        let result = self.send_query(&StoreRequest::ListBranchRecords)?;
+        let decode = |bytes: Vec<u8>| Ok(BranchRecord::read_from(&mut Reader::new(&bytes))?);
+        result.branch_records.into_iter().map(decode).collect()
+    }
+}
+
+/// The input and output streams of one request.
+#[derive(Default)]
+struct MemoryStreams {
+    input: Mutex<Bytes>,
+    output: Mutex<Vec<u8>>,
+}
+
+impl Caller for MemoryStreams {
+    fn write_output(&self, bytes: &[u8]) -> io::Result<()> {
+        self.output.lock().extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn open_input(&self, _path: &Path) -> ApiResult<Box<dyn Read + Send>> {
+        Ok(Box::new(std::mem::take(&mut *self.input.lock()).reader()))
+    }
+
+    fn check_tree_access(&self, _root: &Path) -> ApiResult<Vec<PathBuf>> {
+        Ok(Vec::new())
+    }
+
+    fn check_new_directory(&self, _directory: &Path) -> ApiResult<()> {
+        Ok(())
+    }
+
+    fn report_notice(&self, _message: &str) {}
+
+    fn report_progress(&self, _update: Option<&ProgressUpdate>) {}
+}
