@@ -83,6 +83,7 @@ impl<'a> LeafClient<'a> {
         let leaf = &local_leaf
             .insert(self.open_leaf(lock, Connectivity::Client)?)
             .leaf;
+        leaf.wait_until_recovered(&self.context)?;
         let result = work(LeafStore {
             catalog: leaf.node.store(),
             history: leaf.queries.history(),

@@ -99,6 +99,10 @@ pub fn run_operation<R: Operation>(
     session: &Session,
     context: &Context,
 ) -> ApiResult<R::Output> {
+    // A leaf that has lost part of its log answers only `status` until it has caught up.
+    if R::NAME != status::StatusRequest::NAME {
+        session.leaf.wait_until_recovered(context)?;
+    }
     let deadline = Instant::now() + context.get_timeout();
     loop {
         let error = match request.run(session, context) {
