@@ -8,7 +8,8 @@ use weir_store::{FlushResult, JobResult, StoreError, VerifiedRecords};
 
 use crate::hub::{BranchJobOutput, HubOutput};
 
-use crate::replica::{AbsentReferences, FetchRequest, FetchTarget};
+use crate::replica::FetchRequest;
+use crate::replication::{AbsentReferences, FetchTarget};
 use crate::{ConnectionId, Message};
 
 /// Work that blocks on the disk.
@@ -88,15 +89,6 @@ pub(crate) enum Output {
 }
 
 impl Job {
-    pub(crate) fn new(is_flush: bool, work: impl FnOnce() -> Output + Send + 'static) -> Self {
-        let kind = if is_flush {
-            JobKind::StoreFlush
-        } else {
-            JobKind::Background
-        };
-        Self::with_kind(kind, work)
-    }
-
     pub(crate) fn with_kind(kind: JobKind, work: impl FnOnce() -> Output + Send + 'static) -> Self {
         Self {
             kind,

@@ -10,6 +10,7 @@ mod job;
 mod leaf;
 mod options;
 mod replica;
+mod replication;
 mod status;
 mod tips;
 

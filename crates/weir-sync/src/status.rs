@@ -171,6 +171,15 @@ impl SharedState {
             .unwrap_or_else(PoisonError::into_inner) = membership;
     }
 
+    pub(crate) fn remove_attempts(&self, visible_ids: &[weir_format::Id]) {
+        let mut attempts = self.lock_attempts();
+        if !attempts.is_empty() {
+            for &id in visible_ids {
+                attempts.remove(&Reference::manifest(id));
+            }
+        }
+    }
+
     pub(crate) fn lock_attempts(
         &self,
     ) -> std::sync::MutexGuard<'_, HashMap<Reference, FetchAttempts>> {

@@ -66,7 +66,8 @@ impl Hub {
             self.branches.attach_connection(&mut self.replica, id);
             if self.is_answering_clients() {
                 self.administration.send_hub_changes(&mut self.replica, id);
-                self.replica.restart_missing_fetches(id);
+                self.replication
+                    .restart_missing_fetches(&mut self.replica, id);
             }
         }
         Ok(())

@@ -19,6 +19,7 @@ use super::peers::Peers;
 use crate::Time;
 
 use crate::replica::Replica;
+use crate::replication::BatchRepair;
 
 /// The note that lists the unreadable artifacts of batches that were replaced with empty ones.
 // Released stores contain this key.
@@ -118,7 +119,12 @@ impl LostBatchRecovery {
         }
     }
 
-    pub(super) fn tick(&mut self, replica: &mut Replica, peers: &Peers) {
+    pub(super) fn tick(
+        &mut self,
+        replica: &mut Replica,
+        peers: &Peers,
+        batch_repair: &mut BatchRepair,
+    ) {
         if replica.store.list_lost_batches(1).is_empty()
             || !peers.list_members().any(|peer| peer.is_responsive(replica))
         {
@@ -132,9 +138,9 @@ impl LostBatchRecovery {
             let budget_bytes = replica.tuning.bulk_threshold_bytes;
             return self.spawn_job(replica, move |store| read_page(store, &page, budget_bytes));
         }
-        self.replace_recovered_batches(replica, peers);
+        self.replace_recovered_batches(replica, peers, batch_repair);
         if replica.now >= self.next_pass_time {
-            self.begin_pass(replica);
+            self.begin_pass(replica, batch_repair);
         }
     }
 
@@ -148,12 +154,10 @@ impl LostBatchRecovery {
     }
 
     /// Reads the unreadable artifacts again, and takes on the lost batches that peers have not supplied in time.
-    fn begin_pass(&mut self, replica: &mut Replica) {
+    fn begin_pass(&mut self, replica: &mut Replica, batch_repair: &BatchRepair) {
         self.next_pass_time = replica.now + PASS_INTERVAL;
         self.unread.extend(std::mem::take(&mut self.unreadable));
-        let wait_start_time = self
-            .wait_start_time
-            .max(replica.batch_repair.last_replacement_time);
+        let wait_start_time = self.wait_start_time.max(batch_repair.last_replacement_time);
         let is_overdue = replica.get_age(wait_start_time) >= REPLACEMENT_TIMEOUT;
         if self.listing_time.is_some() || !(is_overdue || self.is_listing_requested) {
             return;
@@ -220,7 +224,12 @@ impl LostBatchRecovery {
     }
 
     /// Ends a pass. The empty batches follow the artifacts and the note in the log, so they are durable last.
-    fn replace_recovered_batches(&mut self, replica: &mut Replica, peers: &Peers) {
+    fn replace_recovered_batches(
+        &mut self,
+        replica: &mut Replica,
+        peers: &Peers,
+        batch_repair: &mut BatchRepair,
+    ) {
         let has_asked_every_member = self
             .listing_time
             .is_some_and(|time| peers.has_asked_every_member(replica, time));
@@ -246,8 +255,9 @@ impl LostBatchRecovery {
             self.noted = self.unreadable.clone();
         }
         self.batches.retain(|&(origin, sequence)| {
-            replica
+            batch_repair
                 .replace_batch(
+                    replica,
                     origin,
                     sequence,
                     VerifiedRecords::default(),

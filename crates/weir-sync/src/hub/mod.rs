@@ -29,8 +29,9 @@ pub(crate) use self::branches::BranchJobOutput;
 use self::lost_batch_recovery::{LostBatchRecovery, LostBatchRecoveryStep};
 use crate::inbound::{PreparedPush, WirePush};
 use crate::job::Output;
-use crate::replica::absence::answer_find_absent;
 use crate::replica::{Event, Lag, Replica, Role};
+use crate::replication::Replication;
+use crate::replication::absence::answer_find_absent;
 use crate::{
     Action, BatchHash, ConnectionId, ErrorCode, HubOptions, Input, Listing, Membership, Message,
     NodeState, PeerState, Request, SharedState, StateMachine, Status, SyncError, Time,
@@ -44,6 +45,7 @@ const RECOVERY_WARNING_DELAY: Duration = Duration::from_secs(5);
 /// The state machine of a hub.
 pub struct Hub {
     replica: Replica,
+    replication: Replication,
     peers: peers::Peers,
     administration: membership::Administration,
     sources: sources::Sources,
@@ -128,6 +130,7 @@ impl Hub {
             has_warned_of_recovery: false,
             is_stopping: false,
             replica,
+            replication: Replication::default(),
         };
         hub.apply_admin_records(&hub.replica.store.list_admin_ids()?);
         hub.recovery.check_local_state(
@@ -289,7 +292,8 @@ impl Hub {
             self.update_state();
         }
         self.sources.request_update();
-        self.replica.restart_missing_fetches(id);
+        self.replication
+            .restart_missing_fetches(&mut self.replica, id);
     }
 
     fn handle_closed(&mut self, id: ConnectionId, reason: &SyncError) {
@@ -381,7 +385,7 @@ impl Hub {
             ..
         } = self;
         if recovery.needs_renewed_targets()
-            && std::mem::take(&mut replica.batch_repair.has_received_lost_batch)
+            && std::mem::take(&mut self.replication.batch_repair.has_received_lost_batch)
         {
             recovery.renew_targets(replica, peers);
         }
@@ -454,7 +458,8 @@ impl Hub {
         let Self { replica, peers, .. } = self;
         self.lag_monitor.tick(replica, peers);
         self.recovery.tick(replica, peers, &mut self.lost_batches);
-        self.lost_batches.tick(replica, peers);
+        self.lost_batches
+            .tick(replica, peers, &mut self.replication.batch_repair);
     }
 }
 
@@ -467,12 +472,12 @@ impl StateMachine for Hub {
                 ..
             }
         );
-        self.replica.handle_input(now, input);
+        self.replication.handle_input(&mut self.replica, now, input);
         self.handle_events();
     }
 
     fn poll_actions(&mut self, now: Time, actions: &mut Vec<Action>) {
-        let is_tick = self.replica.begin_poll(now);
+        let is_tick = self.replication.begin_poll(&mut self.replica, now);
         self.handle_events();
         self.update_state();
         if is_tick {
@@ -484,7 +489,8 @@ impl StateMachine for Hub {
             self.recovery
                 .record_position(replica, peers, self.is_stopping);
         }
-        self.sources.update(replica, peers);
+        self.sources
+            .update(replica, peers, &self.replication.receiver);
         self.pushes.append_queued(replica);
         self.branches.poll(replica, self.is_stopping);
         replica.begin_output(true);
@@ -503,6 +509,7 @@ impl StateMachine for Hub {
         let mut status = Status {
             detail: self.describe_state(),
             peers: peers.list_statuses(replica, now),
+            digest_alarm: self.replication.digests.has_alarm(replica),
             unacknowledged_count: self.pushes.count_pending() as u64,
             consensus: Some(self.branches.get_status()),
             backlog_batch_count: peers.count_backlog(replica),

@@ -11,6 +11,7 @@ use weir_format::{Lane, Origin, PerLane};
 
 use super::peers::Peers;
 use crate::replica::{Replica, compute_backoff};
+use crate::replication::Receiver;
 use crate::{ConnectionId, Message, NodeState, Time};
 
 /// The backlog, in batches, up to which a stream counts as current and may move to its preferred source.
@@ -56,7 +57,7 @@ impl Sources {
         self.needs_update = true;
     }
 
-    pub(super) fn update(&mut self, replica: &mut Replica, peers: &Peers) {
+    pub(super) fn update(&mut self, replica: &mut Replica, peers: &Peers, receiver: &Receiver) {
         if !std::mem::take(&mut self.needs_update) {
             return;
         }
@@ -71,7 +72,7 @@ impl Sources {
         }
         origins.retain(|origin| !replica.get_origins().contains(origin));
         for origin in origins {
-            self.update_source(replica, peers, origin);
+            self.update_source(replica, peers, receiver, origin);
         }
     }
 
@@ -103,7 +104,13 @@ impl Sources {
             .collect()
     }
 
-    fn update_source(&mut self, replica: &mut Replica, peers: &Peers, origin: Origin) {
+    fn update_source(
+        &mut self,
+        replica: &mut Replica,
+        peers: &Peers,
+        receiver: &Receiver,
+        origin: Origin,
+    ) {
         let (now, staged) = (replica.now, replica.storage.staged.get(origin));
         let candidates = self.list_candidates(replica, peers, origin);
         let holders: Vec<ConnectionId> = candidates
@@ -125,7 +132,7 @@ impl Sources {
         };
         let is_current = highest - staged <= MAX_CURRENT_BACKLOG;
         let is_recovering = replica.get_state() == NodeState::Recovering;
-        let is_queued = replica.has_queued_batch(origin);
+        let is_queued = receiver.has_queued_batch(replica, origin);
 
         let source = self.by_origin.get_mut(&origin);
         let Some((connection, source)) =
@@ -227,7 +234,7 @@ mod tests {
             ["hub-b", "hub-c"].map(|name| hub.connect_peer(name, &[(origin, 1)]).0);
         for expected in [writer, writer, holder] {
             sources.request_update();
-            sources.update(&mut hub.replica, &hub.peers);
+            sources.update(&mut hub.replica, &hub.peers, &Receiver::default());
             assert_eq!(sources.by_origin[&origin].connection, expected);
             advance_clock(&mut hub.replica, STALL_TIMEOUTS[Lane::Small] * 2 / 3);
         }

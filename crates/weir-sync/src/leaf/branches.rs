@@ -290,7 +290,7 @@ impl BranchClient {
             let Some(record) = waiter.records.first() else {
                 match waiter.response {
                     // The flush publishes the scope records that restore and retire heads.
-                    Response::Done if replica.is_scoped => replica.request_flush(request_id),
+                    Response::Done if replica.is_scoped() => replica.request_flush(request_id),
                     response => replica.reply(request_id, Ok(response)),
                 }
                 continue;

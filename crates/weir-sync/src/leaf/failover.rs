@@ -373,9 +373,7 @@ impl HubLinks {
         }
         link.connections[Lane::Bulk as usize] =
             Some(replica.connect(Endpoint::Hub(link.hub.clone()), Lane::Bulk));
-        if let Some(id) = link.get_small_connection() {
-            replica.restart_missing_fetches(id);
-        }
+
         // A hub that took long to connect to is far away, and its answers will take long too.
         let handshake_ratio = replica
             .get_age(link.start_time)

@@ -44,7 +44,7 @@ impl FeedSubscription {
                 replica.send(id, &Message::Unsubscribe);
             }
             if let Some(id) = next {
-                if !replica.is_scoped {
+                if !replica.is_scoped() {
                     let vector = replica.storage.staged.clone();
                     replica.send(id, &Message::Subscribe { vector });
                 }
@@ -67,7 +67,7 @@ impl FeedSubscription {
             }
             _ => replica.tuning.idle_feed_interval,
         };
-        let connection = if is_awaited || replica.is_scoped {
+        let connection = if is_awaited || replica.is_scoped() {
             None
         } else {
             self.get_small_connection()

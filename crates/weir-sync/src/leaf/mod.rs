@@ -21,7 +21,8 @@ use self::loss_recovery::LossRecovery;
 pub(crate) use self::outbox_audit::AuditPage;
 use self::scope::{Lookup, ScopeOutput};
 use crate::job::Output;
-use crate::replica::{BulkSender, Event, Replica, Role};
+use crate::replica::{Event, Replica, Role};
+use crate::replication::Replication;
 use crate::{
     Action, ConnectionId, ErrorCode, Input, LeafOptions, Message, NodeState, Request, Response,
     SharedState, StateMachine, Status, SyncError, Time,
@@ -30,6 +31,7 @@ use crate::{
 /// The state machine of a leaf.
 pub struct Leaf {
     replica: Replica,
+    replication: Replication,
     token: String,
     hubs: failover::HubLinks,
     relay: relay::RelayLink,
@@ -55,7 +57,7 @@ impl Leaf {
             writer,
         );
         replica.unix_time = options.unix_time;
-        replica.bulk_sender = BulkSender::for_leaf(now, &options.tuning);
+
         replica.set_state(NodeState::Isolated);
         let loss_recovery = LossRecovery::load(&mut replica, has_lost_entries);
         // As a relay, the leaf also serves what its earlier processes received.
@@ -71,6 +73,7 @@ impl Leaf {
             outbox: outbox::Outbox::load(&mut replica),
             branches: branches::BranchClient::load(&replica.store)?,
             replica,
+            replication: Replication::default(),
             scope,
             token: options.token,
             pulls: pulls::Pulls::default(),
@@ -358,7 +361,7 @@ impl Leaf {
                     }
                 }
             }
-            self.replica.missing_artifacts.is_suspended = scope.is_fetching();
+            self.replication.missing_artifacts.is_suspended = scope.is_fetching();
         }
         self.branches
             .answer_waiters(&mut self.replica, connection, self.hubs.is_cut_off());
@@ -374,6 +377,10 @@ impl Leaf {
             lacks_majority: self.branches.is_hub_suspect(self.replica.now),
         };
         if self.hubs.update(&mut self.replica, &usage) {
+            if let [Some(id), _] = self.hubs.get_connections() {
+                self.replication
+                    .restart_missing_fetches(&mut self.replica, id);
+            }
             self.reset_hub_requests();
         }
         self.relay
@@ -412,12 +419,12 @@ impl Leaf {
 
 impl StateMachine for Leaf {
     fn handle_input(&mut self, now: Time, input: Input) {
-        self.replica.handle_input(now, input);
+        self.replication.handle_input(&mut self.replica, now, input);
         self.handle_events();
     }
 
     fn poll_actions(&mut self, now: Time, actions: &mut Vec<Action>) {
-        self.replica.begin_poll(now);
+        self.replication.begin_poll(&mut self.replica, now);
         self.handle_events();
         if let Some(request_id) = self.loss_recovery.poll_pull(now) {
             self.handle_request(request_id, Request::Pull);
@@ -442,8 +449,8 @@ impl StateMachine for Leaf {
         self.advance_pulls();
         self.advance_branches();
 
-        self.replica
-            .suspend_digests(self.scope.is_some() || self.outbox.count_unacknowledged() > 0);
+        self.replication.digests.is_suspended =
+            self.scope.is_some() || self.outbox.count_unacknowledged() > 0;
         self.replica.begin_output(
             !self.pulls.is_empty()
                 || self.branches.list_awaited().next().is_some()
@@ -483,8 +490,10 @@ impl StateMachine for Leaf {
                 .feed
                 .get_small_connection()
                 .is_some_and(|id| self.relay.has_connection(id)),
+            digest_alarm: self.replication.digests.has_alarm(&self.replica),
             unacknowledged_count: self.outbox.count_unacknowledged() as u64,
-            backlog_batch_count: pull_backlog_count.max(self.replica.count_queued_batches() as u64)
+            backlog_batch_count: pull_backlog_count
+                .max(self.replication.receiver.count_queued_batches() as u64)
                 + self
                     .scope
                     .as_ref()

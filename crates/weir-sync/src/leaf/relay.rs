@@ -173,7 +173,7 @@ impl RelayLink {
     ) -> Result<(), SyncError> {
         replica.check_hello(id, &hello)?;
         // Without this rule, relays could feed each other in a cycle that never reaches a hub.
-        if !matches!(self.state, RelayState::Disabled) || replica.is_scoped {
+        if !matches!(self.state, RelayState::Disabled) || replica.is_scoped() {
             return Err(SyncError::new(
                 ErrorCode::Unavailable,
                 "a leaf that is scoped or uses a relay cannot be one",

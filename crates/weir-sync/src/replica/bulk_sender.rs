@@ -8,15 +8,15 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_format::Lane;
+
 use weir_format::limits::MAX_SEND_QUEUE_BYTES;
 
 use super::bulk_rate::{BulkRate, HUB_TARGET_DELAY, LEAF_TARGET_DELAY};
-use super::{Replica, Role};
+
 use crate::{ConnectionId, ErrorCode, Message, SyncError, Time, Tuning};
 
 /// A hub probes this many peers and uses the first answer, because only its own link delays them all.
-const PROBED_PEER_COUNT: usize = 3;
+pub(super) const PROBED_PEER_COUNT: usize = 3;
 /// A frame is sent in slices of this much time at the current rate, or at four times the minimum if that is higher.
 const SLICE_SECONDS: f64 = 0.0005;
 /// The sending time that a late poll may make up for. Timers have a resolution of 1 ms.
@@ -69,8 +69,9 @@ impl Class {
             let frame = queue.frames.pop_front()?;
             queue.byte_count -= count_bytes(&frame);
             self.current = Some((queue.id, frame));
-            self.queues
-                .extend((!queue.frames.is_empty()).then_some(queue));
+            if !queue.frames.is_empty() {
+                self.queues.push_back(queue);
+            }
         }
         let (id, frame) = self.current.as_mut()?;
         let slice = match frame.front_mut()? {
@@ -138,7 +139,7 @@ impl BulkSender {
         parts
     }
 
-    fn is_empty(&self) -> bool {
+    pub(super) fn is_empty(&self) -> bool {
         self.classes.iter().all(Class::is_empty)
     }
 
@@ -149,101 +150,103 @@ impl BulkSender {
             .into_iter()
             .find_map(|index| self.classes[index].take_slice(max_bytes))
     }
-}
 
-impl Replica {
-    /// Whether records for `id` go through [`Replica::queue_bulk_frame`]. A relay's clients share no link with it.
-    pub(super) fn is_background_connection(&self, id: ConnectionId) -> bool {
-        self.connections.get(&id).is_some_and(|connection| {
-            connection.lane == Lane::Bulk
-                && (self.origins.is_some() || connection.role == Role::Upstream)
+    /// Fails if too much waits for `id` already. Credit bounds batches and pushes, but not the replies to a
+    /// client that does not wait for them.
+    pub(super) fn queue_frame(
+        &mut self,
+        id: ConnectionId,
+        is_client: bool,
+        frame: Frame,
+    ) -> Result<(), SyncError> {
+        let queues = &mut self.classes[usize::from(is_client)].queues;
+        let byte_count = count_bytes(&frame);
+        match queues.iter_mut().find(|queue| queue.id == id) {
+            Some(queue) if queue.byte_count > MAX_SEND_QUEUE_BYTES => {
+                let message =
+                    format!("more than {MAX_SEND_QUEUE_BYTES} bytes of replies are unsent");
+                return Err(SyncError::new(ErrorCode::Overloaded, message));
+            }
+            Some(queue) => {
+                queue.byte_count += byte_count;
+                queue.frames.push_back(frame);
+            }
+            None => queues.push_back(Queue {
+                id,
+                frames: [frame].into(),
+                byte_count,
+            }),
+        }
+        Ok(())
+    }
+
+    /// Returns the message for the `probe_connections`, if one is due. Its payload is the time.
+    pub(super) fn begin_probe(&mut self, now: Time) -> Option<Message> {
+        if self.probe_connections.is_empty() || !self.rate.begin_probe(now) {
+            return None;
+        }
+        Some(Message::Ping {
+            payload: now.as_micros() as u64,
         })
     }
 
-    pub(super) fn queue_bulk_frame(&mut self, id: ConnectionId, frame: Frame) {
-        let Some(connection) = self.connections.get(&id) else {
-            return;
-        };
-        let is_client = matches!(connection.role, Role::Client { .. });
-        let queues = &mut self.bulk_sender.classes[usize::from(is_client)].queues;
-        let index = queues
-            .iter()
-            .position(|queue| queue.id == id)
-            .unwrap_or_else(|| {
-                queues.push_back(Queue {
-                    id,
-                    frames: VecDeque::new(),
-                    byte_count: 0,
-                });
-                queues.len() - 1
-            });
-        let queue = &mut queues[index];
-        // Credit bounds batches and pushes, but not the replies to a client that does not wait for them.
-        if queue.byte_count > MAX_SEND_QUEUE_BYTES {
-            let message = format!("more than {MAX_SEND_QUEUE_BYTES} bytes of replies are unsent");
-            return self.close(id, SyncError::new(ErrorCode::Overloaded, message));
-        }
-        queue.byte_count += count_bytes(&frame);
-        queue.frames.push_back(frame);
-    }
-
-    /// Sends the slices that are due.
-    pub(super) fn send_bulk_data(&mut self) {
-        if self.bulk_sender.is_empty() {
-            return;
-        }
-        if !self.bulk_sender.probe_connections.is_empty()
-            && self.bulk_sender.rate.begin_probe(self.now)
-        {
-            let probe = Message::Ping {
-                payload: self.now.as_micros() as u64,
-            };
-            self.bulk_sender
-                .probe_connections
-                .clone()
-                .into_iter()
-                .for_each(|id| self.send(id, &probe));
-        }
-        let sender = &mut self.bulk_sender;
-        let rate = match sender.probe_connections.is_empty() {
-            true => f64::INFINITY,
-            false => sender.rate.get_bytes_per_second(self.now),
-        };
-        let slice_bytes =
-            (rate.max(4.0 * self.tuning.min_bulk_rate) * SLICE_SECONDS).ceil() as usize;
-        sender.next_send_time = sender
-            .next_send_time
-            .max(self.now.saturating_sub(MAX_BURST_TIME));
-        while self.bulk_sender.next_send_time <= self.now
-            && let Some((id, slice)) = self.bulk_sender.take_slice(slice_bytes)
-        {
-            self.bulk_sender.next_send_time += Duration::from_secs_f64(slice.len() as f64 / rate);
-            self.bulk_sender.rate.record_send(slice.len());
-            self.write_frames(id, slice);
-        }
-        self.bulk_sender.has_been_idle |= self.bulk_sender.is_empty();
-        // Also when the queues are empty: a leaf's outbox refills them in the next poll.
-        self.wake_at(self.bulk_sender.next_send_time);
-    }
-
-    pub(super) fn finish_probe(&mut self, payload: u64) {
-        let sender = &mut self.bulk_sender;
-        let probe_time = Duration::from_micros(payload);
-        if sender
+    pub fn finish_probe(&mut self, now: Time, payload: u64) {
+        if self
             .rate
-            .finish_probe(self.now, probe_time, !sender.has_been_idle)
+            .finish_probe(now, Duration::from_micros(payload), !self.has_been_idle)
         {
-            sender.has_been_idle = sender.is_empty();
+            self.has_been_idle = self.is_empty();
         }
     }
 
-    /// Chooses the peers that a hub probes.
-    pub(super) fn tick_bulk_sender(&mut self) {
-        if self.origins.is_some() {
-            let mut peers = self.list_connections(|role| *role == Role::Peer);
-            peers.retain(|id| self.connections[id].lane == Lane::Small && self.is_responsive(*id));
-            peers.truncate(PROBED_PEER_COUNT);
-            self.bulk_sender.probe_connections = peers;
+    /// Returns the slices that are due, and the time of the next.
+    pub(super) fn take_due_slices(
+        &mut self,
+        now: Time,
+        min_rate: f64,
+    ) -> (Vec<(ConnectionId, Bytes)>, Time) {
+        let rate = if self.probe_connections.is_empty() {
+            f64::INFINITY
+        } else {
+            self.rate.get_bytes_per_second(now)
+        };
+        let slice_bytes = (rate.max(4.0 * min_rate) * SLICE_SECONDS).ceil() as usize;
+        self.next_send_time = self.next_send_time.max(now.saturating_sub(MAX_BURST_TIME));
+        let mut slices = Vec::new();
+        while self.next_send_time <= now
+            && let Some((id, slice)) = self.take_slice(slice_bytes)
+        {
+            self.next_send_time += Duration::from_secs_f64(slice.len() as f64 / rate);
+            self.rate.record_send(slice.len());
+            slices.push((id, slice));
         }
+        self.has_been_idle |= self.is_empty();
+        (slices, self.next_send_time)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hubs_take_turns_and_leave_clients_one_slice_in_eight() {
+        let mut sender = BulkSender::for_hub(Time::ZERO, &Tuning::default());
+        let [first, second, client] = [1, 2, 3].map(ConnectionId::Inbound);
+        for id in [client, first, second] {
+            for _ in 0..4 {
+                sender
+                    .queue_frame(id, id == client, [Bytes::from_static(b"frame")].into())
+                    .unwrap();
+            }
+        }
+        let (slices, _) = sender.take_due_slices(Time::ZERO, 1.0);
+        let ids: Vec<_> = slices.iter().map(|(id, _)| *id).collect();
+        assert_eq!(
+            ids[..9],
+            [
+                first, second, first, second, first, second, first, client, second
+            ]
+        );
     }
 }

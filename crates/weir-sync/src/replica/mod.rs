@@ -1,42 +1,59 @@
-//! Everything that hubs and leaves do alike: connections, the log, streams, fetches by id and healing.
+//! What every component of a node works with: the clock, the log, the connections and their streams.
 //!
-//! A [`Replica`] handles the inputs that it can, and queues the rest as [`Event`]s for the hub or leaf that owns it.
+//! The parts of a [`Replica`] own their state and return what is to be done. The replica joins them: here
+//! for the log, and in `messaging` for connections.
 
-pub(crate) mod absence;
 mod batch_hashes;
-mod batch_repair;
+mod batches;
 mod bulk_rate;
 mod bulk_sender;
 mod connection;
-mod digest;
-mod fetcher;
+mod fetch;
 #[cfg(test)]
 pub(crate) mod fixture;
-mod missing_artifacts;
+mod messaging;
 mod publisher;
-mod receiver;
 mod storage;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use weir_format::{Batch, Id, Lane, Origin, PerLane};
-use weir_store::{Published, Store, StoreError, StoreWriter, VerifiedRecords};
+use weir_format::{Batch, Id, Lane, Origin, PerLane, Reference};
+use weir_store::gate::Arrival;
+use weir_store::{
+    FlushResult, JobResult, LogPosition, Presence, Published, Store, StoreError, StoreWriter,
+    VerifiedRecords,
+};
 
-pub(crate) use self::bulk_sender::BulkSender;
+pub(crate) use self::batches::read_batches;
+use self::bulk_sender::BulkSender;
 pub(crate) use self::connection::{Connection, Role};
-pub(crate) use self::fetcher::{FetchPurpose, FetchReply, FetchRequest};
-pub(crate) use self::missing_artifacts::{AbsentReferences, FetchTarget};
-pub(crate) use self::receiver::{find_absent_bases, has_base};
-use crate::inbound::{Content, PreparedPush, WirePush};
+pub(crate) use self::fetch::{FetchPurpose, FetchReply, FetchRequest};
+use crate::inbound::{PreparedPush, WirePush};
 use crate::job::Output;
 use crate::{
-    Action, ConnectionId, Counters, ErrorCode, Input, Job, LogLevel, Message, NodeState, Request,
+    Action, BatchHash, ConnectionId, Counters, Job, JobKind, LogLevel, Message, NodeState, Request,
     Response, SharedState, Status, SyncError, Time, Tuning,
 };
+
+/// The interval of the periodic work, and so the resolution of every timer that has no wake-up of its own.
+const TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// A tick that is this late means that the process was paused.
+const PAUSE_THRESHOLD: Duration = Duration::from_nanos(233_333_333);
+
+/// What kind of node a replica belongs to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum NodeRole {
+    /// With the streams that this process writes.
+    Hub(PerLane<Origin>),
+    FullLeaf,
+    /// The leaf admits everything that is fetched before it is stored.
+    ScopedLeaf,
+}
 
 /// What a [`Replica`] leaves to its owner.
 #[derive(Debug)]
@@ -81,10 +98,8 @@ pub(crate) struct Replica {
     pub counters: Counters,
     pub connections: BTreeMap<ConnectionId, Connection>,
     pub events: VecDeque<Event>,
-    /// The streams that a hub writes, indexed by lane. A leaf has none.
-    pub origins: Option<[Origin; 2]>,
-    /// Whether this is a scoped leaf, whose owner admits everything that is fetched.
-    pub is_scoped: bool,
+    pub role: NodeRole,
+    pub origins: Option<PerLane<Origin>>,
     lag: Lag,
     pub storage: storage::Storage,
     /// Sends staged batches to peers.
@@ -92,12 +107,8 @@ pub(crate) struct Replica {
     /// Sends batches that are durable on two hubs to clients.
     pub feed: publisher::Publisher,
     pub bulk_sender: BulkSender,
-    pub missing_artifacts: missing_artifacts::MissingArtifactFetcher,
-    pub batch_repair: batch_repair::BatchRepair,
     pub batch_hashes: batch_hashes::BatchHashes,
-    receiver: receiver::Receiver,
-    cache: publisher::BatchCache,
-    digests: digest::DigestChecker,
+    cache: batches::BatchCache,
     actions: Vec<Action>,
     state: NodeState,
     state_time: Time,
@@ -131,19 +142,15 @@ impl Replica {
             counters: Counters::default(),
             connections: BTreeMap::new(),
             events: VecDeque::new(),
+            role: NodeRole::FullLeaf,
             origins: None,
-            is_scoped: false,
             lag: Lag::None,
             mesh: publisher::Publisher::new(writer.get_staged_vector()),
             feed: publisher::Publisher::default(),
             storage: storage::Storage::new(writer, now + tuning.scrub_interval),
-            bulk_sender: BulkSender::for_hub(now, &tuning),
-            missing_artifacts: missing_artifacts::MissingArtifactFetcher::default(),
-            batch_repair: batch_repair::BatchRepair::default(),
+            bulk_sender: BulkSender::for_leaf(now, &tuning),
             batch_hashes: batch_hashes::BatchHashes::default(),
-            receiver: receiver::Receiver::default(),
-            cache: publisher::BatchCache::default(),
-            digests: digest::DigestChecker::default(),
+            cache: batches::BatchCache::default(),
             tuning,
             actions: Vec::new(),
             state: NodeState::default(),
@@ -156,203 +163,14 @@ impl Replica {
         }
     }
 
-    pub fn handle_input(&mut self, now: Time, input: Input) {
-        self.advance_time(now);
-        match input {
-            Input::Connected { connection } => {
-                if self.record_activity(connection) {
-                    self.events.push_back(Event::Connected(connection));
-                }
-            }
-            Input::Accepted {
-                connection,
-                certified_hub,
-            } => {
-                self.connections.insert(
-                    connection,
-                    Connection::new(self.now, Role::Accepted { certified_hub }),
-                );
-            }
-            Input::Received {
-                connection,
-                inbound,
-            } => {
-                if self.record_activity(connection) {
-                    self.counters.received_bytes += inbound.frame_bytes as u64;
-                    match inbound.content {
-                        Ok(content) => self.handle_content(connection, content),
-                        Err(error) => self.refuse(connection, error),
-                    }
-                }
-            }
-            Input::Receiving { connection } => {
-                if self.record_activity(connection) {
-                    self.record_data(connection);
-                }
-            }
-            Input::Disconnected { connection, reason } => {
-                self.remove_connection(connection, SyncError::new(ErrorCode::Unavailable, reason));
-            }
-            Input::JobFinished(output) => self.handle_output(output.0),
-            Input::Request {
-                request_id,
-                request: Request::Flush,
-            } => self.request_flush(request_id),
-            Input::Request {
-                request_id,
-                request,
-            } => self.events.push_back(Event::Request(request_id, request)),
-            Input::CancelRequest { request_id } => {
-                self.visibility_waiters.retain(|_, request_ids| {
-                    request_ids.retain(|&waiting_id| waiting_id != request_id);
-                    !request_ids.is_empty()
-                });
-                self.events.push_back(Event::RequestCancelled(request_id));
-            }
-            Input::WallClock { unix_time } => self.unix_time = unix_time,
-        }
-    }
-
-    fn handle_content(&mut self, id: ConnectionId, content: Content) {
-        let role = &self.connections[&id].role;
-
-        let (is_established, is_client) =
-            (role.is_established(), matches!(role, Role::Client { .. }));
-        match content {
-            Content::Other(Message::Refused(error)) => {
-                let error = weir_protocol::explain_refusal(&self.connections[&id].name, error);
-                self.close(id, error);
-            }
-            Content::Other(message @ (Message::Hello(_) | Message::Welcome(_)))
-                if !is_established =>
-            {
-                self.events.push_back(Event::Message(id, message));
-            }
-            _ if !is_established => {
-                self.refuse(
-                    id,
-                    SyncError::new(
-                        ErrorCode::Unauthenticated,
-                        "the first message must be a hello",
-                    ),
-                );
-            }
-            Content::Batch(..) | Content::Other(Message::LostBatch { .. }) if is_client => {
-                self.refuse_message(id)
-            }
-            Content::Other(message) if !self.can_send(id, &message) => self.refuse_message(id),
-            Content::Other(message)
-                if is_client
-                    && self.state == NodeState::Recovering
-                    && !matches!(message, Message::Progress(_)) =>
-            {
-                self.refuse(
-                    id,
-                    SyncError::new(
-                        ErrorCode::Unavailable,
-                        format!("{} is recovering", self.name),
-                    ),
-                );
-            }
-            Content::Batch(batch, records) => self.receive_batch(id, batch, records),
-            Content::Other(Message::LostBatch { origin, sequence }) => {
-                self.batch_repair.has_received_lost_batch = true;
-                self.receive_batch(
-                    id,
-                    Batch::from_records(origin, sequence, &[]),
-                    Some(Ok(VerifiedRecords::default())),
-                );
-            }
-            Content::Push(push, prepared) => {
-                self.record_data(id);
-                self.events.push_back(Event::Push(id, push, prepared));
-            }
-            Content::Other(Message::Progress(progress)) => {
-                self.return_credit(id, progress.consumed_bytes);
-                if !is_client {
-                    self.events
-                        .push_back(Event::Message(id, Message::Progress(progress)));
-                }
-            }
-            Content::Other(Message::Subscribe { vector }) if is_client => {
-                self.subscribe_to_feed(id, vector)
-            }
-            Content::Other(Message::Pace {
-                interval_milliseconds,
-            }) if is_client => {
-                self.feed
-                    .set_interval(id, Duration::from_millis(interval_milliseconds.into()));
-            }
-            Content::Other(Message::Unsubscribe) if is_client => self.unsubscribe_from_feed(id),
-            Content::Other(Message::Fetch {
-                request_id,
-                references,
-            }) => {
-                self.serve_fetch(id, request_id, references);
-            }
-            Content::Other(Message::Artifacts {
-                request_id,
-                searched_count,
-                records,
-            }) => {
-                self.receive_artifacts(id, request_id, searched_count, records);
-            }
-            Content::Other(Message::FetchBatches(ranges)) => self.serve_batch_fetch(id, ranges),
-            Content::Other(Message::Ping { payload }) => self.send(id, &Message::Pong { payload }),
-            Content::Other(Message::Pong { payload }) if !is_client => self.finish_probe(payload),
-            Content::Other(Message::Digest(digest)) => self.compare_digest(id, digest),
-            Content::Other(Message::ListVisible { cursor }) => self.serve_visible_list(id, cursor),
-            Content::Other(Message::VisibleList { next_cursor, ids }) => {
-                self.reconcile(id, next_cursor, ids)
-            }
-            Content::Other(message) => self.events.push_back(Event::Message(id, message)),
-        }
-    }
-
-    fn handle_output(&mut self, output: Output) {
-        match output {
-            Output::Flushed(result) => self.finish_flush(result),
-            Output::Maintained(result) => self.finish_maintenance(result),
-            Output::BatchVerified {
-                origin,
-                sequence,
-                result,
-            } => self.finish_verification(origin, sequence, result),
-            Output::BatchesRead {
-                connection,
-                batches,
-                error,
-            } => self.finish_read(connection, batches, error),
-            Output::BatchCopiesRead {
-                connection,
-                batches,
-            } => self.send_batch_copies(connection, &batches),
-            Output::ReplyRead {
-                connection,
-                message,
-            } => self.finish_reply(connection, &message),
-            Output::FetchVerified {
-                connection,
-                request,
-                searched_count,
-                result,
-            } => {
-                self.finish_fetch(connection, request, searched_count, result);
-            }
-            Output::AbsentFound { target, entries } => self.request_absent(target, entries),
-            output => self.events.push_back(Event::JobFinished(output)),
-        }
-    }
-
     /// Sets the time. If this process was paused, the pause does not count as silence of the other nodes.
-    fn advance_time(&mut self, now: Time) {
-        let expected_time =
-            self.next_tick_time.max(self.now) + self.tuning.failover_timeout * 2 / 3;
+    pub fn advance_time(&mut self, now: Time) {
+        let expected_time = self.next_tick_time.max(self.now) + PAUSE_THRESHOLD;
         if now > expected_time {
             let pause = now - self.now;
-            self.connections
-                .values_mut()
-                .for_each(|connection| connection.last_receive_time += pause);
+            for connection in self.connections.values_mut() {
+                connection.last_receive_time += pause;
+            }
         }
         self.now = self.now.max(now);
     }
@@ -361,21 +179,27 @@ impl Replica {
     pub fn begin_poll(&mut self, now: Time) -> bool {
         self.advance_time(now);
         self.wake_time = Time::MAX;
-        self.run_promotion();
-        let is_tick = self.now >= self.next_tick_time;
-        if is_tick {
-            self.next_tick_time = self.now + self.tuning.heartbeat_interval / 2;
-            self.tick_connections();
-            self.tick_storage();
-            self.tick_receiver();
-            self.tick_publishers();
-            self.tick_bulk_sender();
-            self.tick_missing_artifacts();
-            self.tick_batch_repair();
-            self.tick_digests();
+        if self.storage.is_publication_due {
+            self.publish(storage::Storage::publish_frame);
         }
-        self.advance_queues();
-        is_tick
+        self.publish(storage::Storage::promote);
+        if self.now < self.next_tick_time {
+            return false;
+        }
+        self.next_tick_time = self.now + TICK_INTERVAL;
+        self.tick_connections();
+        // A read on another thread may have found the index damaged.
+        if self
+            .storage
+            .advance_scrub(self.now, self.tuning.scrub_interval)
+            && let Some(reason) = self.store.get_status().failure
+        {
+            self.stop_if_failed(&StoreError::Failed { reason });
+        }
+        self.cache.free_idle_bulk_lane(self.now);
+        self.mesh.tick(self.now);
+        self.feed.tick(self.now);
+        true
     }
 
     /// Starts the flush and sends the batches that are due.
@@ -434,11 +258,26 @@ impl Replica {
 
     /// Makes this the replica of a hub, with new origins (I6).
     pub fn assume_hub_role(&mut self) {
-        self.origins = Some(Lane::ALL.map(|lane| Origin::from_random(self.random.random(), lane)));
+        self.role =
+            NodeRole::Hub(Lane::ALL.map(|lane| Origin::from_random(self.random.random(), lane)));
+        self.origins = Some(self.get_origins());
+        self.bulk_sender = BulkSender::for_hub(self.now, &self.tuning);
     }
 
+    pub fn is_hub(&self) -> bool {
+        matches!(self.role, NodeRole::Hub(_))
+    }
+
+    pub fn is_scoped(&self) -> bool {
+        self.role == NodeRole::ScopedLeaf
+    }
+
+    /// Returns the streams that this hub writes.
     pub fn get_origins(&self) -> PerLane<Origin> {
-        self.origins.expect("a leaf writes no stream")
+        let NodeRole::Hub(origins) = self.role else {
+            panic!("a leaf writes no stream");
+        };
+        origins
     }
 
     pub fn get_lag(&self) -> Lag {
@@ -480,8 +319,10 @@ impl Replica {
     /// Runs `work` on the store, off this thread.
     pub fn spawn_job(&mut self, work: impl FnOnce(&Store) -> Output + Send + 'static) {
         let store = self.store.clone();
-        self.actions
-            .push(Action::RunJob(Job::new(false, move || work(&store))));
+        self.actions.push(Action::RunJob(Job::with_kind(
+            JobKind::Background,
+            move || work(&store),
+        )));
     }
 
     pub fn allocate_number(&mut self) -> u64 {
@@ -503,6 +344,13 @@ impl Replica {
             Err(error) => self.reply(request_id, Err(error.into())),
         }
         false
+    }
+
+    pub fn cancel_visibility_wait(&mut self, request_id: u64) {
+        self.visibility_waiters.retain(|_, request_ids| {
+            request_ids.retain(|&waiting_id| waiting_id != request_id);
+            !request_ids.is_empty()
+        });
     }
 
     /// Returns the manifests that requests are waiting for.
@@ -538,9 +386,242 @@ impl Replica {
             subscriber_count: clients
                 .filter(|(_, connection)| connection.is_following)
                 .count() as u64,
-            digest_alarm: self.has_digest_alarm(),
+
             counters: self.counters,
             ..Status::default()
         }
+    }
+
+    /// Whether data of `lane` may be appended now.
+    pub fn can_append(&self, lane: Lane) -> bool {
+        self.storage.can_append(lane, &self.tuning)
+    }
+
+    /// Like [`Self::append`], for records that the token `pushed_by` pushed.
+    pub fn append_pushed(
+        &mut self,
+        origin: Origin,
+        records: VerifiedRecords,
+        sender: Arc<str>,
+        pushed_by: Option<Arc<str>>,
+    ) -> Result<u64, SyncError> {
+        let hash = self
+            .is_hub()
+            .then(|| BatchHash::from_records(records.records()));
+        let body = records.body().clone();
+        let arrival = Arrival {
+            time_seconds: self.unix_time,
+            sender,
+        };
+        let result = self.storage.append(origin, records, arrival);
+        let (sequence, position) = result.inspect_err(|error| self.stop_if_failed(error))?;
+        if !origin.is_replicated() {
+            return Ok(sequence);
+        }
+        self.mesh.raise_limit(origin, sequence);
+        match hash {
+            Some(hash) => self.batch_hashes.insert(origin, sequence, hash),
+            // Everything in a leaf's streams came from a feed, so it is durable on two hubs.
+            None => self.feed.raise_limit(origin, sequence),
+        }
+        if self.is_hub() || self.feed.has_subscriptions() {
+            let capacity_bytes = 2 * self.tuning.window_bytes[origin.lane()];
+            let batch = Batch {
+                origin,
+                sequence,
+                pushed_by,
+                body,
+            };
+            self.cache.insert(self.now, position, batch, capacity_bytes);
+        }
+        Ok(sequence)
+    }
+
+    /// Stages one log entry with `write`.
+    pub fn write_entry(
+        &mut self,
+        write: impl FnOnce(&mut StoreWriter) -> Result<LogPosition, StoreError>,
+    ) -> Result<LogPosition, SyncError> {
+        let result = self.storage.write_entry(write);
+        Ok(result.inspect_err(|error| self.stop_if_failed(error))?)
+    }
+
+    /// Stages `records` as the next batch of `origin`, and returns its sequence number.
+    pub fn append(
+        &mut self,
+        origin: Origin,
+        records: VerifiedRecords,
+        sender: Arc<str>,
+    ) -> Result<u64, SyncError> {
+        self.append_pushed(origin, records, sender, None)
+    }
+
+    /// Stages a note. A failure is ignored: every note only saves work or waiting after a restart.
+    pub fn set_metadata(&mut self, key: &str, value: impl Into<Bytes>) -> bool {
+        self.write_entry(|writer| writer.set_metadata(key, value.into()))
+            .is_ok()
+    }
+
+    /// Stops the node if `error` means that the store must be reopened.
+    pub fn stop_if_failed(&mut self, error: &StoreError) {
+        if matches!(error, StoreError::Failed { .. }) {
+            self.stop(error.to_string());
+        }
+    }
+
+    /// Ends all writing, and asks the driver to start the node again.
+    pub fn stop(&mut self, reason: String) {
+        if self.storage.failure.is_none() {
+            self.storage.failure = Some(reason.clone());
+            self.set_state(self.state);
+            self.answer_flush_waiters();
+            self.push_action(Action::Stop { reason });
+        }
+    }
+
+    /// Whether the artifact is absent or damaged.
+    pub fn needs_artifact(&self, reference: Reference) -> bool {
+        matches!(
+            self.store.get_presence(reference),
+            Ok(Presence::Absent | Presence::Damaged)
+        )
+    }
+
+    /// Appends the fetched records that are still needed, and returns whether there were any.
+    ///
+    /// A hub appends new artifacts to its own stream, or they could outlive every stream that holds them. A repair
+    /// stays local, because its artifact is already in a stream.
+    pub fn store_fetched(&mut self, id: ConnectionId, records: VerifiedRecords) -> bool {
+        let sender = self
+            .connections
+            .get(&id)
+            .map_or_else(Arc::default, |connection| connection.name.clone());
+        let lane = if records.body().len() > self.tuning.bulk_threshold_bytes {
+            Lane::Bulk
+        } else {
+            Lane::Small
+        };
+        let new_origin = self
+            .origins
+            .map_or(Origin::LOCAL, |origins| origins[lane as usize]);
+        let mut has_progress = false;
+        let presences: Vec<_> = records
+            .records()
+            .iter()
+            .map(|record| self.store.get_presence(record.reference()).ok())
+            .collect();
+        for (presence, origin) in [
+            (Presence::Damaged, Origin::LOCAL),
+            (Presence::Absent, new_origin),
+        ] {
+            if !presences.contains(&Some(presence)) {
+                continue;
+            }
+            let (mut records, mut presences) = (records.clone(), presences.iter());
+            records.retain(|_| presences.next() == Some(&Some(presence)));
+            let record_count = records.records().len() as u64;
+            if self.append(origin, records, sender.clone()).is_ok() {
+                self.counters.fetched_artifact_count += record_count;
+                if presence == Presence::Damaged {
+                    self.counters.repaired_artifact_count += record_count;
+                    self.log_info(format!(
+                        "repaired {record_count} damaged artifacts with copies from {sender:?}"
+                    ));
+                }
+                has_progress = true;
+            }
+        }
+        has_progress
+    }
+
+    /// Replies to `request_id` once everything staged is durable.
+    pub fn request_flush(&mut self, request_id: u64) {
+        self.storage.add_flush_waiter(request_id);
+        self.answer_flush_waiters();
+    }
+
+    fn answer_flush_waiters(&mut self) {
+        while let Some((request_id, result)) = self.storage.pop_flush_reply() {
+            self.reply(request_id, result);
+        }
+    }
+
+    /// Starts a group commit and the store's maintenance.
+    fn start_storage_jobs(&mut self, is_urgent: bool) {
+        if self.storage.failure.is_some() {
+            return;
+        }
+        let is_urgent = is_urgent || !self.visibility_waiters.is_empty();
+        let (flush, wake_time) = self.storage.begin_flush(self.now, is_urgent, &self.tuning);
+        self.wake_at(wake_time);
+        if let Some(flush) = flush {
+            self.counters.flush_count += 1;
+            let job = Job::with_kind(JobKind::StoreFlush, move || Output::Flushed(flush.run()));
+            self.push_action(Action::RunJob(job));
+        }
+        for job in self.storage.take_maintenance_jobs() {
+            self.push_action(Action::RunJob(job));
+        }
+        if self.storage.finish_poll() {
+            self.wake_at(self.now);
+        }
+    }
+
+    pub fn finish_flush(&mut self, result: FlushResult) {
+        self.publish(storage::Storage::publish_frame);
+        let was_disk_full = self.storage.get_fault() == Some(NodeState::DiskFull);
+        match self.storage.complete_flush(self.now, result) {
+            Ok(()) => {
+                if was_disk_full {
+                    self.log_info("the disk has space again".to_owned());
+                }
+                // Only a hub flushes back to back.
+                if !self.is_hub() || self.storage.get_staged_bytes() == 0 {
+                    self.publish(storage::Storage::publish_frame);
+                }
+            }
+            Err(StoreError::DiskFull) => {
+                if !was_disk_full {
+                    self.log_warning(
+                        "the disk is full: writes are refused until it has space".to_owned(),
+                    );
+                }
+                self.answer_flush_waiters();
+            }
+            Err(error @ StoreError::Failed { .. }) => self.stop_if_failed(&error),
+            Err(error) => self.log_warning(format!("a flush failed and will be retried: {error}")),
+        }
+    }
+
+    pub fn finish_maintenance(&mut self, result: JobResult) {
+        if let Err(error) = self.storage.finish_maintenance(result) {
+            self.log_warning(format!("store maintenance failed: {error}"));
+            self.stop_if_failed(&error);
+        }
+    }
+
+    /// Runs `step`, and tells everything that waits for what it made durable or visible.
+    fn publish(
+        &mut self,
+        step: fn(&mut storage::Storage) -> Result<Option<Published>, StoreError>,
+    ) {
+        let published = match step(&mut self.storage) {
+            Ok(Some(published)) => published,
+            Ok(None) => return,
+            Err(error) => return self.stop_if_failed(&error),
+        };
+        while let Some((id, byte_count)) = self.storage.pop_durable_credit() {
+            self.consume_bytes(id, byte_count);
+        }
+        if !published.visible.is_empty() {
+            self.shared.remove_attempts(&published.visible);
+            for &id in &published.visible {
+                self.answer_visibility_waiters(id, &Ok(Response::Done));
+            }
+            self.push_action(Action::Visible(published.visible.clone()));
+        }
+        self.answer_flush_waiters();
+        self.storage.has_new_artifacts = true;
+        self.events.push_back(Event::Published(published));
     }
 }

@@ -1,21 +1,20 @@
 //! The use of the store's writer: appends, group commits, promotion and maintenance.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::time::Duration;
 
-use bytes::Bytes;
-use weir_format::{Batch, Lane, Origin, VersionVector};
+use weir_format::{Lane, Origin, VersionVector};
 use weir_store::gate::Arrival;
 use weir_store::{
-    DurableFrame, FlushResult, JobResult, LogPosition, Published, StoreError, StoreWriter,
-    VerifiedRecords,
+    DurableFrame, FlushJob, FlushResult, JobResult, LogPosition, Published, StoreError,
+    StoreWriter, VerifiedRecords,
 };
 
-use super::{Event, Replica};
 use crate::job::Output;
-use crate::{
-    Action, BatchHash, ConnectionId, ErrorCode, Job, NodeState, Response, SyncError, Time,
-};
+use crate::{ConnectionId, ErrorCode, Job, JobKind, NodeState, Response, SyncError, Time, Tuning};
+
+/// How often a flush is tried while the disk is full.
+const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(350);
 
 pub(crate) struct Storage {
     writer: StoreWriter,
@@ -33,11 +32,13 @@ pub(crate) struct Storage {
     /// A frame that is published one poll late, so that the disk writes the next one meanwhile.
     unpublished_frame: Option<DurableFrame>,
     /// Whether the poll that starts the next flush is over.
-    is_publication_due: bool,
+    pub(super) is_publication_due: bool,
     /// When to flush again, while the disk is full.
     disk_full_retry_time: Option<Time>,
-    failure: Option<String>,
+    pub(super) failure: Option<String>,
     may_have_jobs: bool,
+    /// Whether something happened that may unblock a batch that waits to be appended.
+    pub has_new_artifacts: bool,
     next_scrub_time: Time,
     /// The credit to return to each sender when its batch is durable.
     held_credit: VecDeque<(LogPosition, ConnectionId, usize)>,
@@ -61,6 +62,7 @@ impl Storage {
             disk_full_retry_time: None,
             failure: None,
             may_have_jobs: true,
+            has_new_artifacts: false,
             next_scrub_time,
             held_credit: VecDeque::new(),
             flush_waiters: VecDeque::new(),
@@ -135,296 +137,241 @@ impl Storage {
                 .map(|_| StoreError::DiskFull.to_string())
         })
     }
-}
 
-impl Replica {
-    /// Whether data of `lane` may be appended now. One flush takes a bounded amount of bulk data, because small
-    /// pushes share its fsync.
-    pub fn can_append(&self, lane: Lane) -> bool {
-        self.storage.get_fault().is_none()
-            && (lane == Lane::Small
-                || self.storage.staged_bulk_bytes < self.tuning.bulk_threshold_bytes)
+    /// One flush takes a bounded amount of bulk data, because small pushes share its fsync.
+    pub(super) fn can_append(&self, lane: Lane, tuning: &Tuning) -> bool {
+        self.get_fault().is_none()
+            && (lane == Lane::Small || self.staged_bulk_bytes < tuning.bulk_threshold_bytes)
     }
 
-    /// Stages `records` as the next batch of `origin`, and returns its sequence number.
-    pub fn append(
+    pub(super) fn write_entry(
+        &mut self,
+        write: impl FnOnce(&mut StoreWriter) -> Result<LogPosition, StoreError>,
+    ) -> Result<LogPosition, StoreError> {
+        self.staged_position = write(&mut self.writer)?;
+        Ok(self.staged_position)
+    }
+
+    /// Stages the next batch of `origin`, and returns its sequence number and position.
+    pub(super) fn append(
         &mut self,
         origin: Origin,
         records: VerifiedRecords,
-        sender: Arc<str>,
-    ) -> Result<u64, SyncError> {
-        self.append_pushed(origin, records, sender, None)
-    }
-
-    /// Like [`Self::append`], for records that the token `pushed_by` pushed.
-    pub fn append_pushed(
-        &mut self,
-        origin: Origin,
-        records: VerifiedRecords,
-        sender: Arc<str>,
-        pushed_by: Option<Arc<str>>,
-    ) -> Result<u64, SyncError> {
-        let hash = self
-            .origins
-            .is_some()
-            .then(|| BatchHash::from_records(records.records()));
+        arrival: Arrival,
+    ) -> Result<(u64, LogPosition), StoreError> {
         let sequence = if origin == Origin::LOCAL {
             0
         } else {
-            self.storage.get_last_sequence(origin) + 1
+            self.get_last_sequence(origin) + 1
         };
-        let body = records.body().clone();
-        let arrival = Arrival {
-            time_seconds: self.unix_time,
-            sender,
-        };
+        let byte_count = records.body().len();
         let position =
             self.write_entry(|writer| writer.append(origin, sequence, records, arrival))?;
-        self.receiver.has_new_artifacts = true;
+        self.has_new_artifacts = true;
         if origin.lane() == Lane::Bulk {
-            self.storage.staged_bulk_bytes += body.len();
+            self.staged_bulk_bytes += byte_count;
         }
         if origin.is_replicated() {
-            self.storage.staged.advance(origin, sequence);
-            if let Some(hash) = hash {
-                self.batch_hashes.insert(origin, sequence, hash);
-            }
-            self.offer_batch(
-                position,
-                Batch {
-                    origin,
-                    sequence,
-                    pushed_by,
-                    body,
-                },
+            assert_eq!(
+                self.staged.get(origin) + 1,
+                sequence,
+                "the stream {origin} has a gap"
             );
+            self.staged.advance(origin, sequence);
         }
-        Ok(sequence)
-    }
-
-    /// Stages a note. A failure is ignored: every note only saves work or waiting after a restart.
-    pub fn set_metadata(&mut self, key: &str, value: impl Into<Bytes>) -> bool {
-        self.write_entry(|writer| writer.set_metadata(key, value.into()))
-            .is_ok()
-    }
-
-    /// Stages one log entry with `write`.
-    pub fn write_entry(
-        &mut self,
-        write: impl FnOnce(&mut StoreWriter) -> Result<LogPosition, StoreError>,
-    ) -> Result<LogPosition, SyncError> {
-        let result = write(&mut self.storage.writer);
-        match &result {
-            Ok(position) => self.storage.staged_position = *position,
-            Err(error) => self.stop_if_failed(error),
-        }
-        Ok(result?)
+        Ok((sequence, position))
     }
 
     /// Returns `byte_count` bytes of credit to a sender once everything staged is durable.
-    pub(super) fn hold_credit(&mut self, id: ConnectionId, byte_count: usize) {
-        self.storage
+    pub fn hold_credit(&mut self, id: ConnectionId, byte_count: usize) {
+        self.held_credit
+            .push_back((self.staged_position, id, byte_count));
+    }
+
+    pub(super) fn pop_durable_credit(&mut self) -> Option<(ConnectionId, usize)> {
+        let (_, id, byte_count) = self
             .held_credit
-            .push_back((self.storage.staged_position, id, byte_count));
+            .pop_front_if(|(position, ..)| *position <= self.durable_position)?;
+        Some((id, byte_count))
     }
 
-    /// Replies to `request_id` once everything staged is durable.
-    pub fn request_flush(&mut self, request_id: u64) {
-        self.storage
-            .flush_waiters
-            .push_back((self.storage.staged_position, request_id));
-        self.answer_flush_waiters();
+    pub(super) fn add_flush_waiter(&mut self, request_id: u64) {
+        self.flush_waiters
+            .push_back((self.staged_position, request_id));
     }
 
-    fn answer_flush_waiters(&mut self) {
-        let fault = self.storage.get_fault_error();
-        while let Some(&(position, request_id)) = self.storage.flush_waiters.front() {
-            let result = match &fault {
-                _ if position <= self.storage.durable_position && self.storage.is_gate_idle() => {
-                    Ok(Response::Done)
-                }
-                Some(error) => Err(error.clone()),
-                None => return,
-            };
-            self.storage.flush_waiters.pop_front();
-            self.reply(request_id, result);
-        }
+    /// Returns the next request whose flush has finished or failed.
+    pub(super) fn pop_flush_reply(&mut self) -> Option<(u64, Result<Response, SyncError>)> {
+        let &(position, request_id) = self.flush_waiters.front()?;
+        let result = if self.is_durable(position) && self.is_gate_idle() {
+            Ok(Response::Done)
+        } else {
+            Err(self.get_fault_error()?)
+        };
+        self.flush_waiters.pop_front();
+        Some((request_id, result))
     }
 
-    /// Starts a group commit and the store's maintenance. A flush that is not urgent waits for more to share it.
-    pub(super) fn start_storage_jobs(&mut self, is_urgent: bool) {
-        let storage = &mut self.storage;
-        if storage.failure.is_some() {
-            return;
-        }
+    /// Returns the group commit to start, if one is due, and when to poll again. A flush that is not urgent waits
+    /// for more to share it.
+    pub(super) fn begin_flush(
+        &mut self,
+        now: Time,
+        is_urgent: bool,
+        tuning: &Tuning,
+    ) -> (Option<FlushJob>, Time) {
         let is_urgent = is_urgent
-            || !storage.flush_waiters.is_empty()
-            || !self.visibility_waiters.is_empty()
-            || storage.staged_bulk_bytes > 0
-            || storage.writer.get_staged_bytes()
-                >= self.tuning.window_bytes[Lane::Small as usize] / 8;
-        let due_time = match (storage.disk_full_retry_time, storage.last_flush_time) {
+            || !self.flush_waiters.is_empty()
+            || self.staged_bulk_bytes > 0
+            || self.get_staged_bytes() >= tuning.window_bytes[Lane::Small] / 8;
+        let due_time = match (self.disk_full_retry_time, self.last_flush_time) {
             (Some(retry_time), _) => retry_time,
-            (None, Some(last_time)) if !is_urgent => last_time + self.tuning.feed_flush_delay,
-            (None, _) => self.now,
+            (None, Some(last_time)) if !is_urgent => last_time + tuning.feed_flush_delay,
+            (None, _) => now,
         };
-        if due_time > self.now {
-            if storage.staged_position > storage.durable_position {
-                self.wake_at(due_time);
-            }
-        } else if let Some(job) = storage.writer.begin_flush() {
-            storage.last_flush_time = Some(self.now);
-            if std::mem::take(&mut storage.staged_bulk_bytes) > 0 {
-                self.receiver.has_new_artifacts = true;
-                self.wake_at(self.now);
-            }
-            self.counters.flush_count += 1;
-            self.push_action(Action::RunJob(Job::new(true, move || {
-                Output::Flushed(job.run())
-            })));
+        if due_time > now {
+            return (
+                None,
+                if self.is_durable(self.staged_position) {
+                    Time::MAX
+                } else {
+                    due_time
+                },
+            );
         }
-        if std::mem::take(&mut self.storage.may_have_jobs) {
-            while let Some(job) = self.storage.writer.poll_job() {
-                self.push_action(Action::RunJob(Job::new(false, move || {
+        let Some(job) = self.writer.begin_flush() else {
+            return (None, Time::MAX);
+        };
+        self.last_flush_time = Some(now);
+        if std::mem::take(&mut self.staged_bulk_bytes) == 0 {
+            return (Some(job), Time::MAX);
+        }
+        // The next flush has room for the bulk batches that are waiting.
+        self.has_new_artifacts = true;
+        (Some(job), now)
+    }
+
+    /// Keeps the durable frame for [`Self::publish_frame`].
+    pub(super) fn complete_flush(
+        &mut self,
+        now: Time,
+        result: FlushResult,
+    ) -> Result<(), StoreError> {
+        assert!(
+            self.unpublished_frame.is_none(),
+            "frames are published in order"
+        );
+        self.may_have_jobs = true;
+        let result = self.writer.complete_flush(result);
+        if matches!(result, Err(StoreError::DiskFull)) {
+            self.disk_full_retry_time = Some(now + DISK_FULL_RETRY_INTERVAL);
+        }
+        self.unpublished_frame = Some(result?);
+        self.disk_full_retry_time = None;
+        Ok(())
+    }
+
+    /// Ends a poll, and returns whether the next one has a frame to publish or manifests to promote.
+    pub(super) fn finish_poll(&mut self) -> bool {
+        self.is_publication_due = self.unpublished_frame.is_some();
+        self.is_publication_due || !self.is_gate_idle()
+    }
+
+    pub(super) fn publish_frame(&mut self) -> Result<Option<Published>, StoreError> {
+        self.is_publication_due = false;
+        let Some(frame) = self.unpublished_frame.take() else {
+            return Ok(None);
+        };
+        self.may_have_jobs = true;
+        let published = self.writer.publish_frame(frame)?;
+        Ok(Some(self.record_published(published)))
+    }
+
+    /// Runs one bounded step of a large promotion, if there is one.
+    pub(super) fn promote(&mut self) -> Result<Option<Published>, StoreError> {
+        if self.failure.is_some() || self.is_gate_idle() {
+            return Ok(None);
+        }
+        self.may_have_jobs = true;
+        let published = self.writer.promote()?;
+        Ok(Some(self.record_published(published)))
+    }
+
+    fn record_published(&mut self, published: Published) -> Published {
+        self.durable_position = self.durable_position.max(published.durable_position);
+        for &(origin, sequence) in &published.batches {
+            if origin.is_replicated() {
+                assert!(
+                    sequence <= self.staged.get(origin),
+                    "batch {sequence} of {origin} was never staged"
+                );
+                self.durable.advance(origin, sequence);
+                self.durable_since_start.advance(origin, sequence);
+            }
+        }
+        published
+    }
+
+    pub(super) fn take_maintenance_jobs(&mut self) -> Vec<Job> {
+        let mut jobs = Vec::new();
+        if std::mem::take(&mut self.may_have_jobs) {
+            while let Some(job) = self.writer.poll_job() {
+                jobs.push(Job::with_kind(JobKind::Background, move || {
                     Output::Maintained(job.run())
-                })));
+                }));
             }
         }
-        self.storage.is_publication_due = self.storage.unpublished_frame.is_some();
-        if self.storage.is_publication_due || !self.storage.is_gate_idle() {
-            self.wake_at(self.now);
-        }
+        jobs
     }
 
-    pub(super) fn finish_flush(&mut self, result: FlushResult) {
-        self.publish_frame();
-        self.storage.may_have_jobs = true;
-        match self.storage.writer.complete_flush(result) {
-            Ok(frame) => {
-                if self.storage.disk_full_retry_time.take().is_some() {
-                    self.log_info("the disk has space again".to_owned());
-                }
-                self.storage.unpublished_frame = Some(frame);
-                // Only a hub flushes back to back.
-                if self.origins.is_none() || self.storage.get_staged_bytes() == 0 {
-                    self.publish_frame();
-                }
-            }
-            Err(StoreError::DiskFull) => {
-                let retry_time = self.now + self.tuning.failover_timeout;
-                if self
-                    .storage
-                    .disk_full_retry_time
-                    .replace(retry_time)
-                    .is_none()
-                {
-                    self.log_warning(
-                        "the disk is full: writes are refused until it has space".to_owned(),
-                    );
-                }
-                self.answer_flush_waiters();
-            }
-            Err(error @ StoreError::Failed { .. }) => self.stop_if_failed(&error),
-            Err(error) => self.log_warning(format!("a flush failed and will be retried: {error}")),
-        }
+    pub(super) fn finish_maintenance(&mut self, result: JobResult) -> Result<(), StoreError> {
+        self.writer.finish_job(result)?;
+        self.may_have_jobs = true;
+        Ok(())
     }
 
-    pub(super) fn finish_maintenance(&mut self, result: JobResult) {
-        match self.storage.writer.finish_job(result) {
-            Ok(()) => self.storage.may_have_jobs = true,
-            Err(error) => {
-                self.log_warning(format!("store maintenance failed: {error}"));
-                self.stop_if_failed(&error);
-            }
+    /// Requests a step of the scrub if `interval` has passed, and returns whether it has.
+    pub(super) fn advance_scrub(&mut self, now: Time, interval: Duration) -> bool {
+        if now < self.next_scrub_time {
+            return false;
         }
+        self.next_scrub_time = now + interval;
+        self.writer.request_scrub_step();
+        self.may_have_jobs = true;
+        true
     }
+}
 
-    fn publish_frame(&mut self) {
-        self.storage.is_publication_due = false;
-        let Some(frame) = self.storage.unpublished_frame.take() else {
-            return;
-        };
-        self.storage.may_have_jobs = true;
-        match self.storage.writer.publish_frame(frame) {
-            Ok(published) => self.publish(published),
-            Err(error) => self.stop_if_failed(&error),
-        }
-    }
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica::fixture::{append_blob, create_hub_replica, flush};
 
-    /// Publishes the frame that is due, and runs one bounded step of a large promotion.
-    pub(super) fn run_promotion(&mut self) {
-        if self.storage.is_publication_due {
-            self.publish_frame();
-        }
-        if self.storage.failure.is_none() && !self.storage.is_gate_idle() {
-            self.storage.may_have_jobs = true;
-            match self.storage.writer.promote() {
-                Ok(published) => self.publish(published),
-                Err(error) => self.stop_if_failed(&error),
-            }
-        }
-    }
-
-    fn publish(&mut self, published: Published) {
-        self.storage.durable_position = self
-            .storage
-            .durable_position
-            .max(published.durable_position);
-        for &(origin, sequence) in published
-            .batches
-            .iter()
-            .filter(|(origin, _)| origin.is_replicated())
-        {
-            self.storage.durable.advance(origin, sequence);
-            self.storage.durable_since_start.advance(origin, sequence);
-        }
-        let durable_position = self.storage.durable_position;
-        while let Some((_, id, byte_count)) = self
-            .storage
-            .held_credit
-            .pop_front_if(|(position, ..)| *position <= durable_position)
-        {
-            self.consume_bytes(id, byte_count);
-        }
-        if !published.visible.is_empty() {
-            self.remove_fetch_attempts(&published.visible);
-            published
-                .visible
-                .iter()
-                .for_each(|&id| self.answer_visibility_waiters(id, &Ok(Response::Done)));
-            self.push_action(Action::Visible(published.visible.clone()));
-        }
-        self.answer_flush_waiters();
-        self.receiver.has_new_artifacts = true;
-        self.events.push_back(Event::Published(published));
-    }
-
-    pub(super) fn tick_storage(&mut self) {
-        if self.now >= self.storage.next_scrub_time {
-            self.storage.next_scrub_time = self.now + self.tuning.scrub_interval;
-            self.storage.writer.request_scrub_step();
-            self.storage.may_have_jobs = true;
-            // A read on another thread may have found the index damaged.
-            if let Some(reason) = self.store.get_status().failure {
-                self.stop_if_failed(&StoreError::Failed { reason });
-            }
-        }
-    }
-
-    /// Stops the node if `error` means that the store must be reopened.
-    pub fn stop_if_failed(&mut self, error: &StoreError) {
-        if matches!(error, StoreError::Failed { .. }) {
-            self.stop(error.to_string());
-        }
-    }
-
-    /// Ends all writing, and asks the driver to start the node again.
-    pub fn stop(&mut self, reason: String) {
-        if self.storage.failure.is_none() {
-            self.storage.failure = Some(reason.clone());
-            self.set_state(self.state);
-            self.answer_flush_waiters();
-            self.push_action(Action::Stop { reason });
-        }
+    #[test]
+    fn a_flush_waits_until_it_is_urgent_and_releases_credit_once_published() {
+        let mut replica = create_hub_replica();
+        append_blob(&mut replica, b"first");
+        flush(&mut replica);
+        append_blob(&mut replica, b"second");
+        let (storage, tuning, id) = (
+            &mut replica.storage,
+            Tuning::default(),
+            ConnectionId::Inbound(1),
+        );
+        storage.hold_credit(id, 10);
+        let (job, wake_time) = storage.begin_flush(Time::ZERO, false, &tuning);
+        assert_eq!((job.is_some(), wake_time), (false, tuning.feed_flush_delay));
+        storage.add_flush_waiter(7);
+        let (job, _) = storage.begin_flush(Time::ZERO, false, &tuning);
+        storage
+            .complete_flush(Time::ZERO, job.unwrap().run())
+            .unwrap();
+        assert_eq!(
+            (storage.pop_durable_credit(), storage.pop_flush_reply()),
+            (None, None)
+        );
+        storage.publish_frame().unwrap();
+        assert_eq!(storage.pop_durable_credit(), Some((id, 10)));
+        assert_eq!(storage.pop_flush_reply(), Some((7, Ok(Response::Done))));
     }
 }

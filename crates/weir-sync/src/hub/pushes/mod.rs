@@ -18,7 +18,8 @@ pub(super) use self::limits::{Caller, PushLimits};
 use super::HubOutput;
 use super::quotas::get_token_name;
 use crate::inbound::{PreparedPush, WirePush};
-use crate::replica::{FetchPurpose, Replica, find_absent_bases, has_base};
+use crate::replica::{FetchPurpose, Replica};
+use crate::replication::{find_absent_bases, has_base};
 use crate::{BatchIdentity, ConnectionId, SyncError};
 
 /// How long a push waits for a stream to bring a delta base, before its sender is asked.

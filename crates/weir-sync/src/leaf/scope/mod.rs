@@ -99,7 +99,7 @@ impl ScopedSync {
         let Some(rules) = Rules::load(replica, configured)? else {
             return Ok(None);
         };
-        replica.is_scoped = true;
+        replica.role = crate::replica::NodeRole::ScopedLeaf;
         Ok(Some(Self {
             rules,
             closure: Closure::load(replica),

@@ -5,20 +5,25 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use weir_format::{Batch, Id, Lane, Origin, Reference, parse_records};
 use weir_store::{Presence, Store, StoreError, VerifiedRecords};
 
-use super::Replica;
+use super::batch_repair::BatchRepair;
 use crate::job::Output;
+use crate::replica::Replica;
 use crate::{ConnectionId, NodeState, Time};
 
+/// How long a batch waits for another stream to bring a delta base, before that is fetched by id.
+const BASE_DELAY: Duration = Duration::from_millis(700);
+/// The same for a small batch, behind which every later push of its origin waits.
+const URGENT_BASE_DELAY: Duration = Duration::from_millis(100);
+
 #[derive(Default)]
-pub(super) struct Receiver {
+pub(crate) struct Receiver {
     queues: BTreeMap<Origin, BTreeMap<u64, QueuedBatch>>,
-    /// Whether something happened that may unblock a queue.
-    pub has_new_artifacts: bool,
 }
 
 struct QueuedBatch {
@@ -61,9 +66,11 @@ pub(crate) fn find_absent_bases(store: &Store, body: &Bytes) -> Vec<Reference> {
     bases.into_iter().map(Reference::blob).collect()
 }
 
-impl Replica {
+impl Receiver {
     pub(super) fn receive_batch(
         &mut self,
+        replica: &mut Replica,
+        batch_repair: &mut BatchRepair,
         id: ConnectionId,
         batch: Batch,
         records: Option<Result<VerifiedRecords, StoreError>>,
@@ -74,54 +81,50 @@ impl Replica {
             pushed_by,
             body,
         } = batch;
-        self.record_data(id);
-        self.counters.received_batch_count += 1;
+        replica.record_data(id);
+        replica.counters.received_batch_count += 1;
 
         let is_queued = self
-            .receiver
             .queues
             .get(&origin)
             .is_some_and(|queue| queue.contains_key(&sequence));
-        if is_queued || sequence <= self.storage.staged.get(origin) {
-            self.counters.duplicate_batch_count += 1;
-            records
-                .into_iter()
-                .for_each(|records| self.receive_batch_copy(id, origin, sequence, records));
-            return self.consume_bytes(id, body.len());
+        if is_queued || sequence <= replica.storage.staged.get(origin) {
+            replica.counters.duplicate_batch_count += 1;
+            if let Some(records) = records {
+                batch_repair.receive_batch_copy(replica, id, origin, sequence, records);
+            }
+            return replica.consume_bytes(id, body.len());
         }
-        if self
-            .origins
-            .is_some_and(|origins| origins.contains(&origin))
-        {
-            return self.refuse_message(id);
+        if replica.is_hub() && replica.get_origins().contains(&origin) {
+            return replica.refuse_message(id);
         }
-        let sender = self.connections[&id].name.clone();
+        let sender = replica.connections[&id].name.clone();
         let queued = QueuedBatch {
             connection: id,
             sender,
             pushed_by,
             body,
             state: BatchState::Verifying,
-            receive_time: self.now,
+            receive_time: replica.now,
         };
-        self.receiver
-            .queues
+        self.queues
             .entry(origin)
             .or_default()
             .insert(sequence, queued);
         match records {
-            Some(records) => self.finish_verification(origin, sequence, records),
-            None => self.verify_again(origin, sequence),
+            Some(records) => self.finish_verification(replica, origin, sequence, records),
+            None => self.verify_again(replica, origin, sequence),
         }
     }
 
     pub(super) fn finish_verification(
         &mut self,
+        replica: &mut Replica,
         origin: Origin,
         sequence: u64,
         result: Result<VerifiedRecords, StoreError>,
     ) {
-        let Some(queue) = self.receiver.queues.get_mut(&origin) else {
+        let Some(queue) = self.queues.get_mut(&origin) else {
             return;
         };
         let Some(queued) = queue.get_mut(&sequence) else {
@@ -133,80 +136,80 @@ impl Replica {
             Err(error @ StoreError::Invalid(_)) => {
                 let id = queued.connection;
                 queue.remove(&sequence);
-                self.refuse(id, error.into());
+                replica.refuse(id, error.into());
             }
             Err(error) => {
                 queued.state = BatchState::Unverified;
-                self.stop_if_failed(&error);
+                replica.stop_if_failed(&error);
             }
         }
-        self.advance_queue(origin);
+        self.advance_queue(replica, origin);
     }
 
     /// Appends the queued batches that are ready.
-    pub(super) fn advance_queues(&mut self) {
-        while std::mem::take(&mut self.receiver.has_new_artifacts) {
-            let origins: Vec<Origin> = self.receiver.queues.keys().copied().collect();
-            origins
-                .into_iter()
-                .for_each(|origin| self.advance_queue(origin));
+    pub(super) fn advance_queues(&mut self, replica: &mut Replica) {
+        while std::mem::take(&mut replica.storage.has_new_artifacts) {
+            let origins: Vec<Origin> = self.queues.keys().copied().collect();
+            for origin in origins {
+                self.advance_queue(replica, origin);
+            }
         }
     }
 
-    fn advance_queue(&mut self, origin: Origin) {
+    fn advance_queue(&mut self, replica: &mut Replica, origin: Origin) {
         loop {
-            let sequence = self.storage.staged.get(origin) + 1;
-            let can_append = self.can_append(origin.lane());
-            let Some(queue) = self.receiver.queues.get_mut(&origin) else {
+            let sequence = replica.storage.staged.get(origin) + 1;
+            let can_append = replica.can_append(origin.lane());
+            let Some(queue) = self.queues.get_mut(&origin) else {
                 return;
             };
             let Some(queued) = queue.get_mut(&sequence) else {
                 if queue.is_empty() {
-                    self.receiver.queues.remove(&origin);
+                    self.queues.remove(&origin);
                 }
                 return;
             };
             match std::mem::replace(&mut queued.state, BatchState::Unverified) {
                 BatchState::Verified(records) if can_append => {
-                    // The batch that lent a base may have failed, or may be waiting in another queue.
+                    // The batch that holds a base may have failed, or may be waiting in another queue.
                     if !records
                         .cross_batch_bases()
                         .iter()
-                        .all(|&base| has_base(&self.store, base))
+                        .all(|&base| has_base(&replica.store, base))
                     {
-                        return self.verify_again(origin, sequence);
+                        return self.verify_again(replica, origin, sequence);
                     }
                     let (id, sender, byte_count) =
                         (queued.connection, queued.sender.clone(), queued.body.len());
                     let pushed_by = queued.pushed_by.clone();
-                    if self
+                    if replica
                         .append_pushed(origin, records, sender, pushed_by)
                         .is_err()
                     {
                         return;
                     }
-                    self.receiver
-                        .queues
-                        .get_mut(&origin)
-                        .map(|queue| queue.remove(&sequence));
-                    self.hold_credit(id, byte_count);
+                    queue.remove(&sequence);
+                    replica.storage.hold_credit(id, byte_count);
                 }
-                BatchState::MissingBase(base) if has_base(&self.store, base) => {
-                    return self.verify_again(origin, sequence);
+                BatchState::MissingBase(base) if has_base(&replica.store, base) => {
+                    return self.verify_again(replica, origin, sequence);
                 }
-                state => return queued.state = state,
+                state => {
+                    queued.state = state;
+                    return;
+                }
             }
         }
     }
 
-    fn verify_again(&mut self, origin: Origin, sequence: u64) {
-        let queue = self.receiver.queues.get_mut(&origin);
+    fn verify_again(&mut self, replica: &mut Replica, origin: Origin, sequence: u64) {
+        let queue = self.queues.get_mut(&origin);
         let Some(queued) = queue.and_then(|queue| queue.get_mut(&sequence)) else {
             return;
         };
         queued.state = BatchState::Verifying;
         let body = queued.body.clone();
-        self.spawn_job(move |store| Output::BatchVerified {
+        replica.spawn_job(move |store| Output::BatchVerified {
             origin,
             sequence,
             result: store.verify_body(body),
@@ -214,51 +217,87 @@ impl Replica {
     }
 
     /// Returns the next batch of each origin that has one in its queue.
-    fn list_queue_heads(&self) -> impl Iterator<Item = (Origin, u64, &QueuedBatch)> {
-        self.receiver.queues.iter().filter_map(|(&origin, queue)| {
-            let sequence = self.storage.staged.get(origin) + 1;
+    fn list_queue_heads(
+        &self,
+        replica: &Replica,
+    ) -> impl Iterator<Item = (Origin, u64, &QueuedBatch)> {
+        self.queues.iter().filter_map(|(&origin, queue)| {
+            let sequence = replica.storage.staged.get(origin) + 1;
             queue
                 .get(&sequence)
                 .map(|queued| (origin, sequence, queued))
         })
     }
 
-    pub(super) fn tick_receiver(&mut self) {
+    pub(super) fn tick(&mut self, replica: &mut Replica) {
         let unverified = self
-            .list_queue_heads()
+            .list_queue_heads(replica)
             .filter(|(.., queued)| matches!(queued.state, BatchState::Unverified));
         for (origin, sequence) in unverified
             .map(|(origin, sequence, _)| (origin, sequence))
             .collect::<Vec<_>>()
         {
-            self.verify_again(origin, sequence);
+            self.verify_again(replica, origin, sequence);
         }
     }
 
     /// Whether the next batch of `origin` has arrived and is waiting.
-    pub fn has_queued_batch(&self, origin: Origin) -> bool {
-        let sequence = self.storage.staged.get(origin) + 1;
-        self.receiver
-            .queues
+    pub fn has_queued_batch(&self, replica: &Replica, origin: Origin) -> bool {
+        let sequence = replica.storage.staged.get(origin) + 1;
+        self.queues
             .get(&origin)
             .is_some_and(|queue| queue.contains_key(&sequence))
     }
 
     pub fn count_queued_batches(&self) -> usize {
-        self.receiver.queues.values().map(BTreeMap::len).sum()
+        self.queues.values().map(BTreeMap::len).sum()
     }
 
     /// Returns the delta bases that other streams did not bring in time, to be fetched by id.
-    pub(super) fn list_overdue_bases(&self) -> Vec<Reference> {
-        // Every later push of its origin waits behind a small batch, so that is worth a duplicate of the base.
+    pub(super) fn list_overdue_bases(&self, replica: &Replica) -> Vec<Reference> {
         let get_delay = |origin: Origin| match origin.lane() {
-            Lane::Small if self.state != NodeState::Recovering => self.tuning.heartbeat_interval,
-            _ => self.tuning.failover_timeout * 2,
+            Lane::Small if replica.get_state() != NodeState::Recovering => URGENT_BASE_DELAY,
+            _ => BASE_DELAY,
         };
-        self.list_queue_heads()
+        self.list_queue_heads(replica)
             .filter(|(.., queued)| matches!(queued.state, BatchState::MissingBase(_)))
-            .filter(|(origin, _, queued)| self.get_age(queued.receive_time) >= get_delay(*origin))
-            .flat_map(|(.., queued)| find_absent_bases(&self.store, &queued.body))
+            .filter(|(origin, _, queued)| {
+                replica.get_age(queued.receive_time) >= get_delay(*origin)
+            })
+            .flat_map(|(.., queued)| find_absent_bases(&replica.store, &queued.body))
             .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica::Role;
+    use crate::replica::fixture::{add_connection, create_hub_replica, verify_blob};
+
+    #[test]
+    fn batches_are_appended_in_order_and_once() {
+        let (mut replica, mut receiver) = (create_hub_replica(), Receiver::default());
+        let id = add_connection(&mut replica, "hub-b", Role::Peer);
+        let origin = Origin::from_random(42, Lane::Small);
+        for (sequence, expected_staged) in [(2, 0), (2, 0), (1, 2), (1, 2)] {
+            let records = verify_blob(&replica, &[sequence as u8]);
+            let batch = Batch::from_records(origin, sequence, records.records());
+            receiver.receive_batch(
+                &mut replica,
+                &mut BatchRepair::default(),
+                id,
+                batch,
+                Some(Ok(records)),
+            );
+            assert_eq!(replica.storage.staged.get(origin), expected_staged);
+        }
+        assert_eq!(
+            (
+                replica.counters.duplicate_batch_count,
+                receiver.count_queued_batches()
+            ),
+            (2, 0)
+        );
     }
 }

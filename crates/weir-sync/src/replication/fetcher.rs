@@ -1,0 +1,109 @@
+//! Reading and verifying the replies to [`Message::Fetch`].
+
+use std::collections::HashSet;
+
+use bytes::Bytes;
+use weir_format::limits::{MAX_DECODED_BATCH_BYTES, MAX_FETCH_REFERENCE_COUNT};
+use weir_format::{FormatError, Kind, Record, Reference, encode_records};
+use weir_store::{Store, StoreError, VerifiedRecords};
+
+use crate::job::Output;
+use crate::replica::Replica;
+use crate::{ConnectionId, Message};
+
+/// Reads `references` in order until the reply has `budget_bytes`. A damaged artifact counts as not found.
+///
+/// So does a deferred manifest if the receiver `is_scoped`: that would exempt its absent parents and show it, and no
+/// hub could ever acknowledge a commit on it.
+fn read_artifacts(
+    store: &Store,
+    request_id: u64,
+    references: &[Reference],
+    budget_bytes: usize,
+    is_scoped: bool,
+) -> Message {
+    let (mut records, mut total_bytes, mut decoded_bytes, mut searched_count) =
+        (Vec::new(), 0, 0, 0);
+    for &reference in references {
+        let is_withheld = is_scoped
+            && reference.kind == Kind::Manifest
+            && store.is_visible(reference.id) != Ok(true);
+        if !is_withheld && let Ok(Some(record)) = store.read_whole_record(reference) {
+            total_bytes += record.get_encoded_length();
+            decoded_bytes += record.content_length as usize;
+            if (total_bytes > budget_bytes || decoded_bytes > MAX_DECODED_BATCH_BYTES)
+                && !records.is_empty()
+            {
+                break;
+            }
+            records.push(record);
+        }
+        searched_count += 1;
+    }
+    Message::Artifacts {
+        request_id,
+        searched_count,
+        records: encode_records(&records),
+    }
+}
+
+/// Verifies a reply. Only requested artifacts count, so a client with a read token cannot write through it.
+pub(super) fn verify_reply(
+    store: &Store,
+    references: &[Reference],
+    body: Bytes,
+) -> Result<VerifiedRecords, StoreError> {
+    let requested: HashSet<&Reference> = references.iter().collect();
+    let records = store.verify_body(body)?;
+    let is_unexpected =
+        |record: &&Record| record.base().is_some() || !requested.contains(&record.reference());
+    match records.records().iter().find(is_unexpected) {
+        Some(record) => {
+            let reason = format!("{} is a delta, or was not requested", record.reference());
+            Err(FormatError::malformed("reply to a fetch", reason).into())
+        }
+        None => Ok(records),
+    }
+}
+
+pub(super) fn serve_fetch(
+    replica: &mut Replica,
+    id: ConnectionId,
+    request_id: u64,
+    references: Vec<Reference>,
+) {
+    let reference_count = references.len() as u64;
+    if let Err(error) =
+        FormatError::check_limit("fetch size", reference_count, MAX_FETCH_REFERENCE_COUNT)
+    {
+        return replica.refuse(id, error.into());
+    }
+    let budget_bytes = replica.tuning.bulk_threshold_bytes;
+    let is_scoped = replica
+        .connections
+        .get(&id)
+        .is_some_and(|connection| connection.is_scoped);
+    if !replica.begin_reply(id) {
+        return;
+    }
+    replica.spawn_job(move |store| {
+        let message = read_artifacts(store, request_id, &references, budget_bytes, is_scoped);
+        if !is_scoped {
+            return Output::ReplyRead {
+                connection: id,
+                message,
+            };
+        }
+        let manifests = references
+            .iter()
+            .filter(|reference| reference.kind == Kind::Manifest);
+        let infos =
+            manifests.filter_map(|manifest| store.get_manifest_info(manifest.id).ok().flatten());
+        let last_ordinal = infos.map(|info| info.ordinal).max().unwrap_or(0);
+        Output::ScopedReplyRead {
+            connection: id,
+            message,
+            last_ordinal,
+        }
+    });
+}

@@ -1,0 +1,446 @@
+//! Requesting what deferred artifacts lack, until it arrives (I8).
+//!
+//! Streams bring everything that any hub has, so these requests are the exception. Each deferred artifact backs off
+//! by itself, and a token bucket bounds the total, so the traffic does not grow with the deferred set. A request
+//! that finds something is followed by the next at once.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir_format::limits::MAX_FETCH_REFERENCE_COUNT;
+use weir_format::{Lane, Reference};
+use weir_store::Store;
+use weir_store::gate::Deferred;
+
+use crate::job::Output;
+use crate::replica::{FetchPurpose, Replica, Role, compute_backoff};
+use crate::{ConnectionId, NodeState, Time};
+
+/// The number of backoff levels. The delay of the last is the longest that the tuning allows.
+const LEVEL_COUNT: usize = 10;
+/// The most deferred artifacts that one round or one page of a sweep covers.
+const PAGE_SIZE: usize = 256;
+/// The most peers, and the most clients, that one attempt asks.
+const MAX_FAN_OUT: usize = 16;
+/// How many times lower a leaf's request rate is than a hub's. A leaf's feed brings what appears anywhere.
+const LEAF_RATE_DIVISOR: usize = 200;
+/// The delay before the first request for what an artifact lacks.
+const HUB_FIRST_DELAY: Duration = Duration::from_millis(100);
+const LEAF_FIRST_DELAY: Duration = Duration::from_millis(1050);
+/// The pause after which bulk data no longer counts as arriving.
+const BULK_IDLE_TIMEOUT: Duration = Duration::from_millis(1050);
+/// The longest time for which arriving bulk data postpones a round.
+const MAX_POSTPONEMENT: Duration = Duration::from_secs(10);
+/// The unanswered fetches at which a node is not asked again, so that a paused one collects few.
+const MAX_TIMED_FETCH_COUNT: usize = 3;
+
+#[derive(Default)]
+pub(crate) struct MissingArtifactFetcher {
+    /// The last entry of the deferred set that has been queued.
+    last_sequence: u64,
+    /// For each backoff level, the deferred artifacts in order of the time of their next attempt.
+    queues: [VecDeque<(Time, Reference)>; LEVEL_COUNT],
+    /// The range of the deferred set that holds each sender's artifacts.
+    sender_ranges: BTreeMap<Arc<str>, (u64, u64)>,
+    /// How many references may be requested now. An attempt may overdraw it.
+    budget: f64,
+    last_tick_time: Time,
+    last_round_time: Time,
+    /// The entries, with their levels, that the running round took from the queues.
+    round: Vec<(usize, Reference)>,
+    /// Rotates the nodes that are asked.
+    rotation: usize,
+
+    /// Whether a scoped leaf is fetching a closure, which includes what its deferred artifacts lack.
+    pub is_suspended: bool,
+}
+
+/// Who is asked for the references that a job found absent.
+#[derive(Debug)]
+pub(crate) enum FetchTarget {
+    /// The senders, and the next nodes in the rotation.
+    Rotation,
+    /// One node. A sweep of the deferred set continues after `sweep_cursor`.
+    Connection {
+        id: ConnectionId,
+        sweep_cursor: Option<u64>,
+    },
+}
+
+/// What one deferred artifact lacks.
+#[derive(Debug)]
+pub(crate) struct AbsentReferences {
+    deferred: Arc<Deferred>,
+    /// As many of the absent references as fit the request.
+    references: Vec<Reference>,
+    absent_count: usize,
+}
+
+/// Finds what `entries` lack, until one request is full. Entries past that point are left out.
+/// `rotation` selects the part of a long list, so that repeated attempts cover all of it.
+fn find_absent(
+    store: &Store,
+    entries: Vec<Arc<Deferred>>,
+    rotation: usize,
+) -> Vec<AbsentReferences> {
+    let mut requested = BTreeSet::new();
+    let mut results = Vec::new();
+    for deferred in entries {
+        let mut references = deferred.find_absent(store);
+        let absent_count = references.len();
+        references
+            .retain(|&reference| store.get_presence(reference) == Ok(weir_store::Presence::Absent));
+        if references.len() > MAX_FETCH_REFERENCE_COUNT {
+            let offset = rotation * MAX_FETCH_REFERENCE_COUNT % references.len();
+            references.rotate_left(offset);
+            references.truncate(MAX_FETCH_REFERENCE_COUNT);
+        }
+        requested.extend(references.iter().copied());
+        if requested.len() > MAX_FETCH_REFERENCE_COUNT {
+            break;
+        }
+        results.push(AbsentReferences {
+            deferred,
+            references,
+            absent_count,
+        });
+    }
+    results
+}
+
+fn collect_references<'a>(
+    entries: impl IntoIterator<Item = &'a AbsentReferences>,
+) -> Vec<Reference> {
+    let references = entries
+        .into_iter()
+        .flat_map(|entry| entry.references.iter().copied());
+    references.collect::<BTreeSet<_>>().into_iter().collect()
+}
+
+impl MissingArtifactFetcher {
+    /// Queues the artifacts that were deferred since the last tick, and refills the budget.
+    pub(super) fn tick(&mut self, replica: &mut Replica) {
+        self.queue_new_deferred(replica);
+        let divisor = if replica.is_hub() {
+            1
+        } else {
+            LEAF_RATE_DIVISOR
+        };
+        let rate = replica.tuning.fetch_rate as f64 / divisor as f64;
+        let elapsed = replica.get_age(self.last_tick_time).as_secs_f64();
+        self.budget = (self.budget + rate * elapsed).min(rate.max(PAGE_SIZE as f64));
+        self.last_tick_time = replica.now;
+    }
+
+    fn get_level_delay(&self, replica: &Replica, level: usize) -> Duration {
+        let base = if replica.is_hub() {
+            HUB_FIRST_DELAY
+        } else {
+            LEAF_FIRST_DELAY
+        };
+        let exponent = if level == LEVEL_COUNT - 1 {
+            u32::MAX
+        } else {
+            level as u32
+        };
+        compute_backoff(base, exponent, replica.tuning.max_fetch_interval)
+    }
+
+    fn queue_attempt(&mut self, replica: &mut Replica, level: usize, reference: Reference) {
+        let level = level.min(LEVEL_COUNT - 1);
+        let due_time = replica.now + self.get_level_delay(replica, level);
+        self.queues[level].push_back((due_time, reference));
+    }
+
+    fn queue_new_deferred(&mut self, replica: &mut Replica) {
+        for deferred in replica
+            .store
+            .list_deferred(self.last_sequence, 32 * PAGE_SIZE)
+        {
+            let sequence = deferred.sequence;
+            self.last_sequence = sequence;
+            let range = self.sender_ranges.entry(deferred.arrival.sender.clone());
+            range.or_insert((sequence, sequence)).1 = sequence;
+            self.queue_attempt(replica, 0, deferred.reference);
+        }
+        if self.queues.iter().all(VecDeque::is_empty) && self.round.is_empty() {
+            self.sender_ranges.clear();
+        }
+    }
+
+    /// Whether what is missing is probably in flight, so that a request would only duplicate it.
+    fn is_receiving_backlog(&self, replica: &Replica) -> bool {
+        replica.get_state() == NodeState::Recovering
+            || replica.has_recent_bulk_data(BULK_IDLE_TIMEOUT)
+    }
+
+    pub(super) fn begin_round(&mut self, replica: &mut Replica) {
+        // Unrelated bulk traffic may postpone healing, but not indefinitely.
+        let is_overdue = replica.get_age(self.last_round_time) >= MAX_POSTPONEMENT;
+        if self.is_suspended
+            || !self.round.is_empty()
+            || self.budget <= 0.0
+            || (self.is_receiving_backlog(replica) && !is_overdue)
+        {
+            return;
+        }
+        self.last_round_time = replica.now;
+        let entry_limit = PAGE_SIZE.min(self.budget.ceil() as usize);
+        let mut entries = Vec::new();
+        // Levels take turns, so that neither new nor old entries starve. Entries that closed are dropped.
+        for _ in 0..8 * PAGE_SIZE {
+            let mut has_due_entry = false;
+            for (level, queue) in self.queues.iter_mut().enumerate() {
+                if entries.len() < entry_limit
+                    && let Some((_, reference)) =
+                        queue.pop_front_if(|(due_time, _)| *due_time <= replica.now)
+                {
+                    has_due_entry = true;
+                    match replica.store.get_deferred(reference) {
+                        Some(deferred) => {
+                            entries.push(deferred);
+                            self.round.push((level, reference));
+                        }
+                        None => {
+                            replica.shared.lock_attempts().remove(&reference);
+                        }
+                    }
+                }
+            }
+            if !has_due_entry {
+                break;
+            }
+        }
+        if !entries.is_empty() {
+            self.spawn_search(replica, FetchTarget::Rotation, entries);
+        }
+    }
+
+    fn spawn_search(
+        &mut self,
+        replica: &mut Replica,
+        target: FetchTarget,
+        entries: Vec<Arc<Deferred>>,
+    ) {
+        let rotation = self.rotation;
+        replica.spawn_job(move |store| Output::AbsentFound {
+            target,
+            entries: find_absent(store, entries, rotation),
+        });
+    }
+
+    pub(super) fn request_absent(
+        &mut self,
+        replica: &mut Replica,
+        target: FetchTarget,
+        entries: Vec<AbsentReferences>,
+    ) {
+        // Scanning a long list costs time even if little of it is requested.
+        self.budget -= entries
+            .iter()
+            .map(|entry| 1 + entry.absent_count / 16)
+            .sum::<usize>() as f64
+            / 2.0;
+        match target {
+            FetchTarget::Rotation => self.finish_round(replica, &entries),
+            FetchTarget::Connection { id, sweep_cursor } => {
+                // The job may have left out the end of the page.
+                let sweep_cursor =
+                    sweep_cursor.and(entries.last().map(|entry| entry.deferred.sequence));
+                let entries: Vec<_> = entries
+                    .iter()
+                    .filter(|entry| !entry.references.is_empty())
+                    .collect();
+                if entries.is_empty() {
+                    self.continue_missing_fetches(replica, id, &[], sweep_cursor, false);
+                } else if let Some(name) =
+                    self.request_missing_artifacts(replica, id, &entries, sweep_cursor)
+                {
+                    self.record_attempts(replica, &entries, vec![name]);
+                }
+            }
+        }
+    }
+
+    fn finish_round(&mut self, replica: &mut Replica, entries: &[AbsentReferences]) {
+        let lacking: Vec<_> = entries
+            .iter()
+            .filter(|entry| !entry.references.is_empty())
+            .collect();
+        if !lacking.is_empty() {
+            let reference_count = collect_references(lacking.iter().copied()).len();
+            let fan_out = (self.budget as usize / (4 * reference_count)).clamp(1, MAX_FAN_OUT);
+            let targets = self.choose_targets(replica, fan_out);
+            let mut asked: Vec<_> = targets
+                .iter()
+                .filter_map(|&id| self.request_missing_artifacts(replica, id, &lacking, None))
+                .collect();
+            let senders: BTreeSet<&str> = lacking
+                .iter()
+                .map(|entry| &*entry.deferred.arrival.sender)
+                .collect();
+            for id in self.list_fetch_targets(replica, |_| true) {
+                let name = replica.connections[&id].name.clone();
+                if senders.contains(&*name) && !targets.contains(&id) {
+                    let mut own = lacking.clone();
+                    own.retain(|entry| entry.deferred.arrival.sender == name);
+                    asked.extend(self.request_missing_artifacts(replica, id, &own, None));
+                }
+            }
+            self.record_attempts(replica, &lacking, asked);
+        }
+        for (index, (level, reference)) in std::mem::take(&mut self.round).into_iter().enumerate() {
+            if index < entries.len() {
+                self.queue_attempt(replica, level + 1, reference);
+            } else {
+                self.queues[level].push_front((replica.now, reference));
+            }
+        }
+    }
+
+    /// Returns the name of the node that was asked.
+    fn request_missing_artifacts(
+        &mut self,
+        replica: &mut Replica,
+        id: ConnectionId,
+        entries: &[&AbsentReferences],
+        sweep_cursor: Option<u64>,
+    ) -> Option<String> {
+        let references = collect_references(entries.iter().copied());
+        self.budget -= references.len() as f64;
+        let deferred = entries
+            .iter()
+            .map(|entry| entry.deferred.reference)
+            .collect();
+        let is_sent = replica.fetch(
+            id,
+            references,
+            FetchPurpose::MissingArtifacts {
+                deferred,
+                sweep_cursor,
+            },
+        );
+        is_sent.then(|| replica.connections[&id].name.to_string())
+    }
+
+    fn record_attempts(
+        &mut self,
+        replica: &mut Replica,
+        entries: &[&AbsentReferences],
+        asked: Vec<String>,
+    ) {
+        if asked.is_empty() {
+            return;
+        }
+        let asked: Arc<[String]> = asked.into();
+        let mut attempts = replica.shared.lock_attempts();
+        for entry in entries {
+            let record = attempts.entry(entry.deferred.reference).or_default();
+            record.attempt_count = record.attempt_count.saturating_add(1);
+            record.asked = asked.clone();
+        }
+    }
+
+    fn list_fetch_targets(
+        &self,
+        replica: &Replica,
+        predicate: impl Fn(&Role) -> bool,
+    ) -> Vec<ConnectionId> {
+        let mut ids = replica.list_connections(predicate);
+        ids.retain(|&id| {
+            let connection = &replica.connections[&id];
+            connection.role.is_established()
+                && connection.lane == Lane::Small
+                && connection.fetches.len() < MAX_TIMED_FETCH_COUNT
+        });
+        ids
+    }
+
+    /// Returns the next `fan_out` hubs and the next `fan_out` clients in the rotation.
+    pub(super) fn choose_targets(
+        &mut self,
+        replica: &mut Replica,
+        fan_out: usize,
+    ) -> Vec<ConnectionId> {
+        let offset = self.rotation;
+        self.rotation += fan_out;
+        let hubs =
+            self.list_fetch_targets(replica, |role| matches!(role, Role::Peer | Role::Upstream));
+        let clients = self.list_fetch_targets(replica, |role| {
+            matches!(role, Role::Client { .. }) && replica.get_state() != NodeState::Recovering
+        });
+        let rotate = |ids: Vec<ConnectionId>| {
+            (0..fan_out.min(ids.len())).map(move |index| ids[(offset + index) % ids.len()])
+        };
+        rotate(hubs).chain(rotate(clients)).collect()
+    }
+
+    /// Asks a node that has just connected for what is missing, without waiting for any backoff.
+    pub(super) fn begin_sweep(&mut self, replica: &mut Replica, id: ConnectionId) {
+        self.queue_new_deferred(replica);
+        let Some(connection) = replica.connections.get(&id) else {
+            return;
+        };
+        match self.sender_ranges.get(&connection.name) {
+            _ if replica.get_state() == NodeState::Recovering || replica.is_scoped() => {}
+            // A hub sends its streams next, so only a client is asked for everything that it left incomplete.
+            Some(&(first, _)) if connection.is_small_client() => {
+                self.sweep_page(replica, id, first - 1)
+            }
+            _ if self.budget > 0.0 => self.sweep_page(replica, id, 0),
+            _ => {}
+        }
+    }
+
+    fn sweep_page(&mut self, replica: &mut Replica, id: ConnectionId, cursor: u64) {
+        let entries = replica.store.list_deferred(cursor, PAGE_SIZE);
+        if !entries.is_empty() {
+            self.spawn_search(
+                replica,
+                FetchTarget::Connection {
+                    id,
+                    sweep_cursor: Some(cursor),
+                },
+                entries,
+            );
+        }
+    }
+
+    /// Follows a reply. A node that had something is asked for the rest, and a sender's sweep goes on to its end.
+    pub(super) fn continue_missing_fetches(
+        &mut self,
+        replica: &mut Replica,
+        id: ConnectionId,
+        deferred: &[Reference],
+        sweep_cursor: Option<u64>,
+        has_progress: bool,
+    ) {
+        let Some(connection) = replica.connections.get(&id) else {
+            return;
+        };
+        let sender_range = self
+            .sender_ranges
+            .get(&connection.name)
+            .filter(|_| connection.is_small_client());
+        if let Some(cursor) = sweep_cursor
+            && (has_progress || sender_range.is_some_and(|&(_, last)| cursor < last))
+        {
+            self.sweep_page(replica, id, cursor);
+        }
+        if has_progress && !self.is_receiving_backlog(replica) {
+            let entries = deferred
+                .iter()
+                .filter_map(|&reference| replica.store.get_deferred(reference))
+                .collect();
+            self.spawn_search(
+                replica,
+                FetchTarget::Connection {
+                    id,
+                    sweep_cursor: None,
+                },
+                entries,
+            );
+        }
+    }
+}

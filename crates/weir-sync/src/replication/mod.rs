@@ -1,0 +1,359 @@
+//! The part of the protocol that hubs and leaves have in common: streams, fetches by id, and repairs.
+//!
+//! [`Replication`] handles the inputs that it can, and queues the rest as [`Event`]s for its hub or leaf.
+
+pub(crate) mod absence;
+mod artifact_repair;
+mod batch_repair;
+mod digest;
+mod fetcher;
+mod missing_artifacts;
+mod receiver;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_format::Batch;
+use weir_store::{StoreError, VerifiedRecords};
+
+use self::artifact_repair::ArtifactRepair;
+pub(crate) use self::batch_repair::BatchRepair;
+use self::digest::DigestChecker;
+use self::missing_artifacts::MissingArtifactFetcher;
+pub(crate) use self::missing_artifacts::{AbsentReferences, FetchTarget};
+pub(crate) use self::receiver::{Receiver, find_absent_bases, has_base};
+use crate::inbound::Content;
+use crate::job::Output;
+use crate::replica::{Connection, Event, FetchPurpose, FetchReply, FetchRequest, Replica, Role};
+use crate::{ConnectionId, ErrorCode, Input, Message, NodeState, Request, SyncError, Time};
+
+/// The components that every node has, and the routing of inputs to them.
+#[derive(Default)]
+pub(crate) struct Replication {
+    pub receiver: Receiver,
+    pub missing_artifacts: MissingArtifactFetcher,
+    artifact_repair: ArtifactRepair,
+    pub batch_repair: BatchRepair,
+    pub digests: DigestChecker,
+}
+
+impl Replication {
+    pub fn handle_input(&mut self, replica: &mut Replica, now: Time, input: Input) {
+        replica.advance_time(now);
+        match input {
+            Input::Connected { connection } => {
+                if replica.record_activity(connection) {
+                    replica.events.push_back(Event::Connected(connection));
+                }
+            }
+            Input::Accepted {
+                connection,
+                certified_hub,
+            } => {
+                replica.connections.insert(
+                    connection,
+                    Connection::new(replica.now, Role::Accepted { certified_hub }),
+                );
+            }
+            Input::Received {
+                connection,
+                inbound,
+            } => {
+                if replica.record_activity(connection) {
+                    replica.counters.received_bytes += inbound.frame_bytes as u64;
+                    match inbound.content {
+                        Ok(content) => self.handle_content(replica, connection, content),
+                        Err(error) => replica.refuse(connection, error),
+                    }
+                }
+            }
+            Input::Receiving { connection } => {
+                if replica.record_activity(connection) {
+                    replica.record_data(connection);
+                }
+            }
+            Input::Disconnected { connection, reason } => {
+                replica
+                    .remove_connection(connection, SyncError::new(ErrorCode::Unavailable, reason));
+            }
+            Input::JobFinished(output) => self.handle_output(replica, output.0),
+            Input::Request {
+                request_id,
+                request: Request::Flush,
+            } => replica.request_flush(request_id),
+            Input::Request {
+                request_id,
+                request,
+            } => replica
+                .events
+                .push_back(Event::Request(request_id, request)),
+            Input::CancelRequest { request_id } => {
+                replica.cancel_visibility_wait(request_id);
+                replica
+                    .events
+                    .push_back(Event::RequestCancelled(request_id));
+            }
+            Input::WallClock { unix_time } => replica.unix_time = unix_time,
+        }
+    }
+
+    /// Applies the rules of the connection's role, and passes on what they allow.
+    fn handle_content(&mut self, replica: &mut Replica, id: ConnectionId, content: Content) {
+        let connection = &replica.connections[&id];
+        let is_established = connection.role.is_established();
+        let is_client = matches!(connection.role, Role::Client { .. });
+        let is_recovering = replica.get_state() == NodeState::Recovering;
+        match content {
+            Content::Other(Message::Refused(error)) => {
+                let error = weir_protocol::explain_refusal(&connection.name, error);
+                replica.close(id, error);
+            }
+            Content::Other(message @ (Message::Hello(_) | Message::Welcome(_)))
+                if !is_established =>
+            {
+                replica.events.push_back(Event::Message(id, message))
+            }
+            _ if !is_established => replica.refuse(
+                id,
+                SyncError::new(
+                    ErrorCode::Unauthenticated,
+                    "the first message must be a hello",
+                ),
+            ),
+            Content::Batch(..) | Content::Other(Message::LostBatch { .. }) if is_client => {
+                replica.refuse_message(id)
+            }
+            Content::Other(message) if !replica.can_send(id, &message) => {
+                replica.refuse_message(id)
+            }
+            Content::Other(message)
+                if is_client && is_recovering && !matches!(message, Message::Progress(_)) =>
+            {
+                let message = format!("{} is recovering", replica.name);
+                replica.refuse(id, SyncError::new(ErrorCode::Unavailable, message));
+            }
+            Content::Batch(batch, records) => {
+                self.receiver
+                    .receive_batch(replica, &mut self.batch_repair, id, batch, records)
+            }
+            Content::Push(push, prepared) => {
+                replica.record_data(id);
+                replica.events.push_back(Event::Push(id, push, prepared));
+            }
+            Content::Other(message) => self.handle_message(replica, id, message, is_client),
+        }
+    }
+
+    fn handle_message(
+        &mut self,
+        replica: &mut Replica,
+        id: ConnectionId,
+        message: Message,
+        is_client: bool,
+    ) {
+        match message {
+            Message::LostBatch { origin, sequence } => {
+                self.batch_repair.has_received_lost_batch = true;
+                let batch = Batch::from_records(origin, sequence, &[]);
+                let records = Some(Ok(VerifiedRecords::default()));
+                self.receiver
+                    .receive_batch(replica, &mut self.batch_repair, id, batch, records);
+            }
+            Message::Progress(ref progress) => {
+                replica.return_credit(id, progress.consumed_bytes);
+                if !is_client {
+                    replica.events.push_back(Event::Message(id, message));
+                }
+            }
+            Message::Subscribe { vector } if is_client => replica.subscribe_to_feed(id, &vector),
+            Message::Pace {
+                interval_milliseconds,
+            } if is_client => replica
+                .feed
+                .set_interval(id, Duration::from_millis(interval_milliseconds.into())),
+            Message::Unsubscribe if is_client => replica.unsubscribe_from_feed(id),
+            Message::Fetch {
+                request_id,
+                references,
+            } => fetcher::serve_fetch(replica, id, request_id, references),
+            Message::Artifacts {
+                request_id,
+                searched_count,
+                records,
+            } => self.receive_artifacts(replica, id, request_id, searched_count, records),
+            Message::FetchBatches(ranges) => batch_repair::serve_batch_fetch(replica, id, ranges),
+            Message::Ping { payload } => replica.send(id, &Message::Pong { payload }),
+            Message::Pong { payload } if !is_client => {
+                replica.bulk_sender.finish_probe(replica.now, payload)
+            }
+            Message::Digest(digest) => self.digests.handle_digest(replica, id, digest),
+            Message::ListVisible { cursor } => digest::serve_visible_list(replica, id, cursor),
+            Message::VisibleList { next_cursor, ids } => {
+                if self
+                    .digests
+                    .handle_visible_list(replica, id, next_cursor, &ids)
+                {
+                    self.restart_missing_fetches(replica, id);
+                }
+            }
+            message => replica.events.push_back(Event::Message(id, message)),
+        }
+    }
+
+    fn handle_output(&mut self, replica: &mut Replica, output: Output) {
+        match output {
+            Output::Flushed(result) => replica.finish_flush(result),
+            Output::Maintained(result) => replica.finish_maintenance(result),
+            Output::BatchVerified {
+                origin,
+                sequence,
+                result,
+            } => self
+                .receiver
+                .finish_verification(replica, origin, sequence, result),
+            Output::BatchesRead {
+                connection,
+                batches,
+                error,
+            } => replica.finish_read(connection, batches, error),
+            Output::BatchCopiesRead {
+                connection,
+                batches,
+            } => {
+                replica.cancel_reply(connection);
+                replica.send_batches(connection, &batches, &mut Default::default());
+            }
+            Output::ReplyRead {
+                connection,
+                message: Message::Refused(error),
+            } => replica.refuse(connection, error),
+            Output::ReplyRead {
+                connection,
+                message,
+            } => replica.finish_reply(connection, &message),
+            Output::FetchVerified {
+                connection,
+                request,
+                searched_count,
+                result,
+            } => self.finish_fetch(replica, connection, request, searched_count, result),
+            Output::AbsentFound { target, entries } => self
+                .missing_artifacts
+                .request_absent(replica, target, entries),
+            output => replica.events.push_back(Event::JobFinished(output)),
+        }
+    }
+
+    fn receive_artifacts(
+        &mut self,
+        replica: &mut Replica,
+        id: ConnectionId,
+        request_id: u64,
+        searched_count: u64,
+        body: Bytes,
+    ) {
+        let connection = replica.connections.get_mut(&id);
+        let Some(request) =
+            connection.and_then(|connection| connection.fetches.remove(&request_id))
+        else {
+            return replica.refuse_message(id);
+        };
+        let reference_count = request.references.len();
+        if body.is_empty() {
+            return self.finish_fetch(
+                replica,
+                id,
+                request,
+                reference_count,
+                Ok(VerifiedRecords::default()),
+            );
+        }
+        let searched_count = (searched_count as usize).max(1).min(reference_count);
+        replica.spawn_job(move |store| Output::FetchVerified {
+            connection: id,
+            result: fetcher::verify_reply(store, &request.references, body),
+            request,
+            searched_count,
+        });
+    }
+
+    fn finish_fetch(
+        &mut self,
+        replica: &mut Replica,
+        id: ConnectionId,
+        mut request: FetchRequest,
+        searched_count: usize,
+        result: Result<VerifiedRecords, StoreError>,
+    ) {
+        let records = match result {
+            Ok(records) => records,
+            Err(error) => return replica.refuse(id, error.into()),
+        };
+        if replica.is_scoped() {
+            let reply = FetchReply {
+                connection: id,
+                purpose: request.purpose,
+                searched_count,
+                records,
+            };
+            return replica.events.push_back(Event::Fetched(reply));
+        }
+        let has_progress = replica.store_fetched(id, records);
+        let mut remaining = request.references.split_off(searched_count);
+        remaining.retain(|&reference| replica.needs_artifact(reference));
+        if has_progress && !remaining.is_empty() {
+            replica.fetch(id, remaining, request.purpose);
+            return;
+        }
+        match request.purpose {
+            FetchPurpose::Repair if has_progress => self.artifact_repair.restart(replica.now),
+            FetchPurpose::Repair | FetchPurpose::Scope { .. } => {}
+            FetchPurpose::MissingArtifacts {
+                deferred,
+                sweep_cursor,
+            } => self.missing_artifacts.continue_missing_fetches(
+                replica,
+                id,
+                &deferred,
+                sweep_cursor,
+                has_progress,
+            ),
+            FetchPurpose::Reconciliation {
+                next_cursor: cursor,
+            } => replica.send(id, &Message::ListVisible { cursor }),
+        }
+    }
+
+    /// Asks a node that has just connected for what is missing, without waiting for any backoff.
+    pub fn restart_missing_fetches(&mut self, replica: &mut Replica, id: ConnectionId) {
+        self.artifact_repair.restart(replica.now);
+        self.missing_artifacts.begin_sweep(replica, id);
+    }
+
+    /// Starts a poll, and returns whether the periodic work is due. If so, the share of the replica and of
+    /// these components has run.
+    pub fn begin_poll(&mut self, replica: &mut Replica, now: Time) -> bool {
+        let is_tick = replica.begin_poll(now);
+        if is_tick {
+            self.receiver.tick(replica);
+            self.missing_artifacts.tick(replica);
+            if replica.storage.get_fault().is_none() {
+                self.request_repairs(replica);
+                self.missing_artifacts.begin_round(replica);
+                self.batch_repair.tick(replica);
+            }
+            self.digests.tick(replica);
+        }
+        self.receiver.advance_queues(replica);
+        is_tick
+    }
+
+    fn request_repairs(&mut self, replica: &mut Replica) {
+        let bases = self.receiver.list_overdue_bases(replica);
+        if let Some((references, fan_out)) = self.artifact_repair.plan_request(replica, bases) {
+            for id in self.missing_artifacts.choose_targets(replica, fan_out) {
+                replica.fetch(id, references.to_vec(), FetchPurpose::Repair);
+            }
+        }
+    }
+}
