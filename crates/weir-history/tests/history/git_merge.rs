@@ -3,14 +3,14 @@
 //! `WEIR_HISTORY_COUNT` sets the number of histories, and `--nocapture` shows the table of outcomes.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::Write;
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use weir_format::{FileState, Id, Mode};
-use weir_history::{Conflict, ConflictKind, get_git_mode};
+use weir_history::{Conflict, ConflictKind};
 
-use crate::support::{Files, Fixture, make_random, run_git, set_file};
+use crate::git_oracle::{GitMerge, merge_with_git};
+use crate::support::{Files, Fixture, make_random, set_file};
 
 const STEP_COUNT: usize = 16;
 const PATHS: [&str; 14] = [
@@ -152,84 +152,6 @@ fn generate_history(fixture: &Fixture, seed: u64, cases: &mut Vec<Case>) {
     }
 }
 
-/// Returns a fast-import stream in which each manifest has the mark of its index plus one.
-fn write_stream(fixture: &Fixture, marks: &BTreeMap<Id, usize>) -> std::io::Result<Vec<u8>> {
-    let mut stream = Vec::new();
-    for id in fixture.repository.list_manifests() {
-        let mark = marks[&id];
-        writeln!(
-            stream,
-            "reset refs/all\ncommit refs/all\nmark :{mark}\ncommitter a <a> {mark} +0000\ndata 0"
-        )?;
-        for (index, parent) in fixture
-            .history
-            .read_manifest(id)
-            .unwrap()
-            .header()
-            .parents
-            .iter()
-            .enumerate()
-        {
-            writeln!(
-                stream,
-                "{} :{}",
-                if index == 0 { "from" } else { "merge" },
-                marks[parent]
-            )?;
-        }
-        writeln!(stream, "deleteall")?;
-        for (path, file) in fixture.list_files(id) {
-            let text = fixture.read_text(file);
-            writeln!(
-                stream,
-                "M {} inline {}\ndata {}\n{text}",
-                get_git_mode(file.mode),
-                path.escape_ascii(),
-                text.len()
-            )?;
-        }
-    }
-    Ok(stream)
-}
-
-/// git's merged tree, the paths that it reports, and its messages' types.
-#[derive(Debug)]
-struct GitMerge {
-    tree: String,
-    is_clean: bool,
-    conflict_paths: BTreeSet<String>,
-    message_types: BTreeSet<String>,
-}
-
-/// Returns the original path of a file that a merge moved aside.
-fn remove_suffix(path: &str) -> String {
-    path.split('~').next().unwrap().to_owned()
-}
-
-fn parse_merges(output: &str) -> Vec<GitMerge> {
-    let mut fields = output.split('\0');
-    let mut merges = Vec::new();
-    while let Some(status @ ("0" | "1")) = fields.next() {
-        let tree = fields.next().unwrap().to_owned();
-        let mut merge = GitMerge {
-            tree,
-            is_clean: status == "1",
-            conflict_paths: BTreeSet::new(),
-            message_types: BTreeSet::new(),
-        };
-        let paths = fields.by_ref().take_while(|path| !path.is_empty());
-        merge.conflict_paths.extend(paths.map(remove_suffix));
-        while let Ok(path_count) = fields.next().unwrap().parse() {
-            merge
-                .message_types
-                .insert(fields.nth(path_count).unwrap().to_owned());
-            fields.next();
-        }
-        merges.push(merge);
-    }
-    merges
-}
-
 /// How weir's merge compares with git's. docs/merging.md explains the differences.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Outcome {
@@ -240,14 +162,11 @@ enum Outcome {
     /// A renamed file cannot take the other side's change, because the target is taken or the type changed. weir
     /// reports the change at the old path, and git moves it into the conflict at the new one.
     RenameCollision,
+    /// One side replaced a file with two exact copies. git gives the other side's edit to the first, and weir conflicts.
+    AmbiguousRename,
 }
 
-fn classify_outcome(
-    fixture: &Fixture,
-    case: &Case,
-    merge: &GitMerge,
-    differing_paths: &BTreeSet<String>,
-) -> Option<Outcome> {
+fn classify_outcome(fixture: &Fixture, case: &Case, merge: &GitMerge) -> Option<Outcome> {
     let to_text = |path: &Vec<u8>| path.escape_ascii().to_string();
     let paths: BTreeSet<String> = case
         .conflicts
@@ -263,14 +182,35 @@ fn classify_outcome(
             to_text(&conflict.path) == *path && conflict.kind == ConflictKind::EditDelete
         })
     };
+    let has_two_copies = |path: &String| {
+        let base_file = fixture
+            .list_files(case.bases[0])
+            .get(path.as_bytes())
+            .copied();
+        files[..2].iter().any(|files| {
+            files
+                .values()
+                .filter(|&&file| Some(file) == base_file)
+                .count()
+                > 1
+        })
+    };
     let extra_paths = &paths - &git_paths;
-    let are_other_files_equal = differing_paths.is_subset(&(&paths | &merge.conflict_paths));
+    let are_other_files_equal = merge
+        .differing_paths
+        .is_subset(&(&paths | &merge.conflict_paths));
     if paths.is_empty() && merge.is_clean && are_other_files_equal {
         Some(Outcome::SameTree)
     } else if !paths.is_empty() && paths == git_paths && are_other_files_equal {
         Some(Outcome::SameConflicts)
     } else if has_conflicting_bases(fixture, &case.bases) {
         Some(Outcome::ConflictInVirtualBase)
+    } else if !extra_paths.is_empty()
+        && extra_paths
+            .iter()
+            .all(|path| is_edit_delete(path) && has_two_copies(path))
+    {
+        Some(Outcome::AmbiguousRename)
     } else {
         let is_collision = !extra_paths.is_empty() && extra_paths.iter().all(is_edit_delete);
         (is_collision && !merge.is_clean && are_other_files_equal)
@@ -293,61 +233,19 @@ fn has_conflicting_bases(fixture: &Fixture, bases: &[Id]) -> bool {
 fn merges_agree_with_git_or_differ_for_a_known_reason() {
     let history_count =
         std::env::var("WEIR_HISTORY_COUNT").map_or(300, |count| count.parse().unwrap());
-    let (fixture, directory, mut cases) =
-        (Fixture::new(), tempfile::tempdir().unwrap(), Vec::new());
-    (0..history_count).for_each(|seed| generate_history(&fixture, seed, &mut cases));
-    let marks: BTreeMap<Id, usize> = fixture
-        .repository
-        .list_manifests()
-        .into_iter()
-        .zip(1..)
-        .collect();
-    let git = |arguments: &[&str], input: &[u8]| {
-        String::from_utf8(run_git(directory.path(), arguments, input)).unwrap()
-    };
-    git(&["init", "--quiet", "--bare"], b"");
-    git(
-        &["fast-import", "--quiet", "--force", "--export-marks=marks"],
-        &write_stream(&fixture, &marks).unwrap(),
+    let fixture = Fixture::new();
+    let mut cases = Vec::new();
+    for seed in 0..history_count {
+        generate_history(&fixture, seed, &mut cases);
+    }
+    let merges = merge_with_git(
+        &fixture,
+        &Vec::from_iter(cases.iter().map(|case| (case.heads, case.result))),
     );
-    let mark_lines = std::fs::read_to_string(directory.path().join("marks")).unwrap();
-    let commit_ids: Vec<&str> = mark_lines
-        .lines()
-        .map(|line| line.split_once(' ').unwrap().1)
-        .collect();
-    let get_commit = |id: Id| commit_ids[marks[&id] - 1];
-    let head_lines: String = cases
-        .iter()
-        .map(|case| case.heads.map(get_commit).join(" ") + "\n")
-        .collect();
-    let result_lines: String = cases
-        .iter()
-        .map(|case| format!("{}^{{tree}}\n", get_commit(case.result)))
-        .collect();
-    let trees = git(
-        &["cat-file", "--batch-check=%(objectname)"],
-        result_lines.as_bytes(),
-    );
-    let arguments = ["merge-tree", "--stdin", "--name-only", "--messages"];
-    let merges = parse_merges(&git(&arguments, head_lines.as_bytes()));
-    assert_eq!(merges.len(), cases.len());
     let mut counts: BTreeMap<_, usize> = BTreeMap::new();
     let mut unexplained_cases = Vec::new();
-    let tree_pairs: String = merges
-        .iter()
-        .zip(trees.lines())
-        .map(|(merge, tree)| format!("{} {tree}\n", merge.tree))
-        .collect();
-    let differences = git(
-        &["diff-tree", "--stdin", "-r", "--name-only"],
-        tree_pairs.as_bytes(),
-    );
-    let mut difference_lines = differences.lines().peekable();
-    for ((case, merge), tree_pair) in cases.iter().zip(&merges).zip(tree_pairs.lines()) {
-        assert_eq!(difference_lines.next(), Some(tree_pair));
-        let paths =
-            std::iter::from_fn(|| difference_lines.next_if(|line| line.len() < tree_pair.len()));
-        let outcome = classify_outcome(&fixture, case, merge, &paths.map(remove_suffix).collect());
+    for (case, merge) in cases.iter().zip(&merges) {
+        let outcome = classify_outcome(&fixture, case, merge);
         let Some(outcome) = outcome else {
             let conflicts = case
                 .conflicts

@@ -3,12 +3,14 @@
 mod ancestry;
 mod content;
 mod git_merge;
+mod git_oracle;
 mod line_merges;
 mod mainline;
 mod merge;
 mod merge_paths;
 mod patch;
 mod renames;
+mod repetitive_text;
 mod replay;
 mod storm;
 mod support;
