@@ -1,5 +1,8 @@
 //! Line-based operations on file content: three-way merge and conflict markers.
 
+use std::ops::Range;
+
+use foldhash::HashSet;
 use weir_format::codec::write_bytes;
 use weir_format::{Id, Kind};
 
@@ -79,6 +82,17 @@ pub(crate) fn merge_text(base: &[u8], sides: [&[u8]; 2], style: OverlapStyle) ->
         has_conflicts: false,
         changed_line_counts: [0; 2],
     };
+    // A diff cannot align the lines that a placeholder hides, so beside one only a unique line separates two changes.
+    let repeated_lines = if has_placeholder(base) {
+        find_repeated_lines([base, sides[0], sides[1]])
+    } else {
+        HashSet::default()
+    };
+    let is_gap_ambiguous = |region: Range<usize>, next: &Range<usize>| {
+        (region.end..next.start)
+            .all(|index| repeated_lines.contains(base_lines.get_text(index..index + 1)))
+            && has_placeholder(base_lines.get_text(region.start..next.end))
+    };
     let mut base_position = 0;
     while let Some(start) = hunks
         .iter_mut()
@@ -88,9 +102,14 @@ pub(crate) fn merge_text(base: &[u8], sides: [&[u8]; 2], style: OverlapStyle) ->
         // Grow a region of the base until no hunk touches its end. Each side's hunks in it become one.
         let mut end = start;
         let mut joined: [Option<Hunk>; 2] = [None, None];
-        while let Some((side, hunk)) =
-            (0..2).find_map(|side| Some((side, hunks[side].next_if(|hunk| hunk.old.start <= end)?)))
-        {
+        while let Some((side, hunk)) = (0..2).find_map(|side| {
+            Some((
+                side,
+                hunks[side].next_if(|hunk| {
+                    hunk.old.start <= end || is_gap_ambiguous(start..end, &hunk.old)
+                })?,
+            ))
+        }) {
             end = end.max(hunk.old.end);
             merged.changed_line_counts[side] += hunk.old.len() + hunk.new.len();
             joined[side] = Some(match joined[side].take() {
@@ -124,12 +143,27 @@ pub(crate) fn merge_text(base: &[u8], sides: [&[u8]; 2], style: OverlapStyle) ->
     merged
         .content
         .extend_from_slice(base_lines.get_text(base_position..base_lines.count_lines()));
-    if style == OverlapStyle::Placeholder && !merged.has_conflicts {
-        let content = &merged.content;
-        merged.has_conflicts = memchr::memmem::find_iter(content, PLACEHOLDER_PREFIX)
-            .any(|offset| offset == 0 || content[offset - 1] == b'\n');
-    }
+    merged.has_conflicts |= style == OverlapStyle::Placeholder && has_placeholder(&merged.content);
     merged
+}
+
+fn has_placeholder(text: &[u8]) -> bool {
+    memchr::memmem::find_iter(text, PLACEHOLDER_PREFIX)
+        .any(|offset| offset == 0 || text[offset - 1] == b'\n')
+}
+
+/// Returns the lines that one of `texts` has more than once.
+fn find_repeated_lines(texts: [&[u8]; 3]) -> HashSet<&[u8]> {
+    let mut repeated_lines = HashSet::default();
+    for text in texts {
+        let mut seen_lines = HashSet::default();
+        repeated_lines.extend(
+            split_lines(text)
+                .into_iter()
+                .filter(|&line| !seen_lines.insert(line)),
+        );
+    }
+    repeated_lines
 }
 
 impl MergedText {
@@ -181,7 +215,7 @@ impl MergedText {
     fn append_markers(&mut self, base: &[u8], [left, right]: [&[&[u8]]; 2], line_ending: &[u8]) {
         let base = split_lines(base);
         let sections = [left, &base, right, &[]];
-        let inner_lengths: foldhash::HashSet<usize> = sections
+        let inner_lengths: HashSet<usize> = sections
             .into_iter()
             .flatten()
             .map(|line| get_marker_length(line))

@@ -27,6 +27,8 @@ use crate::{History, Result, Tree};
 /// than this is left.
 const MIN_STACK_BYTES: usize = 256 << 10;
 const STACK_SEGMENT_BYTES: usize = 4 << 20;
+/// On repetitive text a replay can conflict from one side and be clean from another, so this many are tried.
+const MAX_START_COUNT: usize = 4;
 
 /// The sorted paths that renames connect: all the names of one file. There is usually one.
 type FileNames = Rc<[Path]>;
@@ -54,6 +56,13 @@ enum UnrecordedEdits {
     /// Each merge must seem automatic under [`Self::Ignored`]. Otherwise the result is a conflict.
     Checked,
     Ignored,
+}
+
+/// What a replay does after an edit conflicts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum OnConflict {
+    Stop,
+    Continue,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -244,10 +253,20 @@ impl<'a> Replayer<'a> {
         if sides.len() == 1 {
             return Ok(sides.remove(0).version);
         }
-        if level != Level::Heads
-            && let Some(version) = self.replay_edits(names, &sides, &edits, level)?
-        {
-            return Ok(version);
+        if level != Level::Heads {
+            let mut starts = Vec::from_iter(&sides);
+            starts.sort_by_cached_key(|side| {
+                edits.iter().filter(|edit| side.lacks_edit(edit)).count()
+            });
+            for start in starts.iter().take(MAX_START_COUNT) {
+                let version = self.replay_edits(names, start, &edits, OnConflict::Stop)?;
+                if !has_conflict(&version) {
+                    return Ok(version);
+                }
+            }
+            if level == Level::BasesOfBases {
+                return self.replay_edits(names, starts[0], &edits, OnConflict::Continue);
+            }
         }
 
         let ids = self.sets[set.0].ids.clone();
@@ -281,27 +300,20 @@ impl<'a> Replayer<'a> {
         self.merge_versions(names, &base, [&left, &right])
     }
 
-    /// Applies to the side that lacks the fewest `edits` those that it lacks. At [`Level::Bases`] a conflict gives
-    /// `None`.
+    /// Applies to `start` those of `edits` that it lacks.
     fn replay_edits(
         &mut self,
         names: &[Path],
-        sides: &[Side],
+        start: &Side,
         edits: &[Edit],
-        level: Level,
-    ) -> Result<Option<Version>> {
-        let count_missing_edits =
-            |side: &&Side| edits.iter().filter(|edit| side.lacks_edit(edit)).count();
-        let start = sides
-            .iter()
-            .min_by_key(count_missing_edits)
-            .expect("a set has a side");
+        on_conflict: OnConflict,
+    ) -> Result<Version> {
         let mut version = start.version.clone();
         self.merger.contents.keep_new_contents();
         for edit in edits.iter().filter(|edit| start.lacks_edit(edit)) {
             version = self.merge_versions(names, &edit.before, [&version, &edit.after])?;
-            if level == Level::Bases && version.iter().any(|entry| entry.conflict.is_some()) {
-                return Ok(None);
+            if on_conflict == OnConflict::Stop && has_conflict(&version) {
+                break;
             }
             let is_used = |content| {
                 version
@@ -310,7 +322,7 @@ impl<'a> Replayer<'a> {
             };
             self.merger.contents.discard_new_contents(is_used);
         }
-        Ok(Some(version))
+        Ok(version)
     }
 
     fn merge_versions(
@@ -528,6 +540,10 @@ fn read_version(tree: &Tree, names: &[Path]) -> Version {
         .iter()
         .map(|name| tree.find_file(name).into())
         .collect()
+}
+
+fn has_conflict(version: &Version) -> bool {
+    version.iter().any(|entry| entry.conflict.is_some())
 }
 
 fn are_all_equal(files: &[Option<FileState>]) -> bool {
