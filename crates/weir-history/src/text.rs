@@ -57,8 +57,10 @@ pub(crate) enum OverlapStyle {
     Markers,
     /// A conflict as one line that identifies its base and its sides, in either order.
     Placeholder,
-    /// The lines of both sides, and no conflict.
-    Union,
+    /// The lines of both sides, the lesser block first, and no conflict.
+    SortedUnion,
+    /// Our lines and then theirs, and no conflict.
+    OrderedUnion,
 }
 
 /// The result of [`merge_text`].
@@ -75,7 +77,12 @@ pub(crate) fn merge_text(base: &[u8], sides: [&[u8]; 2], style: OverlapStyle) ->
     let mut comparer = LineComparer::new(base);
     let [(left_lines, left_hunks), (right_lines, right_hunks)] =
         sides.map(|side| comparer.compare_text(side));
-    let (base_lines, side_lines) = (comparer.base, [left_lines, right_lines]);
+    let removes_lines = left_hunks
+        .iter()
+        .chain(&right_hunks)
+        .any(|hunk| !hunk.old.is_empty());
+    let base_lines = comparer.base;
+    let side_lines = [left_lines, right_lines];
     let mut hunks = [left_hunks, right_hunks].map(|hunks| hunks.into_iter().peekable());
     let mut merged = MergedText {
         content: Vec::with_capacity(sides[0].len().max(sides[1].len()) + base.len() / 8),
@@ -143,8 +150,29 @@ pub(crate) fn merge_text(base: &[u8], sides: [&[u8]; 2], style: OverlapStyle) ->
     merged
         .content
         .extend_from_slice(base_lines.get_text(base_position..base_lines.count_lines()));
-    merged.has_conflicts |= style == OverlapStyle::Placeholder && has_placeholder(&merged.content);
+    match style {
+        OverlapStyle::Markers => {}
+        OverlapStyle::Placeholder => merged.has_conflicts |= has_placeholder(&merged.content),
+        OverlapStyle::SortedUnion | OverlapStyle::OrderedUnion => {
+            if removes_lines {
+                merged.content = remove_duplicated_lines(&merged.content, base, sides);
+            }
+        }
+    }
     merged
+}
+
+/// Earlier unions may have ordered the same lines differently on each side, and a union of two such moves has a line
+/// twice. Returns `content` without the second copy of each line of `base` that no input repeats.
+fn remove_duplicated_lines(content: &[u8], base: &[u8], sides: [&[u8]; 2]) -> Vec<u8> {
+    let repeated_lines = find_repeated_lines([base, sides[0], sides[1]]);
+    let base_lines = HashSet::from_iter(split_lines(base));
+    let mut seen_lines = HashSet::default();
+    let mut lines = split_lines(content);
+    lines.retain(|&line| {
+        seen_lines.insert(line) || !base_lines.contains(line) || repeated_lines.contains(line)
+    });
+    lines.concat()
 }
 
 fn has_placeholder(text: &[u8]) -> bool {
@@ -190,7 +218,7 @@ impl MergedText {
         let suffix_length = count_equal_lines(left.iter().rev(), right.iter().rev());
         let (left, suffix) = left.split_at(left.len() - suffix_length);
         let mut sides = [left, &right[..right.len() - suffix_length]];
-        if style != OverlapStyle::Markers {
+        if matches!(style, OverlapStyle::Placeholder | OverlapStyle::SortedUnion) {
             sides.sort_unstable();
         }
         self.append_lines(prefix);
@@ -206,10 +234,12 @@ impl MergedText {
         match style {
             OverlapStyle::Markers => self.append_markers(base, sides, line_ending),
             OverlapStyle::Placeholder => self.append_placeholder(base, sides, line_ending),
-            OverlapStyle::Union => self.append_union(sides, line_ending),
+            OverlapStyle::SortedUnion | OverlapStyle::OrderedUnion => {
+                self.append_union(sides, line_ending)
+            }
         }
         self.append_lines(suffix);
-        self.has_conflicts |= style != OverlapStyle::Union;
+        self.has_conflicts |= matches!(style, OverlapStyle::Markers | OverlapStyle::Placeholder);
     }
 
     fn append_markers(&mut self, base: &[u8], [left, right]: [&[&[u8]]; 2], line_ending: &[u8]) {

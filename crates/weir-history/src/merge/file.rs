@@ -38,6 +38,8 @@ impl MergedEntry {
 pub(super) enum MergePurpose {
     /// The user, who gets conflict markers with the first side as "ours".
     Output,
+    /// As `Output`, but the sides have an order, so a union has the first side's lines first.
+    Landing,
     /// Another merge. The result does not depend on the order of the sides, and directory renames are not inferred.
     VirtualBase,
 }
@@ -129,7 +131,7 @@ pub(super) fn merge_entries(
         return finish(Some(left), Some(ConflictKind::Symlink));
     }
 
-    let is_output = purpose == MergePurpose::Output;
+    let is_output = purpose != MergePurpose::VirtualBase;
     // A replayed resolution removes a side's placeholders, so in a virtual base the merged text decides.
     let side_conflict = sides
         .iter()

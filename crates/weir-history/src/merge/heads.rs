@@ -9,10 +9,13 @@ use super::ConflictKind;
 use super::attributes::MergeAttributes;
 use super::content::{ContentAccess, ContentMerger, MergeCache};
 use super::file::MergePurpose;
-use super::replay::{Level, Replayer, SetIndex};
+use super::replay::{Level, Replayer, SetIndex, grow_stack};
 use super::three_way::ThreeWayMerger;
 use super::tree::{MergedTree, Path};
 use crate::{History, Result, Tree};
+
+/// The most three-way merges of trees that a recursive virtual base may take.
+const MAX_RECURSIVE_MERGE_COUNT: usize = 256;
 
 /// One head, or the merge of several.
 pub(super) struct MergeSide {
@@ -109,10 +112,15 @@ impl<'a> HeadMerger<'a> {
         theirs: MergeSide,
     ) -> Result<MergeSide> {
         let heads = [ours.heads, theirs.heads].concat();
+        let recursive_base = self.merge_bases_recursively(bases)?;
         let bases = self.replayer.load_set(bases.to_vec())?;
         self.replayer.merger.attributes =
             MergeAttributes::new(heads.clone(), self.replayer.get_trees(bases).to_vec());
-        let base = self.build_base(bases, [&ours.tree, &theirs.tree])?;
+        let mut base = match recursive_base {
+            Some(base) => base,
+            None => self.replay_bases(bases, [&ours.tree, &theirs.tree])?,
+        };
+        mark_file_directory_conflicts(&mut base);
         let their_diff = base.diff(&theirs.tree);
         let tree = self.replayer.merger.apply_diff(
             &base,
@@ -211,8 +219,46 @@ impl<'a> HeadMerger<'a> {
         Ok(())
     }
 
+    /// Merges `bases` like heads, as git does, if that ends soon and a replay would have to compute merges again. The
+    /// bases of an imported history can differ by thousands of merges that have no record.
+    fn merge_bases_recursively(&mut self, bases: &[Id]) -> Result<Option<MergedTree>> {
+        let set = self.replayer.load_set(bases.to_vec())?;
+        if bases.len() < 2 || !self.replayer.has_unrecorded_merges(set)? {
+            return Ok(None);
+        }
+        let groups = self.group_heads(bases)?;
+        if !self.is_recursion_short(groups.clone())? {
+            return Ok(None);
+        }
+        let purpose = std::mem::replace(&mut self.purpose, MergePurpose::VirtualBase);
+        let merged = grow_stack(|| self.merge_groups(&groups));
+        self.purpose = purpose;
+        Ok(Some(merged?.tree))
+    }
+
+    fn is_recursion_short(&mut self, groups: Vec<Vec<Id>>) -> Result<bool> {
+        let mut merge_count = 0;
+        let mut stack = vec![groups];
+        while let Some(groups) = stack.pop() {
+            if groups.len() < 2 {
+                continue;
+            }
+            merge_count += 1;
+            if merge_count > MAX_RECURSIVE_MERGE_COUNT {
+                return Ok(false);
+            }
+            let (left, right) = groups.split_at(groups.len() / 2);
+            let bases = self
+                .replayer
+                .ancestry
+                .find_merge_bases(&left.concat(), &right.concat())?;
+            stack.extend([left.to_vec(), right.to_vec(), self.group_heads(&bases)?]);
+        }
+        Ok(true)
+    }
+
     /// Returns the merge of `bases` wherever it can affect a merge of `sides`.
-    fn build_base(&mut self, bases: SetIndex, sides: [&MergedTree; 2]) -> Result<MergedTree> {
+    fn replay_bases(&mut self, bases: SetIndex, sides: [&MergedTree; 2]) -> Result<MergedTree> {
         let (first_tree, other_trees) = self
             .replayer
             .get_trees(bases)
@@ -231,7 +277,6 @@ impl<'a> HeadMerger<'a> {
             };
             base.overrides.insert(path, entry);
         }
-        mark_file_directory_conflicts(&mut base);
         Ok(base)
     }
 }

@@ -32,7 +32,8 @@ pub struct PathMerge {
 }
 
 impl History {
-    /// Merges a source into a tip, with the same result as [`History::merge`], and stores nothing.
+    /// Merges a source into a tip, and stores nothing. The result is that of [`History::merge`], except that
+    /// `merge=union` puts the tip's lines first.
     ///
     /// It reads the tip's other changes only if the tip deleted a path that the source changed, or a directory that
     /// the source added to. It starts no thread.
@@ -62,7 +63,7 @@ impl History {
         cache: &mut MergeCache,
         access: ContentAccess,
     ) -> Result<PathMerge> {
-        let mut merger = HeadMerger::new(self, cache, access, MergePurpose::Output);
+        let mut merger = HeadMerger::new(self, cache, access, MergePurpose::Landing);
         let merged = merger.merge_sides(bases, tip.clone().into(), source.clone().into())?;
         let mut tree = build_output(tip, merged.tree);
         tree.record_automatic_merge();

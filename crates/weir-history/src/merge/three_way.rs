@@ -66,7 +66,7 @@ impl ThreeWayMerger<'_> {
             .collect();
 
         let stranded_files = match purpose {
-            MergePurpose::Output => [
+            MergePurpose::Output | MergePurpose::Landing => [
                 list_their_stranded_files(base, &ours, their_diff),
                 list_our_stranded_files(base, &ours, theirs, their_diff),
             ],
@@ -180,8 +180,11 @@ impl ThreeWayMerger<'_> {
                 purpose,
             ) {
                 (MergeDriver::Binary, _) => continue,
-                (MergeDriver::Union, _) => OverlapStyle::Union,
-                (MergeDriver::Text, MergePurpose::Output) => OverlapStyle::Markers,
+                (MergeDriver::Union, MergePurpose::Landing) => OverlapStyle::OrderedUnion,
+                (MergeDriver::Union, _) => OverlapStyle::SortedUnion,
+                (MergeDriver::Text, MergePurpose::Output | MergePurpose::Landing) => {
+                    OverlapStyle::Markers
+                }
                 (MergeDriver::Text, MergePurpose::VirtualBase) => OverlapStyle::Placeholder,
             };
             content_inputs.push(ContentInputs {

@@ -1,8 +1,11 @@
 //! The `merge` attribute, and the form of conflict markers.
 
-use weir_history::{ConflictKind, is_conflict_marker};
+use std::collections::BTreeSet;
 
-use crate::support::{TextFiles, merge_texts};
+use rand::Rng;
+use weir_history::{ConflictKind, MergeCache, PathMergeRequest, is_conflict_marker};
+
+use crate::support::{Fixture, TextFiles, make_random, merge_texts};
 
 /// Merges three versions of `directory/file`. Each tree also has its text of `attributes` at `attributes_path`.
 fn merge_file(
@@ -67,20 +70,81 @@ fn the_side_that_changed_an_attribute_decides_it() {
 }
 
 #[test]
-fn a_union_keeps_the_lines_of_both_sides_in_one_order() {
+fn a_union_is_sorted_in_a_merge_and_has_the_tip_first_in_a_landing() {
+    // The base, ours, theirs, the merge and the landing.
     let cases = [
-        (
-            ["1\n", "1\nsame\nb\nb2\n", "1\nsame\na\n"],
+        [
+            "1\n",
+            "1\nsame\nb\nb2\n",
+            "1\nsame\na\n",
             "1\nsame\na\nb\nb2\n",
-        ),
-        (["1\n", "1\nb", "1\na"], "1\na\nb"),
-        (["1\r\n", "1\r\nb", "1\r\na"], "1\r\na\r\nb"),
+            "1\nsame\nb\nb2\na\n",
+        ],
+        ["1\n", "1\nb", "1\na", "1\na\nb", "1\nb\na"],
+        ["1\r\n", "1\r\nb", "1\r\na", "1\r\na\r\nb", "1\r\nb\r\na"],
     ];
-    for (texts, expected) in cases {
-        assert_eq!(
-            merge_file(".gitattributes", ["file merge=union"; 3], texts),
-            (expected.into(), None)
+    for texts in cases {
+        let fixture = Fixture::new();
+        let [base, ours, theirs, merged, landed] = texts.map(|text| fixture.write_text(text));
+        let base = fixture.commit(
+            &[],
+            &[
+                ("a", base),
+                (".gitattributes", fixture.write_text("a merge=union")),
+            ],
         );
+        let heads = [ours, theirs].map(|file| fixture.commit(&[base], &[("a", file)]));
+        for ours in heads {
+            let merge = fixture.merge(ours, &heads).tree;
+            assert_eq!((merge.conflicts, merge.changes[0].new), (vec![], merged));
+        }
+        let [tip, source] = &heads.map(|id| fixture.history.load_tree(id).unwrap());
+        let request = PathMergeRequest {
+            bases: &[base],
+            tip,
+            source,
+        };
+        let merge = fixture
+            .history
+            .merge_paths(request, &mut MergeCache::default())
+            .unwrap()
+            .tree;
+        assert_eq!((merge.conflicts, merge.changes[0].new), (vec![], landed));
+    }
+}
+
+#[test]
+fn a_union_has_each_appended_line_once_after_a_storm_of_merges() {
+    let fixture = Fixture::new();
+    let random = &mut make_random(1);
+    let root = fixture.commit(
+        &[],
+        &[
+            ("a", fixture.write_text("title\n")),
+            (".gitattributes", fixture.write_text("a merge=union")),
+        ],
+    );
+    let read_file = |id| fixture.read_text(fixture.list_files(id)[b"a".as_slice()]);
+    let mut heads = [root; 8];
+    for round in 0..12 {
+        heads = heads.map(|head| {
+            let text = format!("{}entry {}\n", read_file(head), random.random::<u32>());
+            fixture.commit(&[head], &[("a", fixture.write_text(&text))])
+        });
+        heads = heads.map(|ours| {
+            let theirs = heads[random.random_range(0..8)];
+            let merged = fixture.commit_merge(&fixture.merge(ours, &[theirs]), "main");
+            let (text, side_texts) = (read_file(merged), read_file(ours) + &read_file(theirs));
+            let mut lines = Vec::from_iter(text.lines());
+            lines.sort_unstable();
+            assert!(
+                lines
+                    .into_iter()
+                    .eq(BTreeSet::from_iter(side_texts.lines())),
+                "round {round}"
+            );
+            merged
+        });
     }
 }
 
@@ -101,4 +165,22 @@ fn markers_are_longer_than_those_inside_the_conflict() {
             .count(),
         4
     );
+}
+
+#[test]
+fn a_file_in_which_every_fourth_line_changed_on_each_side_merges_quickly() {
+    let make_text = |changed_remainders: &[usize]| -> String {
+        (0..200_000)
+            .map(|index| format!("{index} {}\n", changed_remainders.contains(&(index % 4))))
+            .collect()
+    };
+    let start_time = std::time::Instant::now();
+    let result = merge_file(
+        ".gitattributes",
+        [""; 3],
+        [&make_text(&[]), &make_text(&[0]), &make_text(&[2])],
+    );
+    assert!(result == (make_text(&[0, 2]), None));
+    // The histogram diff takes minutes.
+    assert!(start_time.elapsed().as_secs() < 30);
 }

@@ -39,10 +39,10 @@ pub(super) struct DivergentCommit {
 
 #[derive(Default)]
 pub(super) struct Divergence {
-    pub commits: Vec<DivergentCommit>,
+    commits: Vec<DivergentCommit>,
     /// The indexes of the commits that are known to edit each path.
     editing_commits: HashMap<Path, Vec<usize>>,
-    unrecorded_merges: Vec<usize>,
+    pub unrecorded_merges: Vec<usize>,
     /// The renames that recorded merges followed, in both directions.
     pub recorded_renames: HashMap<Path, BTreeSet<Path>>,
 }

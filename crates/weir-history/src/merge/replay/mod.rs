@@ -30,6 +30,14 @@ const STACK_SEGMENT_BYTES: usize = 4 << 20;
 /// On repetitive text a replay can conflict from one side and be clean from another, so this many are tried.
 const MAX_START_COUNT: usize = 4;
 
+/// How often the merge of one path may look for the edit of a merge without a record. Past it, the path conflicts.
+const MAX_RECOMPUTATION_COUNT: usize = 1 << 18;
+/// An entry that was not computed. As a base, it makes any difference between the sides a conflict.
+const UNKNOWN_ENTRY: MergedEntry = MergedEntry {
+    file: None,
+    conflict: Some(ConflictKind::Binary),
+};
+
 /// The sorted paths that renames connect: all the names of one file. There is usually one.
 type FileNames = Rc<[Path]>;
 
@@ -97,6 +105,7 @@ pub(super) struct Replayer<'a> {
     /// The renames from a manifest's parent, by index, to the manifest, in both directions.
     commit_renames: HashMap<(Id, usize), HashMap<Path, Path>>,
     results: HashMap<Query, Version>,
+    recomputation_count: usize,
 }
 
 impl<'a> Replayer<'a> {
@@ -110,6 +119,7 @@ impl<'a> Replayer<'a> {
             parent_sets: HashMap::default(),
             commit_renames: HashMap::default(),
             results: HashMap::default(),
+            recomputation_count: 0,
         }
     }
 
@@ -148,7 +158,13 @@ impl<'a> Replayer<'a> {
         path: &[u8],
         level: Level,
     ) -> Result<MergedEntry> {
-        self.merge_path_with(set, path, level, UnrecordedEdits::Computed)
+        self.recomputation_count = 0;
+        let entry = self.merge_path_with(set, path, level, UnrecordedEdits::Computed)?;
+        if self.recomputation_count > MAX_RECOMPUTATION_COUNT {
+            self.results.clear();
+            return Ok(UNKNOWN_ENTRY);
+        }
+        Ok(entry)
     }
 
     fn merge_path_with(
@@ -178,9 +194,7 @@ impl<'a> Replayer<'a> {
         if let Some(version) = self.results.get(&query) {
             return Ok(version[name_index]);
         }
-        let version = stacker::maybe_grow(MIN_STACK_BYTES, STACK_SEGMENT_BYTES, || {
-            self.merge_file(&query)
-        })?;
+        let version = grow_stack(|| self.merge_file(&query))?;
         let entry = version[name_index];
         self.results.insert(query, version);
         Ok(entry)
@@ -240,10 +254,7 @@ impl<'a> Replayer<'a> {
             unrecorded_edits,
         } = *query;
         let Some(edits) = self.list_edits(query)? else {
-            return Ok(vec![
-                MergedEntry::default().or_conflict(ConflictKind::Binary);
-                names.len()
-            ]);
+            return Ok(vec![UNKNOWN_ENTRY; names.len()]);
         };
         let versions = self
             .get_trees(set)
@@ -435,6 +446,10 @@ impl<'a> Replayer<'a> {
         names: &[Path],
         unrecorded_edits: UnrecordedEdits,
     ) -> Result<Version> {
+        self.recomputation_count += 1;
+        if self.recomputation_count > MAX_RECOMPUTATION_COUNT {
+            return Ok(vec![UNKNOWN_ENTRY; names.len()]);
+        }
         let set = match self.parent_sets.get(&commit.id) {
             Some(&set) => set,
             None => {
@@ -513,6 +528,11 @@ impl<'a> Replayer<'a> {
         Ok(names)
     }
 
+    /// Returns whether a replay of `set` would have to compute the edits of a merge.
+    pub(super) fn has_unrecorded_merges(&mut self, set: SetIndex) -> Result<bool> {
+        Ok(!self.load_divergence(set)?.unrecorded_merges.is_empty())
+    }
+
     fn load_bases(&mut self, left: &[Id], right: &[Id]) -> Result<SetIndex> {
         let bases = self.ancestry.find_merge_bases(left, right)?;
         self.load_set(bases)
@@ -533,6 +553,10 @@ impl<'a> Replayer<'a> {
             .map(|tree| tree.find_file(path))
             .collect()
     }
+}
+
+pub(super) fn grow_stack<T>(function: impl FnOnce() -> T) -> T {
+    stacker::maybe_grow(MIN_STACK_BYTES, STACK_SEGMENT_BYTES, function)
 }
 
 fn read_version(tree: &Tree, names: &[Path]) -> Version {
