@@ -10,6 +10,8 @@ use weir_format::delta::count_common_prefix;
 const MAX_HISTOGRAM_SCAN_COUNT: usize = 1 << 23;
 /// With at most this many runs, the histogram diff is used for a text of any length.
 const MAX_LINEAR_RUN_COUNT: usize = 32;
+/// Myers' diff is superlinear too, so it runs on segments of about this many lines of both texts together.
+const SEGMENT_LINE_COUNT: usize = 4096;
 
 /// The lines `old` of one text are replaced by the lines `new` of another.
 pub(crate) struct Hunk {
@@ -78,28 +80,14 @@ impl<'a> LineComparer<'a> {
     pub fn compare_text(&mut self, text: &'a [u8]) -> (Lines<'a>, Vec<Hunk>) {
         let lines = self.split_text(text);
         let scan_count = lines.run_count * lines.count_lines().max(self.base.count_lines());
-        let algorithm =
+        let token_count = self.interner.num_tokens();
+        let texts = [self.base.tokens.as_slice(), &lines.tokens];
+        let hunks =
             if lines.run_count <= MAX_LINEAR_RUN_COUNT || scan_count <= MAX_HISTOGRAM_SCAN_COUNT {
-                Algorithm::Histogram
+                compute_hunks(Algorithm::Histogram, texts, token_count, [0, 0])
             } else {
-                Algorithm::Myers
+                compute_hunks_in_segments(texts, token_count)
             };
-        let mut diff = Diff::default();
-        diff.compute_with(
-            algorithm,
-            &self.base.tokens,
-            &lines.tokens,
-            self.interner.num_tokens(),
-        );
-        diff.postprocess_with(&self.base.tokens, &lines.tokens, NoSliderHeuristic);
-        let widen = |range: Range<u32>| range.start as usize..range.end as usize;
-        let hunks = diff
-            .hunks()
-            .map(|hunk| Hunk {
-                old: widen(hunk.before),
-                new: widen(hunk.after),
-            })
-            .collect();
         (lines, hunks)
     }
 
@@ -154,12 +142,118 @@ impl<'a> LineComparer<'a> {
     }
 }
 
+/// Diffs two texts that begin at the lines `starts`.
+fn compute_hunks(
+    algorithm: Algorithm,
+    [old, new]: [&[Token]; 2],
+    token_count: u32,
+    starts: [usize; 2],
+) -> Vec<Hunk> {
+    let mut diff = Diff::default();
+    diff.compute_with(algorithm, old, new, token_count);
+    diff.postprocess_with(old, new, NoSliderHeuristic);
+    let shift_range =
+        |range: Range<u32>, start: usize| start + range.start as usize..start + range.end as usize;
+    diff.hunks()
+        .map(|hunk| Hunk {
+            old: shift_range(hunk.before, starts[0]),
+            new: shift_range(hunk.after, starts[1]),
+        })
+        .collect()
+}
+
+/// Splits `texts` at lines that each has once, and runs Myers' diff between them.
+fn compute_hunks_in_segments(texts: [&[Token]; 2], token_count: u32) -> Vec<Hunk> {
+    let lengths = texts.map(<[Token]>::len);
+    let mut hunks = Vec::new();
+    let mut starts = [0, 0];
+    for ends in match_unique_lines(texts, token_count)
+        .into_iter()
+        .chain([lengths])
+    {
+        let segments = [0, 1].map(|side| &texts[side][starts[side]..ends[side]]);
+        if segments[0].len() + segments[1].len() < SEGMENT_LINE_COUNT && ends != lengths {
+            continue;
+        }
+        // The diff allocates for each possible token, so a segment gets tokens of its own.
+        let mut interner = Interner::new(SEGMENT_LINE_COUNT);
+        let [old, new]: [Vec<Token>; 2] = segments.map(|segment| {
+            segment
+                .iter()
+                .map(|token| interner.intern(token.0))
+                .collect()
+        });
+        hunks.extend(compute_hunks(
+            Algorithm::Myers,
+            [&old, &new],
+            interner.num_tokens(),
+            starts,
+        ));
+        starts = ends.map(|end| end + 1);
+    }
+    hunks
+}
+
+/// Returns the longest increasing sequence of the index pairs of lines that each of `texts` has exactly once.
+fn match_unique_lines(texts: [&[Token]; 2], token_count: u32) -> Vec<[usize; 2]> {
+    let mut counts = vec![[0_u32; 2]; token_count as usize];
+    let mut new_indexes = vec![0; token_count as usize];
+    for (side, text) in texts.iter().enumerate() {
+        for (index, token) in text.iter().enumerate() {
+            counts[token.0 as usize][side] += 1;
+            new_indexes[token.0 as usize] = index;
+        }
+    }
+    // Each pair with its predecessor, and for each length the pair that ends a sequence of that length earliest.
+    let mut pairs: Vec<([usize; 2], Option<usize>)> = Vec::new();
+    let mut last_pairs: Vec<usize> = Vec::new();
+    for (old_index, token) in texts[0].iter().enumerate() {
+        if counts[token.0 as usize] != [1, 1] {
+            continue;
+        }
+        let new_index = new_indexes[token.0 as usize];
+        let length = last_pairs.partition_point(|&pair| pairs[pair].0[1] < new_index);
+        let predecessor = last_pairs[..length].last().copied();
+        last_pairs.resize(last_pairs.len().max(length + 1), 0);
+        last_pairs[length] = pairs.len();
+        pairs.push(([old_index, new_index], predecessor));
+    }
+    let sequence = std::iter::successors(last_pairs.last().copied(), |&pair| pairs[pair].1);
+    let mut matches: Vec<[usize; 2]> = sequence.map(|pair| pairs[pair].0).collect();
+    matches.reverse();
+    matches
+}
+
 #[cfg(test)]
 mod tests {
     use rand::seq::IndexedRandom;
     use rand::{Rng, SeedableRng};
 
     use super::*;
+
+    #[test]
+    fn hunks_of_segments_turn_the_old_text_into_the_new() {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        for token_count in [3, 3_000, 20_000, 1_000_000] {
+            let old: Vec<Token> = (0..20_000)
+                .map(|_| Token(random.random_range(0..token_count)))
+                .collect();
+            let mut new = old.clone();
+            for _ in 0..500 {
+                let start = random.random_range(0..new.len() - 100);
+                new[start..start + 100].rotate_left(random.random_range(0..100));
+                new.remove(start);
+            }
+            let mut patched = old.clone();
+            for hunk in compute_hunks_in_segments([&old, &new], token_count)
+                .into_iter()
+                .rev()
+            {
+                patched.splice(hunk.old, new[hunk.new].iter().copied());
+            }
+            assert!(patched == new);
+        }
+    }
 
     #[test]
     fn tokens_equal_those_of_hashing_every_line() {

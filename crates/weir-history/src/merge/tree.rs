@@ -60,6 +60,15 @@ impl MergedTree {
     }
 
     pub(super) fn has_directory(&self, directory: &[u8]) -> bool {
+        // The directory's first file in the full manifest usually still exists, which spares a search of every layer.
+        let prefix = to_prefix(directory);
+        if let Some(layer) = self.tree.layers().last()
+            && let Some(entry) = layer.get_entry(layer.find_lower_bound(&prefix))
+            && entry.path.starts_with(&prefix)
+            && self.get_entry(entry.path).file.is_some()
+        {
+            return true;
+        }
         self.iterate_directory(directory).next().is_some()
     }
 

@@ -104,7 +104,7 @@ pub fn merge_with_git(fixture: &Fixture, cases: &[([Id; 2], Id)]) -> Vec<GitMerg
     git(&["init", "--quiet", "--bare"], b"");
     git(
         &["fast-import", "--quiet", "--force", "--export-marks=marks"],
-        &write_stream(&fixture, &marks).unwrap(),
+        &write_stream(fixture, &marks).unwrap(),
     );
     let mark_lines = std::fs::read_to_string(directory.path().join("marks")).unwrap();
     let commit_ids: Vec<&str> = mark_lines
