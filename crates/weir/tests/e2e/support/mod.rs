@@ -5,6 +5,7 @@ mod cluster;
 pub mod hubs;
 mod process;
 pub mod proxy;
+pub mod socket;
 mod terminal;
 
 use std::time::{Duration, Instant};
