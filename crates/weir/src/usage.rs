@@ -50,7 +50,7 @@ fn find_git_hint(git_word: &str) -> Option<&'static str> {
             "there is no staging area: change the files, then run `weir commit -m MESSAGE`"
         }
         "branch" => {
-            "`weir leaves --open` lists the branches, and `weir checkout --new-branch NAME` starts one"
+            "`weir heads --open` lists the branches, and `weir checkout --new-branch NAME` starts one"
         }
         "switch" => "run `weir checkout REV`",
         "fetch" => "run `weir pull`, which leaves the working tree alone",

@@ -11,7 +11,7 @@ use weir_os::files::allow_absence;
 
 use super::history::fetch_merge_bases;
 use super::revision::{CURRENT_REVISION, split_ancestor_suffix};
-use super::{Access, Operation};
+use super::{Access, DEFAULT_BRANCH, Operation};
 use crate::text::escape_text;
 use crate::{ApiError, ApiResult, BranchList, Context, ErrorCode, PathContext, Session};
 
@@ -65,6 +65,26 @@ pub(super) fn refresh_branch(branch: &str, session: &Session, context: &Context)
         "{branch} may be outdated on this leaf: {error}"
     )));
     Ok(())
+}
+
+/// Returns what a new working tree of `branch` checks out. Only `main` may have no commit yet.
+pub(super) fn find_start_revision(
+    branch: &str,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<Option<Id>> {
+    refresh_branch(branch, session, context)?;
+    let head = session.leaf.queries.find_branch_head(branch)?;
+    if head.is_none() && branch != DEFAULT_BRANCH {
+        return Err(ApiError::new(
+            ErrorCode::NotFound,
+            format!("there is no branch {branch:?}"),
+        )
+        .with_hint(
+            "to follow a branch that does not exist yet, add `--branch main` or `--no-checkout`",
+        ));
+    }
+    Ok(head.map(|head| head.id))
 }
 
 /// Fails unless commits on top of `start_id` may go to `branch`, which the caller has named.
@@ -160,7 +180,7 @@ pub(super) fn check_branch_name(branch: &str, session: &Session) -> ApiResult<()
     }
 }
 
-pub(super) fn check_new_name(branch: &str) -> ApiResult<()> {
+fn check_new_name(branch: &str) -> ApiResult<()> {
     let reason = if branch == CURRENT_REVISION {
         "as a revision it means a manifest, not a branch"
     } else if split_ancestor_suffix(branch).0 != branch {

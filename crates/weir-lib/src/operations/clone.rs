@@ -8,8 +8,10 @@ use weir_format::Id;
 use weir_node::{ClientConfig, LEAF_CONFIG_FILE, LeafHandle, ScopeConfig};
 use weir_worktree::{StagedCheckout, WorkingTree};
 
+use super::branch::find_start_revision;
 use super::checkout::update_tree;
 use super::new_directory::NewDirectory;
+use super::pull::{begin_confirmation, finish_confirmation};
 use super::staging::{ExpectedManifest, stage_during_download};
 use super::{Access, DEFAULT_BRANCH, Operation};
 use crate::context::Context;
@@ -170,6 +172,7 @@ impl Operation for PopulateRequest {
     fn run(&self, session: &Session, context: &Context) -> ApiResult<CloneResult> {
         let leaf = session.leaf;
         let scope = leaf.node.get_config().scope;
+        let confirmation = begin_confirmation(session);
         let download = || download_scope(leaf, &scope, context);
         let staged = if scope.is_full() || self.no_checkout {
             download().map(|()| None)?
@@ -182,14 +185,12 @@ impl Operation for PopulateRequest {
             );
             stage_during_download(session, expected, download)?
         };
+        finish_confirmation(confirmation, session, context)?;
         let id = match scope.rev {
+            _ if self.no_checkout => None,
             Some(id) => Some(id),
-            None => leaf
-                .queries
-                .find_branch_head(select_branch(&scope))?
-                .map(|head| head.id),
+            None => find_start_revision(select_branch(&scope), session, context)?,
         };
-        let id = id.filter(|_| !self.no_checkout);
         let file_count = id
             .map(|id| check_out(id, staged, session, context))
             .transpose()?

@@ -3,10 +3,11 @@
 use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
-use weir_format::{Id, validate_branch};
+use weir_format::Id;
 use weir_protocol::{BranchRecord, LandingOutcome, LandingRequest, RefusalReason};
 use weir_worktree::{MergeCommit, MergeRequest};
 
+use super::branch::check_branch_name;
 use super::checkout::update_tree;
 use super::history::merge_with_history;
 use super::merge::build_conflict_error;
@@ -61,7 +62,7 @@ impl Operation for LandRequest {
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<LandResult> {
         let branch = self.into.as_deref().unwrap_or(DEFAULT_BRANCH);
-        validate_branch(branch)?;
+        check_branch_name(branch, session)?;
         check_message(self.message.as_deref())?;
         let start_time = Instant::now();
         let source = require_current_id(session, context)?;

@@ -1,6 +1,7 @@
 //! `pull`.
 
 use serde::{Deserialize, Serialize};
+use weir_node::PendingRequest;
 use weir_protocol::BranchRequest;
 use weir_sync::{NodeState, Request};
 
@@ -40,9 +41,7 @@ impl Operation for PullRequest {
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<PullResult> {
         let leaf = session.leaf;
-        let confirmation = leaf
-            .node
-            .begin_request(Request::Branch(BranchRequest::ConfirmTips));
+        let confirmation = begin_confirmation(session);
         leaf.pull(context, || Ok(()))?;
         if !leaf.node.get_config().scope.is_full() {
             let branch = session.get_tree_state(context)?.branch;
@@ -50,20 +49,37 @@ impl Operation for PullRequest {
                 leaf.fetch_branch(&branch, context)?;
             }
         }
-        let tips_confirmed = match leaf.finish_request(confirmation, context) {
-            Ok(_) => true,
-            Err(error) if error.retryable => {
-                context.report_notice(&escape_text(&format!(
-                    "the tips of protected branches may be outdated: {error}"
-                )));
-                false
-            }
-            Err(error) => return Err(error),
-        };
+        let tips_confirmed = finish_confirmation(confirmation, session, context)?;
         Ok(PullResult {
             tips_confirmed: Some(tips_confirmed),
             ..summarize_download(session, context)?
         })
+    }
+}
+
+/// Starts to confirm the tips, beside a download.
+pub(super) fn begin_confirmation(session: &Session) -> PendingRequest {
+    session
+        .leaf
+        .node
+        .begin_request(Request::Branch(BranchRequest::ConfirmTips))
+}
+
+/// Returns whether a majority of the hubs has confirmed the tips that the leaf shows.
+pub(super) fn finish_confirmation(
+    confirmation: PendingRequest,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<bool> {
+    match session.leaf.finish_request(confirmation, context) {
+        Ok(_) => Ok(true),
+        Err(error) if error.retryable => {
+            context.report_notice(&escape_text(&format!(
+                "the tips of protected branches may be outdated: {error}"
+            )));
+            Ok(false)
+        }
+        Err(error) => Err(error),
     }
 }
 

@@ -8,6 +8,7 @@ use weir_format::Id;
 use weir_os::files::allow_absence;
 use weir_worktree::{NestedContent, TreeRegistry, WorkingTree, is_partly_removed, remove_tree};
 
+use super::branch::find_start_revision;
 use super::checkout::update_tree;
 use super::new_directory::NewDirectory;
 use super::revision::wait_for_revision;
@@ -141,10 +142,7 @@ fn add_worktree(
     let leaf = session.leaf;
     let id = match revision {
         Some(text) => Some(wait_for_revision(text, session, context)?.id),
-        None => leaf
-            .queries
-            .find_branch_head(DEFAULT_BRANCH)?
-            .map(|head| head.id),
+        None => find_start_revision(DEFAULT_BRANCH, session, context)?,
     };
     context.get_caller().check_new_directory(directory)?;
     let directory = NewDirectory::claim_for_caller(

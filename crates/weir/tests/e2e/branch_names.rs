@@ -51,6 +51,16 @@ fn a_scoped_leaf_asks_a_hub_about_a_branch_outside_its_scope() {
         .try_json(&["files", "absent"])
         .expect_error(1, "not_found");
 
+    agent
+        .try_json(&[
+            "clone",
+            "../cluster/client.toml",
+            "../typo",
+            "--branch",
+            "absent",
+        ])
+        .expect_error(1, "not_found");
+
     cluster.stop();
     agent
         .try_json(&["merge", "--all-heads"])

@@ -244,6 +244,12 @@ fn work_continues_on_a_landed_branch() {
         founder.run_json(&["heads", "--branch", "task"])["leaves"][0]["closed"] == true
     });
 
+    assert_eq!(
+        cluster
+            .clone_agent("late", &["--branch", "task"])
+            .run_json(&["status"])["id"],
+        source
+    );
     assert_eq!(agent.run_json(&["checkout", "task"])["id"], source);
     agent.write_file("second", "content");
     agent.commit_and_push("Continue");

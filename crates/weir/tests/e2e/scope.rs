@@ -60,7 +60,7 @@ fn shallow_leaf_fetches_the_merge_base_or_says_that_history_is_missing() {
     cluster.stop();
     let error = offline
         .try_json(&["merge", &right_id, "--timeout", "1"])
-        .expect_error(4, "timeout");
+        .expect_error(4, "unavailable");
     assert!(
         get_string(&error, "message").contains("history is missing"),
         "{error}"

@@ -2,7 +2,7 @@
 
 use regex::{Captures, Regex};
 
-use crate::support::{Agent, Cluster};
+use crate::support::{Agent, Cluster, wait_until};
 
 struct Transcript {
     text: String,
@@ -107,21 +107,28 @@ fn session_text_matches_the_snapshot() {
     ]);
     run(&["checkout topic", "land"]);
     agent.write_file("notes.txt", "both\n");
+    run(&["commit --push"]);
+    wait_until("the landed branch is closed", || {
+        agent.run_json(&["heads", "--branch", "topic"])["leaves"][0]["closed"] == true
+    });
     run(&[
-        "commit --push",
+        "land",
         "merge topic",
+        "branch list",
         "log --limit 1",
         "log topic",
         "leaves",
         "cat main notes.txt",
     ]);
     run(&[
-        "restore notes.txt --from topic",
+        "restore notes.txt --from main~1",
         "restore .",
-        "revert topic",
+        "revert main~1",
         "merge --abort",
         "close topic",
-        "revert topic",
+        "close main",
+        "revert main",
+        "revert main",
         "merge --abort",
         "push",
         "pull",
