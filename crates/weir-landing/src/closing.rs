@@ -7,12 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use weir_format::{Artifact, FormatError, Id, Manifest, ManifestHeader, Record};
 use weir_history::HistoryError;
+use weir_protocol::LandingOutcome;
 use weir_store::{ManifestInfo, VerifiedRecords};
 
+use crate::error::make_storage_error;
 use crate::heads::list_open_heads;
 use crate::job::{Context, Output};
 use crate::mainline::{MainlineIndex, Relation};
-use crate::{Host, Job};
+use crate::{Answer, Host, Job};
 
 /// The author of every closing manifest that a leader writes.
 const CLOSING_AUTHOR: &str = "weir";
@@ -64,7 +66,15 @@ struct Backlog {
     ordinal: u64,
 }
 
+/// A source that is in a committed tip.
+pub(crate) struct LandedSource {
+    pub(crate) id: Id,
+    /// The ticket and outcome of a request that is answered only once the source is closed.
+    pub(crate) answer: Option<(u64, LandingOutcome)>,
+}
+
 pub(crate) struct ClosingOutput {
+    sources: Vec<LandedSource>,
     /// The backlog before the job.
     backlog: Backlog,
     result: Result<Closings, HistoryError>,
@@ -72,6 +82,8 @@ pub(crate) struct ClosingOutput {
 
 struct Closings {
     records: Vec<VerifiedRecords>,
+    /// The closing manifest of each landed source that has one.
+    closing_ids: BTreeMap<Id, Id>,
     /// The commits on protected branches that only a closed proposal has as its source.
     retired_forks: Vec<ManifestInfo>,
     backlog: Backlog,
@@ -79,7 +91,7 @@ struct Closings {
 
 pub(crate) struct Closer {
     context: Context,
-    landed_sources: Vec<Id>,
+    landed_sources: Vec<LandedSource>,
     /// `None` while a job has it.
     backlog: Option<Backlog>,
     has_failed: bool,
@@ -99,8 +111,17 @@ impl Closer {
         }
     }
 
-    pub(crate) fn add_landed_sources(&mut self, sources: Vec<Id>) {
+    pub(crate) fn add_landed_sources(&mut self, sources: Vec<LandedSource>) {
         self.landed_sources.extend(sources);
+    }
+
+    /// Whether a job can start, and an answer waits for it.
+    pub(crate) fn is_urgent(&self) -> bool {
+        self.backlog.is_some()
+            && self
+                .landed_sources
+                .iter()
+                .any(|source| source.answer.is_some())
     }
 
     /// Starts a job, unless one is running or nothing has changed.
@@ -115,7 +136,10 @@ impl Closer {
         }) else {
             return;
         };
-        backlog.landed_sources.append(&mut self.landed_sources);
+        let sources = std::mem::take(&mut self.landed_sources);
+        backlog
+            .landed_sources
+            .extend(sources.iter().map(|source| source.id));
         if backlog.recovered_branches.is_empty() {
             backlog.ordinal = visible_count;
         }
@@ -124,12 +148,16 @@ impl Closer {
             let search = Search {
                 context: &context,
                 branches: &branches,
-                closed_ids: BTreeSet::new(),
+                closing_ids: BTreeMap::new(),
                 records: Vec::new(),
                 retired_forks: Vec::new(),
             };
             let result = search.run(backlog.clone());
-            Output::Closed(ClosingOutput { backlog, result })
+            Output::Closed(ClosingOutput {
+                sources,
+                backlog,
+                result,
+            })
         }));
     }
 
@@ -148,17 +176,27 @@ impl Closer {
                     host.append_records(body).map_err(|error| error.message)?;
                 }
                 self.backlog = Some(closings.backlog);
-                Ok(closings.retired_forks)
+                Ok((closings.closing_ids, closings.retired_forks))
             });
-        let had_failed = std::mem::replace(&mut self.has_failed, result.is_err());
-        result.unwrap_or_else(|error| {
-            if !had_failed {
-                host.log_warning(format!(
-                    "closing landed sources failed, and will be retried: {error}"
-                ));
+        for LandedSource { id, answer } in output.sources {
+            let Some((ticket, outcome)) = answer else {
+                continue;
+            };
+            match result.as_ref().map(|(closing_ids, _)| closing_ids.get(&id)) {
+                Ok(Some(&closing_id)) => host.answer_after_closing(ticket, closing_id, outcome),
+                Ok(None) => host.answer(ticket, Ok(Answer::Landing(outcome))),
+                Err(error) => host.answer(ticket, Err(make_storage_error(error))),
             }
-            Vec::new()
-        })
+        }
+        let had_failed = std::mem::replace(&mut self.has_failed, result.is_err());
+        match result {
+            Ok((_, retired_forks)) => return retired_forks,
+            Err(_) if had_failed => {}
+            Err(error) => host.log_warning(format!(
+                "closing landed sources failed, and will be retried: {error}"
+            )),
+        }
+        Vec::new()
     }
 }
 
@@ -166,7 +204,8 @@ impl Closer {
 struct Search<'a> {
     context: &'a Context,
     branches: &'a BranchSnapshot,
-    closed_ids: BTreeSet<Id>,
+    /// The closing manifest of each closed head.
+    closing_ids: BTreeMap<Id, Id>,
     records: Vec<Record>,
     retired_forks: Vec<ManifestInfo>,
 }
@@ -189,6 +228,11 @@ impl Search<'_> {
             let source = context.read_info(source)?;
             if self.is_open_source(&source)? {
                 self.close_head(&source, true)?;
+                continue;
+            }
+            let closing_id = build_closing_manifest(&source, true)?.id();
+            if context.store.is_visible(closing_id)? {
+                self.closing_ids.insert(source.id, closing_id);
             }
         }
         // A deposed leader's proposals may arrive at any time, such as when a partition ends.
@@ -201,14 +245,15 @@ impl Search<'_> {
         }
         Ok(Closings {
             records: context.verify_records(&self.records)?,
+            closing_ids: self.closing_ids,
             retired_forks: self.retired_forks,
             backlog,
         })
     }
 
     fn close_head(&mut self, head: &ManifestInfo, is_landed: bool) -> Result<(), HistoryError> {
-        if self.closed_ids.insert(head.id) {
-            let manifest = build_closing_manifest(head, is_landed)?;
+        let manifest = build_closing_manifest(head, is_landed)?;
+        if self.closing_ids.insert(head.id, manifest.id()).is_none() {
             self.records
                 .push(Record::from_artifact(&Artifact::Manifest(manifest)));
         }
@@ -262,7 +307,7 @@ impl Search<'_> {
         };
         if head.id == tip
             || head.closed
-            || self.closed_ids.contains(&head.id)
+            || self.closing_ids.contains_key(&head.id)
             || !context.store.is_head(head.id)?
             || !self.is_proposal(head.id)?
         {

@@ -1,5 +1,6 @@
 //! What a [`crate::Leader`] needs from the hub that runs it.
 
+use weir_format::Id;
 use weir_protocol::{BranchRecord, BranchState, LandingOutcome, SyncError, TipPosition};
 use weir_store::VerifiedRecords;
 
@@ -17,6 +18,9 @@ pub trait Host {
     fn propose(&mut self, branch: &str, proposal: Proposal) -> Option<TipPosition>;
     /// Delivers the only answer to the request `ticket`. An error is retryable.
     fn answer(&mut self, ticket: u64, result: Result<Answer, SyncError>);
+    /// Delivers the answer for a source that was already landed, once a majority of the voters shows `closing_id`.
+    /// No landing manifest need name that source, so the next leader would not know to close it.
+    fn answer_after_closing(&mut self, ticket: u64, closing_id: Id, outcome: LandingOutcome);
     /// Writes a warning to the operator's log.
     fn log_warning(&mut self, message: String);
 }

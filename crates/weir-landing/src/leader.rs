@@ -118,7 +118,7 @@ impl Leader {
             *active_time = now;
             !queue.is_idle()
         });
-        if now >= self.next_tick_time {
+        if now >= self.next_tick_time || self.closer.is_urgent() {
             self.next_tick_time = now + CLOSING_INTERVAL;
             self.tick(now, host);
         }

@@ -8,6 +8,7 @@ use weir_protocol::{BranchRecord, BranchState, LandingOutcome, SyncError, TipPos
 use weir_store::{Presence, StoreError};
 
 use crate::batch::{Batch, Decision, Step, Task};
+use crate::closing::LandedSource;
 use crate::error::{LandingError, make_storage_error};
 use crate::job::{Context, QueueOutput};
 use crate::landing::{Landing, Requester, SlowWork};
@@ -66,7 +67,7 @@ pub(crate) struct Queue {
     adoption: Adoption,
     last_number: u64,
     /// The sources whose landings have committed since [`Self::take_landed_sources`].
-    landed_sources: Vec<Id>,
+    landed_sources: Vec<LandedSource>,
 }
 
 impl Queue {
@@ -137,7 +138,7 @@ impl Queue {
             && !self.is_adopting()
     }
 
-    pub(crate) fn take_landed_sources(&mut self) -> Vec<Id> {
+    pub(crate) fn take_landed_sources(&mut self) -> Vec<LandedSource> {
         std::mem::take(&mut self.landed_sources)
     }
 
@@ -358,27 +359,44 @@ impl Queue {
             .proposed_steps
             .pop_front_if(|(step, _)| matches!(step, Step::Answer(..)))
         {
-            let answer = self.make_answer(result);
-            self.send_answer(requester, answer, host);
+            let source = match result {
+                Ok(Decision::Landed { source, .. }) => Some(source),
+                _ => None,
+            };
+            match (source, requester, self.make_answer(result)) {
+                (
+                    Some(id),
+                    Requester::Client(ticket),
+                    Ok(Answer::Landing(
+                        outcome @ LandingOutcome::Landed {
+                            already_landed: true,
+                            ..
+                        },
+                    )),
+                ) => {
+                    let answer = Some((ticket, outcome));
+                    self.landed_sources.push(LandedSource { id, answer });
+                }
+                (_, _, answer) => {
+                    self.landed_sources
+                        .extend(source.map(|id| LandedSource { id, answer: None }));
+                    self.send_answer(requester, answer, host);
+                }
+            }
         }
     }
 
-    fn make_answer(&mut self, result: Result<Decision, LandingError>) -> Result<Answer, SyncError> {
+    fn make_answer(&self, result: Result<Decision, LandingError>) -> Result<Answer, SyncError> {
         let get_record = || self.record.clone().expect("a tip has committed");
         let outcome = match result {
             Ok(Decision::ProtectionSet) => return Ok(Answer::Protection(self.record.clone())),
             Ok(Decision::Landed {
-                source,
+                id, already_landed, ..
+            }) => LandingOutcome::Landed {
                 id,
                 already_landed,
-            }) => {
-                self.landed_sources.push(source);
-                LandingOutcome::Landed {
-                    id,
-                    already_landed,
-                    record: get_record(),
-                }
-            }
+                record: get_record(),
+            },
             Ok(Decision::Conflicted(conflicts)) => LandingOutcome::Conflicted {
                 conflicts,
                 record: get_record(),

@@ -49,6 +49,7 @@ fn conflict_and_repeated_request_wait_for_the_commit_of_the_tip_that_they_saw() 
     fixture.propose_all();
 
     fixture.commit_entry();
+    fixture.run_jobs();
     assert_eq!(
         fixture.get_landing(repeated),
         (fixture.get_landing(landed).0, true)

@@ -77,6 +77,17 @@ impl Host for TestHost {
         assert_eq!(self.answers.insert(ticket, result), None);
     }
 
+    fn answer_after_closing(&mut self, ticket: u64, closing_id: Id, outcome: LandingOutcome) {
+        assert!(
+            self.writer
+                .store()
+                .read_artifact(weir_format::Reference::manifest(closing_id))
+                .unwrap()
+                .is_some()
+        );
+        self.answer(ticket, Ok(Answer::Landing(outcome)));
+    }
+
     fn log_warning(&mut self, message: String) {
         self.warnings.push(message);
     }

@@ -16,7 +16,7 @@ use weir_store::VerifiedRecords;
 
 use super::BranchJobOutput;
 use super::mesh::Mesh;
-use super::sources::SourceQuorum;
+use super::sources::{Continuation, SourceQuorum};
 use crate::job::Output;
 use crate::replica::Replica;
 use crate::{ErrorCode, SyncError};
@@ -179,7 +179,7 @@ impl Leading {
         term: u64,
         record: BranchRecord,
     ) {
-        if term == self.leadership.term {
+        if term == self.leadership.term && record.position.epoch == self.leadership.epoch {
             let (leader, mut host) = self.borrow_leader(replica, consensus);
             leader.handle_commit(record, &mut host);
         }
@@ -193,7 +193,10 @@ impl Leading {
     ) {
         for (ticket, result) in self.quorum.poll(replica, consensus, mesh) {
             match result {
-                Ok(request) => self.leader.land(ticket, request),
+                Ok(Continuation::Land(request)) => self.leader.land(ticket, request),
+                Ok(Continuation::Answer(outcome)) => {
+                    self.answers.push((ticket, Ok(Answer::Landing(outcome))))
+                }
                 Err(error) => self.answers.push((ticket, Err(error))),
             }
         }
@@ -234,22 +237,22 @@ impl Leading {
         }
     }
 
-    /// Ends the leadership. The next leader finds by ancestry which of the unanswered landings have committed.
-    pub(super) fn redirect_requests(mut self, replica: &mut Replica, mesh: &mut Mesh) {
+    pub(super) fn get_leadership(&self) -> Leadership {
+        self.leadership
+    }
+
+    /// Gives up every unanswered request. The next leader finds by ancestry which of the landings have committed.
+    pub(super) fn redirect_requests(&mut self, replica: &mut Replica, mesh: &mut Mesh) {
         self.send_answers(replica, mesh);
         for origin in self
             .landings
-            .into_values()
-            .flat_map(|landing| landing.origins)
+            .values_mut()
+            .flat_map(|landing| landing.origins.drain(..))
         {
             origin.redirect(replica, mesh);
         }
-        for read in self
-            .reads
-            .into_values()
-            .flatten()
-            .chain(self.unstarted_reads)
-        {
+        let started_reads = std::mem::take(&mut self.reads).into_values().flatten();
+        for read in started_reads.chain(self.unstarted_reads.drain(..)) {
             read.origin.redirect(replica, mesh);
         }
     }
@@ -281,7 +284,12 @@ impl Leading {
             self.answers
                 .push((ticket, Err(SyncError::new(ErrorCode::Overloaded, message))));
         } else {
-            self.quorum.add_landing(replica.now, ticket, request);
+            self.quorum.add_landing(
+                replica.now,
+                ticket,
+                request.source,
+                Continuation::Land(request),
+            );
         }
     }
 
@@ -335,6 +343,7 @@ impl Leading {
             number: self.number,
             leadership: self.leadership,
             answers: &mut self.answers,
+            quorum: &mut self.quorum,
         };
         (&mut self.leader, host)
     }
@@ -345,6 +354,7 @@ struct LandingHost<'a> {
     consensus: &'a mut Consensus,
     leadership: Leadership,
     number: u64,
+    quorum: &'a mut SourceQuorum,
     answers: &'a mut Vec<(u64, Result<Answer, SyncError>)>,
 }
 
@@ -384,6 +394,16 @@ impl weir_landing::Host for LandingHost<'_> {
 
     fn answer(&mut self, ticket: u64, result: Result<Answer, SyncError>) {
         self.answers.push((ticket, result));
+    }
+
+    fn answer_after_closing(&mut self, ticket: u64, closing_id: Id, outcome: LandingOutcome) {
+        self.quorum.add_landing(
+            self.replica.now,
+            ticket,
+            closing_id,
+            Continuation::Answer(outcome),
+        );
+        self.replica.wake_at(self.replica.now);
     }
 
     fn log_warning(&mut self, message: String) {

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::Rng;
-use weir_consensus::{Consensus, ConsensusStatus, FlushResult};
+use weir_consensus::{Consensus, ConsensusStatus, FlushResult, Leadership};
 use weir_format::Id;
 use weir_history::History;
 use weir_protocol::{
@@ -53,6 +53,9 @@ pub(super) struct Branches {
     forwarder: Forwarder,
     watches: SourceWatches,
     leading: Option<Leading>,
+    /// The leadership that is being handed over. If that fails, it resumes: only a later term could close the
+    /// manifests that it has written and not proposed.
+    suspended: Option<Leading>,
     feed: RecordFeed,
     /// What the peers showed when they connected during this hub's recovery (I9).
     recovery_records: Vec<BranchRecord>,
@@ -81,6 +84,7 @@ impl Branches {
             forwarder: Forwarder::new(replica),
             watches: SourceWatches::default(),
             leading: None,
+            suspended: None,
             feed: RecordFeed::default(),
             recovery_records: Vec::new(),
             flush_probe: (0, replica.now),
@@ -207,7 +211,7 @@ impl Branches {
         match output {
             BranchJobOutput::LogFlushed(result) => self.consensus.finish_flush(replica.now, result),
             BranchJobOutput::Landing(number, output) => {
-                if let Some(leading) = &mut self.leading {
+                if let Some(leading) = self.leading.as_mut().or(self.suspended.as_mut()) {
                     leading.finish_job(replica, &mut self.consensus, number, output);
                 }
             }
@@ -348,7 +352,7 @@ impl Branches {
                 }
                 Event::Committed { term, records } => {
                     for record in records {
-                        if let Some(leading) = &mut self.leading {
+                        if let Some(leading) = self.leading.as_mut().or(self.suspended.as_mut()) {
                             leading.handle_commit(
                                 replica,
                                 &mut self.consensus,
@@ -359,14 +363,7 @@ impl Branches {
                         self.tips.offer(record);
                     }
                 }
-                Event::LeadershipChanged(leadership) => {
-                    if let Some(leading) = self.leading.take() {
-                        leading.redirect_requests(replica, &mut self.mesh);
-                    }
-                    self.leading = leadership.map(|leadership| {
-                        Leading::new(replica, &self.consensus, &self.history, leadership)
-                    });
-                }
+                Event::LeadershipChanged(leadership) => self.change_leadership(replica, leadership),
                 Event::ReadFinished { read_id, result } => {
                     if let Some(leading) = &mut self.leading {
                         leading.finish_read(
@@ -385,7 +382,28 @@ impl Branches {
                 Event::Log { message, .. } => replica.log_info(message),
             }
         }
+        if self.consensus.get_leader() != Some(&replica.name) {
+            self.suspended = None;
+        }
         has_work
+    }
+
+    fn change_leadership(&mut self, replica: &mut Replica, leadership: Option<Leadership>) {
+        if let Some(mut leading) = self.leading.take() {
+            leading.redirect_requests(replica, &mut self.mesh);
+            self.suspended = Some(leading);
+        }
+        if let Some(leadership) = leadership {
+            self.leading = match self.suspended.take() {
+                Some(leading) if leading.get_leadership() == leadership => Some(leading),
+                _ => Some(Leading::new(
+                    replica,
+                    &self.consensus,
+                    &self.history,
+                    leadership,
+                )),
+            };
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use weir_consensus::Consensus;
 use weir_format::Id;
-use weir_protocol::{LandingRequest, OrderingMessage};
+use weir_protocol::{LandingOutcome, LandingRequest, OrderingMessage};
 
 use super::mesh::Mesh;
 use crate::replica::Replica;
@@ -70,7 +70,15 @@ impl SourceWatches {
     }
 }
 
-/// The leader's side: the landings whose sources too few voters have reported.
+/// What a landing does next, once a majority of the voters shows a manifest.
+pub(super) enum Continuation {
+    /// The manifest is the source.
+    Land(LandingRequest),
+    /// The manifest closes a source that was already landed.
+    Answer(LandingOutcome),
+}
+
+/// The leader's side: the landings that wait for manifests which too few voters have reported.
 #[derive(Default)]
 pub(super) struct SourceQuorum {
     sources: BTreeMap<Id, AwaitedSource>,
@@ -81,22 +89,28 @@ pub(super) struct SourceQuorum {
 
 struct AwaitedSource {
     /// Each landing with its ticket.
-    landings: Vec<(u64, LandingRequest)>,
+    landings: Vec<(u64, Continuation)>,
     holders: BTreeSet<Arc<str>>,
     start_time: Time,
     is_watched: bool,
 }
 
 impl SourceQuorum {
-    pub(super) fn add_landing(&mut self, now: Time, ticket: u64, request: LandingRequest) {
-        self.changed_ids.push(request.source);
-        let source = self.sources.entry(request.source).or_insert(AwaitedSource {
+    pub(super) fn add_landing(
+        &mut self,
+        now: Time,
+        ticket: u64,
+        id: Id,
+        continuation: Continuation,
+    ) {
+        self.changed_ids.push(id);
+        let source = self.sources.entry(id).or_insert(AwaitedSource {
             landings: Vec::new(),
             holders: BTreeSet::new(),
             start_time: now,
             is_watched: false,
         });
-        source.landings.push((ticket, request));
+        source.landings.push((ticket, continuation));
     }
 
     pub(super) fn add_holder(&mut self, hub: &Arc<str>, id: Id) {
@@ -106,13 +120,13 @@ impl SourceQuorum {
         }
     }
 
-    /// Asks the voters, and returns the tickets whose landings may be queued or have timed out.
+    /// Asks the voters, and returns the tickets whose landings may continue or have timed out.
     pub(super) fn poll(
         &mut self,
         replica: &mut Replica,
         consensus: &Consensus,
         mesh: &mut Mesh,
-    ) -> Vec<(u64, Result<LandingRequest, SyncError>)> {
+    ) -> Vec<(u64, Result<Continuation, SyncError>)> {
         if replica.now >= self.next_repeat_time {
             self.next_repeat_time = replica.now + WATCH_INTERVAL;
             for (&id, source) in &mut self.sources {
@@ -148,8 +162,8 @@ impl SourceQuorum {
                 }
                 continue;
             };
-            for (ticket, request) in std::mem::take(&mut source.landings) {
-                results.push((ticket, result.clone().map(|()| request)));
+            for (ticket, continuation) in std::mem::take(&mut source.landings) {
+                results.push((ticket, result.clone().map(|()| continuation)));
             }
             self.sources.remove(&id);
         }
@@ -167,7 +181,7 @@ fn make_timeout_error(id: Id, source: &AwaitedSource, lacking_voters: &[&str]) -
         ErrorCode::Unavailable
     };
     let message = format!(
-        "the source {id} is not visible on {} yet",
+        "the manifest {id} is not visible on {} yet",
         lacking_voters.join(", ")
     );
     SyncError::new(code, message)

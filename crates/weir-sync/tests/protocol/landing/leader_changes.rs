@@ -170,3 +170,40 @@ fn hub_that_waits_for_every_peer_neither_leads_nor_stops_landings() {
     }
     assert_eq!(cluster.get_status(&leader).state, NodeState::Recovering);
 }
+
+#[test]
+fn source_that_landed_inside_another_is_closed_although_the_leader_dies_with_its_answer() {
+    let (mut cluster, root) = Cluster::start_with_root(3);
+    let (leader, followers) = cluster.find_roles("hub-a");
+    let inner = cluster.push_task(&leader, root);
+    let outer = cluster.push_task(&leader, inner);
+    let (landing, _) = cluster.land(&leader, outer);
+    assert_eq!(cluster.land(&leader, inner), (landing, true));
+    cluster.network.kill(&leader);
+    cluster.run_for(seconds(2.0));
+    assert_eq!(cluster.list_open_heads(&followers[0]), [landing]);
+}
+
+#[test]
+fn leader_that_found_no_successor_finishes_the_landing_that_it_had_written() {
+    let (mut cluster, root) = Cluster::start_with_root(2);
+    let (leader, followers) = cluster.find_roles("hub-a");
+    let source = cluster.push_task(&leader, root);
+    let term = cluster.get_status(&leader).consensus.unwrap().term;
+    // The follower cannot lead either, once one of its flushes is overdue.
+    cluster.network.get_node(&followers[0]).hung_job_kind = Some(JobKind::StoreFlush);
+    let [blob, _] = cluster.make_task(root, 100);
+    cluster.begin_hub_push(&leader, &[blob]);
+    cluster.run_for(seconds(1.0));
+    let request_id = cluster.begin_landing(&leader, source);
+    for kind in [Some(JobKind::StoreFlush), None] {
+        for hub in [&followers[0], &leader] {
+            cluster.network.get_node(hub).hung_job_kind = kind;
+        }
+        cluster.run_for(seconds(4.0));
+        assert!(cluster.wait_for_reply(&leader, request_id).is_err());
+    }
+    assert_eq!(cluster.get_status(&leader).consensus.unwrap().term, term);
+    let tip = cluster.confirm_tip(&leader).unwrap().unwrap();
+    assert_eq!(cluster.list_open_heads(&leader), [tip]);
+}
