@@ -33,7 +33,7 @@ pub enum OrderingMessage {
         /// The number of the request.
         request_id: u64,
     },
-    /// From the leader: asks for a [`Self::Visible`] as soon as each of these sources is visible on the receiver.
+    /// Asks a voter to send the leader a [`Self::Visible`] as soon as each of these manifests is visible there.
     WatchVisible(Vec<Id>),
     /// These manifests are visible on the sender.
     Visible(Vec<Id>),

@@ -10,6 +10,7 @@ use weir_protocol::{
 };
 
 use super::mesh::{Mesh, Route};
+use super::sources::request_early_reports;
 use crate::replica::Replica;
 use crate::tips::TipTable;
 use crate::{ConnectionId, ErrorCode, Message, Response, SyncError, Time};
@@ -186,8 +187,12 @@ impl Forwarder {
         if replica.now < self.next_send_time {
             return replica.wake_at(self.next_send_time);
         }
+        let mut sources = Vec::new();
         for request_id in std::mem::take(&mut self.unsent_numbers) {
             let request = self.requests[&request_id].request.clone();
+            if let BranchRequest::Land(request) = &request {
+                sources.push(request.source);
+            }
             // It only saves a round trip: the leader asks each voter that has not said so.
             let is_source_visible = matches!(&request, BranchRequest::Land(request)
                 if matches!(replica.store.is_visible(request.source), Ok(true)));
@@ -200,6 +205,9 @@ impl Forwarder {
                     is_source_visible,
                 },
             );
+        }
+        if !sources.is_empty() && **leader != *replica.name {
+            request_early_reports(replica, consensus, mesh, leader, &sources);
         }
     }
 

@@ -312,8 +312,9 @@ impl Branches {
                 .forwarder
                 .handle_redirection(replica, &sender, request_id),
             OrderingMessage::WatchVisible(ids) => {
+                let leader = self.consensus.get_leader().map_or(sender, Arc::from);
                 self.watches
-                    .add_watches(replica, &mut self.mesh, sender, ids)
+                    .add_watches(replica, &mut self.mesh, leader, ids);
             }
             OrderingMessage::Visible(ids) => {
                 if let Some(leading) = &mut self.leading {

@@ -16,10 +16,33 @@ use crate::{ErrorCode, SyncError, Time};
 /// How often the leader repeats its watches, whose messages may be lost.
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
 
+/// Asks the voters to report `sources` to `leader`, half a round trip before it could ask them itself.
+pub(super) fn request_early_reports(
+    replica: &mut Replica,
+    consensus: &Consensus,
+    mesh: &mut Mesh,
+    leader: &str,
+    sources: &[Id],
+) {
+    let mut voters = consensus.list_voters();
+    let voter_count = voters.len();
+    voters.retain(|voter| voter != leader && **voter != *replica.name);
+    // Otherwise this hub and the leader are a majority.
+    if 2 * voters.len() >= voter_count {
+        for voter in voters {
+            mesh.send(
+                replica,
+                &voter,
+                OrderingMessage::WatchVisible(sources.to_vec()),
+            );
+        }
+    }
+}
+
 /// A voter's side: the sources that the leader waits for, and that are not visible here yet.
 #[derive(Default)]
 pub(super) struct SourceWatches {
-    /// The hub that asked last.
+    /// The leader at the time of the last watch.
     leader: Arc<str>,
     /// Each source with the time at which its watch expires.
     expiry_times: BTreeMap<Id, Time>,

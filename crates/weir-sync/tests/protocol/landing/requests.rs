@@ -22,7 +22,7 @@ fn concurrent_landings_through_voters_learners_and_a_leaf_form_one_chain() {
         .zip(&sources)
         .map(|(node, &source)| cluster.begin_landing(node, source))
         .collect();
-    // Four round trips of 2 ms, and a few jobs of 0.5 ms.
+    // Seven hops of 1 ms, and a few jobs of 0.5 ms.
     cluster.run_for(seconds(0.011));
     let mut landings = Vec::new();
     for (node, request_id) in nodes.iter().zip(request_ids) {
