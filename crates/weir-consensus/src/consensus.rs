@@ -4,20 +4,19 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
 use weir_format::FormatError;
 use weir_protocol::{BranchRecord, TipPosition};
 use weir_store::StoreError;
 use weir_store::disk::Disk;
 
 use crate::bound::{Blocker, LowerBound, compute_bound, find_entry_blocker};
-use crate::formation::{find_abandonment_reason, find_blocker, make_consent, plan_group};
+use crate::formation::{find_abandonment_reason, find_blocker, plan_group};
+use crate::joiner::{Joiner, NO_EPOCH};
 use crate::log::{LOG_FILE_NAME, LoadedLog, Log, LogWriter, load_log};
-use crate::message::{Consent, Message, Probe, ProbePurpose, RaftEnvelope, Report};
+use crate::message::{Message, Probe, ProbePurpose, RaftEnvelope, Report};
 use crate::replica::{BoundState, Environment, Replica, replace_other_voter};
 use crate::reports::Reports;
-use crate::state::{RaftId, ReplicatedState, list_names};
+use crate::state::{ReplicatedState, list_names};
 use crate::{
     BranchChange, ConsensusStatus, FlushResult, Host, Leadership, Membership, NotLeader, Options,
     Output, Time,
@@ -32,19 +31,11 @@ const REPORT_LIFETIME_TICK_COUNT: u32 = 160;
 /// Call [`Consensus::poll`] after each group of other calls, and at [`Consensus::get_next_timeout`].
 pub struct Consensus {
     environment: Environment,
-    random: ChaCha8Rng,
+
     writer: LogWriter,
     /// `None` while the hub is joining.
     replica: Option<Replica>,
-    raft_id: RaftId,
-    /// What the hub keeps of the last group that it abandoned.
-    abandoned: Consent,
-    /// Whether the hub's store was restored from a backup, and it has not been in an established group since.
-    is_restored: bool,
-    /// The newest epoch of a record in the hub's store, as of its last poll without a log.
-    stored_epoch: u64,
-    /// The nonce of the coordinator to which the hub last consented.
-    coordinator_nonce: Option<u64>,
+    joiner: Joiner,
     reports: Reports,
     has_new_reports: bool,
     unanswered_probes: Vec<(String, Probe)>,
@@ -60,7 +51,7 @@ impl Consensus {
     /// Reads the log file on `disk`. A hub whose log is absent or damaged joins under a new Raft id.
     pub fn open(now: Time, options: Options, disk: Arc<dyn Disk>) -> io::Result<Self> {
         let loaded_log = load_log(&*disk, &options.name)?;
-        let mut random = ChaCha8Rng::seed_from_u64(options.seed);
+        let mut joiner = Joiner::new(options.seed);
         let mut consensus = Self {
             environment: Environment {
                 options,
@@ -73,13 +64,8 @@ impl Consensus {
             },
             writer: LogWriter::new(disk),
             replica: None,
-            raft_id: random.random_range(1..=RaftId::MAX),
-            abandoned: Consent::default(),
-            is_restored: false,
-            stored_epoch: 0,
-            coordinator_nonce: None,
-            reports: Reports::new(random.random()),
-            random,
+            reports: Reports::new(joiner.generate_nonce()),
+            joiner,
             has_new_reports: false,
             unanswered_probes: Vec::new(),
             blocker: None,
@@ -90,11 +76,16 @@ impl Consensus {
         };
         match loaded_log {
             LoadedLog::Absent => {}
-            LoadedLog::Restored => consensus.is_restored = true,
+            LoadedLog::Restored => consensus.joiner.is_restored = true,
             LoadedLog::Invalid(error) => consensus.outputs.push(Output::make_warning(format!(
                 "{LOG_FILE_NAME} is unusable, so this hub joins under a new Raft id: {error}"
             ))),
-            LoadedLog::Valid(log) => consensus.start_follower(*log, BoundState::Unknown),
+            LoadedLog::Valid(log) => {
+                consensus.joiner.load_id(log.raft_id);
+                if log.epoch != NO_EPOCH {
+                    consensus.start_follower(*log);
+                }
+            }
         }
         Ok(consensus)
     }
@@ -167,6 +158,8 @@ impl Consensus {
         let is_durable = self.writer.finish_flush(now, result, &mut self.outputs);
         if let Some(replica) = &mut self.replica {
             replica.finish_flush(&self.environment, is_durable, &mut self.outputs);
+        } else {
+            self.joiner.finish_flush(is_durable);
         }
     }
 
@@ -199,6 +192,9 @@ impl Consensus {
             result = result.and(replica.deliver_delayed(now, host, &mut self.outputs));
             replica.process_changes(&self.environment, &mut self.outputs);
             replica.start_flush(&self.environment, &mut self.writer, &mut self.outputs);
+        } else {
+            self.joiner
+                .start_flush(&self.environment, &mut self.writer, &mut self.outputs);
         }
         if now >= self.probe_time {
             self.send_probes();
@@ -285,10 +281,7 @@ impl Consensus {
             Some(replica) => replica.get_status(&self.environment, &self.reports),
             None => ConsensusStatus::default(),
         };
-        status.known_epoch = status
-            .epoch
-            .max(self.stored_epoch)
-            .max(self.abandoned.abandoned_epoch);
+        status.known_epoch = status.epoch.max(self.joiner.get_known_epoch());
         status.flush_error = self.writer.get_error().map(str::to_owned);
         if !status.has_reached_bound && status.leader.is_none() {
             match &self.blocker {
@@ -311,8 +304,8 @@ impl Consensus {
         Some(self.replica.as_ref()?.node.get_state())
     }
 
-    fn start_follower(&mut self, log: Log, bound: BoundState) {
-        self.raft_id = log.raft_id;
+    fn start_follower(&mut self, log: Log) {
+        let bound = self.joiner.get_initial_bound();
         self.replica = Some(Replica::new(
             &self.environment,
             log,
@@ -323,7 +316,8 @@ impl Consensus {
 
     fn start_leader(&mut self, epoch: u64, state: ReplicatedState) {
         let voters = list_names(&state.configuration.voters).join(", ");
-        let log = Log::new(epoch, self.raft_id, state);
+        let log = Log::new(epoch, self.joiner.get_raft_id(), state);
+        self.reports.ignore_probes_until(self.environment.now);
         let replica = Replica::new_leader(&self.environment, log, self.reports.get_nonce());
         if let Some(previous) = self.replica.replace(replica) {
             previous.abandon_group(&mut self.outputs);
@@ -335,12 +329,16 @@ impl Consensus {
 
     fn handle_envelope(&mut self, sender: &str, envelope: RaftEnvelope) {
         if self.replica.is_none()
-            && envelope.message.to == self.raft_id
+            && envelope.message.to == self.joiner.get_raft_id()
             && envelope.epoch >= self.environment.membership.min_epoch
         {
-            // This start made the id, so it has lost no vote or entry, and needs no bound.
-            let log = Log::new(envelope.epoch, self.raft_id, ReplicatedState::default());
-            self.start_follower(log, BoundState::Reached);
+            self.reports.ignore_probes_until(self.environment.now);
+            let log = Log::new(
+                envelope.epoch,
+                self.joiner.get_raft_id(),
+                ReplicatedState::default(),
+            );
+            self.start_follower(log);
         }
         if let Some(replica) = &mut self.replica {
             replica.handle_envelope(self.environment.now, sender, envelope);
@@ -354,18 +352,13 @@ impl Consensus {
             .take()
             .expect("only a hub with a log abandons it");
         let epoch = replica.node.get_epoch();
-        self.is_restored &= !replica.node.summarize_log().is_established;
-        self.abandoned = make_consent(replica.node.get_log());
+        let is_established = replica.node.summarize_log().is_established;
+        self.joiner
+            .abandon_log(replica.node.get_log(), is_established, &mut self.reports);
         replica.abandon_group(&mut self.outputs);
         self.outputs.push(Output::make_warning(format!(
             "discarding the tip log of epoch {epoch}: {reason}"
         )));
-        self.renew_identity();
-    }
-
-    fn renew_identity(&mut self) {
-        self.raft_id = self.random.random_range(1..=RaftId::MAX);
-        self.reports = Reports::new(self.random.random());
         self.blocker = None;
     }
 
@@ -382,35 +375,20 @@ impl Consensus {
     }
 
     fn make_report(&self, host: &dyn Host, has_consent: bool) -> Report {
-        let records = host.list_stored_records();
-        let mut report = Report {
-            raft_id: self.raft_id,
-            is_restored: self.is_restored && self.replica.is_none(),
-            stored_position: records
-                .iter()
-                .map(|record| record.position)
-                .max()
-                .unwrap_or_default(),
-            log: self
-                .replica
-                .as_ref()
-                .map(|replica| replica.node.summarize_log()),
-            ..Report::default()
-        };
-        if has_consent {
-            let mut consent = self.abandoned.clone();
-            consent.records.extend(records);
-            report.consent = Some(consent);
-        }
-        report
+        let log = self
+            .replica
+            .as_ref()
+            .map(|replica| replica.node.summarize_log());
+        self.joiner.make_report(host, log, has_consent)
     }
 
     fn answer_probes(&mut self, host: &dyn Host) {
         for (sender, probe) in std::mem::take(&mut self.unanswered_probes) {
-            let has_consent = probe.purpose == ProbePurpose::FormGroup && self.can_consent(&sender);
-            if has_consent && self.coordinator_nonce.replace(probe.nonce) != Some(probe.nonce) {
-                self.renew_identity();
-            }
+            let has_consent = probe.purpose == ProbePurpose::FormGroup
+                && self.can_consent(&sender)
+                && self
+                    .joiner
+                    .prepare_consent(&self.environment, &mut self.reports, probe.nonce);
             let report = Report {
                 probe_nonce: probe.nonce,
                 probe_time: probe.time,
@@ -468,6 +446,7 @@ impl Consensus {
             return self.form_group(host);
         };
         if replica.node.get_bound() == BoundState::Reached {
+            self.blocker = None;
             self.reports
                 .remove_older(expiry_time.max(replica.configuration_time));
             if let Some(state) =
@@ -482,7 +461,7 @@ impl Consensus {
             && replica.get_leader(&self.environment).is_none()
             && let Some(reason) = find_abandonment_reason(
                 &self.environment.options.name,
-                self.raft_id,
+                self.joiner.get_raft_id(),
                 &replica.node.summarize_log(),
                 &self.reports,
                 &self.environment.membership,
@@ -525,11 +504,10 @@ impl Consensus {
             options,
             membership,
             now,
-            unix_time,
             ..
         } = &self.environment;
         let own_report = self.make_report(host, self.can_consent(&options.name));
-        self.stored_epoch = own_report.stored_position.epoch;
+        self.joiner.stored_epoch = own_report.stored_position.epoch;
         self.blocker = find_blocker(&options.name, &own_report, &self.reports, membership);
         let Some(plan) = plan_group(&options.name, &own_report, &self.reports, membership) else {
             return Ok(());
@@ -541,11 +519,9 @@ impl Consensus {
             }
         }
         if missing_tips.is_empty() {
-            // The random milliseconds separate two rebuilds from one backup within a second.
-            let min_epoch = (unix_time * 1000)
-                .max(plan.known_epoch + 1)
-                .max(membership.min_epoch);
-            let epoch = min_epoch + self.random.random_range(0..1000);
+            let epoch = self
+                .joiner
+                .generate_epoch(&self.environment, plan.known_epoch);
             self.start_leader(epoch, plan.into_state(epoch));
         } else if *now >= self.probe_time {
             for (tip, from) in missing_tips {

@@ -10,6 +10,7 @@ mod bound;
 mod consensus;
 mod formation;
 mod interface;
+mod joiner;
 mod log;
 mod message;
 mod options;

@@ -10,6 +10,7 @@ use crate::{Membership, Time};
 #[derive(Debug)]
 pub(crate) struct Reports {
     nonce: u64,
+    min_probe_time: Time,
     by_name: BTreeMap<String, Report>,
 }
 
@@ -17,6 +18,7 @@ impl Reports {
     pub(crate) fn new(nonce: u64) -> Self {
         Self {
             nonce,
+            min_probe_time: Time::ZERO,
             by_name: BTreeMap::new(),
         }
     }
@@ -29,10 +31,17 @@ impl Reports {
     pub(crate) fn insert(&mut self, name: &str, report: Report) {
         let previous = self.by_name.get(name);
         if report.probe_nonce == self.nonce
+            && report.probe_time >= self.min_probe_time
             && previous.is_none_or(|previous| previous.probe_time < report.probe_time)
         {
             self.by_name.insert(name.to_owned(), report);
         }
+    }
+
+    /// Discards present and future answers to the probes up to `time`, which may predate the hub's new group.
+    pub(crate) fn ignore_probes_until(&mut self, time: Time) {
+        self.min_probe_time = time + Time::from_nanos(1);
+        self.by_name.clear();
     }
 
     /// Discards the answers to probes that were sent before `time`.

@@ -59,7 +59,7 @@ pub struct ConsensusStatus {
     pub commit_index: u64,
     /// The last entry of this hub's log.
     pub last_index: u64,
-    /// Whether the log has reached the lower bound of this start, so that another hub may be restarted (I12).
+    /// Whether the log has durably reached the lower bound of this start, so that another hub may be restarted (I12).
     pub has_reached_bound: bool,
     /// Whether too many voters have lost their logs or were revoked for a leader ever to be elected.
     pub needs_rebuild: bool,

@@ -13,6 +13,8 @@ pub(super) struct Batch {
     /// The library's number of the last `Ready` that the flush covers.
     pub(super) ready_number: u64,
     pub(super) messages: Vec<Message>,
+    /// Whether the flushed log reaches the hub's lower bound.
+    pub(super) reaches_bound: bool,
 }
 
 /// The running flush and the next one. All changes that arrive during a flush share the next fsync.
@@ -47,7 +49,8 @@ impl FlushQueue {
         let Some(held) = next.or(self.running.as_mut()) else {
             return Some(batch);
         };
-        held.ready_number = batch.ready_number;
+        held.ready_number = held.ready_number.max(batch.ready_number);
+        held.reaches_bound |= batch.reaches_bound;
         held.messages.extend(batch.messages);
         held.messages.truncate(MAX_HELD_MESSAGE_COUNT);
         None
@@ -67,10 +70,7 @@ impl FlushQueue {
             self.has_flushed = true;
             return Some(batch);
         }
-        if let Some((_, mut later)) = self.next.replace((LogChange::Everything, batch))
-            && let Some((_, retried)) = &self.next
-        {
-            later.ready_number = later.ready_number.max(retried.ready_number);
+        if let Some((_, later)) = self.next.replace((LogChange::Everything, batch)) {
             self.hold_batch(later);
         }
         None

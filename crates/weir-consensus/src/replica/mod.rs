@@ -65,6 +65,8 @@ pub(crate) struct Replica {
     flushes: FlushQueue,
     /// Whether the host has been given all records. Afterwards it gets only those that change.
     is_published: bool,
+    /// Whether the log file, and not only the log in memory, reaches the lower bound.
+    is_bound_durable: bool,
     /// When a configuration was last applied. An earlier report may name a Raft id that has since been replaced.
     pub(crate) configuration_time: Time,
     flush_time: Time,
@@ -82,6 +84,7 @@ impl Replica {
             delayed: DelayQueue::default(),
             flushes: FlushQueue::new(),
             is_published: false,
+            is_bound_durable: false,
             configuration_time: now,
             flush_time: now,
             flushed_commit_index: 0,
@@ -245,6 +248,13 @@ impl Replica {
             let ready = self.node.raw.ready();
             self.process_ready(environment, ready, outputs);
         }
+        if !self.is_bound_durable && self.node.get_bound() == BoundState::Reached {
+            let batch = Batch {
+                reaches_bound: true,
+                ..Batch::default()
+            };
+            self.is_bound_durable = self.flushes.hold_batch(batch).is_some();
+        }
         let retained_count = environment.options.tuning.compaction_entry_count;
         self.node.raw.mut_store().compact_entries(retained_count);
         self.update_leader(environment.now, outputs);
@@ -297,6 +307,7 @@ impl Replica {
         let batch = Batch {
             ready_number: ready.number(),
             messages: held_messages,
+            reaches_bound: false,
         };
         let committed_entries = ready.take_committed_entries();
         self.node.raw.advance_append_async(ready);
@@ -425,6 +436,7 @@ impl Replica {
         batch: Batch,
         outputs: &mut Vec<Output>,
     ) {
+        self.is_bound_durable |= batch.reaches_bound;
         self.node.raw.on_persist_ready(batch.ready_number);
         self.send_messages(environment, batch.messages, outputs);
     }
@@ -511,7 +523,7 @@ impl Replica {
                 || !self.node.list_pending_configurations().is_empty(),
             commit_index: self.node.raw.raft.raft_log.committed,
             last_index: summary.last_position.index,
-            has_reached_bound: self.node.get_bound() == BoundState::Reached,
+            has_reached_bound: self.is_bound_durable,
             needs_rebuild: leader.is_none()
                 && has_lost_majority
                 && !two_voters::can_replace_alone(&self.node),

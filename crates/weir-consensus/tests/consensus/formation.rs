@@ -5,6 +5,25 @@ use weir_protocol::BranchState;
 
 use crate::cluster::{Cluster, Packet, TICK};
 
+/// Runs the coordinator `a` until it has formed a group, of which no other hub knows yet.
+fn collect_consents(cluster: &mut Cluster) {
+    for _ in 0..5 {
+        cluster.advance_clock('a', TICK);
+        cluster.deliver_matching(Packet::is_about_bounds);
+    }
+}
+
+#[test]
+fn test_founding_voter_that_restarts_before_it_has_the_log_still_votes() {
+    let mut cluster = Cluster::start_hubs("abc", 0);
+    collect_consents(&mut cluster);
+    cluster.assert_progress("ab");
+    cluster.network.clear();
+    cluster.restart_hub('c');
+    cluster.wipe_hub('a');
+    cluster.assert_progress("abc");
+}
+
 #[test]
 fn test_first_group_forms_only_once_every_member_has_reported() {
     let mut cluster = Cluster::start_hubs("abcdefg", 0);
@@ -27,8 +46,7 @@ fn test_group_forms_whichever_hubs_restart_before_its_first_commit() {
     ] {
         for undelivered_kind in [MessageKind::Append, MessageKind::Snapshot] {
             let mut cluster = Cluster::start_hubs(names, 0);
-            cluster.deliver_matching(Packet::is_about_bounds);
-            cluster.advance_clock('a', TICK);
+            collect_consents(&mut cluster);
             cluster.deliver_matching(|packet| packet.kind != undelivered_kind);
             assert_eq!(cluster.get_status('a').role, Role::Leader);
             cluster.network.clear();

@@ -285,3 +285,21 @@ fn test_rollback_of_all_voters_is_detected_from_a_stored_tip() {
     cluster.wait_for_leader("ab");
     assert_eq!(cluster.get_tip('a'), record.unwrap().get_tip());
 }
+
+#[test]
+fn test_bound_counts_as_reached_only_once_it_is_durable() {
+    let mut cluster = Cluster::form_group("abc", 0);
+    let image = cluster.copy_disk('c');
+    cluster.assert_progress("abc");
+    cluster.restore_hub('c', &image);
+    cluster.get_hub('c').holds_flushes = true;
+    cluster.run_ticks("abc", 10);
+    assert_eq!(
+        cluster.get_status('c').last_index,
+        cluster.get_status('a').last_index
+    );
+    assert!(!cluster.get_status('c').has_reached_bound);
+    cluster.get_hub('c').holds_flushes = false;
+    cluster.finish_flush('c');
+    assert!(cluster.get_status('c').has_reached_bound);
+}

@@ -1,0 +1,179 @@
+//! A hub's Raft id, and what it does while it has no log: consenting to a new group, or forming one.
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::formation::make_consent;
+use crate::log::{Log, LogChange, LogWriter};
+use crate::message::{Consent, LogSummary, Report};
+use crate::replica::{BoundState, Environment};
+use crate::reports::Reports;
+use crate::state::{RaftId, ReplicatedState};
+use crate::{Host, Output};
+
+/// The epoch of a log that holds nothing but a Raft id.
+pub(crate) const NO_EPOCH: u64 = 0;
+
+/// The origin and durability of the Raft id.
+#[derive(Clone, Copy, PartialEq)]
+enum IdState {
+    /// This start made it, so it has lost no vote or entry, and needs no bound.
+    New,
+    /// It is new, and must be stored before the hub consents to a first group. A crash would otherwise lose a voter.
+    Unstored,
+    /// The running flush stores it.
+    Storing,
+    /// An earlier start stored it, and may have voted with it.
+    Loaded,
+}
+
+pub(crate) struct Joiner {
+    random: ChaCha8Rng,
+    raft_id: RaftId,
+    id_state: IdState,
+    /// What the hub keeps of the last group that it abandoned.
+    abandoned: Consent,
+    /// Whether the hub's store was restored from a backup, and it has not left an established group since.
+    pub(crate) is_restored: bool,
+    /// The newest epoch of a record in the hub's store, as of its last poll without a log.
+    pub(crate) stored_epoch: u64,
+    /// The nonce of the coordinator to which the hub last consented.
+    coordinator_nonce: Option<u64>,
+}
+
+impl Joiner {
+    pub(crate) fn new(seed: u64) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        Self {
+            raft_id: random.random_range(1..=RaftId::MAX),
+            random,
+            id_state: IdState::New,
+            abandoned: Consent::default(),
+            is_restored: false,
+            stored_epoch: NO_EPOCH,
+            coordinator_nonce: None,
+        }
+    }
+
+    pub(crate) fn get_raft_id(&self) -> RaftId {
+        self.raft_id
+    }
+
+    pub(crate) fn get_known_epoch(&self) -> u64 {
+        self.stored_epoch.max(self.abandoned.abandoned_epoch)
+    }
+
+    /// Returns the state in which the hub starts to take part in a group.
+    pub(crate) fn get_initial_bound(&self) -> BoundState {
+        if self.id_state == IdState::Loaded {
+            BoundState::Unknown
+        } else {
+            BoundState::Reached
+        }
+    }
+
+    pub(crate) fn load_id(&mut self, raft_id: RaftId) {
+        self.raft_id = raft_id;
+        self.id_state = IdState::Loaded;
+    }
+
+    pub(crate) fn generate_nonce(&mut self) -> u64 {
+        self.random.random()
+    }
+
+    /// Returns an epoch above `known_epoch`. Its random milliseconds separate two rebuilds within a second.
+    pub(crate) fn generate_epoch(&mut self, environment: &Environment, known_epoch: u64) -> u64 {
+        let min_epoch = environment.membership.min_epoch.max(known_epoch + 1);
+        min_epoch.max(environment.unix_time * 1000) + self.random.random_range(0..1000)
+    }
+
+    fn renew_id(&mut self, reports: &mut Reports) {
+        self.raft_id = self.random.random_range(1..=RaftId::MAX);
+        self.id_state = IdState::New;
+        *reports = Reports::new(self.generate_nonce());
+    }
+
+    pub(crate) fn abandon_log(&mut self, log: &Log, is_established: bool, reports: &mut Reports) {
+        self.abandoned = make_consent(log);
+        self.is_restored &= !is_established;
+        self.renew_id(reports);
+    }
+
+    /// Takes a Raft id for the coordinator whose probes have `nonce`, and returns whether it is ready.
+    pub(crate) fn prepare_consent(
+        &mut self,
+        environment: &Environment,
+        reports: &mut Reports,
+        nonce: u64,
+    ) -> bool {
+        if self.coordinator_nonce != Some(nonce) {
+            // A loaded id may be that of a voter, in a group that a silent hub knows.
+            let is_silent =
+                |peer: &String| *peer != environment.options.name && reports.get(peer).is_none();
+            if self.id_state == IdState::Loaded
+                && environment.membership.list_peers().any(is_silent)
+            {
+                return false;
+            }
+            self.coordinator_nonce = Some(nonce);
+            self.renew_id(reports);
+            // The file of an abandoned log or of a restore must stay until the group has formed.
+            if self.abandoned.abandoned_epoch == NO_EPOCH && !self.is_restored {
+                self.id_state = IdState::Unstored;
+            }
+        }
+        self.id_state == IdState::New
+    }
+
+    pub(crate) fn make_report(
+        &self,
+        host: &dyn Host,
+        log: Option<LogSummary>,
+        has_consent: bool,
+    ) -> Report {
+        let records = host.list_stored_records();
+        let positions = records.iter().map(|record| record.position);
+        let mut report = Report {
+            raft_id: self.raft_id,
+            stored_position: positions.max().unwrap_or_default(),
+            is_restored: self.is_restored && log.is_none(),
+            log,
+            ..Report::default()
+        };
+        if has_consent {
+            let mut consent = self.abandoned.clone();
+            consent.records.extend(records);
+            report.consent = Some(consent);
+        }
+        report
+    }
+
+    pub(crate) fn start_flush(
+        &mut self,
+        environment: &Environment,
+        writer: &mut LogWriter,
+        outputs: &mut Vec<Output>,
+    ) {
+        if self.id_state == IdState::Unstored && writer.can_start_flush(environment.now) {
+            self.id_state = IdState::Storing;
+            let log = Log::new(NO_EPOCH, self.raft_id, ReplicatedState::default());
+            let Environment { now, options, .. } = environment;
+            outputs.push(Output::Flush(writer.start_flush(
+                *now,
+                options,
+                &log,
+                LogChange::Everything,
+            )));
+        }
+    }
+
+    pub(crate) fn finish_flush(&mut self, is_durable: bool) {
+        if self.id_state == IdState::Storing {
+            self.id_state = if is_durable {
+                IdState::New
+            } else {
+                IdState::Unstored
+            };
+        }
+    }
+}
