@@ -96,10 +96,8 @@ impl CommitText {
                 entries.flatten().copied().collect(),
             );
         }
-        let (author, time_microseconds) = (
-            decode_text(author.trim(), MAX_AUTHOR_BYTES),
-            self.get_time_microseconds(),
-        );
+        let author = decode_text(author.trim(), MAX_AUTHOR_BYTES);
+        let time_microseconds = self.get_time_microseconds();
         ManifestHeader {
             author,
             time_microseconds,
@@ -175,7 +173,10 @@ pub(crate) fn parse_identity_time(identity: &[u8]) -> Option<u64> {
         .all(|text| text.find_byteset(b"<>\0").is_none())
         && is_number(seconds)
         && is_zone;
-    seconds.to_str().ok().filter(|_| is_valid)?.parse().ok()
+    if !is_valid {
+        return None;
+    }
+    seconds.to_str().ok()?.parse().ok()
 }
 
 /// Returns a git identity for a weir author, which is `NAME <EMAIL>` or any other text.

@@ -41,7 +41,8 @@ impl ExistingCommits {
     }
 
     fn load(bridge: &Bridge<'_>, is_candidate_time: impl Fn(i64) -> bool) -> Result<Self> {
-        let (mut ids, mut ordinal) = (Vec::new(), 0);
+        let mut ids = Vec::new();
+        let mut ordinal = 0;
         while let page @ [.., last] = &bridge.store.list_timeline_after(ordinal, PAGE_SIZE)?[..] {
             ids.extend(
                 page.iter()

@@ -74,7 +74,8 @@ pub(crate) fn restore_tree(
     extension: &[u8],
     regular_id: &str,
 ) -> Result<Option<String>> {
-    let (mut reader, mut root_id) = (Reader::new(extension), None);
+    let mut reader = Reader::new(extension);
+    let mut root_id = None;
     while let Ok(object) = reader.read_bytes("tree object", MAX_EXTENSION_VALUE_BYTES) {
         let id = repository.run(
             &["hash-object", "-w", "-t", "tree", "--literally", "--stdin"],

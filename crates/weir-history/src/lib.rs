@@ -18,6 +18,8 @@
 //! # Ok::<(), weir_history::HistoryError>(())
 //! ```
 
+#![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
+
 mod baseline;
 mod content;
 mod error;

@@ -30,12 +30,12 @@ pub(crate) struct Lines<'a> {
 }
 
 impl<'a> Lines<'a> {
-    pub fn count_lines(&self) -> usize {
+    pub(crate) fn count_lines(&self) -> usize {
         self.tokens.len()
     }
 
     /// Returns the bytes of the lines in `range`.
-    pub fn get_text(&self, range: Range<usize>) -> &'a [u8] {
+    pub(crate) fn get_text(&self, range: Range<usize>) -> &'a [u8] {
         &self.text[self.offsets[range.start]..self.offsets[range.end]]
     }
 }
@@ -49,7 +49,7 @@ pub(crate) struct LineComparer<'a> {
 }
 
 impl<'a> LineComparer<'a> {
-    pub fn new(text: &'a [u8]) -> Self {
+    pub(crate) fn new(text: &'a [u8]) -> Self {
         let mut offsets = Vec::with_capacity(memchr::memchr_iter(b'\n', text).count() + 2);
         offsets.push(0);
         offsets.extend(memchr::memchr_iter(b'\n', text).map(|offset| offset + 1));
@@ -77,7 +77,7 @@ impl<'a> LineComparer<'a> {
 
     /// Returns the lines of `text`, and its diff from the base. That is the histogram diff, which `git merge` also
     /// uses, unless it would take quadratic time.
-    pub fn compare_text(&mut self, text: &'a [u8]) -> (Lines<'a>, Vec<Hunk>) {
+    pub(crate) fn compare_text(&mut self, text: &'a [u8]) -> (Lines<'a>, Vec<Hunk>) {
         let lines = self.split_text(text);
         let scan_count = lines.run_count * lines.count_lines().max(self.base.count_lines());
         let token_count = self.interner.num_tokens();
@@ -104,7 +104,8 @@ impl<'a> LineComparer<'a> {
         };
         lines.offsets.push(0);
         // The line of the base that probably comes next.
-        let (mut offset, mut base_index) = (0, 0);
+        let mut offset = 0;
+        let mut base_index = 0;
         while offset < text.len() {
             let base_offset = base.offsets[base_index];
             let run_end =

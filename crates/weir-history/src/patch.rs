@@ -54,10 +54,8 @@ pub fn write_patch(
     if old.map(|file| file.content) == new.map(|file| file.content) {
         return Ok(());
     }
-    let (old, new) = (
-        old.map(read_content).transpose()?,
-        new.map(read_content).transpose()?,
-    );
+    let old = old.map(read_content).transpose()?;
+    let new = new.map(read_content).transpose()?;
     let contents = [old.as_deref(), new.as_deref()];
     if contents.into_iter().flatten().any(is_binary) {
         write_binary_patch(contents, output)?;
@@ -111,7 +109,8 @@ fn write_hunks(contents: [&[u8]; 2], output: &mut dyn Write) -> io::Result<()> {
     for group in
         hunks.chunk_by(|first, second| second.old.start - first.old.end <= 2 * CONTEXT_LINE_COUNT)
     {
-        let (first, last) = (&group[0], &group[group.len() - 1]);
+        let first = &group[0];
+        let last = &group[group.len() - 1];
         let leading_count = first.old.start.min(CONTEXT_LINE_COUNT);
         let trailing_count = (old.len() - last.old.end).min(CONTEXT_LINE_COUNT);
         let old_range = first.old.start - leading_count..last.old.end + trailing_count;
@@ -143,15 +142,14 @@ fn format_range(range: &Range<usize>) -> String {
 }
 
 fn write_lines(marker: u8, lines: &[&[u8]], output: &mut dyn Write) -> io::Result<()> {
-    lines.iter().try_for_each(|line| {
+    for line in lines {
         output.write_all(&[marker])?;
         output.write_all(line)?;
-        output.write_all(if line.ends_with(b"\n") {
-            b""
-        } else {
-            b"\n\\ No newline at end of file\n"
-        })
-    })
+        if !line.ends_with(b"\n") {
+            output.write_all(b"\n\\ No newline at end of file\n")?;
+        }
+    }
+    Ok(())
 }
 
 /// Writes the new content and, for `git apply --reverse`, the old. git requires the full blob ids with them.

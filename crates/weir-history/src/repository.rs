@@ -7,11 +7,13 @@ use crate::Result;
 /// A visible manifest's position in the history graph.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GraphNode {
+    /// In the order of the header.
     pub parents: Vec<Id>,
     /// Greater than every ancestor's generation if `has_complete_history`; otherwise only a hint.
     pub generation: u64,
     /// Whether every ancestor became visible before this manifest. It can be false only on a scoped leaf.
     pub has_complete_history: bool,
+    /// The header's time.
     pub time_microseconds: i64,
 }
 

@@ -25,7 +25,8 @@ impl ExportPlan {
         refs: &[ExportedRef],
         find_existing: impl Fn(&Manifest) -> Option<String>,
     ) -> Result<Self> {
-        let (mut plan, mut seen_ids) = (Self::default(), HashSet::new());
+        let mut plan = Self::default();
+        let mut seen_ids = HashSet::new();
         let mut stack: Vec<(Id, Option<Vec<Id>>)> = refs
             .iter()
             .rev()

@@ -40,7 +40,8 @@ pub(super) fn build_manifests(
         warnings: &mut stream.warnings,
     };
     for (commit, branch) in commits.into_iter().zip(branches) {
-        let (line_number, git_id) = (commit.line_number, commit.git_id.clone());
+        let line_number = commit.line_number;
+        let git_id = commit.git_id.clone();
         builder
             .add_commit(commit, branch)
             .map_err(|error| match (error, git_id) {
@@ -71,7 +72,8 @@ struct Builder<'a> {
 
 impl Builder<'_> {
     fn add_commit(&mut self, commit: Commit, branch: &str) -> Result<()> {
-        let (mut parents, mut parent_snapshots) = (Vec::new(), Vec::new());
+        let mut parents = Vec::new();
+        let mut parent_snapshots = Vec::new();
         for &revision in &commit.parents {
             let (id, snapshot) = match revision {
                 Revision::Parsed(index) => (self.built.ids[index], self.snapshots[index].clone()),

@@ -113,10 +113,8 @@ impl<'a> Parser<'a> {
                 (b"tag", _) => self.parse_tag(&decode_ref_name(argument))?,
                 (b"reset", _) => self.parse_reset(decode_ref_name(argument))?,
                 (b"alias", _) => {
-                    let (mark, target) = (
-                        self.parse_optional_mark()?,
-                        self.reader.read_required("to ")?,
-                    );
+                    let mark = self.parse_optional_mark()?;
+                    let target = self.reader.read_required("to ")?;
                     let object = self.resolve_object(&target)?;
                     self.marks.extend(mark.map(|mark| (mark, object)));
                 }
@@ -218,7 +216,8 @@ impl<'a> Parser<'a> {
                 .collect::<Option<_>>();
             let parents = parents
                 .ok_or_else(|| GitError::at_line(line_number, "a parent is not a commit"))?;
-            let (git_id, ref_name) = (self.current_git_id.clone(), ref_name.clone());
+            let git_id = self.current_git_id.clone();
+            let ref_name = ref_name.clone();
             self.stream.commits.push(Commit {
                 line_number,
                 git_id,
@@ -352,10 +351,8 @@ impl<'a> Parser<'a> {
         let [mode, source, path] = text.splitn_str(3, " ").collect::<Vec<_>>()[..] else {
             return Err(self.reader.make_error("expected `M MODE DATA PATH`"));
         };
-        let (mode, path) = (
-            self.check_syntax(parse_mode(mode))?,
-            self.check_syntax(parse_path(path))?,
-        );
+        let mode = self.check_syntax(parse_mode(mode))?;
+        let path = self.check_syntax(parse_path(path))?;
         validate_path(&path).map_err(|error| self.reader.make_error(error))?;
         let content = match (
             mode,

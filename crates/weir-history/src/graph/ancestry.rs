@@ -46,7 +46,7 @@ struct Vertex {
 }
 
 impl<'a> Ancestry<'a> {
-    pub fn new(history: &'a History) -> Self {
+    pub(crate) fn new(history: &'a History) -> Self {
         Self {
             history,
             indexes: HashMap::default(),
@@ -57,7 +57,7 @@ impl<'a> Ancestry<'a> {
     /// Returns those of `heads` that are not ancestors of another, sorted.
     ///
     /// On a scoped leaf it may keep a head whose descent passes through absent history.
-    pub fn find_independent_heads(&mut self, heads: &[Id]) -> Result<Vec<Id>> {
+    pub(crate) fn find_independent_heads(&mut self, heads: &[Id]) -> Result<Vec<Id>> {
         if let &[first, second] = heads
             && first != second
             && let Some(bases) = self.history.known_merge_bases().get([first, second])
@@ -141,7 +141,7 @@ impl<'a> Ancestry<'a> {
     }
 
     /// Returns the best common ancestors of two sets of heads, sorted. No head may be an ancestor of another.
-    pub fn find_merge_bases(&mut self, left: &[Id], right: &[Id]) -> Result<Vec<Id>> {
+    pub(crate) fn find_merge_bases(&mut self, left: &[Id], right: &[Id]) -> Result<Vec<Id>> {
         if let (&[left], &[right]) = (left, right)
             && let Some(bases) = self.history.known_merge_bases().get([left, right])
         {

@@ -12,8 +12,11 @@ use super::overlay::{Overlay, OverlayEntry};
 /// A path whose file differs between two trees. `None` means that there is no file.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Change {
+    /// The path of the file.
     pub path: Vec<u8>,
+    /// The file in the old tree.
     pub old: Option<FileState>,
+    /// The file in the new tree.
     pub new: Option<FileState>,
 }
 

@@ -90,7 +90,7 @@ impl Layer {
 pub(super) struct PathKeys(SmallVec<[u64; 16]>);
 
 impl PathKeys {
-    pub fn new(path: &[u8]) -> Self {
+    pub(super) fn new(path: &[u8]) -> Self {
         let mut keys = SmallVec::new();
         keys.extend(hash_prefixes(path).map(|(_, key)| key));
         keys.extend(keys.last().copied().map(to_directory_key));

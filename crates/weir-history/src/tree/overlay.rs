@@ -50,7 +50,7 @@ impl<'a> Cursor<'a> {
 }
 
 impl<'a> Overlay<'a> {
-    pub fn new(layers: &'a [Layer], start_path: &[u8]) -> Self {
+    pub(crate) fn new(layers: &'a [Layer], start_path: &[u8]) -> Self {
         let cursors = (0..layers.len())
             .filter_map(|index| {
                 Cursor::open(layers, index, layers[index].find_lower_bound(start_path))

@@ -98,7 +98,9 @@ impl Signature {
 
     /// Returns the shared part of the larger signature. The result is less than [`EQUAL_SIMILARITY`].
     pub(super) fn compute_similarity(&self, other: &Self) -> u32 {
-        let (mut index, mut other_index, mut shared_length) = (0, 0, 0);
+        let mut index = 0;
+        let mut other_index = 0;
+        let mut shared_length = 0;
         while let (Some(span), Some(other_span)) =
             (self.spans.get(index), other.spans.get(other_index))
         {
