@@ -39,6 +39,7 @@ segment, 4,096 positions later, so that a frame that becomes readable again cann
 
 After a frame was lost in both files, a leaf listed a part of its history with exit status 0. The store reported the loss, and only hubs acted on it. A leaf now notes it,
 and is `recovering` until it has pulled. Refusing queries would have been enough for P3, but without a daemon no retry would ever succeed, so the command connects and waits.
+That pull first had the request id `u64::MAX`. The state machine's tests passed and real leaves failed: their driver gives its last flush that id, so each exit ended the recovery.
 
 ## Acknowledgements that were no longer true
 

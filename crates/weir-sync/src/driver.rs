@@ -77,6 +77,7 @@ pub enum Input {
     /// An [`Action::RunJob`] finished.
     JobFinished(JobOutput),
     /// A request from this process. It gets one [`Action::Reply`], unless it is cancelled. It has no timeout.
+    /// The id 2^63 is reserved for a leaf's own request.
     Request { request_id: u64, request: Request },
     /// The caller of a request stopped waiting. A write or push may still take effect.
     CancelRequest { request_id: u64 },

@@ -71,6 +71,11 @@ impl Store {
         })
     }
 
+    /// Whether the artifact is among [`Store::list_damaged`]. It reads only memory.
+    pub fn is_damaged(&self, reference: Reference) -> bool {
+        self.shared.damaged.read().contains(&reference)
+    }
+
     /// Returns up to `limit` artifacts that need a whole record from a peer, in order, from after `after`.
     pub fn list_damaged(&self, after: Option<Reference>, limit: usize) -> Vec<Reference> {
         let start = after.map_or(Bound::Unbounded, Bound::Excluded);

@@ -8,8 +8,8 @@ use crate::{Action, Time};
 const METADATA_KEY: &str = "leaf recovery";
 const COMPLETE: &[u8] = b"complete";
 const INCOMPLETE: &[u8] = b"incomplete";
-/// The id of the leaf's own pull. Drivers count their requests upwards, and never reach it.
-const PULL_REQUEST_ID: u64 = u64::MAX;
+/// The id of the leaf's own pull, which [`crate::Input::Request`] reserves.
+const PULL_REQUEST_ID: u64 = 1 << 63;
 
 #[derive(PartialEq, Eq)]
 pub(super) enum LossRecovery {

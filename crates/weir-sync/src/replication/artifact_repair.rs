@@ -44,6 +44,11 @@ impl ArtifactRepair {
         replica: &mut Replica,
         overdue_bases: Vec<Reference>,
     ) -> Option<(&[Reference], usize)> {
+        // A missing segment damages hundreds of pages, so each follows the repair of the one before.
+        let is_repaired = |&reference| !replica.store.is_damaged(reference);
+        if self.damage_cursor.is_some() && self.references.iter().all(is_repaired) {
+            self.restart(replica.now);
+        }
         let damaged = replica.store.list_damaged(self.damage_cursor, PAGE_SIZE);
         let damage_cursor = damaged.get(PAGE_SIZE - 1).copied();
         let is_paging = self.damage_cursor.is_some() || damage_cursor.is_some();

@@ -307,3 +307,24 @@ fn a_hub_restarts_before_it_recovers_a_batch_of_its_current_stream() {
         Ok(Presence::Durable)
     );
 }
+
+#[test]
+fn a_hub_without_its_log_files_recovers_until_it_holds_their_artifacts_again() {
+    let mut cluster = Cluster::start(2);
+    let blobs: Vec<_> = (0..10_000).map(|seed| make_blob(seed, 50)).collect();
+    cluster.push_to_hub("hub-a", &blobs).unwrap();
+    let disk = damage_hub(&mut cluster, "hub-a", &[], &[]);
+    for name in disk
+        .list()
+        .unwrap()
+        .iter()
+        .filter(|name| name.starts_with('0') && name.ends_with(".log"))
+    {
+        disk.remove(name).unwrap();
+    }
+    cluster.start_hub("hub-a");
+    let start_time = cluster.network.now;
+    cluster.wait_until_recovered("hub-a");
+    assert_eq!(verify_log(&disk).unwrap().violations, [""; 0]);
+    assert!(cluster.network.now - start_time < seconds(5.0));
+}

@@ -146,3 +146,104 @@ fn a_running_hub_repairs_the_damage_that_verify_reports() {
         verify().exit_status == Some(0)
     });
 }
+
+#[test]
+fn a_leaf_that_lost_a_frame_lists_its_whole_history_or_fails() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    let mut ids = Vec::new();
+    for seed in ["first", "second", "third"] {
+        ids.push(cluster.push_check_in("hub-1", seed).id);
+        agent.run_json(&["pull"]);
+    }
+    let expected_count = agent.run_json(&["status"])["visible_count"].clone();
+    damage_stored_blob(&agent.directory.join(".weir/store"), &ids[1].0, flip_bit);
+    cluster.stop();
+    assert_eq!(
+        agent
+            .try_json(&["log", "--all", "--timeout", "1"])
+            .exit_status,
+        Some(4)
+    );
+    cluster.restart();
+    assert_eq!(
+        agent.run_json(&["log", "--all"])["manifests"]
+            .as_array()
+            .unwrap()
+            .len(),
+        expected_count
+    );
+}
+
+#[test]
+fn a_damaged_unpushed_file_blocks_no_other_commit_and_a_commit_of_its_content_repairs_it() {
+    for size in [4096, 5 << 20] {
+        let cluster = Cluster::start(2);
+        let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+        agent.write_file("base", "base");
+        let base_id = agent.commit_and_push("Start");
+        let content = generate_bytes("content", size);
+        agent.write_file("data", &content);
+        agent.run_json(&["checkout", "--new-branch", "damaged"]);
+        agent.run_json(&["commit", "-m", "Add data"]);
+        damage_stored_blob(
+            &agent.directory.join(".weir/store"),
+            &content[2000..2032],
+            flip_bit,
+        );
+
+        agent.run_json(&["checkout", "--force", &base_id]);
+        agent.write_file("unrelated", "unrelated");
+        agent.run_json(&["commit", "-m", "Unrelated", "--branch", "task", "--push"]);
+        agent.run_json(&["land"]);
+        agent
+            .try_json(&["push"])
+            .expect_error(1, "verification_failed");
+        agent.write_file("copy", &content);
+        agent.commit_and_push("Add the content again");
+        agent.run_json(&["push"]);
+    }
+}
+
+#[test]
+fn a_hub_that_starts_on_a_full_disk_says_so_and_serves_what_it_holds_by_id() {
+    let cluster = Cluster::start(3);
+    if !can_create_namespaces(&cluster) {
+        return;
+    }
+    let held = cluster.push_check_in("hub-1", "held");
+    cluster.assert_converged(&cluster.list_hub_names(), std::slice::from_ref(&held));
+    cluster.kill_hub("hub-1");
+    let large_blob = weir_format::Record::from_content(
+        weir_format::Kind::Blob,
+        generate_bytes("large", 1 << 20),
+    );
+    cluster.push("hub-2", &[large_blob.unwrap()], false);
+    let script = "mkdir full && mount -t tmpfs -o size=20m tmpfs full && cp -r cluster/hub-1.data/* full && mkdir full/other &&
+        ! cat /dev/zero > full/other/filler && exec \"$0\" hub --config cluster/hub-1.toml --data-directory full";
+    let mut command = Command::new("unshare");
+    command
+        .args(["-rm", "sh", "-c", script, env!("CARGO_BIN_EXE_weir")])
+        .current_dir(cluster.get_root());
+    let _hub = crate::support::hubs::ChildProcess::spawn(&mut command);
+    crate::support::wait_until("the hub reports its full disk", || {
+        cluster
+            .run_cluster_command(&["status"])
+            .get_text()
+            .contains("its disk is full")
+    });
+
+    let api = crate::http::Api::connect(&cluster, "hub-1");
+    let (path, content) = &held.files[0];
+    assert_eq!(
+        api.get(&format!("/v1/manifests/{}/files/{path}", held.id))
+            .expect_bytes(),
+        *content
+    );
+    for target in [
+        format!("/v1/manifests/{}", "0".repeat(64)),
+        "/v1/timeline".to_owned(),
+    ] {
+        api.get(&target).expect_error(503, "recovering");
+    }
+}

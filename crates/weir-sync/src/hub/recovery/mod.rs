@@ -260,9 +260,10 @@ impl Recovery {
         }
     }
 
-    /// Whether a deferred manifest is unreadable and may yet be repaired. It may have been visible before the start.
+    /// Whether part of the log is missing, or a deferred manifest is unreadable, and may yet be repaired. That manifest
+    /// may have been visible before the start.
     fn is_waiting_for_repair(&self, replica: &Replica, peers: &Peers) -> bool {
-        replica.storage.has_unreadable_deferral()
+        (replica.store.has_missing_data() || replica.storage.has_unreadable_deferral())
             && !peers.has_asked_every_member(replica, self.start_time)
     }
 
@@ -348,8 +349,10 @@ impl Recovery {
     pub fn describe_wait(&self, replica: &Replica, peers: &Peers) -> String {
         let names = self.list_awaited_peers(replica, peers).join(", ");
         let backlog = peers.count_backlog(replica);
-        if names.is_empty() && self.is_waiting_for_repair(replica, peers) {
-            "a manifest is damaged, and is being fetched from a peer. If a hub is permanently lost, \
+        if replica.storage.get_fault() == Some(crate::NodeState::DiskFull) {
+            "its disk is full, so it cannot catch up with its peers. Free space in its data directory".to_owned()
+        } else if names.is_empty() && self.is_waiting_for_repair(replica, peers) {
+            "stored data is damaged, and is being fetched from a peer. If a hub is permanently lost, \
              run `weir cluster remove-hub`".to_owned()
         } else if names.is_empty() && self.lost_frames != LostFrames::Resolved {
             "it is searching its log for artifacts whose batches are lost".to_owned()
