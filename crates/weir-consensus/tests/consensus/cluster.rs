@@ -102,6 +102,8 @@ pub struct Cluster {
     pub sent_kinds: Vec<MessageKind>,
     /// A hash of all messages so far.
     pub digest: crc32fast::Hasher,
+    /// The setting of the hubs that start from now on.
+    pub compaction_entry_count: usize,
     membership: Membership,
     /// The start that led each epoch and term.
     leaders: BTreeMap<(u64, u64), u64>,
@@ -124,6 +126,7 @@ impl Cluster {
             read_results: BTreeMap::new(),
             sent_kinds: Vec::new(),
             digest: crc32fast::Hasher::new(),
+            compaction_entry_count: 8,
             membership: Membership::default(),
             leaders: BTreeMap::new(),
             parents: BTreeMap::new(),
@@ -205,7 +208,7 @@ impl Cluster {
             seed: start_seed,
             tuning: Tuning {
                 voter_timeout: Duration::from_secs(3),
-                compaction_entry_count: 8,
+                compaction_entry_count: self.compaction_entry_count,
                 log_file_bytes: 2048,
                 ..Tuning::default()
             },

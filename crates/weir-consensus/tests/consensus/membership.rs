@@ -5,10 +5,11 @@ use weir_consensus::{MessageKind, Role};
 use crate::cluster::{Cluster, TICK};
 
 /// Runs the leader `a` until it has proposed a configuration, whose appends are still in flight.
-fn propose_promotion(cluster: &mut Cluster) {
+fn propose_configuration(cluster: &mut Cluster) {
+    let last_index = cluster.get_status('a').last_index;
     for _ in 0..100 {
         cluster.advance_clock('a', TICK);
-        if cluster.get_status('a').is_reconfiguring {
+        if cluster.get_status('a').last_index > last_index {
             return;
         }
         cluster.deliver_matching(|_| true);
@@ -145,7 +146,7 @@ fn test_one_of_two_voters_with_an_unapplied_promotion_does_not_continue_alone() 
     let mut cluster = Cluster::form_group("ab", 0);
     cluster.add_hub('c');
     cluster.run_until("abc", |cluster| cluster.get_status('c').learners == ["c"]);
-    propose_promotion(&mut cluster);
+    propose_configuration(&mut cluster);
     cluster.deliver_matching(|packet| packet.kind == MessageKind::Append);
     cluster.deliver_matching(|packet| packet.to != 'b');
     let status = cluster.get_status('b');
@@ -168,7 +169,7 @@ fn lose_promotion_on_all_voters() -> Cluster {
     cluster.assert_progress("abcd");
     cluster.get_hub('d').consensus.set_serving(true);
     let image = cluster.copy_disk('a');
-    propose_promotion(&mut cluster);
+    propose_configuration(&mut cluster);
     cluster.deliver_within("ad");
     cluster.network.clear();
     cluster.restore_hub('a', &image);
@@ -198,4 +199,17 @@ fn test_learner_is_not_elected_by_a_mere_majority() {
         cluster.deliver_within("bcd");
     }
     assert_eq!(cluster.get_status('d').role, Role::Learner);
+}
+
+#[test]
+fn test_restart_waits_for_a_removed_voter_until_another_configuration_commits() {
+    let mut cluster = Cluster::form_group("abc", 0);
+    cluster.remove_hub('c');
+    propose_configuration(&mut cluster);
+    cluster.deliver_matching(|packet| packet.from == 'a');
+    cluster.deliver_matching(|packet| packet.to == 'a');
+    assert_eq!(cluster.get_status('a').voters.concat(), "ab");
+    cluster.restart_hub('b');
+    cluster.deliver_within("ab");
+    assert_eq!(cluster.get_status('b').awaited_hubs, ["c"]);
 }

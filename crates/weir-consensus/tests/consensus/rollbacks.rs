@@ -10,6 +10,11 @@ fn start_campaign(cluster: &mut Cluster, name: char) {
         cluster.run_ticks(&member.to_string(), 80);
     }
     cluster.network.clear();
+    collect_pre_votes(cluster, name, &cluster.list_members());
+}
+
+/// Makes `name` a candidate with the pre-votes of `voters`.
+fn collect_pre_votes(cluster: &mut Cluster, name: char, voters: &str) {
     let has_requests = |cluster: &Cluster| {
         cluster
             .network
@@ -18,7 +23,9 @@ fn start_campaign(cluster: &mut Cluster, name: char) {
     };
     for _ in 0..100 {
         cluster.advance_clock(name, TICK);
-        cluster.deliver_matching(|packet| packet.kind != MessageKind::VoteRequest);
+        cluster.deliver_matching(|packet| {
+            packet.is_within(voters) && packet.kind != MessageKind::VoteRequest
+        });
         if has_requests(cluster) {
             return;
         }
@@ -40,6 +47,20 @@ fn test_rolled_back_voter_does_not_follow_a_deposed_leader() {
     assert_eq!(cluster.get_status('c').awaited_hubs, ["b"]);
     cluster.assert_progress("abc");
     assert!(!cluster.commits.values().any(|&id| id == tip));
+}
+
+#[test]
+fn test_rolled_back_voter_with_a_bound_rejects_a_deposed_leader() {
+    let mut cluster = Cluster::form_group("abc", 0);
+    let image = cluster.copy_disk('c');
+    cluster.assert_progress("bc");
+    cluster.network.clear();
+    cluster.restore_hub('c', &image);
+    cluster.deliver_matching(Packet::is_about_bounds);
+    let tip = cluster.propose_tip('a');
+    cluster.run_ticks("ac", 5);
+    assert_ne!(cluster.get_tip('a'), Some(tip));
+    assert_eq!(cluster.get_status('a').role, Role::Follower);
 }
 
 #[test]
@@ -76,7 +97,7 @@ fn test_rolled_back_voter_does_not_vote_again_in_the_term_of_its_bound() {
     let image = cluster.copy_disk('c');
     start_campaign(&mut cluster, 'a');
     let rival_requests = std::mem::take(&mut cluster.network);
-    start_campaign(&mut cluster, 'b');
+    collect_pre_votes(&mut cluster, 'b', "bc");
     cluster.deliver_matching(|packet| packet.to == 'c');
     cluster.restore_hub('c', &image);
     cluster.deliver_matching(Packet::is_about_bounds);
@@ -210,8 +231,11 @@ fn test_rolling_restart_succeeds_with_one_of_five_voters_dead() {
 
 #[test]
 fn test_follower_that_lost_acknowledged_entries_catches_up_with_the_same_leader() {
-    for entry_count in [3, 500] {
-        let mut cluster = Cluster::form_group("abc", 0);
+    for (entry_count, compaction_entry_count) in [(3, 8), (500, 8), (1000, 4096)] {
+        let mut cluster = Cluster::start_hubs("abc", 0);
+        cluster.compaction_entry_count = compaction_entry_count;
+        cluster.wipe_hub('a');
+        cluster.assert_progress("abc");
         let image = cluster.copy_disk('c');
         for _ in 0..entry_count {
             cluster.propose_tip('a');
@@ -292,6 +316,7 @@ fn test_bound_counts_as_reached_only_once_it_is_durable() {
     let image = cluster.copy_disk('c');
     cluster.assert_progress("abc");
     cluster.restore_hub('c', &image);
+    cluster.deliver_matching(Packet::is_about_bounds);
     cluster.get_hub('c').holds_flushes = true;
     cluster.run_ticks("abc", 10);
     assert_eq!(
