@@ -7,10 +7,24 @@ use crate::{ChunkList, FormatError, Id, Kind, Manifest, Reference};
 /// Valid content with its computed id. Cloning is cheap.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Artifact {
-    Blob { id: Id, content: Bytes },
+    /// A file's content, or one chunk of it.
+    Blob {
+        /// The hash of `content`.
+        id: Id,
+        /// The bytes.
+        content: Bytes,
+    },
+    /// The chunks of a large file.
     ChunkList(ChunkList),
+    /// A commit.
     Manifest(Manifest),
-    Admin { id: Id, content: Bytes },
+    /// A signed change of the hubs or tokens.
+    Admin {
+        /// The hash of `content`.
+        id: Id,
+        /// The encoded change and its signature, which is not verified here.
+        content: Bytes,
+    },
 }
 
 impl Artifact {

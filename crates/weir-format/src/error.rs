@@ -7,27 +7,52 @@ use crate::{Id, Kind};
 pub enum FormatError {
     /// The bytes do not follow the encoding.
     #[error("malformed {field}: {reason}")]
-    Malformed { field: &'static str, reason: String },
+    Malformed {
+        /// The part of the encoding.
+        field: &'static str,
+        /// What is wrong with it.
+        reason: String,
+    },
     /// A size or count is past its constant in [`crate::limits`].
     #[error("{field} is {actual}, over the limit of {limit}")]
     LimitExceeded {
+        /// What was measured.
         field: &'static str,
+        /// Its value.
         actual: u64,
+        /// The greatest allowed value.
         limit: u64,
     },
     /// The encoding has a version that this release does not know.
     #[error("{kind} has format version {version}, and this release of weir reads version 1")]
-    UnsupportedVersion { kind: Kind, version: u8 },
+    UnsupportedVersion {
+        /// The kind of the artifact.
+        kind: Kind,
+        /// The version that it states.
+        version: u8,
+    },
     /// The content does not hash to its id.
     #[error("content hashes to {actual}, not to its id {expected}")]
-    HashMismatch { expected: Id, actual: Id },
+    HashMismatch {
+        /// The stated id.
+        expected: Id,
+        /// The computed id.
+        actual: Id,
+    },
     /// A path may not appear in a manifest.
     #[error("invalid path {path:?}: {reason}")]
-    InvalidPath { path: String, reason: &'static str },
+    InvalidPath {
+        /// The path, as text.
+        path: String,
+        /// The rule that it breaks.
+        reason: &'static str,
+    },
     /// A branch name may not appear in a manifest.
     #[error("invalid branch name {branch:?}: {reason}")]
     InvalidBranch {
+        /// The name.
         branch: String,
+        /// The rule that it breaks.
         reason: &'static str,
     },
 }

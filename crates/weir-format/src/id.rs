@@ -36,11 +36,9 @@ impl PartialOrd for Id {
 impl Hash for Id {
     #[inline]
     fn hash<H: Hasher>(&self, state: &mut H) {
-        self.0
-            .as_chunks()
-            .0
-            .iter()
-            .for_each(|&half| state.write_u128(u128::from_le_bytes(half)));
+        for &half in self.0.as_chunks().0 {
+            state.write_u128(u128::from_le_bytes(half));
+        }
     }
 }
 
@@ -117,8 +115,11 @@ impl<'de> Deserialize<'de> for Id {
 #[serde(rename_all = "snake_case")]
 #[repr(u8)]
 pub enum Kind {
+    /// A file's content, or one chunk of it.
     Blob = 0,
+    /// The chunks of a large file.
     ChunkList = 1,
+    /// A commit.
     Manifest = 2,
     /// A signed membership or token record. It has no references, and nothing references it.
     Admin = 3,
@@ -173,7 +174,9 @@ impl fmt::Display for Kind {
 /// The name of an artifact. Only an artifact of the same kind and id satisfies it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Reference {
+    /// The hash of the artifact's content.
     pub id: Id,
+    /// The kind that the artifact must have.
     pub kind: Kind,
 }
 

@@ -3,6 +3,8 @@
 //! An [`Artifact`] is decoded, validated content. A [`Record`] is the form in which an artifact is stored and
 //! sent. A [`Batch`] is a numbered group of records in one [`Origin`]'s stream.
 
+#![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
+
 mod artifact;
 mod chunk_list;
 pub mod codec;

@@ -22,10 +22,13 @@ thread_local! {
 /// How a record's payload yields the artifact's content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Encoding {
+    /// The payload is the content.
     Raw,
+    /// The payload is the content, compressed with zstd.
     Zstd,
     /// A [`crate::delta`] on the content of the blob `base`. Only blobs have this encoding.
     Delta {
+        /// The blob from which the delta copies.
         base: Id,
     },
 }
@@ -33,11 +36,15 @@ pub enum Encoding {
 /// An encoded artifact. Nothing about it is verified until [`Record::decode`] succeeds. Cloning is cheap.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Record {
+    /// The id that the content must hash to.
     pub id: Id,
+    /// The kind of the artifact.
     pub kind: Kind,
+    /// How `payload` is decoded.
     pub encoding: Encoding,
     /// The size of the decoded content.
     pub content_length: u32,
+    /// The encoded content.
     pub payload: Bytes,
 }
 
@@ -50,21 +57,19 @@ impl Record {
     /// Encodes `artifact` without a base, compressed if that saves at least a sixteenth.
     pub fn from_artifact(artifact: &Artifact) -> Self {
         let content = artifact.content();
-        let compressed = (content.len() >= MIN_COMPRESSED_BYTES)
-            .then(|| {
-                COMPRESSOR
-                    .with_borrow_mut(|zstd| zstd.compress(content))
-                    .expect("the buffer fits zstd's bound")
-            })
-            .filter(|compressed| compressed.len() <= content.len() - content.len() / 16);
-        match compressed {
-            Some(compressed) => Self::new(
-                artifact,
-                Encoding::Zstd,
-                compressed.into_boxed_slice().into(),
-            ),
-            None => Self::new(artifact, Encoding::Raw, content.clone()),
+        if content.len() >= MIN_COMPRESSED_BYTES {
+            let compressed = COMPRESSOR
+                .with_borrow_mut(|zstd| zstd.compress(content))
+                .expect("the buffer fits zstd's bound");
+            if compressed.len() <= content.len() - content.len() / 16 {
+                return Self::new(
+                    artifact,
+                    Encoding::Zstd,
+                    compressed.into_boxed_slice().into(),
+                );
+            }
         }
+        Self::new(artifact, Encoding::Raw, content.clone())
     }
 
     /// Encodes `artifact` as a delta on the blob `base_id`, or without a base if that is smaller or if `artifact`
@@ -228,7 +233,9 @@ impl Record {
 pub fn encode_records<'a>(records: impl IntoIterator<Item = &'a Record, IntoIter: Clone>) -> Bytes {
     let records = records.into_iter();
     let mut output = Vec::with_capacity(records.clone().map(Record::get_encoded_length).sum());
-    records.for_each(|record| record.write_to(&mut output));
+    for record in records {
+        record.write_to(&mut output);
+    }
     output.into()
 }
 

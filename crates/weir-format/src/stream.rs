@@ -13,7 +13,9 @@ use crate::{FormatError, Record, encode_records, parse_records};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Lane {
+    /// Small pushes and all control messages.
     Small = 0,
+    /// Large pushes.
     Bulk = 1,
 }
 
@@ -97,6 +99,7 @@ impl fmt::Debug for Origin {
 /// A group of records at one position of a stream. Cloning is cheap.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Batch {
+    /// The stream that the batch belongs to.
     pub origin: Origin,
     /// Counts from 1 in each stream. It is 0 for [`Origin::LOCAL`].
     pub sequence: u64,

@@ -12,14 +12,18 @@ use crate::{FormatError, Kind, Reference};
 #[serde(rename_all = "snake_case")]
 #[repr(u8)]
 pub enum Mode {
+    /// A regular file.
     File = 1,
+    /// A regular file that may be executed.
     Executable = 2,
+    /// A symbolic link.
     Symlink = 3,
 }
 
 /// What a tree holds at one path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FileState {
+    /// The type of the file.
     pub mode: Mode,
     /// A blob, or a chunk list unless `mode` is [`Mode::Symlink`].
     pub content: Reference,
@@ -28,7 +32,9 @@ pub struct FileState {
 /// A path with its file, or with `None` for a deletion.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry<'a> {
+    /// Relative to the root of the tree, with `/` between components.
     pub path: &'a [u8],
+    /// The file at `path`, or `None` to delete it.
     pub file: Option<FileState>,
 }
 

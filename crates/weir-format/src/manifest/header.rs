@@ -21,10 +21,13 @@ pub struct ManifestHeader {
     pub baseline: Option<Id>,
     /// Whether this manifest is a closed head: it retires its parents and is not meant to be merged.
     pub closed: bool,
+    /// The branch of which this manifest is a head, until it has a child there.
     pub branch: String,
+    /// Free text, which nothing verifies.
     pub author: String,
     /// Microseconds since the Unix epoch, by the author's clock.
     pub time_microseconds: i64,
+    /// The commit message.
     pub message: String,
     /// Opaque named values, such as the headers of an imported git commit.
     pub extensions: BTreeMap<String, Vec<u8>>,

@@ -48,7 +48,9 @@ impl Manifest {
         );
         header.write_to(&mut bytes);
         write_varint(&mut bytes, entries.len() as u64);
-        entries.iter().for_each(|entry| entry.write_to(&mut bytes));
+        for entry in entries {
+            entry.write_to(&mut bytes);
+        }
         Self::parse(bytes.into())
     }
 

@@ -75,13 +75,14 @@ impl<'a> Ancestry<'a> {
         heads.sort_unstable();
         heads.dedup();
         let indexes = self.load_heads(&heads)?;
-        let min_generation = match self.has_exact_generations(&indexes) {
-            true => indexes
+        let min_generation = if self.has_exact_generations(&indexes) {
+            indexes
                 .iter()
                 .map(|&index| self.get_generation(index))
                 .min()
-                .unwrap_or(0),
-            false => 0,
+                .unwrap_or(0)
+        } else {
+            0
         };
         // Each vertex has the set of heads that reach it. One that all heads reach cannot lead to a head.
         let count_heads = |bits: &[u64]| {
@@ -111,10 +112,9 @@ impl<'a> Ancestry<'a> {
                     .zip(&bits)
                     .any(|(parent_word, word)| word & !parent_word != 0)
                 {
-                    parent_bits
-                        .iter_mut()
-                        .zip(&bits)
-                        .for_each(|(parent_word, word)| *parent_word |= word);
+                    for (parent_word, word) in parent_bits.iter_mut().zip(&bits) {
+                        *parent_word |= word;
+                    }
                     queue.push(
                         parent,
                         self.get_generation(parent),
@@ -127,16 +127,16 @@ impl<'a> Ancestry<'a> {
             .iter()
             .filter(|index| count_heads(&reaching_heads[index]) == 1);
         let independent: Vec<Id> = independent.map(|&index| self.vertices[index].id).collect();
+        if independent.len() <= 1 {
+            return Ok((independent, Vec::new()));
+        }
         let partly_reached = reaching_heads
             .iter()
             .filter(|(_, bits)| count_heads(bits) < heads.len());
         let absent = partly_reached
             .map(|(&index, _)| &self.vertices[index])
             .filter(|vertex| vertex.node.is_none());
-        let missing = absent
-            .filter(|_| independent.len() > 1)
-            .map(|vertex| vertex.id)
-            .collect();
+        let missing = absent.map(|vertex| vertex.id).collect();
         Ok((independent, missing))
     }
 
@@ -201,11 +201,10 @@ impl<'a> Ancestry<'a> {
         {
             let Vertex { id, node, .. } = &self.vertices[index];
             if node.is_some() {
-                &mut bases
+                bases.push(*id);
             } else {
-                &mut missing
+                missing.push(*id);
             }
-            .push(*id);
         }
         if missing.is_empty() && !is_exact {
             (bases, missing) = self.reduce_heads(&bases)?;

@@ -70,10 +70,10 @@ impl Layer {
         let is_due = table.get().is_some()
             || search_count.fetch_add(1, Ordering::Relaxed)
                 > self.entry_count() / ENTRIES_PER_SEARCH;
-        let Some(slots) = is_due
-            .then(|| table.get_or_init(|| build_table(self)).as_ref())
-            .flatten()
-        else {
+        if !is_due {
+            return self.find_entry(path);
+        }
+        let Some(slots) = table.get_or_init(|| build_table(self)) else {
             return self.find_entry(path);
         };
         let key = keys.0[keys.0.len() - 2];

@@ -116,7 +116,9 @@ impl<'a> Iterator for Overlay<'a> {
             newest_setting_layer = newest_setting_layer.or(top.0.file.map(|_| top.0.layer_index));
             match Cursor::open(self.layers, top.0.layer_index, top.0.entry_index + 1) {
                 Some(cursor) => *top = cursor,
-                None => drop(PeekMut::pop(top)),
+                None => {
+                    PeekMut::pop(top);
+                }
             }
         }
         let previous_path = &self.previous_path;
