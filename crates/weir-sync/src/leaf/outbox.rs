@@ -150,7 +150,6 @@ impl Outbox {
     }
 
     fn restart_audit(&mut self, replica: &Replica) {
-        self.recent_manifests.clear();
         match &mut self.audit {
             Some(audit) => audit.restart(),
             None => {
@@ -304,6 +303,9 @@ impl Outbox {
             .append(Origin::OUTBOX, records, replica.name.clone())
             .inspect_err(|_| self.bulk_writes.remove_write(sequence))?;
         self.insert(sequence, lane, manifest_ids.last().copied(), body);
+        // A manifest is written again to learn whether the hubs hold it now.
+        self.recent_manifests
+            .retain(|(id, _)| Some(id) != manifest_ids.last());
         Ok(manifest_ids)
     }
 
