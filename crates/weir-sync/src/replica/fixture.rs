@@ -15,8 +15,11 @@ use crate::{Action, BatchHash, BatchIdentity, ConnectionId, FRAME_HEADER_BYTES, 
 
 /// Returns the replica of a serving hub named `hub-a`.
 pub(crate) fn create_hub_replica() -> Replica {
-    let (writer, _) =
-        StoreWriter::open(Arc::new(MemoryDisk::new(0)), StoreOptions::for_leaf()).unwrap();
+    create_hub_replica_on(MemoryDisk::new(0))
+}
+
+pub(crate) fn create_hub_replica_on(disk: MemoryDisk) -> Replica {
+    let (writer, _) = StoreWriter::open(Arc::new(disk), StoreOptions::for_leaf()).unwrap();
     let mut replica = Replica::new(
         Duration::ZERO,
         "hub-a",
@@ -87,6 +90,7 @@ pub(crate) fn flush(replica: &mut Replica) -> Published {
             output => panic!("the test has not taken {output:?}"),
         }
     }
+    replica.publish(super::storage::Storage::publish_frame);
     match replica.events.pop_back() {
         Some(Event::Published(published)) => published,
         event => panic!("expected a publication, found {event:?}"),

@@ -456,9 +456,12 @@ impl Replica {
         self.append_pushed(origin, records, sender, None)
     }
 
-    /// Stages a note. A failure is ignored: every note only saves work or waiting after a restart.
+    /// Stages a value of the store's metadata, and returns whether that succeeded. On a full disk it is
+    /// staged once there is space, before anything else, since a marker of a loss must precede the catch-up.
     pub fn set_metadata(&mut self, key: &str, value: impl Into<Bytes>) -> bool {
-        self.write_entry(|writer| writer.set_metadata(key, value.into()))
+        let result = self.storage.set_metadata(key, value.into());
+        result
+            .inspect_err(|error| self.stop_if_failed(error))
             .is_ok()
     }
 
@@ -479,11 +482,12 @@ impl Replica {
         }
     }
 
-    /// Whether the artifact is absent or damaged.
+    /// Whether the artifact is not known to be stored intact. After an error it stays needed, so nothing that
+    /// waits for it finishes without it.
     pub fn needs_artifact(&self, reference: Reference) -> bool {
-        matches!(
+        !matches!(
             self.store.get_presence(reference),
-            Ok(Presence::Absent | Presence::Damaged)
+            Ok(Presence::Staged | Presence::Durable)
         )
     }
 

@@ -1,8 +1,9 @@
 //! The use of the store's writer: appends, group commits, promotion and maintenance.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use bytes::Bytes;
 use weir_format::{Lane, Origin, VersionVector};
 use weir_store::gate::Arrival;
 use weir_store::{
@@ -35,6 +36,8 @@ pub(crate) struct Storage {
     pub(super) is_publication_due: bool,
     /// When to flush again, while the disk is full.
     disk_full_retry_time: Option<Time>,
+    /// The metadata that the full disk refused.
+    unstaged_metadata: BTreeMap<String, Bytes>,
     pub(super) failure: Option<String>,
     may_have_jobs: bool,
     /// Whether something happened that may unblock a batch that waits to be appended.
@@ -60,6 +63,7 @@ impl Storage {
             unpublished_frame: None,
             is_publication_due: false,
             disk_full_retry_time: None,
+            unstaged_metadata: BTreeMap::new(),
             failure: None,
             may_have_jobs: true,
             has_new_artifacts: false,
@@ -150,6 +154,18 @@ impl Storage {
     ) -> Result<LogPosition, StoreError> {
         self.staged_position = write(&mut self.writer)?;
         Ok(self.staged_position)
+    }
+
+    pub(super) fn set_metadata(
+        &mut self,
+        key: &str,
+        value: Bytes,
+    ) -> Result<LogPosition, StoreError> {
+        let result = self.write_entry(|writer| writer.set_metadata(key, value.clone()));
+        if result == Err(StoreError::DiskFull) {
+            self.unstaged_metadata.insert(key.to_owned(), value);
+        }
+        result
     }
 
     /// Stages the next batch of `origin`, and returns its sequence number and position.
@@ -268,6 +284,9 @@ impl Storage {
         }
         self.unpublished_frame = Some(result?);
         self.disk_full_retry_time = None;
+        for (key, value) in std::mem::take(&mut self.unstaged_metadata) {
+            self.set_metadata(&key, value)?;
+        }
         Ok(())
     }
 
@@ -345,7 +364,7 @@ impl Storage {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::replica::fixture::{append_blob, create_hub_replica, flush};
+    use crate::replica::fixture::{append_blob, create_hub_replica, create_hub_replica_on, flush};
 
     #[test]
     fn a_flush_waits_until_it_is_urgent_and_releases_credit_once_published() {
@@ -373,5 +392,27 @@ mod tests {
         storage.publish_frame().unwrap();
         assert_eq!(storage.pop_durable_credit(), Some((id, 10)));
         assert_eq!(storage.pop_flush_reply(), Some((7, Ok(Response::Done))));
+    }
+
+    #[test]
+    fn metadata_that_a_full_disk_refused_is_staged_when_space_returns() {
+        let disk = weir_store::disk::MemoryDisk::new(0);
+        let mut replica = create_hub_replica_on(disk.clone());
+        let storage = &mut replica.storage;
+        storage
+            .set_metadata("large", vec![1; 1 << 20].into())
+            .unwrap();
+        disk.set_capacity(Some(0));
+        let (job, _) = storage.begin_flush(Time::ZERO, true, &Tuning::default());
+        assert_eq!(
+            storage.complete_flush(Time::ZERO, job.unwrap().run()),
+            Err(StoreError::DiskFull)
+        );
+        assert!(!replica.set_metadata("marker", "value"));
+        disk.set_capacity(None);
+        replica.now += DISK_FULL_RETRY_INTERVAL;
+        flush(&mut replica);
+        flush(&mut replica);
+        assert_eq!(replica.store.get_metadata("marker"), Some("value".into()));
     }
 }

@@ -21,14 +21,13 @@ fn read_artifacts(
     references: &[Reference],
     budget_bytes: usize,
     is_scoped: bool,
-) -> Message {
+) -> Result<Message, StoreError> {
     let (mut records, mut total_bytes, mut decoded_bytes, mut searched_count) =
         (Vec::new(), 0, 0, 0);
     for &reference in references {
-        let is_withheld = is_scoped
-            && reference.kind == Kind::Manifest
-            && store.is_visible(reference.id) != Ok(true);
-        if !is_withheld && let Ok(Some(record)) = store.read_whole_record(reference) {
+        let is_withheld =
+            is_scoped && reference.kind == Kind::Manifest && !store.is_visible(reference.id)?;
+        if !is_withheld && let Some(record) = read_intact_record(store, reference)? {
             total_bytes += record.get_encoded_length();
             decoded_bytes += record.content_length as usize;
             if (total_bytes > budget_bytes || decoded_bytes > MAX_DECODED_BATCH_BYTES)
@@ -40,11 +39,31 @@ fn read_artifacts(
         }
         searched_count += 1;
     }
-    Message::Artifacts {
+    Ok(Message::Artifacts {
         request_id,
         searched_count,
         records: encode_records(&records),
+    })
+}
+
+fn read_intact_record(store: &Store, reference: Reference) -> Result<Option<Record>, StoreError> {
+    match store.read_whole_record(reference) {
+        Err(StoreError::Damaged(_)) => Ok(None),
+        result => result,
     }
+}
+
+/// Returns the greatest ordinal of the visible manifests among `references`, or 0.
+fn find_last_ordinal(store: &Store, references: &[Reference]) -> Result<u64, StoreError> {
+    let mut last_ordinal = 0;
+    for reference in references {
+        if reference.kind == Kind::Manifest
+            && let Some(info) = store.get_manifest_info(reference.id)?
+        {
+            last_ordinal = last_ordinal.max(info.ordinal);
+        }
+    }
+    Ok(last_ordinal)
 }
 
 /// Verifies a reply. Only requested artifacts count, so a client with a read token cannot write through it.
@@ -86,24 +105,24 @@ pub(super) fn serve_fetch(
     if !replica.begin_reply(id) {
         return;
     }
-    replica.spawn_job(move |store| {
-        let message = read_artifacts(store, request_id, &references, budget_bytes, is_scoped);
+    let read = move |store: &Store| -> Result<Output, StoreError> {
+        let message = read_artifacts(store, request_id, &references, budget_bytes, is_scoped)?;
         if !is_scoped {
-            return Output::ReplyRead {
+            return Ok(Output::ReplyRead {
                 connection: id,
                 message,
-            };
+            });
         }
-        let manifests = references
-            .iter()
-            .filter(|reference| reference.kind == Kind::Manifest);
-        let infos =
-            manifests.filter_map(|manifest| store.get_manifest_info(manifest.id).ok().flatten());
-        let last_ordinal = infos.map(|info| info.ordinal).max().unwrap_or(0);
-        Output::ScopedReplyRead {
+        Ok(Output::ScopedReplyRead {
             connection: id,
             message,
-            last_ordinal,
-        }
+            last_ordinal: find_last_ordinal(store, &references)?,
+        })
+    };
+    replica.spawn_job(move |store| {
+        read(store).unwrap_or_else(|error| Output::ReplyRead {
+            connection: id,
+            message: Message::Refused(error.into()),
+        })
     });
 }
