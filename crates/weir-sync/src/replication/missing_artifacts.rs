@@ -45,6 +45,10 @@ pub(crate) struct MissingArtifactFetcher {
     sender_ranges: BTreeMap<Arc<str>, (u64, u64)>,
     /// How many references may be requested now. An attempt may overdraw it.
     budget: f64,
+    /// The clients that are being asked for all that is missing, in turn, each with its cursor.
+    client_sweeps: VecDeque<(ConnectionId, u64)>,
+    /// Like `budget`, for `client_sweeps`.
+    sweep_budget: f64,
     last_tick_time: Time,
     last_round_time: Time,
     /// The entries, with their levels, that the running round took from the queues.
@@ -61,6 +65,8 @@ pub(crate) struct MissingArtifactFetcher {
 pub(crate) enum FetchTarget {
     /// The senders, and the next nodes in the rotation.
     Rotation,
+    /// A client, whose sweep of the whole deferred set then waits for its next turn.
+    ClientSweep(ConnectionId),
     /// One node. A sweep of the deferred set continues after `sweep_cursor`.
     Connection {
         id: ConnectionId,
@@ -129,7 +135,9 @@ impl MissingArtifactFetcher {
         };
         let rate = replica.tuning.fetch_rate as f64 / divisor as f64;
         let elapsed = replica.get_age(self.last_tick_time).as_secs_f64();
-        self.budget = (self.budget + rate * elapsed).min(rate.max(PAGE_SIZE as f64));
+        for budget in [&mut self.budget, &mut self.sweep_budget] {
+            *budget = (*budget + rate * elapsed).min(rate.max(PAGE_SIZE as f64));
+        }
         self.last_tick_time = replica.now;
     }
 
@@ -237,14 +245,39 @@ impl MissingArtifactFetcher {
         entries: Vec<AbsentReferences>,
     ) {
         // Scanning a long list costs time even if little of it is requested.
-        self.budget -= entries
+        let scan_cost = entries
             .iter()
             .map(|entry| 1 + entry.absent_count / 16)
             .sum::<usize>() as f64
             / 2.0;
         match target {
-            FetchTarget::Rotation => self.finish_round(replica, &entries),
+            FetchTarget::Rotation => {
+                self.budget -= scan_cost;
+                self.finish_round(replica, &entries);
+            }
+            FetchTarget::ClientSweep(id) => {
+                let references = collect_references(&entries);
+                self.sweep_budget -= scan_cost.max(references.len() as f64);
+                if let Some(last) = entries.last() {
+                    self.client_sweeps.push_back((id, last.deferred.sequence));
+                }
+                if !references.is_empty() {
+                    let deferred = entries
+                        .iter()
+                        .map(|entry| entry.deferred.reference)
+                        .collect();
+                    replica.fetch(
+                        id,
+                        references,
+                        FetchPurpose::MissingArtifacts {
+                            deferred,
+                            sweep_cursor: None,
+                        },
+                    );
+                }
+            }
             FetchTarget::Connection { id, sweep_cursor } => {
+                self.budget -= scan_cost;
                 // The job may have left out the end of the page.
                 let sweep_cursor =
                     sweep_cursor.and(entries.last().map(|entry| entry.deferred.sequence));
@@ -382,6 +415,11 @@ impl MissingArtifactFetcher {
         let Some(connection) = replica.connections.get(&id) else {
             return;
         };
+        let needs_more_pages =
+            self.budget <= 0.0 || replica.store.get_status().deferred_count > PAGE_SIZE as u64;
+        if connection.is_small_client() && needs_more_pages {
+            self.client_sweeps.push_back((id, 0));
+        }
         match self.sender_ranges.get(&connection.name) {
             _ if replica.get_state() == NodeState::Recovering || replica.is_scoped() => {}
             // A hub sends its streams next, so only a client is asked for everything that it left incomplete.
@@ -390,6 +428,22 @@ impl MissingArtifactFetcher {
             }
             _ if self.budget > 0.0 => self.sweep_page(replica, id, 0),
             _ => {}
+        }
+    }
+
+    /// Gives the next client in `client_sweeps` its turn.
+    pub(super) fn advance_client_sweeps(&mut self, replica: &mut Replica) {
+        self.client_sweeps
+            .retain(|&(id, _)| replica.is_established(id));
+        let has_capacity = |(id, _): &(ConnectionId, u64)| {
+            replica.connections[id].fetches.len() < MAX_TIMED_FETCH_COUNT
+        };
+        if self.sweep_budget > 0.0
+            && let Some(index) = self.client_sweeps.iter().position(has_capacity)
+            && let Some((id, cursor)) = self.client_sweeps.remove(index)
+        {
+            let entries = replica.store.list_deferred(cursor, PAGE_SIZE);
+            self.spawn_search(replica, FetchTarget::ClientSweep(id), entries);
         }
     }
 
@@ -442,5 +496,52 @@ impl MissingArtifactFetcher {
                 entries,
             );
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Access;
+    use crate::replica::fixture::{
+        add_connection, advance_clock, append_deferred_manifest, create_hub_replica, flush,
+        run_jobs,
+    };
+
+    #[test]
+    fn a_new_client_is_asked_for_everything_at_the_fetch_rate() {
+        let (mut replica, mut fetcher) = (create_hub_replica(), MissingArtifactFetcher::default());
+        let mut unrequested: BTreeSet<_> = (0..4000)
+            .map(|index| append_deferred_manifest(&mut replica, index, "sender"))
+            .collect();
+        flush(&mut replica);
+        let role = Role::Client {
+            access: Access::Write,
+            token_hash: None,
+        };
+        let id = add_connection(&mut replica, "other", role);
+        add_connection(&mut replica, "sender", Role::Dialing);
+        assert_eq!(fetcher.list_fetch_targets(&replica, |_| true), [id]);
+        fetcher.begin_sweep(&mut replica, id);
+        while !unrequested.is_empty() {
+            assert!(
+                replica.now < Duration::from_secs(3),
+                "{} remain",
+                unrequested.len()
+            );
+            advance_clock(&mut replica, Duration::from_millis(50));
+            fetcher.tick(&mut replica);
+            fetcher.advance_client_sweeps(&mut replica);
+            for output in run_jobs(&mut replica) {
+                if let Output::AbsentFound { target, entries } = output {
+                    fetcher.request_absent(&mut replica, target, entries);
+                }
+            }
+            let fetches = std::mem::take(&mut replica.connections.get_mut(&id).unwrap().fetches);
+            for reference in fetches.values().flat_map(|fetch| &fetch.references) {
+                unrequested.remove(reference);
+            }
+        }
+        assert!(replica.now > Duration::from_millis(1800));
     }
 }

@@ -340,6 +340,7 @@ impl Replication {
             if replica.storage.get_fault().is_none() {
                 self.request_repairs(replica);
                 self.missing_artifacts.begin_round(replica);
+                self.missing_artifacts.advance_client_sweeps(replica);
                 self.batch_repair.tick(replica);
             }
             self.digests.tick(replica);
