@@ -275,6 +275,13 @@ impl Message {
                 write_varint(output, *request_id);
                 write_references(output, references);
             }
+            Self::RequestHubRecords => output.push(39),
+            Self::HubRecords(records) => {
+                output.push(40);
+                write_list(output, records, |output, record| {
+                    write_bytes(output, record)
+                });
+            }
         }
     }
 
@@ -425,6 +432,10 @@ impl Message {
                 request_id: read_request_id(reader)?,
                 references: read_references(reader)?,
             },
+            39 => Self::RequestHubRecords,
+            40 => Self::HubRecords(read_list(reader, |reader| {
+                Ok(body.slice_ref(reader.read_bytes("admin record", body.len())?))
+            })?),
             tag => {
                 return Err(
                     FormatError::malformed("message tag", format!("unknown tag {tag}")).into(),

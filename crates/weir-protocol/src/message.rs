@@ -119,6 +119,10 @@ pub enum Message {
     /// Answers a [`Message::Confirm`] whose batch differs from the one that the sender holds under that
     /// number. The receiver has reused a sequence number, so its process was rolled back.
     BatchMismatch { origin: Origin, sequence: u64 },
+    /// In place of a [`Message::Welcome`], to a hub of which the sender has never heard: asks how it joined.
+    RequestHubRecords,
+    /// Answers a [`Message::RequestHubRecords`] with the content of each signed admin record about a hub.
+    HubRecords(Vec<Bytes>),
     /// From a client: asks which of at most 64 artifacts the hub lacks.
     FindAbsent {
         request_id: u64,

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use weir_format::{Id, Kind, Lane};
 use weir_store::{StoreError, VerifiedRecords};
 
@@ -10,7 +11,7 @@ use super::peers::Peer;
 use super::pushes::{AdmittedPush, Caller};
 use crate::inbound::{PreparedPush, WirePush};
 use crate::replica::Role;
-use crate::{Access, ConnectionId, ErrorCode, Hello, NodeState, SyncError};
+use crate::{Access, AdminChange, ConnectionId, ErrorCode, Hello, Message, NodeState, SyncError};
 
 /// An isolation shorter than this only delays pushes, since it is usually a burst of load.
 const ISOLATION_GRACE_PERIOD: Duration = Duration::from_millis(2500);
@@ -28,6 +29,13 @@ impl Hub {
         let name = &hello.name;
         let reason = if certified_hub.as_ref() != Some(name) {
             format!("the connection has no token, and no certificate for the hub {name:?}")
+        } else if self.should_request_hub_records(name) {
+            if let Some(connection) = self.replica.connections.get_mut(&id) {
+                connection.role = Role::UnknownHub;
+                connection.name = name.as_str().into();
+            }
+            self.replica.send(id, &Message::RequestHubRecords);
+            return Ok(());
         } else if !self.peers.get(name).is_some_and(Peer::may_connect) {
             format!("the hub {name:?} is not a member of this cluster")
         } else {
@@ -37,6 +45,33 @@ impl Hub {
             return Ok(());
         };
         Err(SyncError::new(ErrorCode::Unauthenticated, reason))
+    }
+
+    /// Whether every member that this hub knows may have been replaced, by hubs such as `name`. While it
+    /// reaches a member it learns from that one, because a revoked hub could withhold its revocation.
+    fn should_request_hub_records(&self, name: &str) -> bool {
+        let membership = &self.administration.membership;
+        !membership.is_member(name)
+            && membership.get_removal(name).is_none()
+            && self.peers.are_all_unreachable(&self.replica)
+    }
+
+    /// Learns from an unknown hub how the membership has changed. The two then connect as usual.
+    pub(super) fn handle_hub_records(&mut self, id: ConnectionId, records: &[Bytes]) {
+        let name = self.replica.connections[&id].name.clone();
+        let previous_changes = self.administration.membership.list_hub_changes();
+        let result = records
+            .iter()
+            .try_for_each(|content| self.administration.apply_record(content));
+        self.apply_membership(&previous_changes);
+        self.peers.mark_self_introduced(&name);
+        let error = result.err().unwrap_or_else(|| {
+            SyncError::new(
+                ErrorCode::Unavailable,
+                "the records are applied; connect again",
+            )
+        });
+        self.replica.refuse(id, error);
     }
 
     fn admit_client(
@@ -113,7 +148,13 @@ impl Hub {
     pub(super) fn apply_admin_records(&mut self, ids: &[Id]) {
         let previous_changes = self.administration.membership.list_hub_changes();
         self.administration.apply_records(&mut self.replica, ids);
+        self.apply_membership(&previous_changes);
+    }
+
+    /// Tells everything that depends on the membership that it may have changed.
+    fn apply_membership(&mut self, previous_changes: &[AdminChange]) {
         let membership = self.administration.membership.clone();
+        self.replica.shared.set_membership(membership.clone());
         self.branches.set_membership(&membership);
         self.peers.apply_membership(&self.replica, &membership);
         self.disconnect_invalid_clients();

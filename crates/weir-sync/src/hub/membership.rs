@@ -1,7 +1,9 @@
 //! Applying admin records to a running hub, and draining a hub that has been removed.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use weir_format::{Id, Kind, Reference, VersionVector};
 
 use super::peers::Peers;
@@ -13,6 +15,8 @@ pub(super) struct Administration {
     pub membership: Arc<Membership>,
     /// Damaged admin records. One may revoke a token, so the hub admits no client until they are repaired.
     unreadable_ids: Vec<Id>,
+    /// The content of the signed records that add or remove a hub.
+    hub_records: BTreeSet<Bytes>,
     drain: Drain,
 }
 
@@ -30,6 +34,7 @@ impl Administration {
             public_key,
             membership: Arc::new(configured),
             unreadable_ids: Vec::new(),
+            hub_records: BTreeSet::new(),
             drain: Drain::NotRemoved,
         }
     }
@@ -57,14 +62,27 @@ impl Administration {
                 self.unreadable_ids.push(id);
                 continue;
             };
-            match self.verify_record(artifact.content()) {
-                Ok(change) => Arc::make_mut(&mut self.membership).apply_change(change),
-                Err(error) => {
-                    replica.log_warning(format!("ignoring the admin record {id}: {error}"))
-                }
+            if let Err(error) = self.apply_record(artifact.content()) {
+                replica.log_warning(format!("ignoring the admin record {id}: {error}"));
             }
         }
-        replica.shared.set_membership(self.membership.clone());
+    }
+
+    /// Applies the signed record `content`, in memory.
+    pub fn apply_record(&mut self, content: &[u8]) -> Result<(), SyncError> {
+        let change = self.verify_record(content)?;
+        if matches!(
+            change,
+            AdminChange::AddHub { .. } | AdminChange::RemoveHub { .. }
+        ) {
+            self.hub_records.insert(Bytes::copy_from_slice(content));
+        }
+        Arc::make_mut(&mut self.membership).apply_change(change);
+        Ok(())
+    }
+
+    pub fn list_hub_records(&self) -> Vec<Bytes> {
+        self.hub_records.iter().cloned().collect()
     }
 
     pub fn send_hub_changes(&self, replica: &mut Replica, id: ConnectionId) {

@@ -193,6 +193,13 @@ impl Hub {
                     self.attach_peer(id);
                 }
             }
+            Message::RequestHubRecords if connection.role == Role::Dialing => replica.send(
+                id,
+                &Message::HubRecords(self.administration.list_hub_records()),
+            ),
+            Message::HubRecords(records) if connection.role == Role::UnknownHub => {
+                self.handle_hub_records(id, &records)
+            }
             Message::Branch(message) => self.branches.handle_branch_message(replica, id, message),
             message if is_peer => self.handle_peer_message(id, message),
             Message::Pull { request_id } => {

@@ -17,7 +17,10 @@ const REDIAL_DELAYS: (Duration, Duration) = (Duration::from_millis(50), Duration
 /// How long a draining hub waits for a member to connect, whose configuration may lack its address.
 const DRAINING_DIAL_DELAY: Duration = Duration::from_millis(700);
 
-/// A peer's place in the membership.
+/// The silence after which a member may have been replaced, or may never have heard of this hub.
+const STALE_MEMBERSHIP_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A peer's standing in the membership.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum PeerMembership {
     Member,
@@ -31,6 +34,8 @@ enum PeerMembership {
 pub(super) struct Peer {
     address: HubAddress,
     membership: PeerMembership,
+    /// Whether the peer was admitted by records that it chose itself, so a revocation disconnects it at once.
+    is_self_introduced: bool,
     /// The connection of each lane, established or not.
     connections: PerLane<Option<ConnectionId>>,
     /// The last reported state, while the peer is connected.
@@ -56,6 +61,7 @@ impl Peer {
         Self {
             address,
             membership: PeerMembership::Member,
+            is_self_introduced: false,
             connections: [None; 2],
             state: None,
             is_lagging: false,
@@ -190,10 +196,23 @@ impl Peers {
         }
     }
 
+    pub fn mark_self_introduced(&mut self, name: &str) {
+        if let Some(peer) = self.by_name.get_mut(name) {
+            peer.is_self_introduced = true;
+        }
+    }
+
+    pub fn are_all_unreachable(&self, replica: &Replica) -> bool {
+        self.list_members()
+            .all(|peer| replica.get_age(peer.last_heard_time) >= STALE_MEMBERSHIP_TIMEOUT)
+    }
+
     /// Forgets the revoked hubs that are disconnected or have drained.
     pub fn remove_revoked(&mut self, replica: &mut Replica) {
         let is_finished = |peer: &mut Peer| {
-            !peer.may_connect() && matches!(peer.state, None | Some(NodeState::Removed))
+            !peer.may_connect()
+                && (peer.is_self_introduced
+                    || matches!(peer.state, None | Some(NodeState::Removed)))
         };
         for (_, peer) in self.by_name.extract_if(.., |_, peer| is_finished(peer)) {
             for id in peer.connections.into_iter().flatten() {
@@ -205,7 +224,8 @@ impl Peers {
         }
     }
 
-    /// Connects to the peers whose names sort after this hub's. The others connect to it.
+    /// Connects to the peers whose names sort after this hub's. The others connect to it, and are
+    /// dialed only if they do not.
     pub fn dial(&mut self, replica: &mut Replica, is_draining: bool) {
         for (name, peer) in &mut self.by_name {
             let is_dialer = replica.name < *name;
@@ -214,6 +234,8 @@ impl Peers {
                 Duration::ZERO
             } else if !is_dialer && peer.is_member() && is_draining {
                 DRAINING_DIAL_DELAY
+            } else if !is_dialer && peer.is_member() {
+                STALE_MEMBERSHIP_TIMEOUT
             } else {
                 continue;
             };

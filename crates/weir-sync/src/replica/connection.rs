@@ -23,6 +23,8 @@ pub(crate) enum Role {
     Accepted { certified_hub: Option<String> },
     /// Waiting for the other side's welcome.
     Dialing,
+    /// A certified hub of which this hub has never heard, which may only send the records that admit it.
+    UnknownHub,
     /// A hub, as seen by a hub.
     Peer,
     /// A leaf or another client. A relay's clients have no token.
@@ -36,7 +38,10 @@ pub(crate) enum Role {
 
 impl Role {
     pub fn is_established(&self) -> bool {
-        !matches!(self, Self::Accepted { .. } | Self::Dialing)
+        !matches!(
+            self,
+            Self::Accepted { .. } | Self::Dialing | Self::UnknownHub
+        )
     }
 }
 
@@ -131,7 +136,7 @@ impl Connection {
         let short_interval = tuning.heartbeat_interval.saturating_sub(TICK_INTERVAL / 2);
         let is_small = self.lane == Lane::Small;
         let due_time = match self.role {
-            Role::Accepted { .. } | Role::Dialing => return false,
+            Role::Accepted { .. } | Role::Dialing | Role::UnknownHub => return false,
             Role::Peer if is_small => self.last_progress_time + short_interval,
             Role::Client { .. } if is_small && self.is_following => {
                 self.last_send_time + short_interval

@@ -108,11 +108,12 @@ impl Replication {
                 let error = weir_protocol::explain_refusal(&connection.name, error);
                 replica.close(id, error);
             }
-            Content::Other(message @ (Message::Hello(_) | Message::Welcome(_)))
-                if !is_established =>
-            {
-                replica.events.push_back(Event::Message(id, message))
-            }
+            Content::Other(
+                message @ (Message::Hello(_)
+                | Message::Welcome(_)
+                | Message::RequestHubRecords
+                | Message::HubRecords(_)),
+            ) if !is_established => replica.events.push_back(Event::Message(id, message)),
             _ if !is_established => replica.refuse(
                 id,
                 SyncError::new(

@@ -327,3 +327,41 @@ fn a_recovering_hub_waits_for_a_revoked_peer_that_is_still_connected() {
     cluster.wait_until_recovered("hub-a");
     assert!(cluster.is_visible("hub-a", manifest.id));
 }
+
+#[test]
+fn a_hub_whose_known_peers_were_all_replaced_learns_of_the_new_ones() {
+    for is_disk_empty in [false, true] {
+        let mut cluster = Cluster::start(3);
+        let original_hubs = cluster.hubs.clone();
+        cluster.network.kill("hub-a");
+        for (old, new) in [("hub-b", "hub-d"), ("hub-c", "hub-e")] {
+            cluster.hubs.push(make_address(new));
+            cluster.network.add_node(new);
+            apply_change(
+                &mut cluster,
+                old,
+                &AdminChange::AddHub {
+                    hub: make_address(new),
+                    generation: 1,
+                },
+            );
+        }
+        cluster.start_hub("hub-d");
+        cluster.start_hub("hub-e");
+        cluster.run_for(seconds(2.0));
+        let records = ["hub-b", "hub-c"]
+            .map(|name| get_admin_key().sign_change(&make_removal(name)).unwrap());
+        cluster.begin_hub_push("hub-d", &records);
+        cluster.run_for(seconds(1.0));
+        cluster.network.kill("hub-b");
+        cluster.network.kill("hub-c");
+        if is_disk_empty {
+            cluster.replace_machine("hub-a");
+        }
+        cluster.hubs = original_hubs;
+        cluster.start_hub("hub-a");
+        cluster.wait_for_state("hub-a", NodeState::Serving);
+        let peers = cluster.get_status("hub-a").peers;
+        assert!(peers.iter().map(|peer| &peer.name).eq(["hub-d", "hub-e"]));
+    }
+}

@@ -149,6 +149,8 @@ fn list_examples() -> Vec<Message> {
             request_id,
             references: Vec::new(),
         },
+        Message::RequestHubRecords,
+        Message::HubRecords(vec![Bytes::from_static(b"signed")]),
     ]
 }
 
