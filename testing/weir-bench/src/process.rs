@@ -124,12 +124,10 @@ impl LocalCluster {
     /// Sends SIGKILL to the hub that leads the consensus group.
     pub fn kill_leader(&self) -> Result<()> {
         let status = self.run_command(&["status"])?;
-        let pid_path = self
-            .directory
-            .join(format!("{}.pid", get_text(&status, "leader")?));
-        let pid = Pid::from_raw(std::fs::read_to_string(&pid_path)?.trim().parse()?);
-        let pid = pid.with_context(|| format!("{} has no process id", pid_path.display()))?;
-        Ok(kill_process(pid, Signal::KILL)?)
+        let mut hubs = status["hubs"].as_array().into_iter().flatten();
+    let leader = hubs.find(|hub| hub["name"] == status["consensus"]["leader"]);
+    let pid = leader.and_then(|hub| Pid::from_raw(hub["pid"].as_i64()?.try_into().ok()?));
+    let pid = pid.with_context(|| format!("no running hub leads: {status}"))?;Ok(kill_process(pid, Signal::KILL)?)
     }
 
     /// Runs `weir cluster ARGUMENTS --directory DIRECTORY`.
