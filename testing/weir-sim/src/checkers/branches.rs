@@ -11,6 +11,9 @@ use crate::cluster::Cluster;
 use crate::model::Model;
 use crate::report::{CheckResult, require};
 
+/// The index of the records that a new group takes over from the stores.
+const FOUNDING_INDEX: u64 = 1;
+
 /// The newest record of each branch that any node had shown or returned at some time.
 #[derive(Debug, Default)]
 pub struct KnownTips(pub BTreeMap<String, BranchRecord>);
@@ -32,8 +35,9 @@ struct Landing {
 #[derive(Default)]
 pub struct BranchChecker {
     records: BTreeMap<String, BTreeMap<TipPosition, BranchRecord>>,
-    /// The epochs that have had a tip.
-    epochs: BTreeSet<u64>,
+    newest_epoch: u64,
+    /// The epochs in which a branch has changed. Only an operator may end one.
+    active_epochs: BTreeSet<u64>,
     /// By epoch, branch and source.
     landings: BTreeMap<(u64, String, Id), Landing>,
 }
@@ -66,16 +70,19 @@ impl BranchChecker {
             );
             return Ok(());
         }
+        let TipPosition { epoch, index } = record.position;
+        self.newest_epoch = self.newest_epoch.max(epoch);
+        if index > FOUNDING_INDEX {
+            self.active_epochs.insert(epoch);
+        }
+        let ended_epochs = Vec::from_iter(self.active_epochs.range(..self.newest_epoch));
+        require!(
+            ended_epochs.len() <= cluster.rebuild_count,
+            P6,
+            "the epochs {ended_epochs:?} have ended, after {} rebuilds",
+            cluster.rebuild_count
+        );
         if let Some(tip) = record.get_tip() {
-            self.epochs.insert(record.position.epoch);
-            require!(
-                self.epochs.len() <= cluster.rebuild_count + 1,
-                P6,
-                "there are the epochs {:?} after {} rebuilds",
-                self.epochs,
-                cluster.rebuild_count
-            );
-
             require!(
                 cluster.import_manifest(tip),
                 I10,
@@ -205,7 +212,7 @@ impl BranchChecker {
     /// Checks the final `visible` set: landed sources and failed proposals are closed, and no leader has closed a tip.
     pub fn check_closed_heads(&self, model: &Model, visible: &BTreeSet<Id>) -> CheckResult {
         let known_tips = self.get_known_tips();
-        let epoch = self.epochs.last().copied().unwrap_or_default();
+        let epoch = self.newest_epoch;
         for head in model.compute_heads(visible) {
             let header = model.get_manifest(head).header();
             let tip = known_tips.get_tip(&header.branch);
