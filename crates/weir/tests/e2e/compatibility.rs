@@ -6,7 +6,9 @@ use std::path::Path;
 use serde_json::{Value, json};
 use toml::Table;
 
-use crate::support::{Agent, Cluster, CommandExt, build_command, collect_field, get_string};
+use crate::support::{
+    Agent, Cluster, CommandExt, build_command, collect_field, get_string, wait_until,
+};
 
 const HUB_NAMES: [&str; 2] = ["hub-1", "hub-2"];
 const LEAF_NAMES: [&str; 3] = ["leaf", "scoped", "merging"];
@@ -41,7 +43,7 @@ fn replace_credentials(config: &mut Table, generated: &Table) {
 }
 
 /// Returns a stopped cluster whose directory and leaves are those of `version`, with new credentials and ports.
-fn unpack_release(version: &str) -> Cluster {
+fn unpack_release(version: &str, leaf_names: &[&str]) -> Cluster {
     let cluster = Cluster::start(HUB_NAMES.len());
     cluster.stop();
     let (root, generated) = (cluster.get_root(), cluster.get_root().join("generated"));
@@ -54,8 +56,9 @@ fn unpack_release(version: &str) -> Cluster {
 
     let cluster_files = ["admin.toml", "client.toml", "hub-1.toml", "hub-2.toml"];
     let cluster_files = cluster_files.map(|name| (cluster.get_directory().join(name), name));
-    let leaf_files =
-        LEAF_NAMES.map(|name| (root.join(name).join(".weir/config.toml"), "client.toml"));
+    let leaf_files = leaf_names
+        .iter()
+        .map(|name| (root.join(name).join(".weir/config.toml"), "client.toml"));
     for (path, generated_name) in cluster_files.into_iter().chain(leaf_files) {
         let mut config = read_table(&path);
         replace_credentials(&mut config, &read_table(&generated.join(generated_name)));
@@ -136,9 +139,9 @@ fn assert_same_repository(cluster: &Cluster, agent: &Agent, hub_option: &[&str],
     let mut expected_deferred = read_expected(cluster, &format!("{name}-deferred"));
     if !hub_option.is_empty() {
         let entries = expected_deferred["deferred"].as_array_mut().unwrap();
-        entries
-            .iter_mut()
-            .for_each(|entry| drop(entry.as_object_mut().unwrap().remove("pushed_by")));
+        for entry in entries {
+            entry.as_object_mut().unwrap().remove("pushed_by");
+        }
     }
     assert_contains(&run_query(&["deferred"]), &expected_deferred, name);
 }
@@ -153,8 +156,13 @@ fn data_of_version_0_2_0_opens_whole_and_stays_usable() {
     check_release("0.2.0");
 }
 
+#[test]
+fn data_of_version_0_3_0_opens_whole_and_stays_usable() {
+    check_release("0.3.0");
+}
+
 fn check_release(version: &str) {
-    let cluster = unpack_release(version);
+    let cluster = unpack_release(version, &LEAF_NAMES);
     let agents = LEAF_NAMES.map(|name| Agent::new(cluster.get_root().join(name), name));
     let [leaf, scoped, merging] = &agents;
 
@@ -280,4 +288,129 @@ fn check_release(version: &str) {
         verify_hub(&cluster, "hub-1")["visible_digest"],
         leaf.run_json(&["verify"])["visible_digest"]
     );
+}
+
+/// Asserts that the tip of `main` has the heads of the archive `0.3.0-unprotected`, and that the one which
+/// conflicts is its only fork.
+#[track_caller]
+fn assert_heads_are_landed(cluster: &Cluster, agent: &Agent) {
+    wait_until("only the conflicting head is a fork", || {
+        assert_eq!(agent.run_json(&["pull"])["tips_confirmed"], true);
+        agent.run_json(&["branch", "list"])["branches"][0]["fork_count"] == 1
+    });
+    agent.run_json(&["pull"]);
+    agent.run_json(&["checkout", "main"]);
+    assert_eq!(
+        ["first", "second", "contested"].map(|path| agent.read_file(path)),
+        ["first\n", "second\n", "newer\n"]
+    );
+    let heads = agent.run_json(&["leaves", "--branch", "main", "--open"]);
+    assert_eq!(
+        heads["leaves"][1]["id"],
+        read_expected(cluster, "main-heads")["leaves"][1]["id"]
+    );
+}
+
+#[test]
+fn unfinished_work_on_an_unprotected_main_lands_after_the_upgrade() {
+    let leaf_names = [
+        "scoped-unpushed-land",
+        "full-unpushed-land",
+        "scoped-conflicted-land",
+        "full-conflicted-land",
+        "scoped-unpushed-commit",
+        "full-unpushed-commit",
+        "scoped-conflicted-merge",
+        "full-conflicted-merge",
+    ];
+    let cluster = unpack_release("0.3.0-unprotected", &leaf_names);
+    for name in HUB_NAMES {
+        assert_contains(
+            &verify_hub(&cluster, name),
+            &read_expected(&cluster, &format!("{name}-verify")),
+            name,
+        );
+    }
+    let agents = leaf_names.map(|name| Agent::new(cluster.get_root().join(name), name));
+    for (agent, name) in agents.iter().zip(leaf_names) {
+        assert_contains(
+            &agent.run_json(&["status"]),
+            &read_expected(&cluster, &format!("{name}-status")),
+            name,
+        );
+        assert_contains(
+            &agent.run_json(&["log", "--all"]),
+            &read_expected(&cluster, &format!("{name}-log")),
+            name,
+        );
+        agent.run_json(&["verify"]);
+    }
+
+    cluster.restart();
+    let reader = cluster.clone_agent("reader", &[]);
+    assert_eq!(reader.read_file("contested"), "newer\n");
+    let mut expected_files = Vec::new();
+    for (agent, name) in agents.iter().zip(leaf_names) {
+        let (kind, state) = name.split_once('-').unwrap();
+        let mut content = format!("{name}\n");
+        if state.starts_with("conflicted") {
+            agent
+                .try_json(&["commit"])
+                .expect_error(3, "merge_conflict");
+            content += "resolved\n";
+            agent.write_file(name, &content);
+        }
+        match state {
+            "unpushed-land" => assert_eq!(agent.run_json(&["land"])["branch"], "main"),
+            "conflicted-land" => assert_eq!(agent.run_json(&["commit", "--push"])["landed"], true),
+            "unpushed-commit" => {
+                assert_eq!(
+                    agent.run_json(&["commit", "-m", "Commit the old edit", "--push"])["landed"],
+                    true
+                );
+                expected_files.push((format!("{kind}-uncommitted"), "uncommitted\n".to_owned()));
+            }
+            _ => {
+                agent.commit_and_push("Resolve the old conflict");
+                agent.run_json(&["land"]);
+            }
+        }
+        expected_files.push((name.to_owned(), content));
+    }
+    assert_heads_are_landed(&cluster, &reader);
+    for agent in agents.iter().chain([&reader]) {
+        agent.run_json(&["pull"]);
+        agent.run_json(&["checkout", "main"]);
+        for (path, content) in &expected_files {
+            assert_eq!(agent.read_file(path), *content);
+        }
+    }
+}
+
+#[test]
+fn backup_of_an_unprotected_main_restores_a_cluster_that_lands() {
+    let cluster = unpack_release("0.3.0-unprotected", &[]);
+    let directory = cluster.get_directory();
+    for name in HUB_NAMES {
+        fs::remove_dir_all(directory.join(format!("{name}.data"))).unwrap();
+        fs::remove_file(directory.join(format!("{name}.position"))).unwrap();
+    }
+    build_command(["backup", "restore"])
+        .arg(cluster.get_root().join("backup"))
+        .arg("--config")
+        .arg(directory.join("hub-1.toml"))
+        .run()
+        .expect_success();
+    assert_eq!(
+        verify_hub(&cluster, "hub-1")["visible_digest"],
+        read_expected(&cluster, "hub-1-verify")["visible_digest"]
+    );
+
+    cluster.restart();
+    let agent = cluster.clone_agent("agent", &[]);
+    agent.write_file("task", "task\n");
+    agent.run_json(&["commit", "-m", "Add a file", "--branch", "task"]);
+    agent.run_json(&["land"]);
+    assert_heads_are_landed(&cluster, &agent);
+    assert_eq!(agent.read_file("task"), "task\n");
 }
