@@ -8,6 +8,7 @@ pub mod check;
 mod client;
 pub mod damage;
 pub mod disk;
+mod landing_files;
 mod load;
 pub mod local;
 pub mod machine;

@@ -11,8 +11,10 @@ use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
 
 use crate::client::{Cli, Hub, load_hubs};
+use crate::landing_files::MAIN_BRANCH;
 use crate::load::agent::{Agent, Schedule};
 use crate::load::api::{Writer, read_archive};
+use crate::load::landing::LandingAgent;
 use crate::load::token::Tokens;
 pub use crate::load::{Phase, Session};
 use crate::load::{backup, duplicate, events};
@@ -22,13 +24,14 @@ use crate::record::{Event, Expectation, Id, Role};
 use crate::tree::{STORM_PREFIX, Tree};
 
 /// The roles of a machine's leaves, in order. The second takes its feed from the first, as a relay.
-const LEAF_ROLES: [Role; 6] = [
+const LEAF_ROLES: [Role; 7] = [
     Role::FullLeaf,
     Role::FullLeaf,
     Role::BranchLeaf,
     Role::ShallowLeaf,
     Role::WidenedLeaf,
-    Role::FullLeaf,
+    Role::MainLeaf,
+    Role::MainLeaf,
 ];
 /// The index of the leaf that uses the first as a relay.
 pub(crate) const RELAY_CLIENT_INDEX: usize = 1;
@@ -53,9 +56,9 @@ pub struct LeafOptions {
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=10_000))]
     pub machine_count: u64,
     /// The number of leaves on each machine
-    #[arg(long, default_value_t = 5)]
+    #[arg(long, default_value_t = 6)]
     pub leaf_count: u64,
-    /// The number of working trees, and so of agents, on each leaf
+    /// The number of working trees, and so of agents, on each leaf; a full leaf has one more, which lands on main
     #[arg(long, default_value_t = 4)]
     pub worktree_count: u64,
     /// The rate of commits on this machine, apart from storms
@@ -160,6 +163,9 @@ impl LeafMachine {
                 Role::ShallowLeaf | Role::WidenedLeaf => {
                     arguments.extend(["--branch", &storm_glob, "--rev", &root, "--depth", "2"])
                 }
+                Role::MainLeaf => {
+                    arguments.extend(["--branch", MAIN_BRANCH, "--rev", &root, "--depth", "1"])
+                }
                 _ if index as usize == RELAY_CLIENT_INDEX => arguments.extend(["--relay", &relay]),
                 _ => {}
             }
@@ -167,7 +173,7 @@ impl LeafMachine {
                 Cli::new(&binary, &directory, &name).run_with_retries(&arguments)?;
             }
             let mut worktrees = vec![cli.directory.clone()];
-            for worktree_index in 1..options.worktree_count {
+            for worktree_index in 1..options.worktree_count + u64::from(role == Role::FullLeaf) {
                 let worktree = directory.join(format!("{name}-worktree-{worktree_index}"));
                 if !worktree.exists() {
                     cli.run_with_retries(&[
@@ -232,8 +238,14 @@ impl LeafMachine {
                     directory: directory.clone(),
                     ..leaf.cli.clone()
                 };
-                scope
-                    .spawn(move || Agent::new(session, cli, &self.hubs, &self.root, schedule).run())
+                scope.spawn(move || {
+                    if leaf.role == Role::MainLeaf || worktree_index == options.worktree_count {
+                        LandingAgent::new(session, cli, &self.hubs, schedule.agent_index)
+                            .run(&self.root)
+                    } else {
+                        Agent::new(session, cli, &self.hubs, &self.root, schedule).run()
+                    }
+                })
             };
             let outcome = join_threads((0..).zip(&leaf.worktrees).map(run_agent).collect());
             session.recorder.record_event(Event::LoadStopped);

@@ -31,6 +31,7 @@ const WHOLE_DEPTH: &str = "1000000";
 struct Head {
     id: Id,
     branch: String,
+    closed: bool,
 }
 
 #[derive(Deserialize)]
@@ -154,6 +155,9 @@ impl<'a> Observer<'a> {
         if let (Ok(()), Some(pull)) = (&outcome, pull) {
             recorder.record_since(start, pull);
         }
+        if self.role.follows_main() {
+            outcome = outcome.and_then(|()| self.record_tip());
+        }
         if takes_snapshot {
             outcome = outcome.and_then(|()| self.take_snapshot());
         }
@@ -238,12 +242,28 @@ impl<'a> Observer<'a> {
         Ok(())
     }
 
+    fn record_tip(&self) -> Response<()> {
+        let start = self.session.recorder.get_time();
+        let id = get_field(&self.node.list_branches()?["branches"][0], "tip")?;
+        let node = self.node.get_name().to_owned();
+        self.session.recorder.record_since(
+            start,
+            Event::Tip {
+                node,
+                id,
+                is_confirmed: false,
+            },
+        );
+        Ok(())
+    }
+
     fn take_snapshot(&self) -> Response<()> {
         let start = self.session.recorder.get_time();
         let heads: Vec<Head> = parse_value(self.read_list(List::Heads, |_| false)?.into())?;
         let (heads, others): (Vec<_>, Vec<_>) = heads
             .iter()
-            .partition(|head| !self.role.is_scoped() || head.branch.starts_with(STORM_PREFIX));
+            .filter(|head| !self.role.is_scoped() || !head.closed)
+            .partition(|head| self.role.follows_branch(&head.branch));
         let mut other_heads = BTreeMap::new();
         for head in others {
             let digest = other_heads.entry(head.branch.clone()).or_insert(Id(0));

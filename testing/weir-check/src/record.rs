@@ -12,6 +12,10 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
+pub use crate::landing_files::LandingFiles;
+use crate::landing_files::MAIN_BRANCH;
+use crate::tree::STORM_PREFIX;
+
 /// Milliseconds since the Unix epoch, by the clock of [`Recorder::get_time`].
 pub type Time = u64;
 
@@ -83,15 +87,30 @@ pub enum Role {
     ShallowLeaf,
     /// A shallow leaf whose observer adds other branches to its scope.
     WidenedLeaf,
+    /// A leaf whose scope is `main` at depth 1.
+    MainLeaf,
 }
 
 impl Role {
     /// Returns whether the node holds only part of the repository.
     pub fn is_scoped(self) -> bool {
-        matches!(
-            self,
-            Self::BranchLeaf | Self::ShallowLeaf | Self::WidenedLeaf
-        )
+        !matches!(self, Self::Hub | Self::FullLeaf)
+    }
+
+    /// Returns whether the node's first scope has `branch`.
+    pub fn follows_branch(self, branch: &str) -> bool {
+        match self {
+            Self::Hub | Self::FullLeaf => true,
+            Self::BranchLeaf | Self::ShallowLeaf | Self::WidenedLeaf => {
+                branch.starts_with(STORM_PREFIX)
+            }
+            Self::MainLeaf => branch == MAIN_BRANCH,
+        }
+    }
+
+    /// Returns whether the node's first scope has `main`.
+    pub fn follows_main(self) -> bool {
+        self.follows_branch(MAIN_BRANCH)
     }
 }
 
@@ -103,6 +122,7 @@ pub struct Manifest {
     pub baseline: Option<Id>,
     pub branch: String,
     pub message: String,
+    pub closed: bool,
 }
 
 /// An entry of a deferred manifest's `missing` list.
@@ -135,6 +155,13 @@ pub enum Fault {
     Recovery,
 }
 
+impl Fault {
+    /// Returns whether the node loses some or all of its data.
+    pub fn is_disk_loss(self) -> bool {
+        matches!(self, Self::EmptyDisk | Self::OldDisk)
+    }
+}
+
 /// A promise about a single response, whose expected value the client knows from its own requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Expectation {
@@ -144,6 +171,8 @@ pub enum Expectation {
     FileContent,
     /// A merge has the documented conflicts, files and parents, and its markers cannot be committed.
     MergeConflict,
+    /// `weir close` fails on a tip.
+    TipStaysOpen,
 }
 
 /// One request or response.
@@ -163,8 +192,8 @@ pub enum Event {
         added: Vec<Id>,
         absent: Vec<Id>,
     },
-    /// A node's state after the load stopped. A scoped leaf's `heads` digest covers the storm branches, and
-    /// `other_heads` has a digest for each other branch.
+    /// A node's state after the load stopped. A scoped leaf's `heads` digest covers the open heads of its first
+    /// scope, and `other_heads` has a digest of those of each other branch.
     Snapshot {
         node: String,
         heads: Id,
@@ -185,6 +214,30 @@ pub enum Event {
     },
     /// A client is about to commit the tree with this digest, under a unique message.
     Intent { message: String, tree: Id },
+    /// A client is about to commit these files on the root's tree, under a unique message.
+    LandingIntent {
+        message: String,
+        files: LandingFiles,
+    },
+    /// A client is about to revert `id` in the first commit of `branch`.
+    Reverting { branch: String, id: Id },
+    /// Reverting `id` on `head` conflicted.
+    RevertConflicted { id: Id, head: Id },
+    /// `source` was acknowledged as being in `main` from the tip `id` on.
+    Landed { source: Id, id: Id },
+    /// `source` did not land because of conflicts. A direct push does not name their `paths`.
+    Conflicted {
+        source: Id,
+        paths: Option<BTreeSet<String>>,
+    },
+    /// The closing of the head `id` was acknowledged.
+    Closed { id: Id, closing_id: Id },
+    /// A node resolved `main`, with `is_confirmed` after a pull that confirmed the tips.
+    Tip {
+        node: String,
+        id: Option<Id>,
+        is_confirmed: bool,
+    },
     /// A leaf reported a commit or merge as durable.
     Committed { node: String, id: Id },
     /// A push was acknowledged. `is_visible` is false for a deferred manifest.
@@ -283,6 +336,7 @@ impl Event {
             | Self::Widened { node, .. }
             | Self::Committed { node, .. }
             | Self::Tree { node, .. }
+            | Self::Tip { node, .. }
             | Self::NotShown { node, .. }
             | Self::MissingList { node, .. }
             | Self::Disk { node, .. }

@@ -11,7 +11,7 @@ fn every_promise_holds_under_faults() {
         directory: directory.path().to_owned(),
         machine_index: 0,
         machine_count: 1,
-        leaf_count: 5,
+        leaf_count: 6,
         worktree_count: 4,
         commits_per_minute: 300,
         large_file_interval: 50,
@@ -34,7 +34,7 @@ fn every_promise_holds_under_faults() {
         "exact_missing_lists",
         "verified_stores",
         "token_requests",
-        "backups",
+        "backups", "landings", "landing_conflicts", "confirmed_tips", "reverts", "closed_heads",
         "event_requests",
         "responses.AcknowledgedBlob",
     ] {

@@ -4,11 +4,12 @@ use std::collections::{HashMap, HashSet};
 
 use super::Report;
 use super::history::History;
+use super::mainline::Mainline;
 use crate::record::{Event, Id, Manifest};
 use crate::tree::{STORM_PREFIX, Tree, parse_storm_message};
 
-pub fn check_content(history: &History, report: &mut Report) {
-    let expected_trees = compute_expected_trees(history, report);
+pub fn check_content(history: &History, mainline: &Mainline, report: &mut Report) {
+    let expected_trees = compute_expected_trees(history, mainline, report);
     let mut compared = HashSet::new();
     for record in &history.records {
         let Event::Tree { node, id, tree } = &record.event else {
@@ -58,11 +59,17 @@ pub fn check_content(history: &History, report: &mut Report) {
 }
 
 /// Derives each manifest's tree from its author's intent, or for a storm from its ancestors.
-fn compute_expected_trees(history: &History, report: &mut Report) -> HashMap<Id, Id> {
+fn compute_expected_trees(
+    history: &History,
+    mainline: &Mainline,
+    report: &mut Report,
+) -> HashMap<Id, Id> {
     let mut intents = HashMap::new();
     for record in &history.records {
         if let Event::Intent { message, tree } = &record.event {
             intents.insert(message, *tree);
+        } else if let Event::LandingIntent { message, files } = &record.event {
+            intents.insert(message, files.build_tree().compute_digest());
         }
     }
     let (mut trees, mut ids_by_message, mut slots_by_id) =
@@ -72,7 +79,10 @@ fn compute_expected_trees(history: &History, report: &mut Report) -> HashMap<Id,
         branch,
         message,
         ..
-    } in history.manifests.values()
+    } in history
+        .manifests
+        .values()
+        .filter(|manifest| !manifest.closed)
     {
         if branch.starts_with(STORM_PREFIX) {
             let slots = compute_storm_slots(history, *id, &mut slots_by_id);
@@ -85,10 +95,28 @@ fn compute_expected_trees(history: &History, report: &mut Report) -> HashMap<Id,
                     format!("{message:?} is both {id} and {other}"),
                 );
             }
+        } else if let Some(files) = mainline.files.get(id) {
+            trees.insert(*id, files.build_tree().compute_digest());
         } else {
             report.add_violation(
                 "P2.never_committed",
                 format!("no client committed {id} ({branch}: {message})"),
+            );
+        }
+    }
+    for manifest in history
+        .manifests
+        .values()
+        .filter(|manifest| manifest.closed)
+    {
+        if let [parent] = manifest.parents[..]
+            && let Some(&tree) = trees.get(&parent)
+        {
+            trees.insert(manifest.id, tree);
+        } else {
+            report.add_violation(
+                "P2.never_committed",
+                format!("{} closes no commit", manifest.id),
             );
         }
     }

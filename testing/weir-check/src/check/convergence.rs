@@ -4,9 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use super::history::{History, NodeHistory};
+use super::mainline::Mainline;
 use super::{CONVERGENCE_LIMIT, Report};
 use crate::record::{Event, Fault, Id, Missing, Role, Time};
-use crate::tree::STORM_PREFIX;
 
 type DeferredList = BTreeMap<Id, BTreeSet<Missing>>;
 
@@ -23,8 +23,11 @@ struct FinalState {
     heads: HashSet<Id>,
 }
 
-pub fn check_convergence(history: &History, report: &mut Report) {
-    let (state, last_fault_time) = (compute_final_state(history), history.get_last_fault_time());
+pub fn check_convergence(history: &History, mainline: &Mainline, report: &mut Report) {
+    let mut state = compute_final_state(history);
+    // A tip is listed even if it is no head.
+    state.heads.extend(mainline.ids.last());
+    let last_fault_time = history.get_last_fault_time();
     let mut snapshots: HashMap<&String, Vec<Snapshot>> = HashMap::new();
     let mut streamed = None;
     for record in &history.records {
@@ -152,7 +155,15 @@ fn find_convergence(
             .get(id)
             .map_or("", |manifest| manifest.branch.as_str())
     };
-    let is_in_scope = |id: &&Id| !is_scoped || get_branch(id).starts_with(STORM_PREFIX);
+    let is_in_scope = |id: &&Id| {
+        node.role
+            .is_none_or(|role| role.follows_branch(get_branch(id)))
+            && !(is_scoped
+                && history
+                    .manifests
+                    .get(id)
+                    .is_some_and(|manifest| manifest.closed))
+    };
     let is_required = |id: &&Id| match node.widened.get(get_branch(id)) {
         Some(&is_whole) => is_whole || state.heads.contains(id),
         None => {

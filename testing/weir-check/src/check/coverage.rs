@@ -32,6 +32,10 @@ pub fn check_coverage(history: &History, report: &mut Report) {
             has_count("inspected_disks") || has_count("verified_stores"),
             "disk",
         ),
+        (
+            machine_count == 0 || has_count("landings") && has_count("confirmed_tips"),
+            "landing",
+        ),
     ] {
         if !is_covered {
             gaps.push(format!("no {subject} was checked"));

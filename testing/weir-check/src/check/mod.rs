@@ -8,6 +8,10 @@ mod deferral;
 mod durability;
 mod failure;
 mod history;
+mod landing;
+#[cfg(test)]
+mod landing_tests;
+mod mainline;
 mod pull;
 #[cfg(test)]
 mod tests;
@@ -17,6 +21,7 @@ mod visibility;
 use std::collections::{BTreeMap, HashSet};
 
 use history::History;
+use mainline::Mainline;
 use serde::Serialize;
 
 use crate::record::{Event, Expectation, Fault, Record, Time};
@@ -63,13 +68,15 @@ impl Report {
 pub fn check_records(records: Vec<Record>, clock_error: Time) -> Report {
     let history = History::new(records, clock_error);
     let mut report = Report::default();
+    let mainline = Mainline::new(&history, &mut report);
     failure::check_failures(&history, &mut report);
     check_responses(&history, &mut report);
     durability::check_durability(&history, &mut report);
-    content::check_content(&history, &mut report);
+    content::check_content(&history, &mainline, &mut report);
     visibility::check_visibility(&history, &mut report);
     deferral::check_deferral(&history, &mut report);
-    convergence::check_convergence(&history, &mut report);
+    convergence::check_convergence(&history, &mainline, &mut report);
+    landing::check_landings(&history, &mainline, &mut report);
     pull::check_pulls(&history, &mut report);
     token::check_tokens(&history, &mut report);
     backup::check_backups(&history, &mut report);
@@ -96,6 +103,7 @@ fn check_responses(history: &History, report: &mut Report) {
                 Expectation::AcknowledgedBlob => "P1.not_served",
                 Expectation::FileContent => "P2.wrong_content",
                 Expectation::MergeConflict => "merge.wrong_conflict",
+                Expectation::TipStaysOpen => "P6.closed_tip",
             };
             report.add_violation(
                 check,

@@ -32,6 +32,7 @@ fn build_missing(ids: &[Id]) -> BTreeSet<Missing> {
 fn build_manifest(id: Id, parents: &[Id], branch: &str, message: &str) -> Event {
     let (branch, message) = (branch.into(), message.into());
     Event::Manifest(Manifest {
+        closed: false,
         id,
         parents: parents.into(),
         baseline: None,
@@ -230,8 +231,18 @@ fn history_must_cover_each_node_and_machine_and_a_tree_and_a_disk() {
         );
     }
     let build_machine = |index| (0, Event::LeafMachine { index, count: 2 });
-    assert_violations([build_machine(0), build_machine(1)], &[]);
-    assert_violations([build_machine(0)], &["history.incomplete"]);
+    let list_gaps = |report: Report| report.violations["history.incomplete"].examples.clone();
+    assert_eq!(
+        list_gaps(check_with([build_machine(0), build_machine(1)])),
+        ["no landing was checked"]
+    );
+    assert_eq!(
+        list_gaps(check_with([build_machine(0)])),
+        [
+            "the records of machine 1 are absent",
+            "no landing was checked"
+        ]
+    );
 }
 
 #[test]
@@ -654,6 +665,7 @@ fn a_scoped_leaf_needs_baselines_but_not_parents() {
             (
                 50,
                 Event::Manifest(Manifest {
+                    closed: false,
                     id: CHILD,
                     parents: vec![ROOT],
                     baseline,

@@ -136,6 +136,10 @@ impl Node for Cli {
         &self.node
     }
 
+    fn list_branches(&self) -> Response {
+        self.run_command(1, &["branch", "list"])
+    }
+
     fn get_page(&self, list: List, limit: usize, cursor: Option<&str>) -> Response {
         let limit = limit.to_string();
         let mut arguments = match list {

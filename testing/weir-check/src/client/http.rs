@@ -139,6 +139,10 @@ impl Node for Hub {
         &self.name
     }
 
+    fn list_branches(&self) -> Response {
+        self.get_json("/v1/branches")
+    }
+
     fn get_page(&self, list: List, limit: usize, cursor: Option<&str>) -> Response {
         let route = match list {
             List::Timeline => "timeline",

@@ -108,6 +108,9 @@ pub trait Node: Sync {
     /// Returns the name under which the history knows the node.
     fn get_name(&self) -> &str;
 
+    /// Lists the protected branches.
+    fn list_branches(&self) -> Response;
+
     /// Requests one page of `list`.
     fn get_page(&self, list: List, limit: usize, cursor: Option<&str>) -> Response;
 }

@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 
 use super::Session;
 use crate::client::{Failure, Hub, Response, get_field};
+use crate::landing_files::{LandingFiles, MAIN_BRANCH, SHARED_PATH};
 use crate::record::{Event, Id, Missing, Time};
 use crate::tree::{SOURCE_FILE_COUNT, STORM_FILE, Tree, generate_text, get_source_path};
 
@@ -109,6 +110,21 @@ impl<'a> Writer<'a> {
         let manifest = build_manifest(None, "root", "root", entries);
         self.record_intent(&manifest, &tree);
         Some(self.push_manifest(&manifest)?.0)
+    }
+
+    /// Lands the first commit of `main`, which is the same for every client.
+    pub fn land_first_commit(&mut self, root: &str) -> Option<()> {
+        let (message, files) = ("first tip".to_owned(), LandingFiles::default());
+        let entries = vec![build_entry(&files.build_tree(), SHARED_PATH)];
+        let manifest = build_manifest(Some(root), MAIN_BRANCH, &message, entries);
+        let recorder = &self.session.recorder;
+        recorder.record_event(Event::LandingIntent { message, files });
+        let body = json!({"source": self.push_manifest(&manifest)?.0, "branch": MAIN_BRANCH});
+        self.post_with_retries("/v1/landings", &body, |start, response| {
+            let (source, id) = (get_field(&body, "source")?, get_field(response, "id")?);
+            recorder.record_since(start, Event::Landed { source, id });
+            Ok(())
+        })
     }
 
     /// Pushes the manifest from which a storm's agents fork, which is the same for each of them.

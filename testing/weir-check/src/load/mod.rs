@@ -7,6 +7,7 @@ mod conflict;
 pub mod duplicate;
 mod edit;
 pub mod events;
+pub mod landing;
 pub mod token;
 
 use std::thread;

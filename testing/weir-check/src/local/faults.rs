@@ -29,8 +29,11 @@ const LEAF_KILL_COUNT: usize = 6;
 /// A leaf's scrub is too slow for a run, so its damage is of the kinds that reads or a restart find.
 const LEAF_DAMAGES: [Damage; 2] = [Damage::RootBlobs, Damage::IndexBit];
 
-/// The injector of each kind of fault.
-const INJECTORS: &[fn(&mut Injector) -> Result<()>] = &[
+/// Injects one kind of fault.
+pub type InjectFault = fn(&mut Injector) -> Result<()>;
+
+/// The faults of random hubs and leaves.
+pub const NODE_FAULTS: &[InjectFault] = &[
     |injector| injector.kill_hub().map(drop),
     |injector| injector.kill_hubs(&Vec::from_iter(0..injector.cluster.hubs.len())),
     |injector| injector.restart_two_hubs(),
@@ -105,9 +108,9 @@ fn pause_process(process: Option<&Process>, random: &mut ChaCha8Rng) -> Result<(
 }
 
 impl Injector<'_> {
-    /// Injects each kind of fault once, in random order.
-    pub fn run_round(&mut self) -> Result<()> {
-        let mut injectors = INJECTORS.to_vec();
+    /// Injects each of `faults` once, in random order.
+    pub fn run_round(&mut self, faults: &[InjectFault]) -> Result<()> {
+        let mut injectors = faults.to_vec();
         injectors.shuffle(&mut self.random);
         for inject_fault in injectors {
             inject_fault(self)?;

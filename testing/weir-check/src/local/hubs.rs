@@ -8,11 +8,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
+use serde_json::Value;
 
+use super::proxy::Proxy;
 use crate::check::CONVERGENCE_LIMIT;
-use crate::client::{Cli, Hub, Response, load_hubs};
+use crate::client::{Cli, Hub, Node, Response, load_hubs};
 use crate::process::Process;
 
+const MAX_VOTER_COUNT: usize = 5;
+/// The changes of a tip after which landings have certainly resumed.
+const AWAITED_TIP_COUNT: usize = 5;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub struct LocalHub {
@@ -25,6 +30,8 @@ pub struct LocalCluster {
     pub cli: Cli,
     pub hubs: Vec<LocalHub>,
     created_hub_count: u64,
+    /// The link from each of the first hubs to each other one, with their indexes.
+    proxies: Vec<([usize; 2], Proxy)>,
 }
 
 /// Finds a free loopback port below the ephemeral range, where no outgoing connection takes it meanwhile.
@@ -44,6 +51,7 @@ impl LocalCluster {
             cli,
             hubs: Vec::new(),
             created_hub_count: 0,
+            proxies: Vec::new(),
         };
         let addresses = (0..hub_count)
             .map(|_| cluster.allocate_hub())
@@ -53,9 +61,40 @@ impl LocalCluster {
             &cluster.cli,
             &["init"].into_iter().chain(hub_options).collect::<Vec<_>>(),
         )?;
+        cluster.interpose_proxies()?;
         cluster.start_hubs()?;
         cluster.wait_until_serving()?;
         Ok(cluster)
+    }
+
+    /// Makes each hub reach each other one through a proxy.
+    fn interpose_proxies(&mut self) -> Result<()> {
+        for index in 0..self.hubs.len() {
+            let path = self.get_path(index, "toml");
+            let mut config: toml::Table = fs::read_to_string(&path)?.parse()?;
+            let peers = config["hubs"].as_array_mut().context("hubs is no array")?;
+            for (peer_index, peer) in peers.iter_mut().enumerate() {
+                if peer_index != index {
+                    let proxy = Proxy::start(
+                        peer["address"]
+                            .as_str()
+                            .context("address is no string")?
+                            .parse()?,
+                    )?;
+                    peer["address"] = proxy.address.to_string().into();
+                    self.proxies.push(([index, peer_index], proxy));
+                }
+            }
+            fs::write(path, config.to_string())?;
+        }
+        Ok(())
+    }
+
+    /// Cuts the links between the hubs `indexes` and the others, and restores the rest. No hub may have been replaced.
+    pub fn isolate_hubs(&self, indexes: &[usize]) {
+        for ([first, second], proxy) in &self.proxies {
+            proxy.set_blocked(indexes.contains(first) != indexes.contains(second));
+        }
     }
 
     pub fn get_client_config(&self) -> PathBuf {
@@ -158,9 +197,68 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// Waits for every hub's readiness. P1 covers one lost disk at a time.
+    /// Waits until every hub is ready and has reached its bound. P1 and P6 cover one lost disk at a time.
     pub fn wait_until_serving(&self) -> Result<()> {
-        self.wait_for_hubs(0..self.hubs.len(), "serve", |hub| hub.get_bytes("/healthz"))
+        self.wait_for_leader().map(drop)
+    }
+
+    /// Like [`Self::wait_until_serving`], and returns the index of the leader.
+    pub fn wait_for_leader(&self) -> Result<usize> {
+        self.wait_for_hubs(0..self.hubs.len(), "serve", |hub| hub.get_bytes("/healthz"))?;
+        let clients = (0..self.hubs.len())
+            .map(|index| self.create_client(index))
+            .collect::<Result<Vec<_>>>()?;
+        let voter_count = clients.len().min(MAX_VOTER_COUNT);
+        let deadline = Instant::now() + Duration::from_millis(CONVERGENCE_LIMIT);
+        loop {
+            let get_status =
+                |hub: &Hub| hub.get_json("/v1/status").unwrap_or_default()["consensus"].clone();
+            let statuses: Vec<Value> = clients.iter().map(get_status).collect();
+            let is_settled = |status: &Value| {
+                status["has_reached_bound"] == true
+                    && status["is_reconfiguring"] == false
+                    && status["voters"].as_array().map(Vec::len) == Some(voter_count)
+            };
+            let follower_count = statuses
+                .iter()
+                .filter(|status| status["role"] == "follower")
+                .count();
+            if statuses.iter().all(is_settled)
+                && follower_count + 1 == voter_count
+                && let Some(index) = statuses
+                    .iter()
+                    .position(|status| status["role"] == "leader")
+            {
+                return Ok(index);
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "the consensus group does not settle: {}",
+                Value::from(statuses)
+            );
+            thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    /// Waits until a hub has shown several new tips of `main`.
+    pub fn wait_for_landings(&self, index: usize) -> Result<()> {
+        let hub = self.create_client(index)?;
+        let deadline = Instant::now() + Duration::from_millis(CONVERGENCE_LIMIT);
+        let mut tips = Vec::new();
+        while tips.len() <= AWAITED_TIP_COUNT {
+            ensure!(
+                Instant::now() < deadline,
+                "landings do not reach {}",
+                hub.name
+            );
+            tips.extend(
+                hub.list_branches()
+                    .map(|list| list["branches"][0]["tip"].clone()),
+            );
+            tips.dedup();
+            thread::sleep(POLL_INTERVAL);
+        }
+        Ok(())
     }
 }
 

@@ -2,8 +2,10 @@
 
 mod faults;
 mod hubs;
+mod leader;
 mod leaves;
 mod outage;
+mod proxy;
 
 use std::fs;
 use std::path::Path;
@@ -11,8 +13,9 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use faults::Injector;
+use faults::{Injector, NODE_FAULTS};
 use hubs::LocalCluster;
+use leader::LEADER_FAULTS;
 use leaves::LocalLeaves;
 
 use crate::check::{CONVERGENCE_LIMIT, Report, check_records};
@@ -92,8 +95,10 @@ pub fn run_local(options: LocalOptions) -> Result<Report> {
             leaves: &mut leaves,
             random,
         };
-        let outcome = (0..options.round_count)
-            .try_for_each(|_| injector.run_round())
+        let outcome = [LEADER_FAULTS, NODE_FAULTS]
+            .into_iter()
+            .flat_map(|faults| std::iter::repeat_n(faults, options.round_count))
+            .try_for_each(|faults| injector.run_round(faults))
             .and_then(|()| {
                 session.set_phase(Phase::Settling);
                 leaves.session.set_phase(Phase::Settling);

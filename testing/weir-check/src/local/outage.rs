@@ -24,6 +24,8 @@ const RETURN_INTERVAL: Duration = Duration::from_millis(1500);
 /// The range of a peer's uptime before an interruption, which spans a connection and a catch-up.
 const MAX_INTERRUPTION_DELAY_MILLISECONDS: u64 = 60;
 const INTERRUPTION_COUNT: usize = 4;
+/// The time in which the threads of a paused process finish their system calls.
+const STOP_DELAY: Duration = Duration::from_millis(50);
 
 /// Why a peer does not answer.
 #[derive(Clone, Copy)]
@@ -56,7 +58,7 @@ pub enum DiskLoss {
 }
 
 /// A hub whose data directory has been saved.
-struct Snapshot {
+pub(super) struct Snapshot {
     index: usize,
     position: Vec<u8>,
     /// The indexes of the other hubs, in random order.
@@ -150,11 +152,28 @@ impl Injector<'_> {
     fn take_snapshot(&mut self) -> Result<Snapshot> {
         self.cluster.wait_until_serving()?;
         let index = self.kill_hub()?;
-        save_directory(&self.cluster.get_path(index, "data"))?;
-        let position = fs::read(self.cluster.get_path(index, "position"))?;
+        let snapshot = self.save_files(index)?;
         self.cluster.start_hub(index)?;
         self.cluster.wait_until_serving()?;
         thread::sleep(SNAPSHOT_AGE);
+        Ok(snapshot)
+    }
+
+    /// Saves the files of a hub without a restart. All hubs are paused meanwhile, so that a leader usually stays one.
+    pub(super) fn take_live_snapshot(&mut self, index: usize) -> Result<Snapshot> {
+        let indexes = Vec::from_iter(0..self.cluster.hubs.len());
+        self.begin_outage(Outage::Pause, &indexes)?;
+        thread::sleep(STOP_DELAY);
+        let snapshot = self.save_files(index);
+        for index in indexes {
+            self.end_outage(Outage::Pause, index)?;
+        }
+        snapshot
+    }
+
+    fn save_files(&mut self, index: usize) -> Result<Snapshot> {
+        save_directory(&self.cluster.get_path(index, "data"))?;
+        let position = fs::read(self.cluster.get_path(index, "position"))?;
         let mut peers: Vec<usize> = (0..self.cluster.hubs.len())
             .filter(|&peer| peer != index)
             .collect();
@@ -167,7 +186,7 @@ impl Injector<'_> {
     }
 
     /// Kills the hub of `snapshot`, and replaces its files.
-    fn lose_disk(&mut self, snapshot: &Snapshot, loss: DiskLoss) -> Result<()> {
+    pub(super) fn lose_disk(&mut self, snapshot: &Snapshot, loss: DiskLoss) -> Result<()> {
         let kind = if loss == DiskLoss::Empty {
             Fault::EmptyDisk
         } else {

@@ -1,0 +1,218 @@
+//! Each test alters a correct history of landings in one way, and expects the check that covers it to fail.
+
+use super::check_records;
+use crate::landing_files::{LandingFiles, SHARED_PATH, format_slot_key};
+use crate::record::{Event, Id, Manifest, Record, Role, Time};
+
+const FIRST_TIP: Id = Id(1);
+/// Children of the first tip. The first and the third change one slot.
+const SOURCES: [Id; 3] = [Id(2), Id(3), Id(4)];
+/// The landings of the first two sources.
+const LANDINGS: [Id; 2] = [Id(5), Id(6)];
+const OTHER: Id = Id(7);
+
+fn build_files(slots: &[(usize, Id)]) -> LandingFiles {
+    LandingFiles(
+        slots
+            .iter()
+            .map(|(index, id)| (format_slot_key(*index), id.to_string()))
+            .collect(),
+    )
+}
+
+fn build_manifest(id: Id, parents: &[Id], branch: &str) -> Event {
+    Event::Manifest(Manifest {
+        id,
+        parents: parents.into(),
+        baseline: None,
+        branch: branch.into(),
+        message: id.to_string(),
+        closed: false,
+    })
+}
+
+fn build_tip(node: &str, id: Id, is_confirmed: bool) -> Event {
+    Event::Tip {
+        node: node.into(),
+        id: Some(id),
+        is_confirmed,
+    }
+}
+
+fn build_tree(id: Id, slots: &[(usize, Id)]) -> Event {
+    Event::Tree {
+        node: "hub".into(),
+        id,
+        tree: build_files(slots).build_tree().compute_digest(),
+    }
+}
+
+fn build_conflict(source: Id, path: &str) -> Event {
+    Event::Conflicted {
+        source,
+        paths: Some([path.to_owned()].into()),
+    }
+}
+
+fn build_history() -> Vec<Event> {
+    let build_intent = |id: Id, slots: &[_]| Event::LandingIntent {
+        message: id.to_string(),
+        files: build_files(slots),
+    };
+    let mut events = vec![
+        Event::Observer {
+            node: "hub".into(),
+            role: Role::Hub,
+        },
+        build_intent(FIRST_TIP, &[]),
+        build_manifest(FIRST_TIP, &[], "main"),
+    ];
+    for (source, slot) in SOURCES.into_iter().zip([0, 1, 0]) {
+        events.extend([
+            build_intent(source, &[(slot, source)]),
+            build_manifest(source, &[FIRST_TIP], "task"),
+        ]);
+    }
+    events.extend([
+        build_manifest(LANDINGS[0], &[FIRST_TIP, SOURCES[0]], "main"),
+        build_manifest(LANDINGS[1], &[LANDINGS[0], SOURCES[1]], "main"),
+        Event::Landed {
+            source: SOURCES[1],
+            id: LANDINGS[1],
+        },
+        build_conflict(SOURCES[2], SHARED_PATH),
+        build_tip("hub", LANDINGS[1], true),
+        build_tree(LANDINGS[1], &[(0, SOURCES[0]), (1, SOURCES[1])]),
+    ]);
+    events
+}
+
+/// Compares the violations that `additions` cause. The history has no listings, so it fails other checks by itself.
+#[track_caller]
+fn assert_violations(additions: impl IntoIterator<Item = Event>, expected: &[&str]) {
+    let build_record = |(event, time): (Event, Time)| Record {
+        start: time,
+        end: time,
+        event,
+    };
+    let events = build_history().into_iter().chain(additions);
+    let mut violations = check_records(events.zip(0..).map(build_record).collect(), 0).violations;
+    violations.retain(|check, _| !check.starts_with("history.") && *check != "P5.no_answer");
+    assert_eq!(
+        Vec::from_iter(violations.keys().copied()),
+        expected,
+        "{violations:#?}"
+    );
+}
+
+#[test]
+fn correct_landings_pass() {
+    assert_violations([], &[]);
+}
+
+#[test]
+fn acknowledged_landing_must_be_in_main_under_its_id() {
+    assert_violations(
+        [Event::Landed {
+            source: SOURCES[2],
+            id: OTHER,
+        }],
+        &["P6.lost_landing"],
+    );
+    assert_violations(
+        [Event::Landed {
+            source: SOURCES[0],
+            id: LANDINGS[1],
+        }],
+        &["P6.wrong_landing"],
+    );
+}
+
+#[test]
+fn tips_form_one_chain() {
+    let sibling = build_manifest(OTHER, &[FIRST_TIP, SOURCES[1]], "main");
+    assert_violations(
+        [sibling, build_tip("leaf", OTHER, false)],
+        &["P6.divergent_tip"],
+    );
+}
+
+#[test]
+fn only_an_unconfirmed_tip_may_be_old_and_no_node_goes_back() {
+    assert_violations([build_tip("leaf", LANDINGS[0], false)], &[]);
+    assert_violations([build_tip("leaf", LANDINGS[0], true)], &["P6.stale_pull"]);
+    assert_violations(
+        [build_tip("hub", LANDINGS[0], false)],
+        &["P6.tip_went_back"],
+    );
+}
+
+#[test]
+fn tips_must_converge() {
+    let observer = Event::Observer {
+        node: "leaf".into(),
+        role: Role::MainLeaf,
+    };
+    assert_violations(
+        [observer, build_tip("leaf", LANDINGS[0], false)],
+        &["P5.manifests", "P5.tips"],
+    );
+}
+
+#[test]
+fn landing_must_have_the_changes_of_both_parents() {
+    assert_violations(
+        [build_tree(LANDINGS[1], &[(1, SOURCES[1])])],
+        &["P2.wrong_content"],
+    );
+}
+
+#[test]
+fn conflicts_are_exactly_those_of_the_model() {
+    assert_violations(
+        [build_conflict(SOURCES[1], SHARED_PATH)],
+        &["P6.false_conflict"],
+    );
+    assert_violations(
+        [build_conflict(SOURCES[2], "other")],
+        &["P6.false_conflict"],
+    );
+    assert_violations(
+        [build_manifest(OTHER, &[LANDINGS[1], SOURCES[2]], "main")],
+        &["P2.never_committed", "P6.missed_conflict"],
+    );
+}
+
+#[test]
+fn revert_undoes_its_landing_alone() {
+    let build_revert = |slots: &[_]| {
+        [
+            Event::Reverting {
+                branch: "revert".into(),
+                id: LANDINGS[0],
+            },
+            build_manifest(OTHER, &[LANDINGS[1]], "revert"),
+            build_tree(OTHER, slots),
+        ]
+    };
+    assert_violations(build_revert(&[(1, SOURCES[1])]), &[]);
+    assert_violations(build_revert(&[]), &["P2.wrong_content"]);
+    assert_violations(
+        [Event::RevertConflicted {
+            id: LANDINGS[0],
+            head: LANDINGS[1],
+        }],
+        &["P6.false_conflict"],
+    );
+}
+
+#[test]
+fn acknowledged_closing_must_exist() {
+    assert_violations(
+        [Event::Closed {
+            id: SOURCES[2],
+            closing_id: OTHER,
+        }],
+        &["interface.not_closed"],
+    );
+}
