@@ -125,9 +125,10 @@ impl LocalCluster {
     pub fn kill_leader(&self) -> Result<()> {
         let status = self.run_command(&["status"])?;
         let mut hubs = status["hubs"].as_array().into_iter().flatten();
-    let leader = hubs.find(|hub| hub["name"] == status["consensus"]["leader"]);
-    let pid = leader.and_then(|hub| Pid::from_raw(hub["pid"].as_i64()?.try_into().ok()?));
-    let pid = pid.with_context(|| format!("no running hub leads: {status}"))?;Ok(kill_process(pid, Signal::KILL)?)
+        let leader = hubs.find(|hub| hub["name"] == status["consensus"]["leader"]);
+        let pid = leader.and_then(|hub| Pid::from_raw(hub["pid"].as_i64()?.try_into().ok()?));
+        let pid = pid.with_context(|| format!("no running hub leads: {status}"))?;
+        Ok(kill_process(pid, Signal::KILL)?)
     }
 
     /// Runs `weir cluster ARGUMENTS --directory DIRECTORY`.

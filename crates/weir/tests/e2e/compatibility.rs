@@ -59,7 +59,13 @@ fn unpack_release(version: &str, leaf_names: &[&str]) -> Cluster {
     let leaf_files = leaf_names
         .iter()
         .map(|name| (root.join(name).join(".weir/config.toml"), "client.toml"));
-    for (path, generated_name) in cluster_files.into_iter().chain(leaf_files) {
+    let backup_file =
+        Some((root.join("backup/config.toml"), "client.toml")).filter(|(path, _)| path.exists());
+    for (path, generated_name) in cluster_files
+        .into_iter()
+        .chain(leaf_files)
+        .chain(backup_file)
+    {
         let mut config = read_table(&path);
         replace_credentials(&mut config, &read_table(&generated.join(generated_name)));
         fs::write(path, config.to_string()).unwrap();
@@ -339,8 +345,8 @@ fn unfinished_work_on_an_unprotected_main_lands_after_the_upgrade() {
             name,
         );
         assert_contains(
-            &agent.run_json(&["log", "--all"]),
-            &read_expected(&cluster, &format!("{name}-log")),
+            &sort_manifests(agent.run_json(&["log", "--all"])),
+            &sort_manifests(read_expected(&cluster, &format!("{name}-log"))),
             name,
         );
         agent.run_json(&["verify"]);

@@ -34,7 +34,12 @@ fn every_promise_holds_under_faults() {
         "exact_missing_lists",
         "verified_stores",
         "token_requests",
-        "backups", "landings", "landing_conflicts", "confirmed_tips", "reverts", "closed_heads",
+        "backups",
+        "landings",
+        "landing_conflicts",
+        "confirmed_tips",
+        "reverts",
+        "closed_heads",
         "event_requests",
         "responses.AcknowledgedBlob",
     ] {

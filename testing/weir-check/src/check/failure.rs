@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use super::history::History;
+use super::history::{History, LOSS_SEPARATOR};
 use super::{CONVERGENCE_LIMIT, Report};
 use crate::record::{Event, Fault, Time};
 
@@ -89,6 +89,8 @@ pub fn check_failures(history: &History, report: &mut Report) {
                 let is_expected = match code.as_str() {
                     // `weir verify` does not read the index, whose damage may be found after it has passed.
                     "damaged" => *is_retryable && damaged_nodes.contains(node),
+                    // A leaf that lost its disk no longer knows its agents' branches, so they must choose new names.
+                    "already_exists" => node.contains(LOSS_SEPARATOR),
                     "verification_failed" => unrepaired.contains_key(node),
                     "disk_full" => full_disk_ends
                         .get(node)

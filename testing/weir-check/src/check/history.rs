@@ -4,6 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use crate::record::{Event, Fault, Id, Manifest, Missing, Record, Role, Time};
 
+/// Separates a leaf's name from the number of times that it has lost its disk.
+pub const LOSS_SEPARATOR: char = '#';
+
 /// What is known of one node.
 #[derive(Default)]
 pub struct NodeHistory {
@@ -62,7 +65,7 @@ fn split_leaf_histories(records: Vec<Record>) -> Vec<Record> {
         };
         let (name, time) = (node.clone(), record.end);
         if leaf.loss_count > 0 {
-            *node = format!("{name}#{}", leaf.loss_count);
+            *node = format!("{name}{LOSS_SEPARATOR}{}", leaf.loss_count);
         }
         let mut inherited = Vec::new();
         match &record.event {
@@ -83,7 +86,7 @@ fn split_leaf_histories(records: Vec<Record>) -> Vec<Record> {
                     Vec::new()
                 };
                 let (node, added) = (
-                    format!("{name}#{}", leaf.loss_count),
+                    format!("{name}{LOSS_SEPARATOR}{}", leaf.loss_count),
                     leaf.visible_ids.clone(),
                 );
                 inherited.push(Event::Listing {

@@ -239,6 +239,9 @@ impl<'a> Agent<'a> {
             let document: &Value = response
                 .as_ref()
                 .unwrap_or_else(|failure| &failure.document["error"]);
+            if document["code"] == "already_exists" {
+                self.branch = format!("agent-{:x}", self.random.random::<u64>());
+            }
             let has_committed = response
                 .as_ref()
                 .err()

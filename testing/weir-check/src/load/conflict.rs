@@ -77,6 +77,14 @@ impl Agent<'_> {
         }
         let resolved = build_result(&format!("{our_line}{their_line}"));
         resolved.write_changes(&conflicted, &self.cli.directory)?;
+        // The edited file that the other side deleted has no markers, so keeping it must be explicit.
+        if self
+            .run_conflicting_command(&["commit", "-m", "unresolved"])
+            .is_none()
+            || self.run_command(&["resolve", &get_source_path(1)]).is_err()
+        {
+            return Ok(());
+        }
         let Some(merge_id) = self.commit_tree(&resolved, "resolution")? else {
             return Ok(());
         };
