@@ -33,6 +33,7 @@ pub struct Checkers {
     pub visibility: VisibilityChecker,
     pub branches: BranchChecker,
     pub tips: TipChecker,
+    tip_logs: tip_log::TipLogChecker,
     /// How many of the manifests that leaders made have been compared with the model's merges.
     checked_leader_manifest_count: usize,
 }
@@ -58,6 +59,8 @@ impl Checkers {
             .handle_observation(cluster, &self.durability, node_index, observation)?;
         self.tips
             .handle_observation(cluster, &mut self.branches, node_index, observation)?;
+        self.tip_logs
+            .handle_observation(&cluster.nodes[node_index], observation)?;
         self.check_leader_manifests(cluster)?;
         match observation {
             Observation::Announced(ids) => check_announced(cluster, node_index, ids),

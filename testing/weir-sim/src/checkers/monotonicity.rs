@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use weir_format::Id;
 
 use super::closure::{check_synced_visibility, check_visible_references};
-use super::tip_log::check_entries_follow_manifests;
+
 use super::{DurabilityChecker, accept_read, check_missing_reports};
 use crate::cluster::{Cluster, Observation};
 use crate::node::NodeIndex;
@@ -112,9 +112,7 @@ impl VisibilityChecker {
                 "{name} answers after a restart without {hidden:?}"
             );
         }
-        if !is_first_answer {
-            check_entries_follow_manifests(node, &ids)?;
-        }
+
         let may_fail_reads = node.disk_faults.may_fail_reads();
         if !ids.iter().all(|&id| cluster.import_manifest(id)) && may_fail_reads {
             return Ok(());

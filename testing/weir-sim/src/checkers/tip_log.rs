@@ -1,18 +1,51 @@
 //! I10, and the durability of a committed tip. Both search the bytes of the hubs' tip logs for ids.
 
+use std::collections::BTreeMap;
+
 use memchr::memmem;
 use weir_consensus::LOG_FILE_NAME;
 use weir_format::Id;
 use weir_protocol::BranchRecord;
 
-use crate::cluster::Cluster;
-use crate::node::Node;
+use super::accept_read;
+use crate::cluster::{Cluster, Observation};
+use crate::node::{Node, NodeIndex};
 use crate::report::{CheckResult, require};
 
+/// Follows each hub's timeline, also while the hub is recovering, since it stores entries then too.
+#[derive(Default)]
+pub(super) struct TipLogChecker {
+    visible_counts: BTreeMap<NodeIndex, u64>,
+}
+
+impl TipLogChecker {
+    pub(super) fn handle_observation(
+        &mut self,
+        node: &Node,
+        observation: &Observation,
+    ) -> CheckResult {
+        if !node.is_hub() || !matches!(observation, Observation::Started | Observation::Stepped) {
+            return Ok(());
+        }
+        let store = node.get_store().expect("the process is running");
+        let new_count = store.get_visible_count();
+        if let Some(old_count) = self.visible_counts.insert(node.index, new_count)
+            && matches!(observation, Observation::Stepped)
+            && old_count != new_count
+            && let Some(timeline) =
+                accept_read(node, store.list_timeline_after(old_count, usize::MAX))?
+        {
+            let ids: Vec<Id> = timeline.iter().map(|info| info.id).collect();
+            check_entries_follow_manifests(node, &ids)?;
+        }
+        Ok(())
+    }
+}
+
 /// Checks that a hub has stored no entry for the manifests `ids`, which became visible there in this step.
-pub(super) fn check_entries_follow_manifests(node: &Node, ids: &[Id]) -> CheckResult {
+fn check_entries_follow_manifests(node: &Node, ids: &[Id]) -> CheckResult {
     // Such a hub may be fetching again what it showed when it stored the entry.
-    if !node.is_hub() || node.disk_faults.may_fail_reads() {
+    if node.disk_faults.may_fail_reads() {
         return Ok(());
     }
     let log = node.disk.read_file(LOG_FILE_NAME).unwrap_or_default();
