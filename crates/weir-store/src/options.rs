@@ -24,6 +24,8 @@ pub struct StoreOptions {
     pub promotion_step_size: usize,
     /// Log bytes that one scrub job checks.
     pub scrub_step_bytes: u32,
+    /// The smallest blob that a leaf does not store again when its own write comes back in its feed.
+    pub min_omitted_bytes: usize,
 }
 
 impl StoreOptions {
@@ -39,6 +41,7 @@ impl StoreOptions {
             verification_thread_bytes: 2 << 20,
             promotion_step_size: 4096,
             scrub_step_bytes: 4 << 20,
+            min_omitted_bytes: 4 << 10,
         }
     }
 
@@ -67,6 +70,7 @@ impl StoreOptions {
             verification_thread_bytes: 2 << 20,
             promotion_step_size: 16,
             scrub_step_bytes: 8 << 10,
+            min_omitted_bytes: 64,
         }
     }
 }

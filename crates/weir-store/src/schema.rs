@@ -114,6 +114,8 @@ pub(crate) struct BatchLocation {
     pub position: LogPosition,
     pub extent: Extent,
     pub checksum: u32,
+    /// Whether its entry lists blobs that the body leaves out.
+    pub is_partial: bool,
 }
 
 impl BatchLocation {
@@ -128,7 +130,7 @@ impl BatchLocation {
             segment.into(),
             offset.into(),
             length.into(),
-            self.checksum.into(),
+            u64::from(self.checksum) | u64::from(self.is_partial) << 32,
         ])
     }
 
@@ -143,6 +145,7 @@ impl BatchLocation {
                 length,
             },
             checksum,
+            is_partial: numbers[3] >> 32 != 0,
         }
     }
 }

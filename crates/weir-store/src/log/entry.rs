@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use weir_format::codec::{Reader, write_bytes, write_varint};
-use weir_format::{FormatError, Kind, Origin, Record, Reference};
+use weir_format::{FormatError, Id, Kind, Origin, Record, Reference};
 
 use super::Extent;
 use crate::{Arrival, ScopeRecord};
@@ -12,11 +12,12 @@ const NOTE_TAG: u8 = 1;
 const EXEMPT_PARENT_TAG: u8 = 2;
 const SUPPRESS_HEAD_TAG: u8 = 3;
 const RESTORE_HEAD_TAG: u8 = 4;
+const RETIRE_HEAD_TAG: u8 = 5;
+const PARTIAL_BATCH_TAG: u8 = 6;
 
 const WHOLE_BLOB_TAG: u8 = 0;
 const DELTA_BLOB_TAG: u8 = 1;
 const RECORD_COPY_TAG: u8 = 2;
-const RETIRE_HEAD_TAG: u8 = 5;
 
 /// One unit of the log. `Body` is a batch's records: [`Bytes`] in the log, a [`BatchSummary`] in the summary.
 #[derive(Clone, Debug)]
@@ -26,6 +27,8 @@ pub(crate) enum Entry<Body> {
         sequence: u64,
         arrival: Arrival,
         body: Body,
+        /// The blobs of the batch that `body` leaves out, because the log already had them.
+        omitted_ids: Vec<Id>,
     },
     Metadata {
         key: String,
@@ -54,7 +57,7 @@ pub(crate) struct RecordSummary {
 
 impl<Body> Entry<Body> {
     fn write_with(&self, output: &mut Vec<u8>, write_body: impl FnOnce(&Body, &mut Vec<u8>)) {
-        let mut write_ids = |tag, ids: &[&weir_format::Id]| {
+        let mut write_ids = |tag, ids: &[&Id]| {
             output.push(tag);
             output.extend(ids.iter().flat_map(|id| id.0));
         };
@@ -75,8 +78,15 @@ impl<Body> Entry<Body> {
                 sequence,
                 arrival,
                 body,
+                omitted_ids,
             } => {
-                output.push(BATCH_TAG);
+                if omitted_ids.is_empty() {
+                    output.push(BATCH_TAG);
+                } else {
+                    output.push(PARTIAL_BATCH_TAG);
+                    write_varint(output, omitted_ids.len() as u64);
+                    output.extend(omitted_ids.iter().flat_map(|id| id.0));
+                }
                 origin.write_to(output);
                 write_varint(output, *sequence);
                 write_varint(output, arrival.time_seconds);
@@ -91,7 +101,12 @@ impl<Body> Entry<Body> {
         read_body: impl FnOnce(&mut Reader<'_>) -> Result<Body, FormatError>,
     ) -> Result<Self, FormatError> {
         Ok(match reader.read_byte("entry tag")? {
-            BATCH_TAG => Self::Batch {
+            tag @ (BATCH_TAG | PARTIAL_BATCH_TAG) => Self::Batch {
+                omitted_ids: if tag == PARTIAL_BATCH_TAG {
+                    read_ids(reader)?
+                } else {
+                    Vec::new()
+                },
                 origin: Origin::read_from(reader)?,
                 sequence: reader.read_varint("sequence number")?,
                 arrival: Arrival {
@@ -125,6 +140,12 @@ impl<Body> Entry<Body> {
     }
 }
 
+fn read_ids(reader: &mut Reader<'_>) -> Result<Vec<Id>, FormatError> {
+    (0..reader.read_count("id count", usize::MAX)?)
+        .map(|_| reader.read_id("blob id"))
+        .collect()
+}
+
 impl Entry<BatchSummary> {
     /// Returns the records of a batch, and none for any other entry.
     pub(crate) fn get_records(&self) -> &[RecordSummary] {
@@ -139,7 +160,12 @@ impl Entry<Bytes> {
     /// Returns about how many bytes the entry takes in the log.
     pub(crate) fn estimate_size(&self) -> usize {
         match self {
-            Self::Batch { arrival, body, .. } => 32 + arrival.sender.len() + body.len(),
+            Self::Batch {
+                arrival,
+                body,
+                omitted_ids,
+                ..
+            } => 32 + size_of_val(&omitted_ids[..]) + arrival.sender.len() + body.len(),
             Self::Metadata { key, value } => 8 + key.len() + value.len(),
             Self::Scope(_) => 65,
         }

@@ -5,12 +5,12 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use foldhash::HashMap;
 use weir_format::limits::MAX_FRAME_BYTES;
-use weir_format::{Batch, Origin, Record, encode_records};
+use weir_format::{Batch, Origin, Record, Reference, encode_records};
 
 use super::Store;
 use crate::chain::reconstruct_artifact;
 use crate::index::Table;
-use crate::log::{Entry, LogCursor, LogScanner, Part, RecordSummary, is_media_error};
+use crate::log::{BatchSummary, Entry, LogCursor, LogScanner, Part, RecordSummary, is_media_error};
 use crate::schema::{BatchLocation, make_batch_key};
 use crate::{LogPosition, StoreError};
 
@@ -79,22 +79,16 @@ impl Store {
         let Some(location) = self.find_batch(origin, sequence)? else {
             return Ok(None);
         };
-        let body = match self.shared.segments.read(Part::Log, location.extent) {
-            Ok(body) if crc32fast::hash(&body) == location.checksum => body,
-            Err(error) if !is_media_error(&error) => {
-                return Err(StoreError::from_io("read a batch", &error));
-            }
-            _ => self
-                .rebuild_batch(origin, sequence, location)
-                .inspect_err(|error| {
-                    if matches!(
-                        error,
-                        StoreError::Damaged(_) | StoreError::UnreadableBatch { .. }
-                    ) {
-                        self.record_lost_batch(origin, sequence);
-                    }
-                })?,
-        };
+        let body = self
+            .read_body(origin, sequence, location)
+            .inspect_err(|error| {
+                if matches!(
+                    error,
+                    StoreError::Damaged(_) | StoreError::UnreadableBatch { .. }
+                ) {
+                    self.record_lost_batch(origin, sequence);
+                }
+            })?;
         Ok(Some(Batch {
             origin,
             sequence,
@@ -135,38 +129,58 @@ impl Store {
         )
     }
 
-    fn rebuild_batch(
+    fn read_body(
         &self,
         origin: Origin,
         sequence: u64,
         location: BatchLocation,
     ) -> Result<Bytes, StoreError> {
-        let body = self
-            .find_record_summaries(location)?
-            .map(|records| self.rebuild_body(&records))
-            .transpose()?;
+        let intact_body = match self.shared.segments.read(Part::Log, location.extent) {
+            Ok(body) if crc32fast::hash(&body) != location.checksum => None,
+            Ok(body) if !location.is_partial => return Ok(body),
+            Ok(body) => Some(body),
+            Err(error) if is_media_error(&error) => None,
+            Err(error) => return Err(StoreError::from_io("read a batch", &error)),
+        };
+        let unreadable = StoreError::UnreadableBatch { origin, sequence };
+        let Some(Entry::Batch {
+            body: summary,
+            omitted_ids,
+            ..
+        }) = self.find_entry(location)?
+        else {
+            return Err(unreadable);
+        };
+        let stored_body = intact_body.map_or_else(|| self.rebuild_body(&summary.records), Ok)?;
+        // These come first, since they may be delta bases.
+        let mut body = Vec::new();
+        for reference in omitted_ids.into_iter().map(Reference::blob) {
+            self.read_whole_record(reference)?
+                .ok_or(StoreError::Damaged(reference))?
+                .write_to(&mut body);
+        }
+        body.extend_from_slice(&stored_body);
         // Whole records in place of deltas can exceed what a receiver takes.
-        body.filter(|body| body.len() <= MAX_FRAME_BYTES - BATCH_HEADER_BYTES)
-            .ok_or(StoreError::UnreadableBatch { origin, sequence })
+        if body.len() > MAX_FRAME_BYTES - BATCH_HEADER_BYTES {
+            return Err(unreadable);
+        }
+        Ok(body.into())
     }
 
-    /// Searches the summary of the batch's segment. This is slow, and only damage needs it.
-    fn find_record_summaries(
+    /// Searches the summary of the batch's segment. This is slow. Only damage needs it, and a relay's old writes.
+    fn find_entry(
         &self,
         location: BatchLocation,
-    ) -> Result<Option<Vec<RecordSummary>>, StoreError> {
+    ) -> Result<Option<Entry<BatchSummary>>, StoreError> {
         let start = LogCursor::at_segment_start(location.extent.segment, 0);
         let mut scanner = LogScanner::new(&self.shared.segments, start);
         while let Some(scanned) = scanner.read_next()? {
             if scanner.cursor.position >= location.position {
-                return Ok(scanned.frame.parse_entries()?.into_iter().find_map(
-                    |entry| match entry {
-                        Entry::Batch { body, .. } if body.extent == location.extent => {
-                            Some(body.records)
-                        }
-                        _ => None,
-                    },
-                ));
+                let mut entries = scanned.frame.parse_entries()?.into_iter();
+                let index = location
+                    .position
+                    .checked_sub(scanned.frame.header.start.position + 1);
+                return Ok(index.and_then(|index| entries.nth(index as usize)));
             }
         }
         Ok(None)

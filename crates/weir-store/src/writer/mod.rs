@@ -11,14 +11,15 @@ mod view;
 mod visibility;
 
 use std::collections::hash_map::Entry as MapEntry;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use foldhash::HashSet;
 use weir_format::limits::MAX_LOG_ENTRY_BYTES;
 use weir_format::{
-    Artifact, Batch, FormatError, Kind, Origin, Record, Reference, VersionVector, encode_records,
+    Artifact, Batch, FormatError, Id, Kind, Origin, Record, Reference, VersionVector,
+    encode_records,
 };
 
 pub use self::jobs::{BackgroundJob, JobResult};
@@ -128,38 +129,57 @@ impl StoreWriter {
         &mut self,
         origin: Origin,
         sequence: u64,
-        records: VerifiedRecords,
+        mut records: VerifiedRecords,
         arrival: Arrival,
     ) -> Result<LogPosition, StoreError> {
         self.check_writable(records.body.len())?;
         self.check_bases(&records.records)?;
-        let VerifiedRecords {
-            body,
-            records,
-            artifacts,
-            local_copies,
-            ..
-        } = records;
+        let batch = Batch {
+            pushed_by: None,
+            origin,
+            sequence,
+            body: records.body.clone(),
+        };
+        let omitted_ids = self.omit_stored_blobs(&batch, &mut records)?;
+        let local_copies = std::mem::take(&mut records.local_copies);
         if !local_copies.is_empty() {
+            let copies = VerifiedRecords {
+                body: encode_records(&local_copies),
+                records: local_copies,
+                ..VerifiedRecords::default()
+            };
             let batch = Batch {
+                pushed_by: None,
                 origin: Origin::LOCAL,
                 sequence: 0,
-                pushed_by: None,
-                body: encode_records(&local_copies),
+                body: copies.body.clone(),
             };
-            self.stage_batch(batch, local_copies, Vec::new(), arrival.clone());
+            self.stage_batch(batch, copies, Vec::new(), arrival.clone());
         }
-        Ok(self.stage_batch(
-            Batch {
-                origin,
-                sequence,
-                pushed_by: None,
-                body,
-            },
-            records,
-            artifacts,
-            arrival,
-        ))
+        Ok(self.stage_batch(batch, records, omitted_ids, arrival))
+    }
+
+    /// A leaf's own writes come back in its feed. This removes their large, whole blobs from `records`, which are those
+    /// of `batch`, and returns their ids.
+    fn omit_stored_blobs(
+        &self,
+        batch: &Batch,
+        records: &mut VerifiedRecords,
+    ) -> Result<Vec<Id>, StoreError> {
+        let mut omitted_ids = BTreeSet::new();
+        if batch.origin.is_replicated() && self.get_last_sequence(Origin::OUTBOX) > 0 {
+            for record in &records.records {
+                if record.kind == Kind::Blob
+                    && record.base().is_none()
+                    && record.payload.len() >= self.store.shared.options.min_omitted_bytes
+                    && self.store.get_presence(record.reference())? == Presence::Durable
+                {
+                    omitted_ids.insert(record.id);
+                }
+            }
+            records.retain(|record| record.kind != Kind::Blob || !omitted_ids.contains(&record.id));
+        }
+        Ok(Vec::from_iter(omitted_ids))
     }
 
     /// Stages a small value that replaces any earlier one for `key`.
@@ -403,10 +423,16 @@ impl StoreWriter {
     fn stage_batch(
         &mut self,
         batch: Batch,
-        records: Vec<Record>,
-        artifacts: Vec<Artifact>,
+        records: VerifiedRecords,
+        omitted_ids: Vec<Id>,
         arrival: Arrival,
     ) -> LogPosition {
+        let VerifiedRecords {
+            body,
+            records,
+            artifacts,
+            ..
+        } = records;
         let record_count = records.len();
         let mut staged_records = self.store.shared.staged_records.write();
         for record in records {
@@ -419,17 +445,15 @@ impl StoreWriter {
         }
         drop(staged_records);
         let Batch {
-            origin,
-            sequence,
-            body,
-            ..
-        } = batch.clone();
+            origin, sequence, ..
+        } = batch;
         let position = self.stage_entry(
             Entry::Batch {
                 origin,
                 sequence,
                 arrival,
                 body,
+                omitted_ids,
             },
             record_count,
             artifacts,

@@ -96,11 +96,19 @@ impl Publisher<'_> {
                 sequence,
                 arrival,
                 body,
+                omitted_ids,
             } => {
                 for record in &body.records {
                     self.apply_record(record, arrival)?;
                 }
+                for &id in omitted_ids {
+                    // The frame that had it is lost. The stream then ends here, so this batch is received again.
+                    if self.store.find_location(Reference::blob(id))?.is_none() {
+                        return Ok(());
+                    }
+                }
                 let location = BatchLocation {
+                    is_partial: !omitted_ids.is_empty(),
                     position,
                     extent: body.extent,
                     checksum: body.checksum,

@@ -8,6 +8,7 @@ mod detection;
 mod io_errors;
 mod mapped_runs;
 mod model;
+mod own_writes;
 mod queries;
 mod scope;
 mod support;
