@@ -169,12 +169,14 @@ impl Operation for AbortMergeRequest {
     }
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<UncommittedResult> {
+        // Nothing may fail after the abort, since a repeat would find no merge.
+        let id = session.get_current_id(context)?;
         let changed_file_count =
             session.use_tree(context, "Writing files", |tree, tree_context| {
                 tree.abort_merge(tree_context)
             })?;
         Ok(UncommittedResult {
-            id: session.get_current_id(context)?,
+            id,
             conflicts: Vec::new(),
             changed_file_count,
         })

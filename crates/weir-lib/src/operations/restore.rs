@@ -45,11 +45,12 @@ impl Operation for RestoreRequest {
             Some(text) => Some(wait_for_revision(text, session, context)?.id),
             None => None,
         };
+        let id = source_id.or(session.get_current_id(context)?);
         let file_count = session.use_tree(context, "Writing files", |tree, tree_context| {
             tree.restore(tree_context, &paths, source_id)
         })?;
         Ok(RestoreResult {
-            id: source_id.or(session.get_current_id(context)?),
+            id,
             changed_file_count: file_count,
         })
     }

@@ -224,7 +224,12 @@ fn remove_worktree(
         );
     }
     let session = Session::new(leaf, &root);
-    session.check_removal_access(context)?;
+    if is_linked {
+        session.check_removal_access(context)?;
+    } else {
+        // Only empty directories remain.
+        context.get_caller().check_new_directory(&root)?;
+    }
     let may_discard = force || is_repeat;
     check_nested_content(&root, &registry, may_discard)?;
     if !may_discard {

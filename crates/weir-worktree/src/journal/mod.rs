@@ -146,12 +146,23 @@ impl Journal {
     ) -> Result<()> {
         assert_eq!(self.readiness, Readiness::Ready);
         self.readiness = Readiness::NeedsRecovery;
-        self.record
-            .conflict_records
-            .clone_from(&transition.conflict_records);
+        let conflict_records = std::mem::replace(
+            &mut self.record.conflict_records,
+            transition.conflict_records.clone(),
+        );
         self.record.transitions.push(transition);
         self.record.phase = make_phase(std::mem::replace(&mut self.record.state, state));
-        self.save_durably()
+        self.save()?;
+        let result = self.sync_saved();
+        if result.is_err() {
+            // The command fails, so a recovery must not find the transition in the page cache and carry it out.
+            self.drop_unfinished_transition();
+            self.record.conflict_records = conflict_records;
+            if self.file.write(&self.record).is_err() {
+                return result.map_err(|error| Error::UpdateIncomplete(Box::new(error)));
+            }
+        }
+        result
     }
 
     /// Notes that all files of the last transition were written by `end_time`. A later write saves that.
@@ -227,13 +238,17 @@ impl Journal {
         if self.get_last_transition().to != id {
             return self.begin_undo();
         }
+        self.drop_unfinished_transition();
+        Ok(())
+    }
+
+    fn drop_unfinished_transition(&mut self) {
         if let Phase::Committing { previous } | Phase::Updating { previous } =
             std::mem::take(&mut self.record.phase)
         {
             self.record.state = previous;
             self.record.transitions.pop();
         }
-        Ok(())
     }
 
     /// Drops the oldest `count` transitions, whose files are durable. The write is fsynced: otherwise a torn write
@@ -331,6 +346,10 @@ impl Journal {
 
     fn save_durably(&mut self) -> Result<()> {
         self.save()?;
+        self.sync_saved()
+    }
+
+    fn sync_saved(&mut self) -> Result<()> {
         let result = self.file.sync_written();
         self.check_write(result)
     }

@@ -203,6 +203,9 @@ impl Injector {
             None if fs::exists(format!("/proc/self/task/{}", request.pid)).unwrap() => return None,
             None => PathBuf::new(),
         };
+        if call.classes == classes::CLOSES && !can_close_fail(request) {
+            return None;
+        }
         rule.calls.count += 1;
         if rule.calls.count <= rule.first_failing_index {
             return None;
@@ -212,6 +215,14 @@ impl Injector {
             .get_or_insert_with(|| format!("{} {}", call.name, path.display()));
         Some(rule.fault.errno)
     }
+}
+
+/// Only the `close` of a regular file fails. An injected failure leaks the descriptor, so it must hold no lock or lease.
+fn can_close_fail(request: &seccomp_notif) -> bool {
+    let get_path =
+        |directory| format!("/proc/{}/{directory}/{}", request.pid, request.data.args[0]);
+    fs::metadata(get_path("fd")).is_ok_and(|metadata| metadata.is_file())
+        && fs::read_to_string(get_path("fdinfo")).is_ok_and(|text| !text.contains("lock:"))
 }
 
 /// Returns the file of a call, if it has one. The path is empty if the process has ended.
