@@ -15,6 +15,8 @@ use crate::{ApiError, ApiResult, ErrorCode};
 
 /// How often a wait checks for progress and for a caller that has gone. A result ends it at once.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Longer than the interval at which a node retries a write to a full disk.
+const DISK_SPACE_TIMEOUT: Duration = Duration::from_secs(1);
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a landing may take before [`WithoutMajority::Fail`] checks for a majority. It outlasts an election.
 const MAJORITY_CHECK_INTERVAL: Duration = Duration::from_secs(2);
@@ -312,6 +314,15 @@ impl Leaf {
                 "the caller has exited",
             )),
             false => Ok(()),
+        }
+    }
+
+    /// A node learns that space was freed only when it next tries to write. This waits for that attempt, so that a
+    /// command is not refused for a disk that is no longer full.
+    pub(crate) fn wait_for_disk_space(&self, context: &Context) {
+        let deadline = Instant::now() + DISK_SPACE_TIMEOUT.min(context.get_timeout());
+        while self.check_disk_space().is_err() && Instant::now() < deadline {
+            std::thread::sleep(REPAIR_POLL_INTERVAL);
         }
     }
 

@@ -103,6 +103,9 @@ pub fn run_operation<R: Operation>(
     if R::NAME != status::StatusRequest::NAME {
         session.leaf.wait_until_recovered(context)?;
     }
+    if request.get_access() != Access::Query {
+        session.leaf.wait_for_disk_space(context);
+    }
     let deadline = Instant::now() + context.get_timeout();
     loop {
         let error = match request.run(session, context) {
