@@ -136,6 +136,25 @@ pub fn map_parallel<'a, Item: Sync, State, Output: Send, Error: Send>(
     Ok(outputs)
 }
 
+/// Runs `foreground` on this thread while `background` runs on another, and returns the results of both.
+/// If no thread can be started, `background` runs afterwards.
+pub fn run_concurrently<Foreground, Background: Send>(
+    foreground: impl FnOnce() -> Foreground,
+    background: impl Fn() -> Background + Sync,
+) -> (Foreground, Background) {
+    thread::scope(|scope| {
+        let thread = thread::Builder::new().spawn_scoped(scope, &background);
+        let foreground_result = foreground();
+        let background_result = match thread {
+            Ok(thread) => thread
+                .join()
+                .unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
+            Err(_) => background(),
+        };
+        (foreground_result, background_result)
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::HashSet;

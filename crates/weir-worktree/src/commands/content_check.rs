@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, BufWriter, Write};
+use std::sync::OnceLock;
 
 use weir_format::{FileState, Id};
 use weir_history::History;
@@ -10,6 +11,7 @@ use weir_history::History;
 use crate::credentials::CredentialScanner;
 use crate::disk::{DirectoryCursor, FileStat, Timestamp, hash_path, open_file};
 use crate::error::IoContext;
+use crate::flush::UnsyncedFiles;
 use crate::index::Index;
 use crate::open_tree::OpenTree;
 use crate::scan::{Candidate, Scope};
@@ -31,8 +33,10 @@ pub(crate) struct ContentChecker<'a> {
     /// The parents of the pending merge.
     merge_parents: &'a [Id],
     allowed: &'a Scope,
+    candidates: &'a [Candidate],
+    unsynced_files: &'a UnsyncedFiles,
     /// The candidates whose tracked version may not have reached the disk.
-    unsynced_paths: BTreeSet<&'a [u8]>,
+    unsynced_paths: OnceLock<BTreeSet<&'a [u8]>>,
 }
 
 impl<'a> ContentChecker<'a> {
@@ -51,9 +55,9 @@ impl<'a> ContentChecker<'a> {
                 .as_ref()
                 .map_or(&[], |merge| &merge.parents),
             allowed,
-            unsynced_paths: tree
-                .unsynced_files
-                .select_paths(candidates.iter().map(|candidate| &*candidate.path)),
+            candidates,
+            unsynced_files: &tree.unsynced_files,
+            unsynced_paths: OnceLock::new(),
         }
     }
 
@@ -106,7 +110,7 @@ impl<'a> ContentChecker<'a> {
             .in_operation("read", path)?;
         drop(output);
         let problem = if scanner.has_zero_byte()
-            && self.unsynced_paths.contains(path)
+            && self.is_unsynced(path)
             && let Some(tracked) = self.index.get_file(path)
             && has_zeroed_sector(self.history, cursor, path, tracked, ZeroCheck::TextOnly)?
         {
@@ -116,6 +120,14 @@ impl<'a> ContentChecker<'a> {
                 .map(Problem::Credential)
         };
         Ok((Some(file.stat), problem))
+    }
+
+    /// The first call takes time for each unsynced file, and most commits need none.
+    fn is_unsynced(&self, path: &[u8]) -> bool {
+        let paths = self.candidates.iter().map(|candidate| &*candidate.path);
+        self.unsynced_paths
+            .get_or_init(|| self.unsynced_files.select_paths(paths))
+            .contains(path)
     }
 
     /// Returns the description of a credential that `scanner` found, unless the repository already has it there.

@@ -144,15 +144,8 @@ impl Journal {
         transition: Transition,
         make_phase: fn(TreeState) -> Phase,
     ) -> Result<()> {
-        assert_eq!(self.readiness, Readiness::Ready);
-        self.readiness = Readiness::NeedsRecovery;
-        let conflict_records = std::mem::replace(
-            &mut self.record.conflict_records,
-            transition.conflict_records.clone(),
-        );
-        self.record.transitions.push(transition);
-        self.record.phase = make_phase(std::mem::replace(&mut self.record.state, state));
-        self.save()?;
+        let conflict_records = self.record.conflict_records.clone();
+        self.write_transition(state, transition, make_phase)?;
         let result = self.sync_saved();
         if result.is_err() {
             // The command fails, so a recovery must not find the transition in the page cache and carry it out.
@@ -163,6 +156,23 @@ impl Journal {
             }
         }
         result
+    }
+
+    /// As [`Self::begin_transition`], but the caller must call [`Self::sync_saved`].
+    pub(crate) fn write_transition(
+        &mut self,
+        state: TreeState,
+        transition: Transition,
+        make_phase: fn(TreeState) -> Phase,
+    ) -> Result<()> {
+        assert_eq!(self.readiness, Readiness::Ready);
+        self.readiness = Readiness::NeedsRecovery;
+        self.record
+            .conflict_records
+            .clone_from(&transition.conflict_records);
+        self.record.transitions.push(transition);
+        self.record.phase = make_phase(std::mem::replace(&mut self.record.state, state));
+        self.save()
     }
 
     /// Notes that all files of the last transition were written by `end_time`. A later write saves that.
@@ -349,7 +359,8 @@ impl Journal {
         self.sync_saved()
     }
 
-    fn sync_saved(&mut self) -> Result<()> {
+    /// Fsyncs what [`Self::save`] has just written.
+    pub(crate) fn sync_saved(&mut self) -> Result<()> {
         let result = self.file.sync_written();
         self.check_write(result)
     }

@@ -3,6 +3,7 @@
 use weir_format::Manifest;
 use weir_format::path::{iterate_ancestors, split_path};
 use weir_history::Change;
+use weir_os::threads::run_concurrently;
 
 use super::store_manifest;
 use crate::disk::{Fingerprint, Timestamp};
@@ -62,8 +63,14 @@ pub(crate) fn apply_commit(
     };
     context.measure("sync", || {
         tree.journal
-            .begin_transition(state, transition, |previous| Phase::Committing { previous })?;
-        store_manifest(context, manifest)
+            .write_transition(state, transition, |previous| Phase::Committing { previous })?;
+        // The journal is written first, so a kill cannot separate the two. A power loss can keep only the manifest. The
+        // tree is then as it was, and the command has not reported success.
+        let (synced, stored) = run_concurrently(
+            || tree.journal.sync_saved(),
+            || store_manifest(context, manifest),
+        );
+        synced.and(stored)
     })?;
     tree.move_index(id, changes.iter().zip(fingerprints.iter().copied()));
     // The commit exists and is being pushed, so the command must not fail. A recovery finishes the transition.
