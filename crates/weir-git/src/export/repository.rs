@@ -21,6 +21,27 @@ use crate::trees::{TREES_EXTENSION, restore_tree};
 use crate::{Bridge, GitError, Result, Warning, WarningKind};
 
 const SHA256_ID_LENGTH: usize = 64;
+/// Exists in a new repository until `git init` has succeeded.
+const INCOMPLETE_MARKER: &str = "weir-incomplete";
+
+/// Returns whether the directory `path` is empty, or holds only what a failed `git init` left. It then holds the marker.
+fn claim_new_directory(path: &Path) -> Result<bool> {
+    let marker_path = path.join(INCOMPLETE_MARKER);
+    let was_claimed = marker_path.try_exists()?;
+    for entry in fs::read_dir(path)? {
+        let entry = entry?;
+        if !was_claimed {
+            return Ok(false);
+        }
+        if entry.file_type()?.is_dir() {
+            fs::remove_dir_all(entry.path())?;
+        } else if entry.path() != marker_path {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    fs::write(marker_path, "")?;
+    Ok(true)
+}
 
 impl Bridge<'_> {
     /// Exports as [`Bridge::export_stream`] does, into the git repository at `path`. An absent or empty directory
@@ -30,8 +51,9 @@ impl Bridge<'_> {
         let branch_heads = refs::list_branch_heads(self, branches)?;
         let repository = GitRepository(path);
         fs::create_dir_all(path)?;
-        if fs::read_dir(path)?.next().is_none() {
+        if claim_new_directory(path)? {
             self.create_repository(&repository, &branch_heads)?;
+            fs::remove_file(path.join(INCOMPLETE_MARKER))?;
         }
         let git_refs = GitRefs::read(&repository)?;
         let (mut refs, mut warnings) =
