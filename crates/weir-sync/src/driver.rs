@@ -120,8 +120,17 @@ pub enum Action {
     HubsChanged(Vec<HubAddress>),
     /// An event for the operator's log.
     Log { level: LogLevel, message: String },
-    /// A write or fsync failed. Drop the state machine, and reopen the store or exit.
-    Stop { reason: String },
+    /// The node cannot go on. Drop the state machine, and reopen the store or exit.
+    Stop { cause: StopCause, reason: String },
+}
+
+/// The kind of an [`Action::Stop`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StopCause {
+    /// A write or fsync failed, or the index is damaged.
+    StoreFailed,
+    /// The hub's process was resumed from a snapshot of its memory. Its disk is not at fault.
+    RolledBack,
 }
 
 /// The severity of an [`Action::Log`].

@@ -89,7 +89,7 @@ pub(crate) enum Output {
 }
 
 impl Job {
-    pub(crate) fn with_kind(kind: JobKind, work: impl FnOnce() -> Output + Send + 'static) -> Self {
+    pub(crate) fn new(kind: JobKind, work: impl FnOnce() -> Output + Send + 'static) -> Self {
         Self {
             kind,
             work: Box::new(work),

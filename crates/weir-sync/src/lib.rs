@@ -15,7 +15,8 @@ mod status;
 mod tips;
 
 pub use driver::{
-    Action, ConnectionId, Endpoint, Input, LogLevel, Request, Response, StateMachine, Time,
+    Action, ConnectionId, Endpoint, Input, LogLevel, Request, Response, StateMachine, StopCause,
+    Time,
 };
 pub use hub::Hub;
 pub use inbound::{Inbound, ParsedFrame};

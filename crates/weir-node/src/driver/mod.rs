@@ -22,7 +22,8 @@ use bytes::Bytes;
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::{mpsc, watch};
 use weir_sync::{
-    Action, ConnectionId, Input, LogLevel, Request, Response, StateMachine, Status, SyncError,
+    Action, ConnectionId, Input, LogLevel, Request, Response, StateMachine, Status, StopCause,
+    SyncError,
 };
 
 pub(crate) use dialer::Dialer;
@@ -46,6 +47,8 @@ pub enum StopReason {
     Requested,
     /// A write or fsync failed. No job is running, so the store may be opened again.
     StoreFailed(String),
+    /// A hub's process was resumed from a snapshot of its memory. It must start again with new origins.
+    RolledBack(String),
     /// A bug. Jobs may still be running, so the process must exit.
     Panicked,
 }
@@ -330,7 +333,17 @@ impl<M: StateMachine> Driver<M> {
                     LogLevel::Warning => tracing::warn!("{message}"),
                 }
             }
-            Action::Stop { reason } => {
+            Action::Stop {
+                cause: StopCause::RolledBack,
+                reason,
+            } => {
+                tracing::error!("{reason}; restarting with new origins");
+                self.begin_stop(StopReason::RolledBack(reason));
+            }
+            Action::Stop {
+                cause: StopCause::StoreFailed,
+                reason,
+            } => {
                 tracing::error!(reason, "the store failed");
                 self.begin_stop(StopReason::StoreFailed(reason));
             }

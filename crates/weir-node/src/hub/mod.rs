@@ -63,7 +63,7 @@ pub async fn run_hub(
         };
         match hub.stop().await {
             StopReason::Panicked => return Err(NodeError::Stopped),
-            StopReason::StoreFailed(_) if !is_shutdown => {}
+            StopReason::StoreFailed(_) | StopReason::RolledBack(_) if !is_shutdown => {}
             _ => return Ok(()),
         }
         if start_time.elapsed() > REOPEN_DELAYS.1 {

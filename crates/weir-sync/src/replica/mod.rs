@@ -37,7 +37,7 @@ use crate::inbound::{PreparedPush, WirePush};
 use crate::job::Output;
 use crate::{
     Action, BatchHash, ConnectionId, Counters, Job, JobKind, LogLevel, Message, NodeState, Request,
-    Response, SharedState, Status, SyncError, Time, Tuning,
+    Response, SharedState, Status, StopCause, SyncError, Time, Tuning,
 };
 
 /// The interval of the periodic work, and so the resolution of every timer that has no wake-up of its own.
@@ -99,7 +99,7 @@ pub(crate) struct Replica {
     pub connections: BTreeMap<ConnectionId, Connection>,
     pub events: VecDeque<Event>,
     pub role: NodeRole,
-    pub origins: Option<PerLane<Origin>>,
+
     lag: Lag,
     pub storage: storage::Storage,
     /// Sends staged batches to peers.
@@ -143,7 +143,7 @@ impl Replica {
             connections: BTreeMap::new(),
             events: VecDeque::new(),
             role: NodeRole::FullLeaf,
-            origins: None,
+
             lag: Lag::None,
             mesh: publisher::Publisher::new(writer.get_staged_vector()),
             feed: publisher::Publisher::default(),
@@ -260,7 +260,7 @@ impl Replica {
     pub fn assume_hub_role(&mut self) {
         self.role =
             NodeRole::Hub(Lane::ALL.map(|lane| Origin::from_random(self.random.random(), lane)));
-        self.origins = Some(self.get_origins());
+
         self.bulk_sender = BulkSender::for_hub(self.now, &self.tuning);
     }
 
@@ -319,10 +319,10 @@ impl Replica {
     /// Runs `work` on the store, off this thread.
     pub fn spawn_job(&mut self, work: impl FnOnce(&Store) -> Output + Send + 'static) {
         let store = self.store.clone();
-        self.actions.push(Action::RunJob(Job::with_kind(
-            JobKind::Background,
-            move || work(&store),
-        )));
+        self.actions
+            .push(Action::RunJob(Job::new(JobKind::Background, move || {
+                work(&store)
+            })));
     }
 
     pub fn allocate_number(&mut self) -> u64 {
@@ -468,17 +468,17 @@ impl Replica {
     /// Stops the node if `error` means that the store must be reopened.
     pub fn stop_if_failed(&mut self, error: &StoreError) {
         if matches!(error, StoreError::Failed { .. }) {
-            self.stop(error.to_string());
+            self.stop(StopCause::StoreFailed, error.to_string());
         }
     }
 
     /// Ends all writing, and asks the driver to start the node again.
-    pub fn stop(&mut self, reason: String) {
+    pub fn stop(&mut self, cause: StopCause, reason: String) {
         if self.storage.failure.is_none() {
             self.storage.failure = Some(reason.clone());
             self.set_state(self.state);
             self.answer_flush_waiters();
-            self.push_action(Action::Stop { reason });
+            self.push_action(Action::Stop { cause, reason });
         }
     }
 
@@ -505,9 +505,10 @@ impl Replica {
         } else {
             Lane::Small
         };
-        let new_origin = self
-            .origins
-            .map_or(Origin::LOCAL, |origins| origins[lane as usize]);
+        let new_origin = match self.role {
+            NodeRole::Hub(origins) => origins[lane],
+            NodeRole::FullLeaf | NodeRole::ScopedLeaf => Origin::LOCAL,
+        };
         let mut has_progress = false;
         let presences: Vec<_> = records
             .records()
@@ -560,7 +561,7 @@ impl Replica {
         self.wake_at(wake_time);
         if let Some(flush) = flush {
             self.counters.flush_count += 1;
-            let job = Job::with_kind(JobKind::StoreFlush, move || Output::Flushed(flush.run()));
+            let job = Job::new(JobKind::StoreFlush, move || Output::Flushed(flush.run()));
             self.push_action(Action::RunJob(job));
         }
         for job in self.storage.take_maintenance_jobs() {

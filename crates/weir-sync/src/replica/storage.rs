@@ -335,7 +335,7 @@ impl Storage {
         let mut jobs = Vec::new();
         if std::mem::take(&mut self.may_have_jobs) {
             while let Some(job) = self.writer.poll_job() {
-                jobs.push(Job::with_kind(JobKind::Background, move || {
+                jobs.push(Job::new(JobKind::Background, move || {
                     Output::Maintained(job.run())
                 }));
             }

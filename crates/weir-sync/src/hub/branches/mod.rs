@@ -349,7 +349,7 @@ impl Branches {
                 Event::ManifestsMissing { .. } => {}
                 Event::Flush(job) => {
                     let work = move || Output::Branch(BranchJobOutput::LogFlushed(job.run()));
-                    replica.push_action(Action::RunJob(Job::with_kind(JobKind::TipLogFlush, work)));
+                    replica.push_action(Action::RunJob(Job::new(JobKind::TipLogFlush, work)));
                 }
                 Event::Committed { term, records } => {
                     for record in records {

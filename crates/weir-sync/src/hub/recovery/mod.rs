@@ -20,7 +20,7 @@ use self::targets::Targets;
 use super::lost_batch_recovery::LostBatchRecovery;
 use super::peers::{Peer, Peers};
 use crate::replica::Replica;
-use crate::{Action, ConnectionId, Message, PeerState, Time};
+use crate::{Action, ConnectionId, Message, PeerState, StopCause, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
@@ -179,7 +179,10 @@ impl Recovery {
             ..RecordedPosition::capture(replica, peers)
         };
         replica.push_action(Action::RecordPosition(position.encode()));
-        replica.stop(format!("the hub was rolled back while it ran: {evidence}"));
+        replica.stop(
+            StopCause::RolledBack,
+            format!("the hub was rolled back while it ran: {evidence}"),
+        );
     }
 
     /// Takes the target of the peer `name`, and compares what it remembers with this hub's disk.
