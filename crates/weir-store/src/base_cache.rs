@@ -1,41 +1,63 @@
 //! Memoizes the decompression of the records at which delta chains start. All versions of a file share one.
 
 use bytes::Bytes;
+use lru::LruCache;
 use parking_lot::Mutex;
-use quick_cache::Weighter;
-use quick_cache::unsync::Cache;
 use weir_format::{Artifact, Encoding, FormatError, Id, Kind, Record};
 
 /// The key includes a checksum of the stored bytes, so a read finds damage to them just as it would without a cache.
-pub(crate) struct BaseCache(Mutex<Cache<(Id, u32), Bytes, ContentWeighter>>);
+type CacheKey = (Id, u32);
 
-#[derive(Clone)]
-struct ContentWeighter;
+/// The memory of an entry apart from its content.
+const ENTRY_OVERHEAD_BYTES: usize = 160;
 
-impl Weighter<(Id, u32), Bytes> for ContentWeighter {
-    fn weight(&self, _: &(Id, u32), content: &Bytes) -> u64 {
-        const ENTRY_OVERHEAD_BYTES: u64 = 160;
-        content.len() as u64 + ENTRY_OVERHEAD_BYTES
+pub(crate) struct BaseCache(Mutex<Entries>);
+
+struct Entries {
+    contents: LruCache<CacheKey, Bytes>,
+    size_bytes: usize,
+    capacity_bytes: usize,
+}
+
+impl Entries {
+    fn insert(&mut self, key: CacheKey, content: Bytes) {
+        let entry_bytes = content.len() + ENTRY_OVERHEAD_BYTES;
+        if entry_bytes <= self.capacity_bytes && !self.contents.contains(&key) {
+            self.contents.put(key, content);
+            self.size_bytes += entry_bytes;
+            self.evict();
+        }
+    }
+
+    fn evict(&mut self) {
+        while self.size_bytes > self.capacity_bytes
+            && let Some((_, content)) = self.contents.pop_lru()
+        {
+            self.size_bytes -= content.len() + ENTRY_OVERHEAD_BYTES;
+        }
     }
 }
 
 impl BaseCache {
     pub(crate) fn new(capacity_bytes: usize) -> Self {
-        Self(Mutex::new(Cache::with_weighter(
-            capacity_bytes as u64,
-            ContentWeighter,
-        )))
+        Self(Mutex::new(Entries {
+            contents: LruCache::unbounded(),
+            size_bytes: 0,
+            capacity_bytes,
+        }))
     }
 
     pub(crate) fn set_capacity(&self, capacity_bytes: usize) {
-        self.0.lock().set_capacity(capacity_bytes as u64);
+        let mut entries = self.0.lock();
+        entries.capacity_bytes = capacity_bytes;
+        entries.evict();
     }
 
     /// Returns the hash-checked blob of the whole `record`, if it is cached. It adds none: a clone reads each blob once.
     pub(crate) fn find_blob(&self, record: &Record) -> Option<Artifact> {
         let is_cacheable = record.kind == Kind::Blob && record.encoding == Encoding::Zstd;
         let key = is_cacheable.then(|| compute_cache_key(record))?;
-        let content = self.0.lock().get(&key)?.clone();
+        let content = self.0.lock().contents.get(&key)?.clone();
         Artifact::parse(Kind::Blob, content)
             .ok()
             .filter(|artifact| artifact.reference().id == record.id)
@@ -43,7 +65,7 @@ impl BaseCache {
 
     pub(crate) fn decompress(&self, record: &Record) -> Result<Bytes, FormatError> {
         let key = compute_cache_key(record);
-        if let Some(content) = self.0.lock().get(&key) {
+        if let Some(content) = self.0.lock().contents.get(&key) {
             return Ok(content.clone());
         }
         let content = record.decode_unverified(&[])?;
