@@ -18,7 +18,7 @@ use crate::writer::Writer;
 use crate::{Answer, Host, Job};
 
 /// The most tasks in one job of the sequencer. Its first landing waits for its last.
-const MAX_BATCH_TASK_COUNT: usize = 32;
+const MAX_BATCH_TASK_COUNT: usize = 128;
 /// The uncommitted steps at which the sequencer pauses.
 const MAX_STEP_COUNT: usize = 4096;
 /// The most concurrent jobs of one branch for slow work. Searches, which may take seconds, get only half of them.
