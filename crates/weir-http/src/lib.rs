@@ -3,4 +3,3 @@
 mod server;
 
 pub use server::{OPENAPI_DOCUMENT, create_handler};
-pub use weir_api::HubClient;

@@ -21,14 +21,14 @@ pub enum Encoding {
 
 /// Collects an operation's byte stream for a JSON string.
 #[derive(Default)]
-pub struct JsonContent {
+pub(crate) struct JsonContent {
     bytes: Vec<u8>,
     is_too_large: bool,
 }
 
 impl JsonContent {
     /// Returns what `write_content` returns, and the bytes that it writes as a string.
-    pub fn collect<T>(
+    pub(crate) fn collect<T>(
         write_content: impl FnOnce(&mut dyn Write) -> ApiResult<T>,
     ) -> ApiResult<(T, Encoding, String)> {
         let mut content = JsonContent::default();

@@ -4,6 +4,8 @@
 //! for the caller that a [`Context`] describes, and returns a serializable result. Nothing in this
 //! crate prints, or uses the process's current directory or environment variables.
 
+#![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
+
 mod context;
 mod conversions;
 mod error;

@@ -46,6 +46,7 @@ pub struct LogQuery {
 /// Which heads [`Queries::list_heads`] returns.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeadsQuery {
+    /// Only the heads of this branch.
     pub branch: Option<String>,
     /// Whether to leave out closed heads.
     #[serde(default)]

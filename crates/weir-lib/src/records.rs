@@ -10,18 +10,24 @@ use weir_format::{FileState, Id, Kind, ManifestHeader, Mode, escape_path};
 /// A visible manifest, without its entries.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ManifestRecord {
+    /// The hash of the manifest.
     pub id: Id,
+    /// Its parents, sorted by id.
     pub parents: Vec<Id>,
     /// The first parent of a merge whose parents are in order: a landing, or an imported merge.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mainline_parent: Option<Id>,
+    /// The manifest that its entries are relative to.
     pub baseline: Option<Id>,
+    /// The branch that it was committed on.
     pub branch: String,
     /// Whether the manifest is a closed head.
     pub closed: bool,
+    /// The name that the committer gave.
     pub author: String,
     /// By the author's clock. It is RFC 3339 in UTC, in JSON and in `Display`.
     pub time: Timestamp,
+    /// The whole commit message.
     pub message: String,
 }
 
@@ -91,8 +97,11 @@ pub struct ProtectedBranch {
 /// One file of a tree.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileRecord {
+    /// The path from the root of the tree.
     pub path: String,
+    /// Whether it is a regular file, an executable or a symlink.
     pub mode: Mode,
+    /// The id of its content.
     pub id: Id,
     /// `blob` or `chunk_list`.
     pub kind: Kind,
@@ -114,7 +123,9 @@ impl FileRecord {
 /// An absent artifact that a deferred manifest needs, directly or through deferred manifests.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MissingRecord {
+    /// The id of the artifact.
     pub id: Id,
+    /// Its kind.
     pub kind: Kind,
     /// A path whose content it is, or is a chunk of. `None` for a parent or a baseline.
     pub path: Option<String>,
@@ -123,11 +134,13 @@ pub struct MissingRecord {
 /// A manifest that is stored but not visible (P4).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeferredRecord {
+    /// The hash of the manifest.
     pub id: Id,
     /// Every absent artifact, once each.
     pub missing: Vec<MissingRecord>,
     /// The token or node that sent the manifest, if known.
     pub pushed_by: Option<String>,
+    /// How long ago it arrived.
     pub age_seconds: u64,
     /// How often this node has requested what is missing, since it started.
     pub attempt_count: u32,
@@ -138,6 +151,7 @@ pub struct DeferredRecord {
 /// The manifest that a `REV` names.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revision {
+    /// The visible manifest.
     pub id: Id,
     /// The branch's number of open heads, if `REV` is a branch that has several.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -147,9 +161,11 @@ pub struct Revision {
 /// The size and digest of a node's visible set, and the size of its deferred set.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VisibleSummary {
+    /// The visible manifests.
     pub visible_count: u64,
     /// Equal on two nodes exactly when they show the same manifests.
     pub visible_digest: String,
+    /// The deferred manifests.
     pub deferred_count: u64,
 }
 
@@ -159,12 +175,16 @@ pub struct HubStatus {
     /// The name, state, peers and counters.
     #[serde(flatten)]
     pub node: weir_sync::Status,
+    /// Its visible and deferred sets.
     #[serde(flatten)]
     pub summary: VisibleSummary,
+    /// The heads of all branches.
     pub head_count: u64,
+    /// The stored blobs.
     pub blob_count: u64,
     /// Artifacts that failed a hash check and await a good copy.
     pub damaged_count: u64,
+    /// The size of the log.
     pub log_bytes: u64,
     /// The landings that this hub's clients requested in about the last minute.
     pub recent_landings: weir_node::RecentRequests,
@@ -210,6 +230,7 @@ macro_rules! define_page {
         $(#[$doc])*
         #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
         pub struct $name {
+            /// The records of this page.
             pub $field: Vec<$record>,
             /// The `cursor` of the next page, or `None` on the last.
             pub next_cursor: Option<String>,

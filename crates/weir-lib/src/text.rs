@@ -32,9 +32,10 @@ pub fn escape_stream(bytes: &[u8]) -> Vec<u8> {
         let text = chunk.valid();
         for (index, character) in text.char_indices() {
             let is_layout = matches!(character, '\n' | '\t') || text[index..].starts_with("\r\n");
-            let _ = match is_terminal_control(character) && !is_layout {
-                true => write!(escaped, "\\u{:04x}", u32::from(character)),
-                false => write!(escaped, "{character}"),
+            let _ = if is_terminal_control(character) && !is_layout {
+                write!(escaped, "\\u{:04x}", u32::from(character))
+            } else {
+                write!(escaped, "{character}")
             };
         }
         escaped.extend(chunk.invalid());

@@ -20,7 +20,7 @@ Environment: WEIR_AUTHOR names the author; WEIR_TOKEN overrides the configured t
 /// Version control for fleets of coding agents.
 #[derive(Debug, Parser)]
 #[command(name = "weir", version, after_help = EXIT_STATUS_HELP)]
-pub struct Arguments {
+pub(crate) struct Arguments {
     #[command(flatten)]
     pub global: GlobalOptions,
     #[command(subcommand)]
@@ -30,7 +30,7 @@ pub struct Arguments {
 /// Options that every command accepts, before or after its name.
 #[derive(Clone, Debug, Default, Args)]
 #[command(next_help_heading = "Global options")]
-pub struct GlobalOptions {
+pub(crate) struct GlobalOptions {
     /// Run as if started in DIR
     #[arg(
         short = 'C',
@@ -52,7 +52,7 @@ fn parse_seconds(text: &str) -> Result<Duration, String> {
 }
 
 /// Converts a timeout, which may be up to a year.
-pub fn convert_seconds(seconds: f64) -> Result<Duration, String> {
+pub(crate) fn convert_seconds(seconds: f64) -> Result<Duration, String> {
     const MAX_TIMEOUT_SECONDS: f64 = 365.0 * 24.0 * 3600.0;
     if (0.0..=MAX_TIMEOUT_SECONDS).contains(&seconds) {
         Ok(Duration::from_secs_f64(seconds))
@@ -66,7 +66,7 @@ pub fn convert_seconds(seconds: f64) -> Result<Duration, String> {
 /// Every command.
 #[derive(Debug, Subcommand)]
 #[command(defer = true)]
-pub enum Command {
+pub(crate) enum Command {
     /// Show a handoff, a deferral and a hub crash on a temporary cluster
     Demo,
     /// Create a leaf, check out `main` and start the leaf's daemon
@@ -92,7 +92,7 @@ pub enum Command {
 }
 
 #[derive(Debug, Subcommand)]
-pub enum DaemonCommand {
+pub(crate) enum DaemonCommand {
     /// Start the daemon in the background unless it is running
     Start,
     /// Stop the daemon if it is running

@@ -18,7 +18,7 @@ use crate::daemon::remote_store::RemoteStore;
 use crate::spool::SpoolGuard;
 
 /// One command's access to a leaf. It keeps its connection, or the open leaf, between operations.
-pub struct LeafClient<'a> {
+pub(crate) struct LeafClient<'a> {
     location: &'a Location,
     context: Context,
     daemon: RefCell<DaemonClient>,
@@ -42,7 +42,7 @@ impl Drop for LocalLeaf {
 
 impl<'a> LeafClient<'a> {
     /// Connects, or opens the leaf, on the first operation.
-    pub fn new(location: &'a Location, context: &'a Context) -> ApiResult<Self> {
+    pub(crate) fn new(location: &'a Location, context: &'a Context) -> ApiResult<Self> {
         let mut context = context.clone();
         context.environment.tree_caller = weir_worktree::Caller::read(&location.tree_root)?;
         Ok(LeafClient {
@@ -55,7 +55,7 @@ impl<'a> LeafClient<'a> {
     }
 
     /// Runs `operation` and returns its result.
-    pub fn run<R: Operation>(&self, operation: &R) -> ApiResult<R::Output> {
+    pub(crate) fn run<R: Operation>(&self, operation: &R) -> ApiResult<R::Output> {
         let result = self.dispatch_operation(operation);
         if operation.keeps_record() {
             let record =
@@ -69,7 +69,10 @@ impl<'a> LeafClient<'a> {
     }
 
     /// Calls `work` in this process, with the leaf's store. It must precede the command's operations.
-    pub fn use_store<T>(&self, work: impl FnOnce(LeafStore<'_>) -> ApiResult<T>) -> ApiResult<T> {
+    pub(crate) fn use_store<T>(
+        &self,
+        work: impl FnOnce(LeafStore<'_>) -> ApiResult<T>,
+    ) -> ApiResult<T> {
         let mut local_leaf = self.local_leaf.borrow_mut();
         assert!(local_leaf.is_none(), "this process holds the lock already");
         let Dispatch::Locked(lock) = query_or_lock(self.location, &self.context)? else {
@@ -100,7 +103,7 @@ impl<'a> LeafClient<'a> {
 
     /// Releases the leaf and delivers the rest of the output. The same command line is a new command
     /// after that.
-    pub fn acknowledge_outcome(self) -> ApiResult<()> {
+    pub(crate) fn acknowledge_outcome(self) -> ApiResult<()> {
         drop(self.local_leaf);
         write_stdout(&[])?;
         for (record, error_code) in self.finished_records.into_inner() {

@@ -12,7 +12,7 @@ const CLEAR_LINE: &str = "\r\x1b[K";
 const SIGPIPE_EXIT_STATUS: i32 = 141;
 
 /// Writes all of `bytes` to stdout. For a terminal, control characters are escaped.
-pub fn write_stdout(bytes: &[u8]) -> io::Result<()> {
+pub(crate) fn write_stdout(bytes: &[u8]) -> io::Result<()> {
     let escaped = io::stdout().is_terminal().then(|| escape_stream(bytes));
     match crate::spool::write_output(escaped.as_deref().unwrap_or(bytes)) {
         // The reader has all that it needs, as in `weir log | head`. End quietly, as SIGPIPE would.
@@ -24,19 +24,19 @@ pub fn write_stdout(bytes: &[u8]) -> io::Result<()> {
 }
 
 /// Returns the device and inode numbers of stdout, if it is a regular file.
-pub fn identify_stdout_file() -> Option<(u64, u64)> {
+pub(crate) fn identify_stdout_file() -> Option<(u64, u64)> {
     let status = rustix::fs::fstat(io::stdout()).ok()?;
     let is_file = rustix::fs::FileType::from_raw_mode(status.st_mode).is_file();
     is_file.then_some((status.st_dev, status.st_ino))
 }
 
 /// Writes `text` to stderr. A closed stderr does not fail the command.
-pub fn write_stderr(text: &str) {
+pub(crate) fn write_stderr(text: &str) {
     let _ = io::stderr().write_all(text.as_bytes());
 }
 
 /// This process as the caller of an operation. The kernel checks its access to directories.
-pub struct ProcessCaller {
+pub(crate) struct ProcessCaller {
     /// The directory that relative paths start from.
     pub working_directory: PathBuf,
 }
@@ -91,7 +91,11 @@ impl Caller for ProcessCaller {
 /// Returns the progress line for `update`.
 fn format_progress(update: &ProgressUpdate) -> String {
     const BAR_WIDTH: usize = 24;
-    let (label, done_count, total_count) = (&update.label, update.done_count, update.total_count);
+    let &ProgressUpdate {
+        ref label,
+        done_count,
+        total_count,
+    } = update;
     if total_count == 0 {
         return format!("{label}: {done_count}");
     }

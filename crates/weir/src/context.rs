@@ -14,7 +14,7 @@ use crate::console::{ProcessCaller, write_stderr, write_stdout};
 use crate::output::{ErrorFormat, report_error, to_json_object};
 
 /// Captures this process's environment, and applies `-C`.
-pub fn capture_environment(global: &GlobalOptions) -> ApiResult<Environment> {
+pub(crate) fn capture_environment(global: &GlobalOptions) -> ApiResult<Environment> {
     let directory = global
         .working_directory
         .as_deref()
@@ -53,7 +53,7 @@ fn read_variable(name: &str) -> ApiResult<Option<String>> {
 /// One invocation of the command line.
 ///
 /// A command prints exactly one result, or returns an error and prints nothing on stdout.
-pub struct Context {
+pub(crate) struct Context {
     /// Whether stdout is one JSON document.
     pub json: bool,
     operation_context: weir_lib::Context,
@@ -62,7 +62,7 @@ pub struct Context {
 
 impl Context {
     /// Creates the context of a command that starts now.
-    pub fn new(global: &GlobalOptions, environment: Environment) -> Self {
+    pub(crate) fn new(global: &GlobalOptions, environment: Environment) -> Self {
         let caller = Arc::new(ProcessCaller {
             working_directory: environment.working_directory.clone(),
         });
@@ -74,7 +74,7 @@ impl Context {
     }
 
     /// Returns a context for cleaning up, which must not fail because `--timeout` has been used up.
-    pub fn with_default_timeout(&self) -> Self {
+    pub(crate) fn with_default_timeout(&self) -> Self {
         let global = GlobalOptions {
             json: self.json,
             ..GlobalOptions::default()
@@ -83,7 +83,7 @@ impl Context {
     }
 
     /// Prints the result of an operation as [`Context::print_result`] does, with sorted keys.
-    pub fn print_output<T: Serialize>(
+    pub(crate) fn print_output<T: Serialize>(
         &self,
         output: &T,
         format_text: impl FnOnce(&T) -> String,
@@ -97,7 +97,7 @@ impl Context {
 
     /// Prints the command's result: `document` with `--json`, and otherwise the text that `format_text`
     /// returns, ending with a newline unless it is empty.
-    pub fn print_result(
+    pub(crate) fn print_result(
         &self,
         document: &impl Serialize,
         format_text: impl FnOnce() -> String,
@@ -115,12 +115,12 @@ impl Context {
 
     /// Records that stdout holds the start of a document, up to an element of an array. An error then ends
     /// that document instead of starting a second one.
-    pub fn mark_json_array_open(&self) {
+    pub(crate) fn mark_json_array_open(&self) {
         self.is_json_array_open.store(true, Ordering::Relaxed);
     }
 
     /// Prints `error` and returns its exit status.
-    pub fn report_error(&self, error: &ApiError) -> u8 {
+    pub(crate) fn report_error(&self, error: &ApiError) -> u8 {
         let format = match (self.json, self.is_json_array_open.load(Ordering::Relaxed)) {
             (false, _) => ErrorFormat::Text,
             (true, false) => ErrorFormat::Json,
@@ -130,7 +130,7 @@ impl Context {
     }
 
     /// Prints `message` as a line on stderr. A closed stderr does not fail the command.
-    pub fn print_notice(&self, message: &str) {
+    pub(crate) fn print_notice(&self, message: &str) {
         write_stderr(&format!("{message}\n"));
     }
 }

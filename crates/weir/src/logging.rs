@@ -4,7 +4,7 @@ use std::sync::{Mutex, PoisonError};
 
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::LevelFilter;
-use weir_api::{ApiError, ApiResult, ErrorCode};
+use weir_lib::{ApiError, ApiResult, ErrorCode};
 
 const LEVEL_VARIABLE: &str = "WEIR_LOG_LEVEL";
 
@@ -16,7 +16,7 @@ static WRITER_GUARD: Mutex<Option<WorkerGuard>> = Mutex::new(None);
 /// Sends this process's log events to stderr: one JSON object a line with `json`, and otherwise text.
 ///
 /// A thread of its own writes them, so a full pipe blocks no other (I13). Call [`flush_log`] before exiting.
-pub fn initialize_logging(json: bool) -> ApiResult<()> {
+pub(crate) fn initialize_logging(json: bool) -> ApiResult<()> {
     let (writer, guard) = NonBlockingBuilder::default()
         .buffered_lines_limit(MAX_QUEUED_LINE_COUNT)
         .thread_name("weir-log")
@@ -40,7 +40,7 @@ pub fn initialize_logging(json: bool) -> ApiResult<()> {
 }
 
 /// Ends the log, after waiting up to a second for stderr to take the queued lines.
-pub fn flush_log() {
+pub(crate) fn flush_log() {
     WRITER_GUARD
         .lock()
         .unwrap_or_else(PoisonError::into_inner)

@@ -4,6 +4,8 @@
 //! The request runs in the leaf's daemon, which holds the store and the caches. If no daemon is
 //! running, this process opens the leaf and runs the same code.
 
+#![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
+
 mod admin;
 mod arguments;
 mod client;
@@ -24,7 +26,7 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
 use serde_json::json;
-use weir_lib::{ApiResult, progress, secrets, text as terminal};
+use weir_lib::ApiResult;
 
 use crate::arguments::{Arguments, Command};
 use crate::context::{Context, capture_environment};

@@ -11,7 +11,7 @@ const TRIM_COUNT: u32 = 4;
 
 /// Makes a hub, which is never idle enough to trim, return large buffers as it frees them.
 /// journal/deferred-set.md has the figures.
-pub fn configure_hub_allocator() {
+pub(crate) fn configure_hub_allocator() {
     // SAFETY: `mallopt` has no preconditions.
     #[cfg(target_env = "gnu")]
     unsafe {
@@ -23,7 +23,7 @@ pub fn configure_hub_allocator() {
 }
 
 /// Trims the heap of an idle daemon once it has grown.
-pub struct HeapTrimmer {
+pub(crate) struct HeapTrimmer {
     next_check_time: Instant,
     trimmed_page_count: u64,
     remaining_trim_count: u32,
@@ -31,7 +31,7 @@ pub struct HeapTrimmer {
 
 impl HeapTrimmer {
     /// Also configures the allocator, so call it before the leaf is opened.
-    pub fn start() -> Self {
+    pub(crate) fn start() -> Self {
         // `malloc_trim` does not release the top of a thread's arena. `free` does, above a threshold that glibc
         // raises to 64 MiB unless it is set. Setting it freezes the mmap threshold, which must then exceed a chunk.
         // SAFETY: `mallopt` has no preconditions.
@@ -48,12 +48,12 @@ impl HeapTrimmer {
     }
 
     /// Makes the next checks trim, after memory was freed.
-    pub fn schedule_trim(&mut self) {
+    pub(crate) fn schedule_trim(&mut self) {
         self.remaining_trim_count = TRIM_COUNT;
     }
 
     /// Call this periodically while no command is running.
-    pub fn trim_if_grown(&mut self) {
+    pub(crate) fn trim_if_grown(&mut self) {
         if Instant::now() < self.next_check_time {
             return;
         }
@@ -79,6 +79,7 @@ fn read_anonymous_page_count() -> Option<u64> {
         .split(' ')
         .skip(1)
         .map(|field| field.parse::<u64>().ok());
-    let (resident_count, file_backed_count) = (fields.next()??, fields.next()??);
+    let resident_count = fields.next()??;
+    let file_backed_count = fields.next()??;
     resident_count.checked_sub(file_backed_count)
 }

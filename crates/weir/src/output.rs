@@ -6,15 +6,15 @@ use std::path::Path;
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 use weir_lib::text::escape_text;
-pub use weir_lib::text::format_count;
+pub(crate) use weir_lib::text::format_count;
 use weir_lib::{ApiError, ErrorCode};
-pub use weir_lib::{PathContext, to_microseconds};
+pub(crate) use weir_lib::{PathContext, to_microseconds};
 
 use crate::console::{write_stderr, write_stdout};
 
 /// How an error is printed.
 #[derive(Clone, Copy, PartialEq)]
-pub enum ErrorFormat {
+pub(crate) enum ErrorFormat {
     /// `error:` and `hint:` lines on stderr.
     Text,
     /// A document on stdout.
@@ -25,7 +25,7 @@ pub enum ErrorFormat {
 
 impl ErrorFormat {
     /// Selects the format for a command line that cannot be parsed.
-    pub fn from_command_line(command_line: &[OsString]) -> Self {
+    pub(crate) fn from_command_line(command_line: &[OsString]) -> Self {
         let mut options = command_line.iter().take_while(|argument| *argument != "--");
         if options.any(|argument| argument == "--json") {
             Self::Json
@@ -36,7 +36,7 @@ impl ErrorFormat {
 }
 
 /// Prints `error` and returns its exit status.
-pub fn report_error(error: &ApiError, format: ErrorFormat) -> u8 {
+pub(crate) fn report_error(error: &ApiError, format: ErrorFormat) -> u8 {
     let document = format!("{}\n", build_error_document(error));
     // If the stream is closed, the exit status is all that can be reported.
     let _ = match format {
@@ -71,16 +71,16 @@ fn format_error(error: &ApiError) -> String {
 }
 
 /// Returns the fields of `record`, which must serialize as a JSON object.
-pub fn to_json_object(record: &impl Serialize) -> Map<String, Value> {
+pub(crate) fn to_json_object(record: &impl Serialize) -> Map<String, Value> {
     serde_json::from_value(json!(record)).expect("the record is a JSON object")
 }
 
 /// Returns the name that the unit variant `value` has in JSON.
-pub fn format_variant(value: impl Serialize) -> String {
+pub(crate) fn format_variant(value: impl Serialize) -> String {
     json!(value).as_str().unwrap_or_default().to_owned()
 }
 
 /// Returns the JSON form of a path on this machine, which loses no byte. serde fails on one that is not UTF-8.
-pub fn escape_local_path(path: &Path) -> String {
+pub(crate) fn escape_local_path(path: &Path) -> String {
     weir_format::escape_path(path.as_os_str().as_encoded_bytes()).into_owned()
 }

@@ -4,11 +4,11 @@ use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, ExitStatus, Stdio};
 
-use weir_api::ErrorCode;
+use weir_lib::ErrorCode;
 
 /// Builds a command that runs this executable in a new session, with no stdin, and without the caller's
 /// current directory or descriptors: an inherited pipe would keep whoever reads it waiting.
-pub fn build_detached_command() -> io::Result<Command> {
+pub(crate) fn build_detached_command() -> io::Result<Command> {
     let mut command = Command::new(std::env::current_exe()?);
     command.current_dir("/").stdin(Stdio::null());
     // SAFETY: between fork and exec, the closure makes three system calls and allocates nothing.
@@ -30,7 +30,7 @@ pub fn build_detached_command() -> io::Result<Command> {
 }
 
 /// Sets the signal dispositions that every command relies on, whatever its parent's were.
-pub fn initialize_signals() {
+pub(crate) fn initialize_signals() {
     // SAFETY: neither disposition is a handler.
     unsafe {
         // A write past RLIMIT_FSIZE then fails with an error, instead of ending the process.
@@ -42,7 +42,7 @@ pub fn initialize_signals() {
 
 /// Clears this thread's signal mask. A parent that uses `sigwait` or `signalfd` passes on a mask
 /// that blocks SIGTERM.
-pub fn unblock_signals() {
+pub(crate) fn unblock_signals() {
     let mut signals = std::mem::MaybeUninit::uninit();
     // SAFETY: `sigemptyset` initializes the set before it is read. Both calls are async-signal-safe.
     unsafe {
@@ -53,7 +53,7 @@ pub fn unblock_signals() {
 
 /// Returns the code for a background process that has ended with `exit_status` while it was starting: `failure_code`
 /// if it failed by itself, and a retryable one if it was killed or stopped.
-pub fn classify_exit(exit_status: ExitStatus, failure_code: ErrorCode) -> ErrorCode {
+pub(crate) fn classify_exit(exit_status: ExitStatus, failure_code: ErrorCode) -> ErrorCode {
     if matches!(exit_status.code(), None | Some(0)) {
         ErrorCode::Unavailable
     } else {

@@ -34,17 +34,17 @@ struct Spool {
 }
 
 /// Allows spooling for as long as it exists. The next write after that delivers what was spooled.
-pub struct SpoolGuard(());
+pub(crate) struct SpoolGuard(());
 
 impl SpoolGuard {
     /// Spools to an unnamed file in `directory`.
-    pub fn new(directory: &Path) -> Self {
+    pub(crate) fn new(directory: &Path) -> Self {
         SPOOL.lock().directory = Some(directory.to_owned());
         SpoolGuard(())
     }
 
     /// Returns whether output is waiting for the reader.
-    pub fn has_output(&self) -> bool {
+    pub(crate) fn has_output(&self) -> bool {
         SPOOL.lock().file.is_some()
     }
 }
@@ -56,7 +56,7 @@ impl Drop for SpoolGuard {
 }
 
 /// Writes `bytes` to stdout, or to the spool, after all earlier output.
-pub fn write_output(mut bytes: &[u8]) -> io::Result<()> {
+pub(crate) fn write_output(mut bytes: &[u8]) -> io::Result<()> {
     let mut spool = SPOOL.lock();
     // `io::Stdout` would split a write at its last newline.
     let mut stdout = File::from(io::stdout().as_fd().try_clone_to_owned()?);

@@ -3,23 +3,20 @@
 use std::ffi::OsString;
 
 use clap::error::{ContextKind, ErrorKind};
-use weir_api::{ApiError, ErrorCode};
+use weir_lib::{ApiError, ErrorCode};
 
 use crate::output::{ErrorFormat, report_error};
 
 /// Prints help, the version or a usage error, and returns the exit status. A usage error is a JSON document if
 /// `--json` was given.
-pub fn report_usage(error: &clap::Error, command_line: &[OsString]) -> u8 {
+pub(crate) fn report_usage(error: &clap::Error, command_line: &[OsString]) -> u8 {
     let format = ErrorFormat::from_command_line(command_line);
-    let subcommand = error
-        .get(ContextKind::InvalidSubcommand)
-        .filter(|_| error.kind() == ErrorKind::InvalidSubcommand);
-    let argument = error
-        .get(ContextKind::InvalidArg)
-        .filter(|_| error.kind() == ErrorKind::UnknownArgument);
-    let git_hint = subcommand
-        .or(argument)
-        .and_then(|word| find_git_hint(&word.to_string()));
+    let unknown_word = match error.kind() {
+        ErrorKind::InvalidSubcommand => error.get(ContextKind::InvalidSubcommand),
+        ErrorKind::UnknownArgument => error.get(ContextKind::InvalidArg),
+        _ => None,
+    };
+    let git_hint = unknown_word.and_then(|word| find_git_hint(&word.to_string()));
     if !error.use_stderr() || (format == ErrorFormat::Text && git_hint.is_none()) {
         let _ = error.print();
         return if error.use_stderr() {

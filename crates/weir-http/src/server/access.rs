@@ -6,7 +6,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use weir_api::{ApiError, ApiResult, ErrorCode};
+use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_sync::Access;
 
 use super::context::Context;

@@ -4,10 +4,10 @@ use std::iter;
 
 use bytes::Bytes;
 use tar::{EntryType, Header};
-use weir_api::{ApiError, ApiResult, ErrorCode, LocalQueries};
 use weir_format::limits::MAX_PATH_BYTES;
 use weir_format::{FileState, Id, Kind, Mode, escape_path};
 use weir_history::{ContentChunks, History, Tree};
+use weir_lib::{ApiError, ApiResult, ErrorCode, LocalQueries};
 
 const BLOCK_BYTES: usize = 512;
 /// The size of the name and link name fields of a header.

@@ -10,9 +10,9 @@ use axum::extract::{FromRequest, Request};
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use tokio::time::{Instant, timeout};
-use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_format::limits::{MAX_BUFFERED_BODY_BYTES, MAX_JSON_BODY_BYTES, MAX_JSON_CONTAINER_COUNT};
 use weir_format::{FormatError, normalize_encoding};
+use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::frame_memory::{FrameReservation, STEP_TIMEOUT};
 
 use super::context::Context;

@@ -3,8 +3,8 @@
 //! Each tip's first-parent chain contains the tip before it (P6). So that chain is the same sequence on every hub, even
 //! on one that skipped some tips, and a manifest's id is a cursor that all hubs understand.
 
-use weir_api::{ApiError, ApiResult, ErrorCode, LocalQueries};
 use weir_format::{Id, validate_branch};
+use weir_lib::{ApiError, ApiResult, ErrorCode, LocalQueries};
 use weir_store::{HeadQuery, ManifestInfo};
 
 /// The cursor before a branch's first manifest.

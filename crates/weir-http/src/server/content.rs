@@ -8,8 +8,8 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
 use lru::LruCache;
 use parking_lot::Mutex;
-use weir_api::{ApiResult, LocalQueries};
 use weir_format::{Id, Kind, Reference};
+use weir_lib::{ApiResult, LocalQueries};
 
 use super::context::Context;
 use super::request::create_input_error;

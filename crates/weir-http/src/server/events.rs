@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use weir_api::{ApiResult, LocalQueries, TimelinePosition};
+use weir_lib::{ApiResult, LocalQueries, TimelinePosition};
 
 use super::access::Caller;
 use super::branch_events::BranchPosition;

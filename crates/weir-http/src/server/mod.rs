@@ -28,7 +28,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
-use weir_api::{ApiError, ErrorCode};
+use weir_lib::{ApiError, ErrorCode};
 use weir_node::tls::ServerStream;
 use weir_node::{HttpHandler, HubHandle};
 

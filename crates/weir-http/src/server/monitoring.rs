@@ -3,7 +3,7 @@
 use axum::Extension;
 use axum::extract::State;
 use serde_json::json;
-use weir_api::{ApiError, ErrorCode};
+use weir_lib::{ApiError, ErrorCode};
 use weir_sync::NodeState;
 
 use super::access::Caller;

@@ -4,11 +4,11 @@ use axum::extract::State;
 use axum::http::{HeaderMap, Uri};
 use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
-use weir_api::{
-    ApiError, ApiResult, DeferredQuery, HeadsQuery, LogQuery, ManifestRecord, PageRequest, Queries,
-};
 use weir_format::{Id, Reference, unescape_path, validate_path};
 use weir_history::HistoryError;
+use weir_lib::{
+    ApiError, ApiResult, DeferredQuery, HeadsQuery, LogQuery, ManifestRecord, PageRequest, Queries,
+};
 use weir_store::Presence;
 
 use super::archive::Archive;

@@ -5,9 +5,9 @@ use axum::http::header;
 use axum::http::request::Parts;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
-use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_format::limits::MAX_PAGE_SIZE;
 use weir_format::{Id, normalize_encoding};
+use weir_lib::{ApiError, ApiResult, ErrorCode};
 
 use super::response::HttpError;
 

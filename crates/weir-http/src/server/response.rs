@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use serde::Serialize;
 use serde_json::json;
-use weir_api::{ApiError, ApiResult, ErrorCode};
+use weir_lib::{ApiError, ApiResult, ErrorCode};
 
 use super::context::Context;
 

@@ -31,9 +31,13 @@ use weir_os::files::allow_absence;
 pub struct Leaf {
     /// The `.weir` directory of the tree that `clone` created.
     pub directory: PathBuf,
+    /// Whether the leaf connects to hubs, and runs in a daemon.
     pub connectivity: Connectivity,
+    /// The open working trees.
     pub trees: TreeCache,
+    /// The queries of the local store.
     pub queries: LocalQueries,
+    /// The store and the connection to the cluster.
     pub node: LeafHandle,
     is_stopping: AtomicBool,
 }

@@ -22,6 +22,7 @@ use crate::{ApiError, ApiResult, ErrorCode, LocalPath, Queries, Timings};
 
 /// An open leaf, and the working tree that a command runs in.
 pub struct Session<'a> {
+    /// The leaf of the working tree.
     pub leaf: &'a Leaf,
     /// The canonical path of the working tree.
     pub tree_root: &'a Path,

@@ -70,9 +70,11 @@ impl LocalQueries {
             .iter()
             .map(|deferred| Ok(self.describe_deferred(deferred, &mut resolver)));
         let deferred = fill_page(records, limit, count_record_bytes)?;
-        let last = deferred
-            .last()
-            .filter(|_| deferred.len() < candidates.len());
+        let last = if deferred.len() < candidates.len() {
+            deferred.last()
+        } else {
+            None
+        };
         Ok(DeferredPage {
             next_cursor: last.map(|last| encode_cursor(&last.id.0)),
             deferred,

@@ -176,7 +176,8 @@ impl LocalQueries {
             .map(|path| unescape_path(path.trim_end_matches('/')).into_owned())
             .collect();
         paths.iter().try_for_each(|path| validate_path(path))?;
-        let (limit, cursor) = (page.get_limit()?, page.cursor.as_deref());
+        let limit = page.get_limit()?;
+        let cursor = page.cursor.as_deref();
         match query.start {
             None if self.store.is_scoped() => {
                 self.read_scoped_timeline_page(query, paths, limit, cursor)

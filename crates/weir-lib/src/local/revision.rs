@@ -120,8 +120,10 @@ impl LocalQueries {
             return Ok(id);
         }
         let prefix = text.to_ascii_lowercase();
-        let lowest_id = format!("{prefix:0<64}").parse::<Id>().ok();
-        let Some(lowest_id) = lowest_id.filter(|_| prefix.len() >= MIN_ID_PREFIX_LENGTH) else {
+        if prefix.len() < MIN_ID_PREFIX_LENGTH {
+            return Err(create_unknown_prefix_error(text));
+        }
+        let Ok(lowest_id) = format!("{prefix:0<64}").parse::<Id>() else {
             return Err(create_unknown_prefix_error(text));
         };
         // Deferred manifests come first, so one that becomes visible meanwhile is in at least one list.

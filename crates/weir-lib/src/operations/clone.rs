@@ -67,12 +67,11 @@ fn build_config(options: &CloneOptions, context: &Context) -> ApiResult<ClientCo
     let config_path = context.resolve_path(&options.client_config);
     let mut config = ClientConfig::load(&config_path).map_err(|error| {
         let nested_path = config_path.join("client.toml");
-        ApiError::from(error).with_hint(match nested_path.is_file() {
-            true => format!("pass {}", nested_path.display()),
-            false => {
-                "pass the client.toml that `weir cluster up` or `weir cluster init` has written"
-                    .to_owned()
-            }
+        ApiError::from(error).with_hint(if nested_path.is_file() {
+            format!("pass {}", nested_path.display())
+        } else {
+            "pass the client.toml that `weir cluster up` or `weir cluster init` has written"
+                .to_owned()
         })
     })?;
     if config.token.is_empty() && context.environment.token.is_none() {

@@ -12,7 +12,11 @@ use crate::leaf::Session;
 
 /// Returns the tip of `branch`, since forks change nothing for others until they land. Without a tip it
 /// returns the open heads, or the newest ones if one merge cannot have them all as parents.
-pub fn select_heads(branch: &str, session: &Session, context: &Context) -> ApiResult<Vec<Id>> {
+pub(crate) fn select_heads(
+    branch: &str,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<Vec<Id>> {
     // The checked-out manifest is a parent too.
     const MAX_HEAD_COUNT: usize = MAX_PARENT_COUNT - 1;
     let leaf = session.leaf;

@@ -19,7 +19,7 @@ use crate::{ApiError, ApiResult, ErrorCode};
 const MARKER_FILE: &str = "incomplete";
 
 /// Exclusive ownership of a directory that is becoming a working tree.
-pub struct NewDirectory {
+pub(crate) struct NewDirectory {
     /// The canonical path.
     pub root: PathBuf,
     origin: Origin,
@@ -35,12 +35,16 @@ enum Origin {
 
 impl NewDirectory {
     /// Claims `directory`, which is absent, is empty, or was left by a killed command with the same `purpose`.
-    pub fn claim(directory: &Path, purpose: &[u8]) -> ApiResult<Self> {
+    pub(crate) fn claim(directory: &Path, purpose: &[u8]) -> ApiResult<Self> {
         Self::claim_for_caller(directory, purpose, &Caller::default())
     }
 
     /// Claims `directory` as [`NewDirectory::claim`] does, with the umask of `caller`.
-    pub fn claim_for_caller(directory: &Path, purpose: &[u8], caller: &Caller) -> ApiResult<Self> {
+    pub(crate) fn claim_for_caller(
+        directory: &Path,
+        purpose: &[u8],
+        caller: &Caller,
+    ) -> ApiResult<Self> {
         let build_error = |state: &str| {
             let message = format!("{} {state}", directory.display());
             ApiError::new(ErrorCode::AlreadyExists, message)
@@ -92,14 +96,14 @@ impl NewDirectory {
     }
 
     /// Declares the working tree complete.
-    pub fn finish(self) -> ApiResult<()> {
+    pub(crate) fn finish(self) -> ApiResult<()> {
         let marker_path = self.root.join(LEAF_DIRECTORY).join(MARKER_FILE);
         fs::remove_file(&marker_path).with_path(&marker_path)
     }
 
     /// Returns the directory to its state before the claim, as far as possible. One that an earlier command left
     /// is kept, since someone may have worked in it.
-    pub fn discard(self) {
+    pub(crate) fn discard(self) {
         if self.origin == Origin::Interrupted {
             return;
         }
@@ -163,7 +167,7 @@ fn list_entries(directory: &Path) -> io::Result<Vec<PathBuf>> {
 }
 
 /// Returns whether the command that creates the working tree at `root` has not finished.
-pub fn is_incomplete(root: &Path) -> ApiResult<bool> {
+pub(crate) fn is_incomplete(root: &Path) -> ApiResult<bool> {
     let path = root.join(LEAF_DIRECTORY).join(MARKER_FILE);
     path.try_exists().with_path(&path)
 }

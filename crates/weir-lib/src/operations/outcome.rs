@@ -37,7 +37,7 @@ pub struct CommitResult {
 }
 
 /// A manifest that a command has made durable, or has found to exist.
-pub struct CommitOutcome {
+pub(crate) struct CommitOutcome {
     pub id: Id,
     pub changed_file_count: usize,
     /// When the command's local work began.
@@ -46,7 +46,7 @@ pub struct CommitOutcome {
 
 impl CommitOutcome {
     /// Waits for the acknowledgement if `push` is set, and returns the result.
-    pub fn finish(
+    pub(crate) fn finish(
         self,
         push: bool,
         session: &Session,

@@ -12,10 +12,10 @@ use crate::{
 };
 
 /// Names the checked-out manifest, even if someone has pushed a branch with this name.
-pub const CURRENT_REVISION: &str = "HEAD";
+pub(crate) const CURRENT_REVISION: &str = "HEAD";
 
 /// Resolves `text` without waiting, with a notice if it is a branch that has several open heads.
-pub fn resolve_revision(
+pub(crate) fn resolve_revision(
     text: &str,
     queries: &dyn Queries,
     session: &Session,
@@ -31,7 +31,11 @@ pub fn resolve_revision(
 }
 
 /// Resolves `text` on this leaf. A full id that is not visible yet is waited for, within the timeout.
-pub fn wait_for_revision(text: &str, session: &Session, context: &Context) -> ApiResult<Revision> {
+pub(crate) fn wait_for_revision(
+    text: &str,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<Revision> {
     let wait_for_id = &|id| session.leaf.wait_until_visible(id, context);
     Resolver {
         queries: &session.leaf.queries,
@@ -43,12 +47,12 @@ pub fn wait_for_revision(text: &str, session: &Session, context: &Context) -> Ap
 }
 
 /// Returns whether `text` is an ancestor of `HEAD`, and so means another manifest after it has been checked out.
-pub fn is_relative_to_current(text: &str) -> bool {
+pub(crate) fn is_relative_to_current(text: &str) -> bool {
     matches!(split_ancestor_suffix(text), (CURRENT_REVISION, 1..))
 }
 
 /// Returns the checked-out manifest, or fails if the working tree has none yet.
-pub fn require_current_id(session: &Session, context: &Context) -> ApiResult<Id> {
+pub(crate) fn require_current_id(session: &Session, context: &Context) -> ApiResult<Id> {
     session.get_current_id(context)?.ok_or_else(|| {
         ApiError::new(
             ErrorCode::InvalidState,
@@ -148,16 +152,14 @@ impl Resolver<'_> {
 
     fn read_manifest(&self, id: Id) -> ApiResult<ManifestRecord> {
         (self.wait_for_id)(id)?;
-        let (query, page) = (
-            LogQuery {
-                start: Some(id),
-                path: None,
-            },
-            PageRequest {
-                limit: Some(1),
-                cursor: None,
-            },
-        );
+        let query = LogQuery {
+            start: Some(id),
+            path: None,
+        };
+        let page = PageRequest {
+            limit: Some(1),
+            cursor: None,
+        };
         let manifest = self.queries.list_manifests(&query, &page)?.manifests.pop();
         manifest
             .ok_or_else(|| ApiError::new(ErrorCode::Internal, format!("the log of {id} is empty")))
@@ -195,7 +197,8 @@ impl Resolver<'_> {
 
 /// Splits `text` into a name and the generations that its `~N`, `~` and `^` suffixes go back.
 pub(super) fn split_ancestor_suffix(text: &str) -> (&str, usize) {
-    let (mut name, mut generation_count) = (text, 0_usize);
+    let mut name = text;
+    let mut generation_count = 0_usize;
     loop {
         let suffix = match name.strip_suffix(['^', '~']) {
             Some(rest) => Some((rest, 1)),
@@ -206,6 +209,7 @@ pub(super) fn split_ancestor_suffix(text: &str) -> (&str, usize) {
         let Some((rest, count)) = suffix else {
             return (name, generation_count);
         };
-        (name, generation_count) = (rest, generation_count.saturating_add(count));
+        name = rest;
+        generation_count = generation_count.saturating_add(count);
     }
 }

@@ -15,14 +15,14 @@ const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Which manifest the clone is expected to check out.
 #[derive(Clone, Copy)]
-pub enum ExpectedManifest<'a> {
+pub(crate) enum ExpectedManifest<'a> {
     Revision(Id),
     HeadOf { branch: &'a str },
 }
 
 /// Runs `download`, and meanwhile stages the expected manifest. Returns `None` if that did not succeed, which leaves
 /// the work, or the error, to an ordinary checkout.
-pub fn stage_during_download(
+pub(crate) fn stage_during_download(
     session: &Session,
     expected: ExpectedManifest<'_>,
     download: impl FnOnce() -> ApiResult<()>,
@@ -31,7 +31,8 @@ pub fn stage_during_download(
         store: session.leaf.node.store().clone(),
         was_downloaded: OnceLock::new(),
     });
-    let (root, sink) = (session.tree_root, &session.sink);
+    let root = session.tree_root;
+    let sink = &session.sink;
     let stage_files = || {
         let id = repository.wait_for_manifest(expected)?;
         let history = History::new(repository.clone());

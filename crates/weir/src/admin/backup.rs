@@ -6,12 +6,13 @@
 use std::fs;
 use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use clap::Subcommand;
 use serde_json::json;
-use weir_api::{ApiError, ApiResult, ErrorCode, VisibleSummary};
-use weir_http::HubClient;
+use weir_lib::HubClient;
+use weir_lib::progress::{Progress, ProgressDeadline};
+use weir_lib::{ApiError, ApiResult, ErrorCode, VisibleSummary};
 use weir_node::{
     ClientConfig, Connectivity, IoContext, LEAF_CONFIG_FILE, LEAF_STORE_DIRECTORY, LeafHandle,
     NodeError, ScopeConfig, lock_directory, write_private_file,
@@ -26,7 +27,6 @@ use super::status::{PROBE_TIMEOUT, map_hubs};
 use super::store_copy::{StoreCopy, create_not_empty_error, list_files};
 use crate::context::Context;
 use crate::output::{escape_local_path, format_count};
-use crate::progress::Progress;
 
 /// Exists once a backup has finished. It holds the result of the latest `backup create`.
 const SUMMARY_FILE: &str = "backup.json";
@@ -34,7 +34,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 
 // The subcommands of `backup`.
 #[derive(Debug, Subcommand)]
-pub enum BackupCommand {
+pub(crate) enum BackupCommand {
     /// Copy the repository from a running cluster, or update an earlier backup; verify and repair it
     Create {
         /// The cluster's client.toml; a read token is enough
@@ -163,17 +163,18 @@ fn find_serving_hubs(config: &ClientConfig, hubs: &[HubAddress]) -> ApiResult<Ve
 fn pull_while_progressing(leaf: &LeafHandle, context: &Context) -> ApiResult<()> {
     let progress = Progress::start(context, "Copying megabytes");
     let mut request = leaf.begin_request(Request::Pull);
-    let (mut log_bytes, mut deadline) = (0, Instant::now() + context.get_timeout());
+    let mut log_bytes = 0;
+    let mut deadline = ProgressDeadline::start(context.get_timeout(), context);
     loop {
         let detail = match request.wait(PROGRESS_INTERVAL) {
             Err(NodeError::Timeout { detail, .. }) => detail,
             result => return Ok(result.map(drop)?),
         };
         if std::mem::replace(&mut log_bytes, leaf.store().get_status().log_bytes) != log_bytes {
-            deadline = Instant::now() + context.get_timeout();
+            deadline.record_progress();
         }
         progress.update(log_bytes / 1_000_000, 0);
-        if Instant::now() >= deadline {
+        if deadline.get_remaining_time().is_zero() {
             let cause = detail
                 .map(|detail| format!(": {detail}"))
                 .unwrap_or_default();
@@ -218,15 +219,15 @@ fn verify_and_repair(
 fn wait_for_repairs(leaf: &LeafHandle, context: &Context) {
     let store = leaf.store();
     let mut least_count = u64::MAX;
-    let mut deadline = Instant::now() + context.get_timeout();
-    while least_count > 0 && Instant::now() < deadline {
+    let mut deadline = ProgressDeadline::start(context.get_timeout(), context);
+    while least_count > 0 && !deadline.get_remaining_time().is_zero() {
         std::thread::sleep(PROGRESS_INTERVAL);
         let count = store.get_status().damaged_count
             + store.list_lost_batches(usize::MAX).len() as u64
             + u64::from(store.has_unresolved_loss());
         if count < least_count {
             least_count = count;
-            deadline = Instant::now() + context.get_timeout();
+            deadline.record_progress();
         }
     }
 }

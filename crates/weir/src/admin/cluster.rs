@@ -6,8 +6,9 @@ use std::time::{Duration, Instant};
 
 use clap::{Args, Subcommand};
 use serde_json::json;
-use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_format::limits::{MAX_HUB_COUNT, MIN_HUB_COUNT};
+use weir_lib::progress::Progress;
+use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_sync::{HubAddress, NodeState};
 
 use super::consensus::{rebuild_group, wait_for_leader, wait_until_stable};
@@ -17,7 +18,6 @@ use super::reconfigure::{NewHub, Reconfiguration, parse_new_hub};
 use super::status::{ClusterStatus, HubState, map_hubs, report_hub};
 use crate::context::Context;
 use crate::output::escape_local_path;
-use crate::progress::Progress;
 
 const DEFAULT_HUB_COUNT: usize = 3;
 /// Each poll costs a hub a TLS handshake.
@@ -27,7 +27,7 @@ pub(super) const CONTINUE_HINT: &str =
 
 // The subcommands of `cluster`.
 #[derive(Debug, Subcommand)]
-pub enum ClusterCommand {
+pub(crate) enum ClusterCommand {
     /// Create a loopback cluster, or restart its stopped hubs; return when they serve
     Up {
         #[command(flatten)]
@@ -85,7 +85,7 @@ pub enum ClusterCommand {
 }
 
 #[derive(Debug, Args)]
-pub struct RemovalArguments {
+pub(crate) struct RemovalArguments {
     /// The hub to remove
     name: String,
     #[command(flatten)]
@@ -215,7 +215,7 @@ fn run_init(
 
 /// Creates a loopback cluster in `path` or restarts its stopped hubs, and returns when all serve. It waits only a few seconds
 /// for a leader.
-pub fn start_local_cluster(
+pub(crate) fn start_local_cluster(
     path: &Path,
     hub_count: Option<usize>,
     context: &Context,
@@ -237,7 +237,7 @@ pub fn start_local_cluster(
 }
 
 /// Stops the hubs of the cluster in `path` that run on this machine.
-pub fn stop_local_cluster(path: &Path, context: &Context) -> ApiResult<ClusterStatus> {
+pub(crate) fn stop_local_cluster(path: &Path, context: &Context) -> ApiResult<ClusterStatus> {
     let cluster = ClusterDirectory::open_locked(path, context)?;
     stop_hubs(&cluster, cluster.get_hubs())?;
     ClusterStatus::collect(&cluster)

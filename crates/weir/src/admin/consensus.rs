@@ -3,8 +3,8 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_consensus::{ConsensusStatus, MIN_VOTER_COUNT, Role};
+use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::NodeError;
 use weir_protocol::{BranchRequest, BranchResponse};
 use weir_sync::{AdminChange, HubAddress, Membership, Removal};

@@ -4,7 +4,8 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use clap::Args;
-use weir_api::{ApiError, ApiResult, ErrorCode};
+use weir_lib::secrets::{check_secret_path, exclude_from_commits};
+use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::provision::{generate_cluster, generate_hub_config};
 use weir_node::{
     AdminConfig, HubConfig, IoContext, keep_known_addresses, lock_directory, update_configured_hubs,
@@ -12,27 +13,26 @@ use weir_node::{
 use weir_sync::{HubAddress, Membership};
 
 use crate::context::Context;
-use crate::secrets::{check_secret_path, exclude_from_commits};
 
 const ADMIN_FILE: &str = "admin.toml";
 const CLIENT_FILE: &str = "client.toml";
 
 // The option that every command on a cluster takes.
 #[derive(Debug, Args)]
-pub struct DirectoryOption {
+pub(crate) struct DirectoryOption {
     /// The directory of the cluster's keys and configurations
     #[arg(long, value_name = "DIR")]
     directory: PathBuf,
 }
 
 impl DirectoryOption {
-    pub fn resolve(&self, context: &Context) -> PathBuf {
+    pub(crate) fn resolve(&self, context: &Context) -> PathBuf {
         context.resolve_path(&self.directory)
     }
 }
 
 /// The files of one cluster.
-pub struct ClusterDirectory {
+pub(crate) struct ClusterDirectory {
     pub path: PathBuf,
     pub admin: AdminConfig,
     /// Serializes the commands that change the cluster.
@@ -41,7 +41,7 @@ pub struct ClusterDirectory {
 
 impl ClusterDirectory {
     /// Opens the cluster in `path` for reading.
-    pub fn open(path: &Path) -> ApiResult<Self> {
+    pub(crate) fn open(path: &Path) -> ApiResult<Self> {
         if !Self::exists(path)? {
             return Err(ApiError::new(
                 ErrorCode::NotFound,
@@ -59,7 +59,7 @@ impl ClusterDirectory {
     }
 
     /// Opens the cluster in `path` for a change, after other changes have finished.
-    pub fn open_locked(path: &Path, context: &Context) -> ApiResult<Self> {
+    pub(crate) fn open_locked(path: &Path, context: &Context) -> ApiResult<Self> {
         Self::open(path)?;
         let lock = lock_directory(path, context.get_timeout())?;
         Ok(Self {
@@ -69,12 +69,12 @@ impl ClusterDirectory {
     }
 
     /// Whether `path` holds a cluster.
-    pub fn exists(path: &Path) -> ApiResult<bool> {
+    pub(crate) fn exists(path: &Path) -> ApiResult<bool> {
         is_present(&path.join(ADMIN_FILE))
     }
 
     /// Generates a cluster of `hubs` in `path`. Never overwrites keys: fails with [`ErrorCode::AlreadyExists`].
-    pub fn create(
+    pub(crate) fn create(
         path: &Path,
         hubs: Vec<HubAddress>,
         certificate_names: Vec<String>,
@@ -123,25 +123,25 @@ impl ClusterDirectory {
     }
 
     /// The hubs as of the last command that ran in this directory.
-    pub fn get_hubs(&self) -> &[HubAddress] {
+    pub(crate) fn get_hubs(&self) -> &[HubAddress] {
         &self.admin.client.hubs
     }
 
     /// Returns the hubs of `membership`, at the addresses through which this directory knows them.
-    pub fn list_members(&self, membership: &Membership) -> Vec<HubAddress> {
+    pub(crate) fn list_members(&self, membership: &Membership) -> Vec<HubAddress> {
         keep_known_addresses(membership.list_hubs(), self.get_hubs())
     }
 
-    pub fn get_client_config_path(&self) -> PathBuf {
+    pub(crate) fn get_client_config_path(&self) -> PathBuf {
         self.path.join(CLIENT_FILE)
     }
 
-    pub fn get_hub_config_path(&self, name: &str) -> PathBuf {
+    pub(crate) fn get_hub_config_path(&self, name: &str) -> PathBuf {
         self.path.join(format!("{name}.toml"))
     }
 
     /// Returns the configuration of the hub `name`, unless its file was moved to its machine.
-    pub fn load_hub_config(&self, name: &str) -> ApiResult<Option<HubConfig>> {
+    pub(crate) fn load_hub_config(&self, name: &str) -> ApiResult<Option<HubConfig>> {
         let path = self.get_hub_config_path(name);
         if !is_present(&path)? {
             return Ok(None);
@@ -150,7 +150,7 @@ impl ClusterDirectory {
     }
 
     /// Issues a key to the hub `name`, one of `members`, and writes its configuration.
-    pub fn write_hub_config(&self, name: &str, members: &[HubAddress]) -> ApiResult<()> {
+    pub(crate) fn write_hub_config(&self, name: &str, members: &[HubAddress]) -> ApiResult<()> {
         let path = self.get_hub_config_path(name);
         check_secret_path(&path)?;
         let mut admin = self.admin.clone();
@@ -159,13 +159,13 @@ impl ClusterDirectory {
     }
 
     /// Replaces the result of [`ClusterDirectory::get_hubs`].
-    pub fn save_listed_hubs(&mut self, hubs: Vec<HubAddress>) -> ApiResult<()> {
+    pub(crate) fn save_listed_hubs(&mut self, hubs: Vec<HubAddress>) -> ApiResult<()> {
         self.admin.client.hubs = hubs;
         Ok(self.admin.save(&self.path.join(ADMIN_FILE))?)
     }
 
     /// Lists `members` in `client.toml` and in their own configurations, for nodes that start with an empty disk.
-    pub fn update_configs(&self, members: &[HubAddress]) -> ApiResult<()> {
+    pub(crate) fn update_configs(&self, members: &[HubAddress]) -> ApiResult<()> {
         let hub_paths = members
             .iter()
             .map(|hub| self.get_hub_config_path(&hub.name));
@@ -186,7 +186,7 @@ pub(super) fn is_present(path: &Path) -> ApiResult<bool> {
 }
 
 /// Refuses a hub name whose configuration would replace another file of the directory.
-pub fn check_file_name(hub_name: &str) -> ApiResult<()> {
+pub(crate) fn check_file_name(hub_name: &str) -> ApiResult<()> {
     if [ADMIN_FILE, CLIENT_FILE].contains(&format!("{hub_name}.toml").as_str()) {
         return Err(ApiError::new(
             ErrorCode::InvalidInput,

@@ -9,7 +9,7 @@ use super::status::HubReport;
 
 /// The consensus group of a [`ClusterStatus`](super::status::ClusterStatus).
 #[derive(Clone, Debug, Default, Serialize)]
-pub struct GroupReport {
+pub(crate) struct GroupReport {
     /// The hub that leads, and that a majority of the voters follows.
     pub leader: Option<String>,
     pub epoch: u64,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use clap::Args;
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
-use weir_api::{ApiError, ApiResult};
+use weir_lib::{ApiError, ApiResult};
 use weir_node::{HubConfig, run_hub};
 
 use super::process::lock_pid_file;
@@ -20,7 +20,7 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
 // Selects a hub's configuration and data directory.
 #[derive(Debug, Args)]
-pub struct HubArguments {
+pub(crate) struct HubArguments {
     /// The hub's configuration, as `cluster init` wrote it
     #[arg(long, value_name = "FILE")]
     config: PathBuf,

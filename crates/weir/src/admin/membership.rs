@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use futures_util::future::select_ok;
-use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_format::Lane;
-use weir_http::HubClient;
+use weir_lib::HubClient;
+use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::provision::ADMIN_TOKEN_NAME;
 use weir_node::{ClientConfig, IoContext, NodeError, WireClient};
 use weir_sync::{AdminChange, AdminKey, HubAddress, Membership, NodeState, Removal};
@@ -21,7 +21,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The cluster's hubs and tokens, as far as the hubs that answer know.
 #[derive(Default)]
-pub struct ClusterView {
+pub(crate) struct ClusterView {
     pub membership: Membership,
     /// The state of each hub that answered.
     pub states: BTreeMap<String, NodeState>,
@@ -31,7 +31,7 @@ pub struct ClusterView {
 
 impl ClusterView {
     /// Merges what every hub knows, including hubs that another copy of the directory has added.
-    pub fn fetch(cluster: &ClusterDirectory) -> ApiResult<Self> {
+    pub(crate) fn fetch(cluster: &ClusterDirectory) -> ApiResult<Self> {
         let mut view = Self::default();
         let mut hubs = cluster.get_hubs().to_vec();
         let (mut asked_names, mut errors) = (Vec::new(), Vec::new());
@@ -70,7 +70,7 @@ impl ClusterView {
     }
 
     /// Fails, retryably, unless `membership` has every acknowledged change. Two hubs hold each, so one may be absent.
-    pub fn check_complete(&self) -> ApiResult<()> {
+    pub(crate) fn check_complete(&self) -> ApiResult<()> {
         if self.absent_names.len() < 2 {
             return Ok(());
         }
@@ -93,14 +93,17 @@ impl ClusterView {
     }
 
     /// Returns the cluster's hubs and tokens with every acknowledged change, or fails retryably.
-    pub fn fetch_complete(cluster: &ClusterDirectory) -> ApiResult<Membership> {
+    pub(crate) fn fetch_complete(cluster: &ClusterDirectory) -> ApiResult<Membership> {
         let view = Self::fetch(cluster)?;
         view.check_complete().map(|()| view.membership)
     }
 }
 
 /// Connects to the HTTP API of `hub` with the administrator's token.
-pub fn connect_as_admin(cluster: &ClusterDirectory, hub: &HubAddress) -> ApiResult<HubClient> {
+pub(crate) fn connect_as_admin(
+    cluster: &ClusterDirectory,
+    hub: &HubAddress,
+) -> ApiResult<HubClient> {
     HubClient::connect_to_address(&cluster.admin.client, hub.clone(), PROBE_TIMEOUT)
 }
 
@@ -117,7 +120,7 @@ fn fetch_membership(
 /// them. Returns the names of the others, which apply them when they catch up.
 ///
 /// Every hub gets them directly: one that is recovering may be waiting for exactly these changes.
-pub fn publish_changes(
+pub(crate) fn publish_changes(
     cluster: &ClusterDirectory,
     hubs: &[HubAddress],
     changes: &[AdminChange],
@@ -162,11 +165,11 @@ pub fn publish_changes(
 }
 
 /// Returns `membership` as it is after `changes`.
-pub fn apply_changes(membership: &Membership, changes: &[AdminChange]) -> Membership {
+pub(crate) fn apply_changes(membership: &Membership, changes: &[AdminChange]) -> Membership {
     let mut membership = membership.clone();
-    changes
-        .iter()
-        .for_each(|change| membership.apply_change(change.clone()));
+    for change in changes {
+        membership.apply_change(change.clone());
+    }
     membership
 }
 

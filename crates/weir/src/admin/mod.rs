@@ -15,15 +15,15 @@ mod store_copy;
 mod token;
 
 use clap::Subcommand;
-use weir_api::ApiResult;
+use weir_lib::ApiResult;
 
-pub use self::protection::{ProtectionArguments, set_protection};
+pub(crate) use self::protection::{ProtectionArguments, set_protection};
 use crate::context::Context;
 
 /// The administration commands. They run in the calling process.
 #[derive(Debug, Subcommand)]
 #[command(defer = true)]
-pub enum AdminCommand {
+pub(crate) enum AdminCommand {
     /// Create, start, inspect or change a cluster of hubs
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
@@ -38,7 +38,7 @@ pub enum AdminCommand {
 }
 
 /// Runs `command` and prints its result through `context`.
-pub fn run_command(command: AdminCommand, context: &Context) -> ApiResult<()> {
+pub(crate) fn run_command(command: AdminCommand, context: &Context) -> ApiResult<()> {
     match command {
         AdminCommand::Cluster(command) => cluster::run_cluster_command(command, context),
         AdminCommand::Hub(arguments) => hub::run_hub_command(arguments, context),

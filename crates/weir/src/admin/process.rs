@@ -16,13 +16,13 @@ use std::time::{Duration, Instant};
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::net;
 use rustix::process::{Flock, FlockType, Pid, Signal, fcntl_getlk, kill_process};
-use weir_api::{ApiError, ApiResult, ErrorCode};
+use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::{HubConfig, IoContext};
 
 use crate::process::{build_detached_command, classify_exit};
 
 /// The interval at which administration commands check a condition that they wait for.
-pub const POLL_INTERVAL: Duration = Duration::from_millis(10);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a hub gets to exit after a signal.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a starting hub waits for a killed predecessor to disappear.
@@ -38,7 +38,7 @@ fn get_pid_file(config: &HubConfig) -> PathBuf {
 }
 
 /// Marks this process as the hub of `config`, until it exits.
-pub fn lock_pid_file(config: &HubConfig) -> ApiResult<()> {
+pub(crate) fn lock_pid_file(config: &HubConfig) -> ApiResult<()> {
     let path = get_pid_file(config);
     let file = OpenOptions::new()
         .create(true)
@@ -69,14 +69,14 @@ pub fn lock_pid_file(config: &HubConfig) -> ApiResult<()> {
 
 /// The process that holds a hub's lock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum HubProcess {
+pub(crate) enum HubProcess {
     Local(Pid),
     /// It has no id in this PID namespace, so it cannot be signalled.
     OtherNamespace,
 }
 
 impl HubProcess {
-    pub fn get_pid(self) -> Option<Pid> {
+    pub(crate) fn get_pid(self) -> Option<Pid> {
         match self {
             Self::Local(pid) => Some(pid),
             Self::OtherNamespace => None,
@@ -94,7 +94,7 @@ impl fmt::Display for HubProcess {
 }
 
 /// Returns the process that runs the hub of `config` on this machine.
-pub fn find_hub_process(config: &HubConfig) -> ApiResult<Option<HubProcess>> {
+pub(crate) fn find_hub_process(config: &HubConfig) -> ApiResult<Option<HubProcess>> {
     let path = get_pid_file(config);
     let result = match File::open(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
@@ -112,7 +112,7 @@ fn get_lock_holder(file: &File) -> io::Result<Option<HubProcess>> {
 }
 
 /// A hub on this machine that a command has started or found running. It outlives the command.
-pub struct LocalHub {
+pub(crate) struct LocalHub {
     config: HubConfig,
     config_path: PathBuf,
     /// `None` unless this command started it.
@@ -121,7 +121,7 @@ pub struct LocalHub {
 
 impl LocalHub {
     /// Starts `weir hub` in the background unless it runs, with its output appended to a log beside `config_path`.
-    pub fn start(config: HubConfig, config_path: PathBuf) -> ApiResult<Self> {
+    pub(crate) fn start(config: HubConfig, config_path: PathBuf) -> ApiResult<Self> {
         let mut hub = Self {
             config,
             config_path,
@@ -146,7 +146,7 @@ impl LocalHub {
 
     /// Starts the hub once if it has no process: one that was killed holds its lock for a moment longer. After that,
     /// fails with the hub's own error if it has exited.
-    pub fn ensure_running(&mut self) -> ApiResult<()> {
+    pub(crate) fn ensure_running(&mut self) -> ApiResult<()> {
         let log_path = self.config_path.with_extension("log");
         let Some(child) = &mut self.child else {
             if find_hub_process(&self.config)?.is_none() {
@@ -191,7 +191,7 @@ fn read_log_tail(path: &Path) -> io::Result<String> {
 }
 
 /// Stops the hubs of `configs` that run on this machine, with SIGKILL if SIGTERM is not enough.
-pub fn stop_hub_processes(configs: &[HubConfig]) -> ApiResult<()> {
+pub(crate) fn stop_hub_processes(configs: &[HubConfig]) -> ApiResult<()> {
     for signal in [Signal::TERM, Signal::KILL] {
         for pid in list_hub_pids(configs)? {
             // A paused process handles SIGTERM only after SIGCONT. One that has just exited needs neither.
@@ -233,7 +233,7 @@ fn list_hub_pids(configs: &[HubConfig]) -> ApiResult<Vec<Pid>> {
 }
 
 /// Returns `count` distinct loopback addresses that are free, and that no other cluster takes while this process runs.
-pub fn find_free_addresses(count: usize) -> ApiResult<Vec<String>> {
+pub(crate) fn find_free_addresses(count: usize) -> ApiResult<Vec<String>> {
     let addresses: Vec<String> = (0..PORT_ATTEMPT_COUNT)
         .map(|_| SocketAddr::from((Ipv4Addr::LOCALHOST, rand::random_range(LOOPBACK_PORTS))))
         .filter(|&address| reserve_address(address).is_ok())

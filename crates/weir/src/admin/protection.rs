@@ -2,8 +2,9 @@
 
 use clap::Args;
 use serde_json::json;
-use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_format::{FormatError, validate_branch};
+use weir_lib::text::escape_text;
+use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::NodeError;
 use weir_protocol::{BranchRequest, BranchResponse};
 
@@ -11,10 +12,9 @@ use super::consensus::ask_leader;
 use super::directory::{ClusterDirectory, DirectoryOption};
 use super::status::ClusterStatus;
 use crate::context::Context;
-use crate::terminal::escape_text;
 
 #[derive(Debug, Args)]
-pub struct ProtectionArguments {
+pub(crate) struct ProtectionArguments {
     /// The branch
     #[arg(value_parser = parse_branch)]
     name: String,
@@ -28,7 +28,7 @@ fn parse_branch(text: &str) -> Result<String, FormatError> {
 }
 
 /// Protects a branch or ends its protection, and returns once that has committed.
-pub fn set_protection(
+pub(crate) fn set_protection(
     arguments: &ProtectionArguments,
     is_protected: bool,
     context: &Context,

@@ -7,8 +7,8 @@ use std::path::Path;
 use std::slice;
 use std::time::Instant;
 
-use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_format::limits::MIN_HUB_COUNT;
+use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::validate_hubs;
 use weir_sync::{AdminChange, HubAddress, NodeState, Removal};
 
@@ -28,13 +28,13 @@ const ADDED_GENERATION: u64 = 1;
 
 /// A hub to add. Without an address it gets a free loopback port, and is started.
 #[derive(Clone, Debug)]
-pub struct NewHub {
+pub(crate) struct NewHub {
     name: String,
     address: Option<String>,
 }
 
 /// Parses `NAME` or `NAME=HOST:PORT`.
-pub fn parse_new_hub(text: &str) -> Result<NewHub, String> {
+pub(crate) fn parse_new_hub(text: &str) -> Result<NewHub, String> {
     if !text.contains('=') {
         return Ok(NewHub {
             name: text.to_owned(),
@@ -49,7 +49,7 @@ pub fn parse_new_hub(text: &str) -> Result<NewHub, String> {
 
 /// One change to the list of hubs.
 #[derive(Default)]
-pub struct Reconfiguration {
+pub(crate) struct Reconfiguration {
     pub added: Option<NewHub>,
     pub removed_name: Option<String>,
     /// Whether to remove the hub although another one is down or recovering.
@@ -59,7 +59,7 @@ pub struct Reconfiguration {
 impl Reconfiguration {
     /// Applies the change to the cluster in `path`. Returns once a live removed hub has drained, and an added
     /// loopback hub serves.
-    pub fn apply(&self, path: &Path, context: &Context) -> ApiResult<ClusterStatus> {
+    pub(crate) fn apply(&self, path: &Path, context: &Context) -> ApiResult<ClusterStatus> {
         let mut cluster = ClusterDirectory::open_locked(path, context)?;
         let mut view = ClusterView::fetch(&cluster)?;
         // A live hub is removed only after its replacement has caught up. A dead one must go at once, because

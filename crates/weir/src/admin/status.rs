@@ -4,8 +4,9 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use serde::Serialize;
-use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_consensus::{ConsensusStatus, MAX_VOTER_COUNT, Role};
+use weir_lib::text::escape_text;
+use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::RecentRequests;
 use weir_os::threads::map_on_threads;
 use weir_sync::{HubAddress, NodeState};
@@ -15,14 +16,13 @@ use super::group_report::GroupReport;
 use super::membership::connect_as_admin;
 use super::process::{HubProcess, find_hub_process};
 use crate::output::{escape_local_path, format_variant};
-use crate::terminal::escape_text;
 
 /// How long a hub gets to report its status.
 pub(super) const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The result of the `cluster` commands.
 #[derive(Clone, Debug, Serialize)]
-pub struct ClusterStatus {
+pub(crate) struct ClusterStatus {
     pub hubs: Vec<HubReport>,
     pub consensus: GroupReport,
     /// The file to pass to `weir clone`.
@@ -31,7 +31,7 @@ pub struct ClusterStatus {
 
 /// One hub of a [`ClusterStatus`].
 #[derive(Clone, Debug, Serialize)]
-pub struct HubReport {
+pub(crate) struct HubReport {
     pub name: String,
     pub state: HubState,
     /// Why the hub is not serving.
@@ -56,7 +56,7 @@ pub struct HubReport {
 /// A hub's state as seen from outside.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
-pub enum HubState {
+pub(crate) enum HubState {
     /// A loopback hub without a process.
     Stopped,
     /// It did not answer.

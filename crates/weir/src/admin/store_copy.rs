@@ -10,13 +10,12 @@ use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use weir_api::{ApiError, ApiResult, ErrorCode};
+use weir_lib::progress::Progress;
+use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::{IoContext, TIP_LOG_DIRECTORY};
 use weir_os::files::create_directory;
 use weir_store::INCOMPLETE_RESTORE_NAME;
 use weir_store::disk::{Disk, FileDisk};
-
-use crate::progress::Progress;
 
 /// The size and the modification time of each entry of a directory.
 pub(super) type FileList = BTreeMap<String, (u64, SystemTime)>;

@@ -7,8 +7,10 @@ use clap::{Args, Subcommand};
 use jiff::Timestamp;
 use serde::Serialize;
 use serde_json::json;
-use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_format::limits::MAX_NAME_BYTES;
+use weir_lib::secrets::check_secret_path;
+use weir_lib::text::escape_text;
+use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::provision::{ADMIN_TOKEN_NAME, generate_token};
 use weir_node::{ClientConfig, get_unix_time};
 use weir_sync::{Access, AdminChange, Token};
@@ -17,12 +19,10 @@ use super::directory::{ClusterDirectory, DirectoryOption};
 use super::membership::{ClusterView, publish_changes};
 use crate::context::Context;
 use crate::output::{escape_local_path, format_variant};
-use crate::secrets::check_secret_path;
-use crate::terminal::escape_text;
 
 // The subcommands of `token`.
 #[derive(Debug, Subcommand)]
-pub enum TokenCommand {
+pub(crate) enum TokenCommand {
     /// Create a token and print its secret, which no hub stores
     Create(CreateArguments),
     /// List the tokens, without their secrets
@@ -37,7 +37,7 @@ pub enum TokenCommand {
 }
 
 #[derive(Debug, Args)]
-pub struct CreateArguments {
+pub(crate) struct CreateArguments {
     /// A name that identifies the token's clients in status output
     #[arg(value_parser = parse_token_name)]
     name: String,

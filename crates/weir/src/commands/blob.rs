@@ -10,7 +10,7 @@ use crate::client::LeafClient;
 use crate::context::Context;
 
 #[derive(Debug, Subcommand)]
-pub enum BlobCommand {
+pub(crate) enum BlobCommand {
     /// Store files' content and push it, to supply what a deferred manifest is missing
     Put {
         /// The files whose content to store; `-` is stdin
@@ -20,7 +20,11 @@ pub enum BlobCommand {
 }
 
 /// Runs `blob put`.
-pub fn run_blob(arguments: BlobCommand, client: &LeafClient, context: &Context) -> ApiResult<()> {
+pub(crate) fn run_blob(
+    arguments: BlobCommand,
+    client: &LeafClient,
+    context: &Context,
+) -> ApiResult<()> {
     let BlobCommand::Put { files } = arguments;
     let request = PutBlobsRequest {
         files: files.iter().map(LocalPath::from).collect(),

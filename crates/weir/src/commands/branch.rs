@@ -10,7 +10,7 @@ use crate::client::LeafClient;
 use crate::context::Context;
 
 #[derive(Debug, Subcommand)]
-pub enum BranchCommand {
+pub(crate) enum BranchCommand {
     /// List the protected branches, with their tips
     List,
     /// Give a branch one tip that only landings move; its open heads are landed
@@ -20,7 +20,7 @@ pub enum BranchCommand {
 }
 
 /// Runs `branch list`.
-pub fn run_list(client: &LeafClient, context: &Context) -> ApiResult<()> {
+pub(crate) fn run_list(client: &LeafClient, context: &Context) -> ApiResult<()> {
     context.print_output(&client.run(&ListBranchesRequest {})?, |list| {
         list.branches.iter().map(format_branch).collect()
     })

@@ -11,7 +11,7 @@ use crate::client::LeafClient;
 use crate::context::Context;
 
 #[derive(Debug, Args)]
-pub struct CatArguments {
+pub(crate) struct CatArguments {
     /// An id, a unique id prefix or a branch
     #[arg(value_name = "REV")]
     revision: String,
@@ -23,7 +23,11 @@ pub struct CatArguments {
 }
 
 /// Runs `cat`.
-pub fn run_cat(arguments: CatArguments, client: &LeafClient, context: &Context) -> ApiResult<()> {
+pub(crate) fn run_cat(
+    arguments: CatArguments,
+    client: &LeafClient,
+    context: &Context,
+) -> ApiResult<()> {
     let request = CatRequest {
         revision: arguments.revision,
         path: arguments.path.into(),

@@ -9,7 +9,7 @@ use crate::client::LeafClient;
 use crate::context::Context;
 
 #[derive(Debug, Args)]
-pub struct CheckoutArguments {
+pub(crate) struct CheckoutArguments {
     /// An id, a unique id prefix or a branch; a full id is waited for
     #[arg(value_name = "REV", required_unless_present = "new_branch")]
     revision: Option<String>,
@@ -22,7 +22,7 @@ pub struct CheckoutArguments {
 }
 
 /// Runs `checkout`.
-pub fn run_checkout(
+pub(crate) fn run_checkout(
     arguments: CheckoutArguments,
     client: &LeafClient,
     context: &Context,

@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::daemon;
 
 #[derive(Debug, Args)]
-pub struct CloneArguments {
+pub(crate) struct CloneArguments {
     /// The cluster's client.toml
     #[arg(value_name = "CLIENT_TOML")]
     client_config: PathBuf,
@@ -39,7 +39,7 @@ pub struct CloneArguments {
 }
 
 /// Runs `clone`. A clone that fails leaves nothing behind.
-pub fn run_clone(arguments: CloneArguments, context: &Context) -> ApiResult<()> {
+pub(crate) fn run_clone(arguments: CloneArguments, context: &Context) -> ApiResult<()> {
     let options = CloneOptions {
         client_config: arguments.client_config.into(),
         directory: arguments.directory.into(),

@@ -9,7 +9,7 @@ use crate::client::LeafClient;
 use crate::context::Context;
 
 #[derive(Debug, Args)]
-pub struct CloseArguments {
+pub(crate) struct CloseArguments {
     /// The head to close
     #[arg(value_name = "REV")]
     revision: String,
@@ -19,7 +19,7 @@ pub struct CloseArguments {
 }
 
 /// Runs `close`.
-pub fn run_close(
+pub(crate) fn run_close(
     arguments: CloseArguments,
     client: &LeafClient,
     context: &Context,

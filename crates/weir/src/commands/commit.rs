@@ -15,7 +15,7 @@ use crate::client::LeafClient;
 use crate::context::Context;
 
 #[derive(Debug, Args)]
-pub struct CommitArguments {
+pub(crate) struct CommitArguments {
     #[command(flatten)]
     message: MessageOption,
     /// Commit on this branch, and stay on it
@@ -36,7 +36,7 @@ pub struct CommitArguments {
 }
 
 /// Runs `commit`.
-pub fn run_commit(
+pub(crate) fn run_commit(
     arguments: CommitArguments,
     client: &LeafClient,
     context: &Context,
@@ -58,7 +58,7 @@ pub fn run_commit(
 }
 
 /// Returns the text of a committing command, which starts with `verb`.
-pub fn format_commit(verb: &str, result: &CommitResult) -> String {
+pub(crate) fn format_commit(verb: &str, result: &CommitResult) -> String {
     let files = format_count(result.changed_file_count, "file");
     let branch = escape_text(&result.branch);
     let mut text = format!("{verb} {} on {branch}: {files} changed.\n", result.id);

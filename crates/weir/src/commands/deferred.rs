@@ -13,7 +13,7 @@ use crate::client::LeafClient;
 use crate::context::Context;
 
 #[derive(Debug, Args)]
-pub struct DeferredArguments {
+pub(crate) struct DeferredArguments {
     /// Show only this manifest
     id: Option<String>,
     #[command(flatten)]
@@ -23,7 +23,7 @@ pub struct DeferredArguments {
 }
 
 /// Runs `deferred`.
-pub fn run_deferred(
+pub(crate) fn run_deferred(
     arguments: DeferredArguments,
     client: &LeafClient,
     context: &Context,

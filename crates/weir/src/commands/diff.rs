@@ -9,7 +9,7 @@ use crate::client::LeafClient;
 use crate::context::Context;
 
 #[derive(Debug, Args)]
-pub struct DiffArguments {
+pub(crate) struct DiffArguments {
     /// The old side [default: the checked-out revision]
     #[arg(value_name = "REV")]
     old_revision: Option<String>,
@@ -21,7 +21,11 @@ pub struct DiffArguments {
 }
 
 /// Runs `diff`.
-pub fn run_diff(arguments: DiffArguments, client: &LeafClient, context: &Context) -> ApiResult<()> {
+pub(crate) fn run_diff(
+    arguments: DiffArguments,
+    client: &LeafClient,
+    context: &Context,
+) -> ApiResult<()> {
     let request = DiffRequest {
         old_revision: arguments.old_revision,
         new_revision: arguments.new_revision,

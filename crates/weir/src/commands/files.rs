@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::output::format_variant;
 
 #[derive(Debug, Args)]
-pub struct FilesArguments {
+pub(crate) struct FilesArguments {
     /// An id, a unique id prefix or a branch
     #[arg(value_name = "REV")]
     revision: String,
@@ -23,7 +23,7 @@ pub struct FilesArguments {
 }
 
 /// Runs `files`.
-pub fn run_files(
+pub(crate) fn run_files(
     arguments: FilesArguments,
     client: &LeafClient,
     context: &Context,

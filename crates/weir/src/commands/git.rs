@@ -18,7 +18,7 @@ use crate::context::Context;
 use crate::output::format_variant;
 
 #[derive(Debug, Subcommand)]
-pub enum GitCommand {
+pub(crate) enum GitCommand {
     /// Import a git repository or a fast-import stream; commits that are already here are skipped
     Import(ImportArguments),
     /// Write a fast-import stream to stdout, or export into a git repository
@@ -26,7 +26,7 @@ pub enum GitCommand {
 }
 
 #[derive(Debug, Args)]
-pub struct ImportArguments {
+pub(crate) struct ImportArguments {
     /// A git repository, a file with a fast-import stream, or `-` for a stream on stdin
     #[arg(value_name = "GIT_DIR")]
     source: PathBuf,
@@ -39,7 +39,7 @@ pub struct ImportArguments {
 }
 
 #[derive(Debug, Args)]
-pub struct ExportArguments {
+pub(crate) struct ExportArguments {
     /// The git repository to update or create. Unlike a stream, it keeps signatures
     #[arg(value_name = "GIT_DIR")]
     destination: Option<PathBuf>,
@@ -49,7 +49,11 @@ pub struct ExportArguments {
 }
 
 /// Runs `git`.
-pub fn run_git(arguments: GitCommand, client: &LeafClient, context: &Context) -> ApiResult<()> {
+pub(crate) fn run_git(
+    arguments: GitCommand,
+    client: &LeafClient,
+    context: &Context,
+) -> ApiResult<()> {
     match arguments {
         GitCommand::Import(arguments) => run_import(arguments, client, context),
         GitCommand::Export(arguments) => run_export(arguments, client, context),

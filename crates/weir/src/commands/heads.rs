@@ -11,7 +11,7 @@ use crate::client::LeafClient;
 use crate::context::Context;
 
 #[derive(Debug, Args)]
-pub struct HeadsArguments {
+pub(crate) struct HeadsArguments {
     /// List only the heads of this branch
     #[arg(long, value_name = "NAME")]
     branch: Option<String>,
@@ -25,7 +25,7 @@ pub struct HeadsArguments {
 }
 
 /// Runs `heads`.
-pub fn run_heads(
+pub(crate) fn run_heads(
     arguments: HeadsArguments,
     client: &LeafClient,
     context: &Context,

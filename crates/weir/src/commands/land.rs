@@ -10,7 +10,7 @@ use crate::client::LeafClient;
 use crate::context::Context;
 
 #[derive(Debug, Args)]
-pub struct LandArguments {
+pub(crate) struct LandArguments {
     /// The branch to land on; it must exist
     #[arg(long = "into", value_name = "BRANCH", default_value = "main")]
     target_branch: String,
@@ -22,7 +22,11 @@ pub struct LandArguments {
 }
 
 /// Runs `land`.
-pub fn run_land(arguments: LandArguments, client: &LeafClient, context: &Context) -> ApiResult<()> {
+pub(crate) fn run_land(
+    arguments: LandArguments,
+    client: &LeafClient,
+    context: &Context,
+) -> ApiResult<()> {
     let request = LandRequest {
         into: Some(arguments.target_branch),
         message: arguments.message.join_paragraphs(),

@@ -16,7 +16,7 @@ const FIRST_TEXT_PAGE_SIZE: usize = 256;
 const PAGE_GROWTH_FACTOR: usize = 8;
 
 /// One list, as text lines or as the array `field` of a JSON document.
-pub struct Listing<'a, R> {
+pub(crate) struct Listing<'a, R> {
     pub field: &'static str,
 
     /// Returns a record's lines, each ending with a newline.
@@ -26,7 +26,7 @@ pub struct Listing<'a, R> {
 impl<R: Serialize> Listing<'_, R> {
     /// Fetches and prints one page at a time, until the list ends or `options.limit` is reached.
     /// The document also has the fields of the revision that comes with the first page.
-    pub fn print<P: Page<Record = R>>(
+    pub(crate) fn print<P: Page<Record = R>>(
         self,
         options: &PageOptions,
         context: &Context,
@@ -42,7 +42,7 @@ impl<R: Serialize> Listing<'_, R> {
     }
 
     /// As [`Listing::print`]. The document also has the first value of each field that comes with a page.
-    pub fn print_with_fields<P: Page<Record = R>>(
+    pub(crate) fn print_with_fields<P: Page<Record = R>>(
         self,
         options: &PageOptions,
         context: &Context,

@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::output::to_json_object;
 
 #[derive(Debug, Args)]
-pub struct LogArguments {
+pub(crate) struct LogArguments {
     /// Show this revision and its ancestors [default: the checked-out revision]
     #[arg(value_name = "REV")]
     revision: Option<String>,
@@ -31,7 +31,11 @@ pub struct LogArguments {
 }
 
 /// Runs `log`.
-pub fn run_log(arguments: LogArguments, client: &LeafClient, context: &Context) -> ApiResult<()> {
+pub(crate) fn run_log(
+    arguments: LogArguments,
+    client: &LeafClient,
+    context: &Context,
+) -> ApiResult<()> {
     let mut revision = arguments.revision;
     let listing = Listing {
         field: "manifests",

@@ -11,7 +11,7 @@ use crate::client::LeafClient;
 use crate::context::Context;
 
 #[derive(Debug, Args)]
-pub struct MergeArguments {
+pub(crate) struct MergeArguments {
     /// Ids, unique id prefixes or branches; a full id is waited for
     #[arg(value_name = "REV", required_unless_present_any = ["all_heads", "abort"])]
     revisions: Vec<String>,
@@ -32,7 +32,7 @@ pub struct MergeArguments {
 }
 
 /// Runs `merge`.
-pub fn run_merge(
+pub(crate) fn run_merge(
     arguments: MergeArguments,
     client: &LeafClient,
     context: &Context,

@@ -5,7 +5,7 @@ mod blob;
 mod branch;
 mod cat;
 mod checkout;
-pub mod clone;
+pub(crate) mod clone;
 mod close;
 mod commit;
 mod deferred;
@@ -26,14 +26,13 @@ mod revert;
 mod scope;
 mod show;
 mod status;
-pub mod verify;
+pub(crate) mod verify;
 mod wait;
 mod worktree;
 
 use clap::Subcommand;
 use weir_lib::ApiResult;
 use weir_lib::location::Location;
-pub use weir_lib::operations::get_time_microseconds;
 
 use self::branch::BranchCommand;
 use crate::admin::set_protection;
@@ -43,7 +42,7 @@ use crate::context::Context;
 /// The commands that operate on a leaf. They run in its daemon, or in this process if none is running.
 #[derive(Debug, Subcommand)]
 #[command(defer = true)]
-pub enum LeafCommand {
+pub(crate) enum LeafCommand {
     /// Show working tree changes, the connection, and unacknowledged and deferred counts
     Status(options::HubOption),
     /// Record the working tree's changes as a new manifest
@@ -102,7 +101,7 @@ pub enum LeafCommand {
 
 /// Runs `command` on the leaf of the current directory, prints its outcome, and returns the exit
 /// status.
-pub fn run_leaf_command(command: LeafCommand, context: &Context) -> ApiResult<u8> {
+pub(crate) fn run_leaf_command(command: LeafCommand, context: &Context) -> ApiResult<u8> {
     // These two are administration, and need no leaf.
     if let LeafCommand::Branch(
         command @ (BranchCommand::Protect(arguments) | BranchCommand::Unprotect(arguments)),

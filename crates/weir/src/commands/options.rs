@@ -10,7 +10,7 @@ use weir_lib::LocalPath;
 
 // Selects a hub to answer a query instead of the local store.
 #[derive(Debug, Args)]
-pub struct HubOption {
+pub(crate) struct HubOption {
     /// Ask this hub, and no other
     #[arg(long = "hub", value_name = "NAME")]
     pub hub_name: Option<String>,
@@ -18,7 +18,7 @@ pub struct HubOption {
 
 // Limits what a leaf holds.
 #[derive(Debug, Args)]
-pub struct ScopeOptions {
+pub(crate) struct ScopeOptions {
     /// Hold the branches that match GLOB; may be repeated
     #[arg(long = "branch", value_name = "GLOB")]
     pub branches: Vec<String>,
@@ -32,7 +32,7 @@ pub struct ScopeOptions {
 
 // The message of a new commit.
 #[derive(Debug, Args)]
-pub struct MessageOption {
+pub(crate) struct MessageOption {
     /// The commit message, or with several -m its paragraphs; merges and reverts have a default
     #[arg(
         id = "message",
@@ -46,7 +46,7 @@ pub struct MessageOption {
 
 // Selects one page of a list.
 #[derive(Debug, Args)]
-pub struct PageOptions {
+pub(crate) struct PageOptions {
     /// Print at most N entries
     #[arg(long, short = 'n', value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     pub limit: Option<u64>,
@@ -57,7 +57,7 @@ pub struct PageOptions {
 
 // Selects what is printed of a difference.
 #[derive(Debug, Args)]
-pub struct DiffOptions {
+pub(crate) struct DiffOptions {
     /// List the changed files instead of printing a patch
     #[arg(long)]
     pub name_only: bool,
@@ -68,7 +68,7 @@ pub struct DiffOptions {
 
 impl MessageOption {
     /// Returns the message without its blank paragraphs, if one was given.
-    pub fn join_paragraphs(mut self) -> Option<String> {
+    pub(crate) fn join_paragraphs(mut self) -> Option<String> {
         if self.paragraphs.is_empty() {
             return None;
         }
@@ -78,7 +78,7 @@ impl MessageOption {
 }
 
 /// Returns the path that is printed as `argument`: itself, unless it has the escaped form.
-pub fn unescape_argument(argument: &Path) -> LocalPath {
+pub(crate) fn unescape_argument(argument: &Path) -> LocalPath {
     let text = argument.to_str().unwrap_or_default();
     let bytes = unescape_path(text);
     if !text.is_empty() && escape_path(&bytes) == text {
@@ -89,7 +89,7 @@ pub fn unescape_argument(argument: &Path) -> LocalPath {
 }
 
 /// Applies [`unescape_argument`] to each `PATH` of a working tree.
-pub fn unescape_arguments(arguments: &[PathBuf]) -> Vec<LocalPath> {
+pub(crate) fn unescape_arguments(arguments: &[PathBuf]) -> Vec<LocalPath> {
     arguments
         .iter()
         .map(|path| unescape_argument(path))

@@ -8,12 +8,12 @@ use crate::client::LeafClient;
 use crate::context::Context;
 
 /// Runs `pull`.
-pub fn run_pull(client: &LeafClient, context: &Context) -> ApiResult<()> {
+pub(crate) fn run_pull(client: &LeafClient, context: &Context) -> ApiResult<()> {
     context.print_output(&client.run(&PullRequest {})?, format_summary)
 }
 
 /// Returns the sentence that counts the leaf's manifests.
-pub fn format_summary(result: &PullResult) -> String {
+pub(crate) fn format_summary(result: &PullResult) -> String {
     let visible = format_count(result.summary.visible_count, "manifest");
     let deferred_count = result.summary.deferred_count;
     format!("This leaf has {visible} visible, and {deferred_count} deferred.")

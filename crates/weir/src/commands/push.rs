@@ -8,7 +8,7 @@ use crate::client::LeafClient;
 use crate::context::Context;
 
 /// Runs `push`.
-pub fn run_push(client: &LeafClient, context: &Context) -> ApiResult<()> {
+pub(crate) fn run_push(client: &LeafClient, context: &Context) -> ApiResult<()> {
     context.print_output(&client.run(&PushRequest {})?, |result| {
         let text = if result.acknowledged_by.is_empty() {
             "This leaf has nothing to push.\n".to_owned()
@@ -20,12 +20,12 @@ pub fn run_push(client: &LeafClient, context: &Context) -> ApiResult<()> {
 }
 
 /// Returns the sentence that names the acknowledging hubs.
-pub fn format_acknowledgement(hubs: &[String]) -> String {
+pub(crate) fn format_acknowledgement(hubs: &[String]) -> String {
     format!("Acknowledged by {}.\n", hubs.join(" and "))
 }
 
 /// Returns a line for each landing.
-pub fn format_landings(report: Option<&LandingReport>) -> String {
+pub(crate) fn format_landings(report: Option<&LandingReport>) -> String {
     report
         .iter()
         .flat_map(|report| &report.landings)

@@ -13,14 +13,14 @@ use crate::client::LeafClient;
 use crate::context::Context;
 
 #[derive(Debug, Args)]
-pub struct ResolveArguments {
+pub(crate) struct ResolveArguments {
     /// Conflicted files to commit as they are. A directory stands for its conflicts without markers
     #[arg(value_name = "PATH", required = true)]
     paths: Vec<PathBuf>,
 }
 
 /// Runs `resolve`.
-pub fn run_resolve(
+pub(crate) fn run_resolve(
     arguments: ResolveArguments,
     client: &LeafClient,
     context: &Context,

@@ -12,7 +12,7 @@ use crate::client::LeafClient;
 use crate::context::Context;
 
 #[derive(Debug, Args)]
-pub struct RestoreArguments {
+pub(crate) struct RestoreArguments {
     /// The files or directories to restore
     #[arg(value_name = "PATH", required = true)]
     paths: Vec<PathBuf>,
@@ -22,7 +22,7 @@ pub struct RestoreArguments {
 }
 
 /// Runs `restore`.
-pub fn run_restore(
+pub(crate) fn run_restore(
     arguments: RestoreArguments,
     client: &LeafClient,
     context: &Context,

@@ -10,7 +10,7 @@ use crate::client::LeafClient;
 use crate::context::Context;
 
 #[derive(Debug, Args)]
-pub struct RevertArguments {
+pub(crate) struct RevertArguments {
     /// The revision whose changes to undo; for a merge, what it took from other branches
     #[arg(value_name = "REV")]
     revision: String,
@@ -22,7 +22,7 @@ pub struct RevertArguments {
 }
 
 /// Runs `revert`.
-pub fn run_revert(
+pub(crate) fn run_revert(
     arguments: RevertArguments,
     client: &LeafClient,
     context: &Context,

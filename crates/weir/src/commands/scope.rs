@@ -10,13 +10,17 @@ use crate::client::LeafClient;
 use crate::context::Context;
 
 #[derive(Debug, Subcommand)]
-pub enum ScopeCommand {
+pub(crate) enum ScopeCommand {
     /// Add branches or history to a scoped leaf
     Widen(ScopeOptions),
 }
 
 /// Runs `scope widen`.
-pub fn run_scope(arguments: ScopeCommand, client: &LeafClient, context: &Context) -> ApiResult<()> {
+pub(crate) fn run_scope(
+    arguments: ScopeCommand,
+    client: &LeafClient,
+    context: &Context,
+) -> ApiResult<()> {
     let ScopeCommand::Widen(options) = arguments;
     let request = WidenScopeRequest {
         branches: options.branches,

@@ -12,7 +12,7 @@ use crate::client::LeafClient;
 use crate::context::Context;
 
 #[derive(Debug, Args)]
-pub struct ShowArguments {
+pub(crate) struct ShowArguments {
     /// An id, a unique id prefix or a branch [default: the checked-out revision]
     #[arg(value_name = "REV")]
     revision: Option<String>,
@@ -21,7 +21,11 @@ pub struct ShowArguments {
 }
 
 /// Runs `show`.
-pub fn run_show(arguments: ShowArguments, client: &LeafClient, context: &Context) -> ApiResult<()> {
+pub(crate) fn run_show(
+    arguments: ShowArguments,
+    client: &LeafClient,
+    context: &Context,
+) -> ApiResult<()> {
     let mut request = ShowRequest {
         revision: arguments.revision,
         paths: unescape_arguments(&arguments.options.paths),
@@ -55,7 +59,8 @@ fn format_header(manifest: &ManifestRecord) -> String {
     for parent in parents {
         let _ = writeln!(text, "Parent:   {parent}");
     }
-    let (branch, author) = (escape_text(branch), escape_text(author));
+    let branch = escape_text(branch);
+    let author = escape_text(author);
     let _ = writeln!(
         text,
         "Branch:   {branch}\nAuthor:   {author}\nTime:     {time:.0}\n"

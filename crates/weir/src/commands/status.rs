@@ -15,7 +15,11 @@ use crate::context::Context;
 use crate::output::format_variant;
 
 /// Runs `status`.
-pub fn run_status(arguments: HubOption, client: &LeafClient, context: &Context) -> ApiResult<()> {
+pub(crate) fn run_status(
+    arguments: HubOption,
+    client: &LeafClient,
+    context: &Context,
+) -> ApiResult<()> {
     if let Some(hub) = arguments.hub_name {
         let status = client.run(&HubStatusRequest { hub })?;
         return context.print_result(&status, || format_hub_status(&status));
@@ -36,7 +40,7 @@ pub fn run_status(arguments: HubOption, client: &LeafClient, context: &Context) 
 }
 
 /// Returns an indented line for each change.
-pub fn format_changes(changes: &[ChangeRecord]) -> String {
+pub(crate) fn format_changes(changes: &[ChangeRecord]) -> String {
     let format_line =
         |change: &ChangeRecord| format!("  {:8}  {}\n", change.kind, escape_text(&change.path));
     changes.iter().map(format_line).collect()
@@ -139,12 +143,15 @@ fn format_hub_status(status: &HubStatus) -> String {
         format_state(node.state, node.state_age_seconds, node.detail.as_deref()),
         format_count(node.client_count, "client")
     )];
-    lines.extend(node.peers.iter().map(|peer| match peer.connected {
-        true => format!(
-            "  {}: connected, lag {} batches",
-            peer.name, peer.lag_batch_count
-        ),
-        false => format!("  {}: silent for {:.0} s", peer.name, peer.silence_seconds),
+    lines.extend(node.peers.iter().map(|peer| {
+        if peer.connected {
+            format!(
+                "  {}: connected, lag {} batches",
+                peer.name, peer.lag_batch_count
+            )
+        } else {
+            format!("  {}: silent for {:.0} s", peer.name, peer.silence_seconds)
+        }
     }));
     let text: String = lines
         .iter()

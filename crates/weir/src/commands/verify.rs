@@ -17,7 +17,7 @@ use crate::output::{PathContext, format_count};
 const LISTED_VIOLATION_COUNT: usize = 20;
 
 /// Runs `verify`. It reads only the log, so it needs no lock and works on a store that does not open.
-pub fn run_verify(data_directory: Option<&Path>, context: &Context) -> ApiResult<()> {
+pub(crate) fn run_verify(data_directory: Option<&Path>, context: &Context) -> ApiResult<()> {
     let directory = match data_directory {
         Some(directory) => context.resolve_path(directory),
         None => Location::find(&context.environment.working_directory)?.leaf_directory,

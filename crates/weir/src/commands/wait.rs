@@ -8,13 +8,17 @@ use crate::client::LeafClient;
 use crate::context::Context;
 
 #[derive(Debug, Args)]
-pub struct WaitArguments {
+pub(crate) struct WaitArguments {
     /// The manifest's full id
     id: String,
 }
 
 /// Runs `wait`.
-pub fn run_wait(arguments: WaitArguments, client: &LeafClient, context: &Context) -> ApiResult<()> {
+pub(crate) fn run_wait(
+    arguments: WaitArguments,
+    client: &LeafClient,
+    context: &Context,
+) -> ApiResult<()> {
     let result = client.run(&WaitRequest { id: arguments.id })?;
     context.print_output(&result, |result| format!("{} is visible.", result.id))
 }

@@ -13,7 +13,7 @@ use crate::client::LeafClient;
 use crate::context::Context;
 
 #[derive(Debug, Subcommand)]
-pub enum WorktreeCommand {
+pub(crate) enum WorktreeCommand {
     /// Create another working tree on this leaf's store
     Add {
         /// The directory to create; it must be empty if it exists
@@ -37,7 +37,7 @@ pub enum WorktreeCommand {
 }
 
 /// Runs `worktree`.
-pub fn run_worktree(
+pub(crate) fn run_worktree(
     arguments: WorktreeCommand,
     client: &LeafClient,
     context: &Context,

@@ -23,14 +23,14 @@ use super::mounts::MountTable;
 use super::protocol::{Callback, MAX_PAYLOAD_BYTES};
 
 /// The start of the name of each entry that a client creates as a proof.
-pub const PROOF_PREFIX: &str = ".weir-access-";
+pub(crate) const PROOF_PREFIX: &str = ".weir-access-";
 /// The file in a tree's metadata directory whose content a client returns as a proof.
-pub const KEY_FILE: &str = "access-key";
+pub(crate) const KEY_FILE: &str = "access-key";
 /// The mount table of the process that reads it.
-pub const OWN_MOUNT_TABLE: &str = "/proc/self/mountinfo";
+pub(crate) const OWN_MOUNT_TABLE: &str = "/proc/self/mountinfo";
 
 /// The checks for one request.
-pub struct AccessChecker {
+pub(crate) struct AccessChecker {
     connection: Arc<Connection>,
     needs_write: bool,
     /// `None` if the client has the daemon's mount namespace and root directory.
@@ -47,11 +47,14 @@ struct MountTables {
 impl AccessChecker {
     /// Starts the checks for an operation that reads working trees, and writes them if
     /// `needs_write`.
-    pub fn new(connection: Arc<Connection>, needs_write: bool) -> ApiResult<Self> {
-        let process_directory = connection.read_peer()?.pid.and_then(find_process_directory);
-        let mount_tables = match process_directory {
-            Some(directory) if has_own_view(&directory) => None,
-            directory => read_mount_tables(directory.as_deref(), &connection)?,
+    pub(crate) fn new(connection: Arc<Connection>, needs_write: bool) -> ApiResult<Self> {
+        let pid = connection.read_peer()?.pid;
+        let find_directory = || pid.and_then(find_process_directory);
+        let compare_views = || find_directory().is_some_and(|directory| has_own_view(&directory));
+        let mount_tables = if *connection.has_own_view.get_or_init(compare_views) {
+            None
+        } else {
+            read_mount_tables(find_directory().as_deref(), &connection)?
         };
         Ok(AccessChecker {
             connection,
@@ -63,7 +66,7 @@ impl AccessChecker {
 
     /// Returns the canonical form of the client's absolute `path`, if it is the same directory for
     /// the daemon.
-    pub fn resolve_directory(&self, path: &Path) -> ApiResult<PathBuf> {
+    pub(crate) fn resolve_directory(&self, path: &Path) -> ApiResult<PathBuf> {
         self.check_view(path)?;
         let canonical_path = path.canonicalize().with_path(path)?;
         // A symlink on the way may lead elsewhere for the client.
@@ -74,7 +77,7 @@ impl AccessChecker {
     }
 
     /// Implements [`weir_lib::Caller::check_tree_access`].
-    pub fn check_tree(&self, root: &Path) -> ApiResult<Vec<PathBuf>> {
+    pub(crate) fn check_tree(&self, root: &Path) -> ApiResult<Vec<PathBuf>> {
         let mut checked_trees = self.checked_trees.lock();
         if let Some(foreign_mounts) = checked_trees.get(root) {
             return Ok(foreign_mounts.clone());
@@ -111,7 +114,7 @@ impl AccessChecker {
 
     /// Implements [`weir_lib::Caller::check_new_directory`]. The proof is an empty directory, which
     /// no commit takes if it appears in a working tree.
-    pub fn check_new_directory(&self, directory: &Path) -> ApiResult<()> {
+    pub(crate) fn check_new_directory(&self, directory: &Path) -> ApiResult<()> {
         let mut ancestor = directory.components();
         while allow_absence(ancestor.as_path().metadata())
             .with_path(directory)?
@@ -196,7 +199,7 @@ fn read_mount_tables(
 
 /// Reads a file for [`Callback::ReadFile`]. Whoever else can write its directory must not be able
 /// to redirect the read with a symlink, or block it with a FIFO.
-pub fn read_proof_file(path: &Path) -> io::Result<Vec<u8>> {
+pub(crate) fn read_proof_file(path: &Path) -> io::Result<Vec<u8>> {
     let file = File::options()
         .read(true)
         .custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK)

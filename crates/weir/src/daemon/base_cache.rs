@@ -11,20 +11,20 @@ const IDLE_DELAY: Duration = Duration::from_secs(30);
 
 /// Gives a leaf a large cache of delta bases only while commands arrive (journal/diverging-agents.md).
 #[derive(Default)]
-pub struct BaseCacheSizer {
+pub(crate) struct BaseCacheSizer {
     /// Set while the cache is large.
     last_command_time: Option<Instant>,
 }
 
 impl BaseCacheSizer {
-    pub fn handle_command(&mut self, store: &Store) {
+    pub(crate) fn handle_command(&mut self, store: &Store) {
         if self.last_command_time.replace(Instant::now()).is_none() {
             store.set_base_cache_capacity(ACTIVE_BASE_CACHE_BYTES);
         }
     }
 
     /// Returns whether the cache was shrunk.
-    pub fn shrink_if_idle(&mut self, store: &Store) -> bool {
+    pub(crate) fn shrink_if_idle(&mut self, store: &Store) -> bool {
         let is_due = self
             .last_command_time
             .take_if(|time| time.elapsed() >= IDLE_DELAY)

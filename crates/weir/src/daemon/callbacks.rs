@@ -12,7 +12,7 @@ use super::access::{KEY_FILE, OWN_MOUNT_TABLE, PROOF_PREFIX, read_proof_file};
 use super::protocol::{Callback, MAX_PAYLOAD_BYTES};
 
 /// Answers the callbacks of one request.
-pub struct CallbackHandler<'a> {
+pub(crate) struct CallbackHandler<'a> {
     context: &'a Context,
     tree_root: &'a Path,
     input_paths: &'a [LocalPath],
@@ -21,7 +21,11 @@ pub struct CallbackHandler<'a> {
 
 impl<'a> CallbackHandler<'a> {
     /// `input_paths` are the files that the request names.
-    pub fn new(context: &'a Context, tree_root: &'a Path, input_paths: &'a [LocalPath]) -> Self {
+    pub(crate) fn new(
+        context: &'a Context,
+        tree_root: &'a Path,
+        input_paths: &'a [LocalPath],
+    ) -> Self {
         CallbackHandler {
             context,
             tree_root,
@@ -31,7 +35,7 @@ impl<'a> CallbackHandler<'a> {
     }
 
     /// Does `callback`, and returns the bytes of the answer.
-    pub fn run_callback(&mut self, callback: &Callback) -> ApiResult<Vec<u8>> {
+    pub(crate) fn run_callback(&mut self, callback: &Callback) -> ApiResult<Vec<u8>> {
         match (callback, &mut self.input) {
             (Callback::OpenInput { path }, _) if self.input_paths.contains(path) => {
                 self.input = Some(self.context.open_input(path)?);

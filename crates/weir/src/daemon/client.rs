@@ -29,7 +29,7 @@ const MAX_LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 const INCOMPATIBLE_DROP_COUNT: usize = 3;
 
 /// Who runs a request.
-pub enum Dispatch<T> {
+pub(crate) enum Dispatch<T> {
     /// The daemon ran it.
     Finished(T),
     /// No daemon is running, and this process now owns the leaf.
@@ -37,7 +37,7 @@ pub enum Dispatch<T> {
 }
 
 /// Sends requests to a leaf's daemon, over one connection for as long as that lasts.
-pub struct DaemonClient {
+pub(crate) struct DaemonClient {
     location: Location,
     context: Context,
     connection: Option<BufReader<UnixStream>>,
@@ -64,7 +64,7 @@ struct RequestState {
 
 impl DaemonClient {
     /// Connects on the first request.
-    pub fn new(location: &Location, context: &Context) -> Self {
+    pub(crate) fn new(location: &Location, context: &Context) -> Self {
         DaemonClient {
             location: location.clone(),
             context: context.clone(),
@@ -74,12 +74,12 @@ impl DaemonClient {
     }
 
     /// Returns the process that accepted the last connection, if it is in this PID namespace.
-    pub fn get_daemon_pid(&self) -> Option<Pid> {
+    pub(crate) fn get_daemon_pid(&self) -> Option<Pid> {
         self.daemon?.pid
     }
 
     /// Sends `operation` for the context's caller, as [`DaemonClient::send_or_lock`] does.
-    pub fn run_or_lock<R: Operation>(
+    pub(crate) fn run_or_lock<R: Operation>(
         &mut self,
         operation: &R,
         input_paths: &[LocalPath],
@@ -91,7 +91,7 @@ impl DaemonClient {
     ///
     /// It polls instead of blocking on the lock, because the holder may be a daemon that is about
     /// to listen.
-    pub fn send_or_lock<T: DeserializeOwned>(
+    pub(crate) fn send_or_lock<T: DeserializeOwned>(
         &mut self,
         request: &Request,
         input_paths: &[LocalPath],

@@ -3,7 +3,7 @@
 use std::io::{self, BufReader, Read, Write};
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -18,12 +18,14 @@ use super::protocol::{
 };
 
 /// Carries one client's requests, one at a time.
-pub struct Connection {
+pub(crate) struct Connection {
     stream: Arc<UnixStream>,
     reader: Mutex<BufReader<SharedStream>>,
     /// Keeps messages whole.
     write_lock: Mutex<()>,
     state: Mutex<ConnectionState>,
+    /// Whether the client had the daemon's mount namespace and root directory at its first request.
+    pub has_own_view: OnceLock<bool>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -37,24 +39,25 @@ enum ConnectionState {
 
 impl Connection {
     /// Wraps an accepted socket.
-    pub fn new(stream: UnixStream) -> Self {
+    pub(crate) fn new(stream: UnixStream) -> Self {
         let stream = Arc::new(stream);
         Connection {
             reader: Mutex::new(BufReader::new(SharedStream(stream.clone()))),
             stream,
             write_lock: Mutex::default(),
+            has_own_view: OnceLock::new(),
             state: Mutex::new(ConnectionState::Idle),
         }
     }
 
     /// Waits for the client's next request.
-    pub fn read_request(&self) -> io::Result<Request> {
+    pub(crate) fn read_request(&self) -> io::Result<Request> {
         read_message(&mut *self.reader.lock(), MAX_COMMAND_FRAME_BYTES)
     }
 
     /// Tells the client that its request has started. This fails if the client has timed out
     /// meanwhile, so a daemon that was paused runs no stale request.
-    pub fn start_request(&self) -> io::Result<()> {
+    pub(crate) fn start_request(&self) -> io::Result<()> {
         let mut state = self.state.lock();
         if *state != ConnectionState::Idle {
             return Err(io::ErrorKind::ConnectionAborted.into());
@@ -65,7 +68,7 @@ impl Connection {
     }
 
     /// Sends the last reply to a request.
-    pub fn finish_request(&self, result: ApiResult<impl Serialize>) -> io::Result<()> {
+    pub(crate) fn finish_request(&self, result: ApiResult<impl Serialize>) -> io::Result<()> {
         let line = encode_message(&result.map_or_else(Reply::Error, Reply::Result), &[]);
         // The state changes under the write lock, so that no heartbeat follows the last reply.
         let _guard = self.write_lock.lock();
@@ -83,7 +86,7 @@ impl Connection {
     }
 
     /// Returns whether a request is running.
-    pub fn is_running(&self) -> bool {
+    pub(crate) fn is_running(&self) -> bool {
         matches!(
             *self.state.lock(),
             ConnectionState::Running | ConnectionState::Closing
@@ -91,7 +94,7 @@ impl Connection {
     }
 
     /// Closes the connection as soon as no request is running.
-    pub fn close_when_idle(&self) {
+    pub(crate) fn close_when_idle(&self) {
         let mut state = self.state.lock();
         match *state {
             ConnectionState::Running => *state = ConnectionState::Closing,
@@ -106,13 +109,13 @@ impl Connection {
     }
 
     /// Closes the connection now, which fails the running request's reads and writes.
-    pub fn abort(&self) {
+    pub(crate) fn abort(&self) {
         let _ = self.stream.shutdown(Shutdown::Both);
     }
 
     /// Sends a heartbeat for the running request unless that would block, in which case the client
     /// has other messages to read.
-    pub fn send_heartbeat(&self) {
+    pub(crate) fn send_heartbeat(&self) {
         if let Some(_guard) = self.write_lock.try_lock()
             && self.is_running()
         {
@@ -123,7 +126,7 @@ impl Connection {
     }
 
     /// Has the client do `callback`, and returns the bytes of its answer.
-    pub fn run_callback(&self, callback: Callback) -> ApiResult<Vec<u8>> {
+    pub(crate) fn run_callback(&self, callback: Callback) -> ApiResult<Vec<u8>> {
         let mut reader = self.reader.lock();
         self.send_reply(&Reply::Callback(callback), &[])?;
         let answer = read_message(&mut *reader, MAX_COMMAND_FRAME_BYTES).and_then(
@@ -137,18 +140,18 @@ impl Connection {
     }
 
     /// Returns the client's process and user.
-    pub fn read_peer(&self) -> io::Result<PeerCredentials> {
+    pub(crate) fn read_peer(&self) -> io::Result<PeerCredentials> {
         PeerCredentials::read(&self.stream)
     }
 
     /// Returns whether the client has closed the connection.
-    pub fn is_disconnected(&self) -> bool {
+    pub(crate) fn is_disconnected(&self) -> bool {
         let mut descriptors = [PollFd::new(&self.stream, PollFlags::empty())];
         poll(&mut descriptors, Some(&Timespec::default())).is_ok_and(|ready_count| ready_count > 0)
     }
 
     /// Sends `reply` and then `payload`, and blocks while the client is not reading.
-    pub fn send_reply(&self, reply: &Reply, payload: &[u8]) -> io::Result<()> {
+    pub(crate) fn send_reply(&self, reply: &Reply, payload: &[u8]) -> io::Result<()> {
         let bytes = encode_message(reply, payload);
         let _guard = self.write_lock.lock();
         (&*self.stream).write_all(&bytes)

@@ -27,7 +27,7 @@ use super::remote_caller::RemoteCaller;
 use crate::arguments::convert_seconds;
 
 /// What the connections of one opening of the leaf share.
-pub struct RequestHandler {
+pub(crate) struct RequestHandler {
     /// The leaf, or why it could not be opened again.
     pub leaf: ApiResult<Leaf>,
     pub ownership: Arc<LeafOwnership>,
@@ -38,7 +38,7 @@ pub struct RequestHandler {
 
 impl RequestHandler {
     /// Answers requests until the connection is closed.
-    pub fn serve_connection(&self, connection: &Arc<Connection>) -> io::Result<()> {
+    pub(crate) fn serve_connection(&self, connection: &Arc<Connection>) -> io::Result<()> {
         // The socket's mode allows no other user, but someone may have changed it.
         let uid = connection.read_peer()?.uid;
         if !is_trusted_user(uid) {

@@ -3,15 +3,15 @@
 mod access;
 mod base_cache;
 mod callbacks;
-pub mod client;
+pub(crate) mod client;
 mod connection;
 mod handler;
 mod mounts;
 mod ownership;
 mod peer;
-pub mod protocol;
+pub(crate) mod protocol;
 mod remote_caller;
-pub mod remote_store;
+pub(crate) mod remote_store;
 mod server;
 
 use std::fs::File;
@@ -34,7 +34,7 @@ use crate::process::{build_detached_command, classify_exit};
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Runs `daemon start`, `stop` or `run`.
-pub fn run_command(command: DaemonCommand, context: &Context) -> ApiResult<()> {
+pub(crate) fn run_command(command: DaemonCommand, context: &Context) -> ApiResult<()> {
     let location = Location::find(&context.environment.working_directory)?;
     if let DaemonCommand::Stop = command {
         stop_daemon(&location, context)?;
@@ -66,7 +66,7 @@ pub fn run_command(command: DaemonCommand, context: &Context) -> ApiResult<()> {
 }
 
 /// Returns the status of the leaf's daemon, or the leaf's lock if no daemon is running.
-pub fn query_or_lock(
+pub(crate) fn query_or_lock(
     location: &Location,
     context: &weir_lib::Context,
 ) -> ApiResult<Dispatch<DaemonStatus>> {
@@ -91,7 +91,7 @@ fn build_version_error(message: &str) -> ApiError {
 }
 
 /// Starts `weir daemon run` in a session of its own, and returns when it or another daemon accepts commands.
-pub fn start_daemon(location: &Location, context: &Context) -> ApiResult<()> {
+pub(crate) fn start_daemon(location: &Location, context: &Context) -> ApiResult<()> {
     let log_path = location.get_log_path();
     let log_file = File::options()
         .create(true)
@@ -127,7 +127,7 @@ pub fn start_daemon(location: &Location, context: &Context) -> ApiResult<()> {
 }
 
 /// Asks the daemon to stop, if one is running, and returns when it has released the leaf.
-pub fn stop_daemon(location: &Location, context: &Context) -> ApiResult<()> {
+pub(crate) fn stop_daemon(location: &Location, context: &Context) -> ApiResult<()> {
     let request = Request {
         operation: STOP_OPERATION.to_owned(),
         ..Request::default()

@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
 /// The mounts that one process sees.
-pub struct MountTable(Vec<Mount>);
+pub(crate) struct MountTable(Vec<Mount>);
 
 struct Mount {
     id: u64,
@@ -27,7 +27,7 @@ struct MountedFile<'a> {
 
 impl MountTable {
     /// Returns `None` if a line is malformed.
-    pub fn parse(text: &[u8]) -> Option<Self> {
+    pub(crate) fn parse(text: &[u8]) -> Option<Self> {
         let lines = text
             .split(|&byte| byte == b'\n')
             .filter(|line| !line.is_empty());
@@ -39,7 +39,7 @@ impl MountTable {
 
     /// Returns whether the canonical `path` is the same file here and for `caller`, and one that
     /// `caller` has mounted for writing if `needs_write`.
-    pub fn is_shared(&self, caller: &MountTable, path: &Path, needs_write: bool) -> bool {
+    pub(crate) fn is_shared(&self, caller: &MountTable, path: &Path, needs_write: bool) -> bool {
         let (Some(own), Some(other)) = (self.resolve_path(path), caller.resolve_path(path)) else {
             return false;
         };
@@ -50,7 +50,7 @@ impl MountTable {
 
     /// Returns the mount points below `root`, in either table, that are not shared. They are
     /// relative to `root`.
-    pub fn list_foreign_mounts(
+    pub(crate) fn list_foreign_mounts(
         &self,
         caller: &MountTable,
         root: &Path,

@@ -8,14 +8,14 @@ use weir_lib::location::LeafLock;
 use weir_lib::{ApiResult, PathContext};
 
 /// The daemon's lock and socket file.
-pub struct LeafOwnership {
+pub(crate) struct LeafOwnership {
     pub lock: LeafLock,
     socket_file: OwnedFd,
 }
 
 impl LeafOwnership {
     /// The daemon must be listening on `socket_path`.
-    pub fn new(lock: LeafLock, socket_path: &Path) -> ApiResult<Self> {
+    pub(crate) fn new(lock: LeafLock, socket_path: &Path) -> ApiResult<Self> {
         let flags = OFlags::PATH | OFlags::CLOEXEC;
         let socket_file = rustix::fs::open(socket_path, flags, Mode::empty())
             .map_err(std::io::Error::from)
@@ -25,7 +25,7 @@ impl LeafOwnership {
 
     /// Ends the process if the leaf was deleted or moved, or a copy was restored over it. The paths
     /// may belong to another leaf by now, so nothing more is written to them.
-    pub fn exit_if_replaced(&self) {
+    pub(crate) fn exit_if_replaced(&self) {
         // A restore that overwrites files in place keeps the lock's inode, but deletes the socket.
         let is_socket_deleted =
             rustix::fs::fstat(&self.socket_file).is_ok_and(|status| status.st_nlink == 0);

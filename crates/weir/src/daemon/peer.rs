@@ -8,7 +8,7 @@ use rustix::process::Pid;
 
 /// The process that made or accepted a connection.
 #[derive(Clone, Copy)]
-pub struct PeerCredentials {
+pub(crate) struct PeerCredentials {
     /// `None` if the process is outside this PID namespace.
     pub pid: Option<Pid>,
     pub uid: u32,
@@ -16,7 +16,7 @@ pub struct PeerCredentials {
 
 impl PeerCredentials {
     /// Reads `SO_PEERCRED`. rustix's wrapper cannot represent the pid 0 of another namespace.
-    pub fn read(stream: &UnixStream) -> io::Result<Self> {
+    pub(crate) fn read(stream: &UnixStream) -> io::Result<Self> {
         let mut credentials = libc::ucred {
             pid: 0,
             uid: 0,

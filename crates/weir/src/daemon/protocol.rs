@@ -14,20 +14,20 @@ use weir_lib::progress::ProgressUpdate;
 use weir_lib::{ApiError, LocalPath};
 
 /// How often the daemon shows a waiting client that it is alive.
-pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// The version of the program, which the command line and its daemon must share.
-pub const VERSION: &str = env!("CARGO_PKG_VERSION");
+pub(crate) const VERSION: &str = env!("CARGO_PKG_VERSION");
 /// The most raw bytes after one message, which bounds the memory of `cat` and `git import`.
-pub const MAX_PAYLOAD_BYTES: usize = 1 << 20;
+pub(crate) const MAX_PAYLOAD_BYTES: usize = 1 << 20;
 /// The operation that returns a [`DaemonStatus`].
-pub const STATUS_OPERATION: &str = "daemon_status";
+pub(crate) const STATUS_OPERATION: &str = "daemon_status";
 /// The operation that makes the daemon exit.
-pub const STOP_OPERATION: &str = "stop_daemon";
+pub(crate) const STOP_OPERATION: &str = "stop_daemon";
 
 /// An operation to run, and its caller.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Request {
+pub(crate) struct Request {
     pub operation: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub parameters: Option<Box<RawValue>>,
@@ -61,7 +61,7 @@ pub struct Request {
 /// What the daemon sends for a request whose result is a `T`.
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Reply<T = ()> {
+pub(crate) enum Reply<T = ()> {
     /// The operation is running. The first heartbeat precedes all of its effects.
     Heartbeat {},
     Notice(String),
@@ -87,7 +87,7 @@ pub enum Reply<T = ()> {
 /// Work that the client does, with its own permissions and its own view of the file system.
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(tag = "action", rename_all = "snake_case")]
-pub enum Callback {
+pub(crate) enum Callback {
     /// Open `path` as the input, in place of the previous one.
     OpenInput { path: LocalPath },
     /// Return the input's next bytes, or none at its end.
@@ -103,7 +103,7 @@ pub enum Callback {
 /// The client's answer to a [`Callback`].
 #[derive(Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct CallbackResult {
+pub(crate) struct CallbackResult {
     pub byte_count: usize,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<ApiError>,
@@ -111,18 +111,18 @@ pub struct CallbackResult {
 
 /// The result of [`STATUS_OPERATION`] and [`STOP_OPERATION`].
 #[derive(Debug, Serialize, Deserialize)]
-pub struct DaemonStatus {
+pub(crate) struct DaemonStatus {
     pub pid: u32,
     pub version: String,
 }
 
 /// Returns a digest of `token` that no hub accepts or stores.
-pub fn hash_token(token: &str) -> Id {
+pub(crate) fn hash_token(token: &str) -> Id {
     Id::compute(Kind::Blob, format!("weir daemon token\0{token}").as_bytes())
 }
 
 /// Returns the line of `message`, followed by `payload`.
-pub fn encode_message(message: &impl Serialize, payload: &[u8]) -> Vec<u8> {
+pub(crate) fn encode_message(message: &impl Serialize, payload: &[u8]) -> Vec<u8> {
     let mut bytes = serde_json::to_vec(message).expect("messages serialize to JSON");
     bytes.push(b'\n');
     bytes.extend_from_slice(payload);
@@ -131,7 +131,7 @@ pub fn encode_message(message: &impl Serialize, payload: &[u8]) -> Vec<u8> {
 
 /// Reads one message. A line over `max_bytes` fails with `FileTooLarge`, and is read only in part.
 /// A line that is not a `T` fails with `InvalidData`.
-pub fn read_message<T: DeserializeOwned>(
+pub(crate) fn read_message<T: DeserializeOwned>(
     reader: &mut impl BufRead,
     max_bytes: usize,
 ) -> io::Result<T> {
@@ -148,7 +148,7 @@ pub fn read_message<T: DeserializeOwned>(
 }
 
 /// Reads the raw bytes that follow a message.
-pub fn read_payload(reader: &mut impl Read, byte_count: usize) -> io::Result<Vec<u8>> {
+pub(crate) fn read_payload(reader: &mut impl Read, byte_count: usize) -> io::Result<Vec<u8>> {
     if byte_count > MAX_PAYLOAD_BYTES {
         return Err(build_malformed_error(format!(
             "byte_count {byte_count} exceeds {MAX_PAYLOAD_BYTES}"
@@ -160,7 +160,7 @@ pub fn read_payload(reader: &mut impl Read, byte_count: usize) -> io::Result<Vec
 }
 
 /// Returns the error for a message that breaks the protocol.
-pub fn build_malformed_error(cause: impl std::fmt::Display) -> io::Error {
+pub(crate) fn build_malformed_error(cause: impl std::fmt::Display) -> io::Error {
     let message = format!("malformed message on the daemon's socket: {cause}");
     io::Error::new(io::ErrorKind::InvalidData, message)
 }

@@ -13,7 +13,7 @@ use super::connection::Connection;
 use super::protocol::{Callback, MAX_PAYLOAD_BYTES, Reply, build_malformed_error};
 
 /// Turns an operation's calls into replies and callbacks.
-pub struct RemoteCaller {
+pub(crate) struct RemoteCaller {
     pub connection: Arc<Connection>,
     pub access: AccessChecker,
 }

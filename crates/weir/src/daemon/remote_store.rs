@@ -24,7 +24,7 @@ const MAX_GROUP_CONTENT_BYTES: usize = 64 << 20;
 const MAX_GROUP_PAYLOAD_BYTES: usize = 16 << 20;
 
 /// Makes each call of the store a request to the daemon.
-pub struct RemoteStore {
+pub(crate) struct RemoteStore {
     daemon: Mutex<DaemonClient>,
     streams: Arc<MemoryStreams>,
     grouper: Mutex<RecordGrouper>,
@@ -32,7 +32,7 @@ pub struct RemoteStore {
 
 impl RemoteStore {
     /// Connects on the first call.
-    pub fn new(location: &Location, context: &Context) -> Self {
+    pub(crate) fn new(location: &Location, context: &Context) -> Self {
         let streams = Arc::new(MemoryStreams::default());
         let context = Context::new(
             context.environment.clone(),

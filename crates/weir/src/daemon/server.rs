@@ -27,7 +27,7 @@ const REOPEN_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Opens the leaf, prints that the daemon is running, and serves until it is stopped or the leaf is
 /// deleted. After a failure of the store, it opens the leaf again for as long as that takes.
-pub fn run_daemon(location: &Location, lock: LeafLock, context: &Context) -> ApiResult<()> {
+pub(crate) fn run_daemon(location: &Location, lock: LeafLock, context: &Context) -> ApiResult<()> {
     crate::logging::initialize_logging(false)?;
     let (stop_receiver, stop_sender) = UnixStream::pair()?;
     for signal in [SIGINT, SIGTERM] {

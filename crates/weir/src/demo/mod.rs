@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
-use weir_api::{ApiError, ApiResult, ErrorCode};
 use weir_format::{
     Artifact, Entry, FileState, Id, Kind, Lane, Manifest, ManifestHeader, Mode, Record, Reference,
 };
+use weir_lib::operations::get_time_microseconds;
+use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::{ClientConfig, WireClient};
 
 use self::sandbox::{AGENTS, CLUSTER_DIRECTORY, Sandbox};
-use crate::commands::get_time_microseconds;
 use crate::context::Context;
 use crate::output::to_microseconds;
 
@@ -21,7 +21,7 @@ const CLIENT_CONFIG: &str = "cluster/client.toml";
 const HUB_NAMES: [&str; 3] = ["hub-1", "hub-2", "hub-3"];
 
 /// Runs the demo. It leaves no process or file behind.
-pub fn run_demo(context: &Context) -> ApiResult<()> {
+pub(crate) fn run_demo(context: &Context) -> ApiResult<()> {
     let mut sandbox = Sandbox::create(context)?;
     sandbox.print_line("1. Start three hubs, and two agents on different hubs.");
     let (cluster, _) =

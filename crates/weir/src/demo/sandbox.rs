@@ -10,18 +10,18 @@ use std::time::{Duration, Instant};
 use serde_json::Value;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tempfile::TempDir;
-use weir_api::{ApiError, ApiResult, ErrorCode};
+use weir_lib::{ApiError, ApiResult, ErrorCode};
 
 use crate::context::Context;
 use crate::output::PathContext;
 
 /// The cluster's directory, inside the temporary one.
-pub const CLUSTER_DIRECTORY: &str = "cluster";
+pub(crate) const CLUSTER_DIRECTORY: &str = "cluster";
 /// The agents' names and directories.
-pub const AGENTS: [&str; 2] = ["alice", "bob"];
+pub(crate) const AGENTS: [&str; 2] = ["alice", "bob"];
 
 /// A temporary directory with a cluster and agents. Dropping it stops their processes and deletes it.
-pub struct Sandbox<'a> {
+pub(crate) struct Sandbox<'a> {
     directory: TempDir,
     context: &'a Context,
     is_interrupted: Arc<AtomicBool>,
@@ -31,7 +31,7 @@ pub struct Sandbox<'a> {
 
 impl<'a> Sandbox<'a> {
     /// Creates the directory. From now on a signal ends the demo at its next command, so it can clean up.
-    pub fn create(context: &'a Context) -> ApiResult<Self> {
+    pub(crate) fn create(context: &'a Context) -> ApiResult<Self> {
         let is_interrupted = Arc::new(AtomicBool::new(false));
         for signal in [SIGHUP, SIGINT, SIGTERM] {
             signal_hook::flag::register(signal, is_interrupted.clone())?;
@@ -46,12 +46,12 @@ impl<'a> Sandbox<'a> {
     }
 
     /// Returns the temporary directory.
-    pub fn get_root(&self) -> &Path {
+    pub(crate) fn get_root(&self) -> &Path {
         self.directory.path()
     }
 
     /// Prints a line of the narration, unless the output is JSON. A closed stdout must not skip the cleanup.
-    pub fn print_line(&self, line: &str) {
+    pub(crate) fn print_line(&self, line: &str) {
         use std::io::Write;
         if !self.context.json {
             let _ = writeln!(std::io::stdout(), "{line}");
@@ -59,14 +59,18 @@ impl<'a> Sandbox<'a> {
     }
 
     /// Shows and runs a command that must succeed, and returns its JSON document and its duration.
-    pub fn run_shown(&self, directory: &str, arguments: &[&str]) -> ApiResult<(Value, Duration)> {
+    pub(crate) fn run_shown(
+        &self,
+        directory: &str,
+        arguments: &[&str],
+    ) -> ApiResult<(Value, Duration)> {
         self.show_command(directory, arguments);
         let start_time = Instant::now();
         Ok((self.run(directory, arguments)?, start_time.elapsed()))
     }
 
     /// Prints a command as a user would type it, with full ids abbreviated.
-    pub fn show_command(&self, directory: &str, arguments: &[&str]) {
+    pub(crate) fn show_command(&self, directory: &str, arguments: &[&str]) {
         let format_argument = |argument: &&str| match argument.parse::<weir_format::Id>() {
             Ok(id) => format!("{id:.12}..."),
             Err(_) if argument.contains(' ') => format!("{argument:?}"),
@@ -77,7 +81,7 @@ impl<'a> Sandbox<'a> {
     }
 
     /// Runs a command in `directory`, which is also the author, and returns its JSON document or its error.
-    pub fn run(&self, directory: &str, arguments: &[&str]) -> ApiResult<Value> {
+    pub(crate) fn run(&self, directory: &str, arguments: &[&str]) -> ApiResult<Value> {
         if self.is_interrupted.load(Ordering::Relaxed) {
             return Err(ApiError::new(
                 ErrorCode::Unavailable,
@@ -108,19 +112,19 @@ impl<'a> Sandbox<'a> {
     }
 
     /// Writes a file below the temporary directory.
-    pub fn write_file(&self, path: &str, content: &str) -> ApiResult<()> {
+    pub(crate) fn write_file(&self, path: &str, content: &str) -> ApiResult<()> {
         let path = self.get_root().join(path);
         fs::write(&path, content).with_path(&path)
     }
 
     /// Returns whether the file at `path` has `expected_content`.
-    pub fn has_file(&self, path: &str, expected_content: &str) -> bool {
+    pub(crate) fn has_file(&self, path: &str, expected_content: &str) -> bool {
         fs::read_to_string(self.get_root().join(path))
             .is_ok_and(|content| content == expected_content)
     }
 
     /// Prints and records `description` if `condition` holds, and fails the demo if it does not.
-    pub fn check(&mut self, condition: bool, description: String) -> ApiResult<()> {
+    pub(crate) fn check(&mut self, condition: bool, description: String) -> ApiResult<()> {
         if !condition {
             return Err(ApiError::new(
                 ErrorCode::VerificationFailed,
@@ -133,7 +137,10 @@ impl<'a> Sandbox<'a> {
     }
 
     /// Polls `condition` until it holds or the timeout passes, and returns whether it held.
-    pub fn wait_until(&self, mut condition: impl FnMut() -> ApiResult<bool>) -> ApiResult<bool> {
+    pub(crate) fn wait_until(
+        &self,
+        mut condition: impl FnMut() -> ApiResult<bool>,
+    ) -> ApiResult<bool> {
         let deadline = Instant::now() + self.context.get_timeout();
         while Instant::now() < deadline {
             if condition()? {

@@ -3,8 +3,8 @@
 use std::fs;
 use std::time::Duration;
 
-use weir_api::{DeferredQuery, PageRequest, Queries};
 use weir_format::Id;
+use weir_lib::{DeferredQuery, PageRequest, Queries};
 use weir_sync::NodeState;
 
 use crate::support::hubs::{

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Command;
 
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
-use weir_api::ErrorCode;
+use weir_lib::ErrorCode;
 use weir_sync::NodeState;
 
 use crate::support::hubs::{

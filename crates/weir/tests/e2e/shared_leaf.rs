@@ -37,7 +37,7 @@ fn push_of_a_commit_does_not_wait_for_the_large_commit_of_another_worktree() {
         for hub_name in ["hub-1", "hub-2"] {
             let hub = cluster.connect_http(hub_name).unwrap();
             assert_eq!(
-                weir_api::Queries::resolve_revision(&hub, &id)
+                weir_lib::Queries::resolve_revision(&hub, &id)
                     .unwrap()
                     .id
                     .to_string(),

@@ -1,6 +1,6 @@
 //! Administration commands while both hubs that hold an acknowledged change are down.
 
-use weir_http::HubClient;
+use weir_lib::HubClient;
 use weir_node::provision::generate_token;
 use weir_node::{AdminConfig, ClientConfig};
 use weir_sync::{Access, AdminChange, AdminKey, HubAddress, NodeState, hash_token};

@@ -8,20 +8,20 @@ use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use crate::process::{LocalCluster, Weir};
-use crate::statistics::{summarize_samples, to_milliseconds};
-use crate::usage::read_process_field;
 use anyhow::{Result, ensure};
 use clap::Args;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
-use weir_api::HubStatus;
 use weir_format::Lane;
-use weir_http::HubClient;
+use weir_lib::HubClient;
+use weir_lib::HubStatus;
 use weir_node::{ClientConfig, HubConfig};
 use weir_sync::NodeState;
 
 use self::history::{Agent, Shape, push_history};
+use crate::process::{LocalCluster, Weir};
+use crate::statistics::{summarize_samples, to_milliseconds};
+use crate::usage::read_process_field;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);

@@ -4,16 +4,17 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use crate::process::{LocalCluster, Weir};
-use crate::usage::read_process_field;
 use anyhow::{Context, Result, ensure};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
-use weir_api::HubStatus;
 use weir_format::{Lane, Record};
-use weir_http::HubClient;
+use weir_lib::HubClient;
+use weir_lib::HubStatus;
 use weir_node::{ClientConfig, WireClient};
+
+use crate::process::{LocalCluster, Weir};
+use crate::usage::read_process_field;
 
 const CONNECTION_COUNT: usize = 16;
 const TIMEOUT: Duration = Duration::from_secs(300);

@@ -6,18 +6,18 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use crate::statistics::{Summary, summarize_samples, to_milliseconds};
-use crate::workload::placeholder::{
-    make_placeholder_blob, make_placeholder_content, make_placeholder_manifest,
-};
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use rayon::prelude::*;
 use serde_json::{Value, json};
-use weir_api::{DeferredQuery, PageRequest, Queries};
 use weir_format::{Artifact, Id, Kind, Record, Reference};
+use weir_lib::{DeferredQuery, PageRequest, Queries};
 
 use self::cluster::TestCluster;
+use crate::statistics::{Summary, summarize_samples, to_milliseconds};
+use crate::workload::placeholder::{
+    make_placeholder_blob, make_placeholder_content, make_placeholder_manifest,
+};
 
 const RECORDS_PER_PUSH: usize = 1000;
 const FILES_PER_DELTA: usize = 3;

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use weir_format::{Lane, Record, parse_records};
-use weir_http::HubClient;
+use weir_lib::HubClient;
 use weir_node::{ClientConfig, WireClient};
 use weir_sync::Message;
 

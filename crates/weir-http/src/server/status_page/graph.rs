@@ -1,8 +1,8 @@
 //! The layout of recent history as a graph with one row for each manifest.
 
 use maud::{Markup, html};
-use weir_api::ManifestRecord;
 use weir_format::Id;
+use weir_lib::ManifestRecord;
 
 /// Must equal the row height in style.css.
 const ROW_PIXELS: usize = 26;

@@ -4,11 +4,11 @@ mod graph;
 
 use axum::extract::State;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
-use weir_api::{
+use weir_consensus::ConsensusStatus;
+use weir_lib::{
     ApiResult, DeferredQuery, DeferredRecord, HubStatus, LogQuery, ManifestRecord, PageRequest,
     Queries,
 };
-use weir_consensus::ConsensusStatus;
 use weir_node::RecentRequests;
 use weir_sync::NodeState;
 

@@ -7,13 +7,13 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use jiff::Timestamp;
 use serde::Deserialize;
-use weir_api::{ApiResult, LocalQueries};
 use weir_format::limits::MAX_JSON_BODY_BYTES;
 use weir_format::{
     Artifact, Entry, FileState, FormatError, Id, Kind, Manifest, ManifestHeader, Mode, Record,
     Reference, unescape_path, validate_symlink_target,
 };
 use weir_history::FileSplitter;
+use weir_lib::{ApiResult, LocalQueries};
 use weir_store::gate::Lookup;
 
 use super::finish_file;

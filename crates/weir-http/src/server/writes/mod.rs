@@ -4,11 +4,11 @@ mod documents;
 mod writer;
 
 use serde::{Deserialize, Serialize};
-use weir_api::operations::push::LandingReport;
-use weir_api::{ApiResult, ErrorCode};
 use weir_format::limits::MAX_BLOB_BYTES;
 use weir_format::{FormatError, Id, Kind, Record, Reference};
 use weir_history::FileSplitter;
+use weir_lib::operations::push::LandingReport;
+use weir_lib::{ApiResult, ErrorCode};
 
 use self::documents::EncodedPush;
 use self::writer::{HubNames, StoredPush, Writer};

@@ -6,10 +6,10 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
-use weir_api::operations::push::LandingReport;
-use weir_api::{ApiResult, LocalQueries, MissingRecord};
 use weir_format::{Id, Record};
 use weir_history::RecordGrouper;
+use weir_lib::operations::push::LandingReport;
+use weir_lib::{ApiResult, LocalQueries, MissingRecord};
 
 use super::PIPELINE_DEPTH;
 use super::documents::EncodedPush;

@@ -9,11 +9,11 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use rand::{RngCore, SeedableRng};
-use weir_api::{ApiResult, HubStatus, PageRequest, Queries};
 use weir_format::{
     Artifact, Entry, FileState, Id, Kind, Lane, Manifest, ManifestHeader, Mode, Record,
 };
-use weir_http::HubClient;
+use weir_lib::HubClient;
+use weir_lib::{ApiResult, HubStatus, PageRequest, Queries};
 use weir_node::{ClientConfig, NodeError, WireClient};
 use weir_sync::NodeState;
 

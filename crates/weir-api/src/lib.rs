@@ -1,3 +1,0 @@
-//! The former name of `weir-lib`.
-
-pub use weir_lib::*;
