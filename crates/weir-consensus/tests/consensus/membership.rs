@@ -206,9 +206,8 @@ fn test_restart_waits_for_a_removed_voter_until_another_configuration_commits() 
     let mut cluster = Cluster::form_group("abc", 0);
     cluster.remove_hub('c');
     propose_configuration(&mut cluster);
-    cluster.deliver_matching(|packet| packet.from == 'a');
-    cluster.deliver_matching(|packet| packet.to == 'a');
-    assert_eq!(cluster.get_status('a').voters.concat(), "ab");
+    cluster.deliver_within("ab");
+    assert_eq!(cluster.get_status('b').voters.concat(), "ab");
     cluster.restart_hub('b');
     cluster.deliver_within("ab");
     assert_eq!(cluster.get_status('b').awaited_hubs, ["c"]);

@@ -244,6 +244,12 @@ fn test_follower_that_lost_acknowledged_entries_catches_up_with_the_same_leader(
         cluster.restore_hub('c', &image);
         cluster.deliver_matching(Packet::is_about_bounds);
         cluster.network.clear();
+        let tip = cluster.get_tip('a');
+        let duration = cluster.run_until("abc", |cluster| cluster.get_tip('c') == tip);
+        assert!(
+            duration <= 3 * TICK,
+            "it took {duration:?}, more than one heartbeat"
+        );
         assert_eq!(cluster.assert_progress("abc"), 'a');
     }
 }
