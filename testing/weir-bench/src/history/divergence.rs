@@ -181,7 +181,7 @@ fn merge_heads(
     sink.store_records(repository, &mut new_blobs)?;
     let header = make_header("task", &merge.parents, sequence);
     let manifest = samples.measure("manifest_ms", || {
-        history.build_manifest(header, Some(ours), to_entries(&changes))
+        history.build_resolved_manifest(header, Some(ours), to_entries(&changes))
     })?;
     repository.sink.write_manifest(&manifest)?;
     repository.sink.flush()?;

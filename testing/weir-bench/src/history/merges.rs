@@ -134,7 +134,7 @@ fn measure_landings(
                 &repository.sink,
             )?;
             let changes = resolve_conflicts(history, &merge, heads[0])?;
-            let manifest = history.build_manifest(
+            let manifest = history.build_resolved_manifest(
                 make_header("main", &merge.parents, sequence),
                 Some(ours),
                 to_entries(&changes),
