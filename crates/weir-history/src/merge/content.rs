@@ -12,7 +12,7 @@ use weir_os::threads::{get_core_count, map_on_threads};
 use super::attributes::{AttributeFiles, AttributeRules};
 use super::rename::Signature;
 use crate::text::{OverlapStyle, is_binary, merge_text};
-use crate::{Change, History, HistoryError, RecordSink, Result, hash_file};
+use crate::{Change, History, RecordSink, Result, hash_file};
 
 /// Starting a thread costs about a third of a typical line merge, so each thread gets at least this many.
 const MIN_FILES_PER_THREAD: usize = 2;
@@ -65,13 +65,7 @@ pub(super) enum ContentAccess {
     Parallel,
     /// It reads and merges files on the calling thread.
     Serial,
-    /// It fails with [`CacheMiss`].
-    CacheOnly,
 }
-
-#[derive(Debug, thiserror::Error)]
-#[error("the merge needs content that its cache lacks")]
-pub(super) struct CacheMiss;
 
 pub(super) struct ContentMerger<'a> {
     history: &'a History,
@@ -97,7 +91,6 @@ impl<'a> ContentMerger<'a> {
 
     /// Returns merged or stored content, unless it is over [`MAX_TEXT_MERGE_BYTES`].
     pub(super) fn read_content(&self, content: Reference) -> Result<Option<Bytes>> {
-        self.check_access()?;
         if let Some(MergedContent { bytes, .. }) = self.cache.merged_contents.get(&content) {
             return Ok((bytes.len() <= MAX_TEXT_MERGE_BYTES).then(|| bytes.clone()));
         }
@@ -113,13 +106,6 @@ impl<'a> ContentMerger<'a> {
             contents.insert(content, bytes.clone());
         }
         Ok(bytes)
-    }
-
-    fn check_access(&self) -> Result<()> {
-        if self.access == ContentAccess::CacheOnly {
-            return Err(HistoryError::Storage(Box::new(CacheMiss)));
-        }
-        Ok(())
     }
 
     /// Makes `bytes` readable by the reference that it returns.
@@ -239,7 +225,6 @@ impl<'a> ContentMerger<'a> {
         let mut records = Vec::new();
         for content in self.list_merged_contents(changes) {
             if !self.cache.records.contains_key(&content) {
-                self.check_access()?;
                 let buffer = RecordBuffer::default();
                 self.write_content(content, &buffer)?;
                 self.cache.records.insert(content, buffer.0.into_inner());
@@ -316,7 +301,7 @@ impl<'a> ContentMerger<'a> {
             ContentAccess::Parallel => (file_count / MIN_FILES_PER_THREAD)
                 .min(MAX_MERGE_THREAD_COUNT)
                 .min(get_core_count()),
-            ContentAccess::Serial | ContentAccess::CacheOnly => 1,
+            ContentAccess::Serial => 1,
         }
     }
 }

@@ -3,11 +3,11 @@
 use weir_format::{Id, Record};
 
 use super::TreeMerge;
-use super::content::{CacheMiss, ContentAccess, MergeCache};
+use super::content::{ContentAccess, MergeCache};
 use super::file::MergePurpose;
 use super::heads::HeadMerger;
 use super::output::build_output;
-use crate::{History, HistoryError, Result, Tree};
+use crate::{History, Result, Tree};
 
 /// What [`History::merge_paths`] merges.
 #[derive(Clone, Copy, Debug)]
@@ -39,31 +39,10 @@ impl History {
     /// the source added to. It starts no thread.
     pub fn merge_paths(
         &self,
-        request: PathMergeRequest<'_>,
-        cache: &mut MergeCache,
-    ) -> Result<PathMerge> {
-        self.merge_paths_with(request, cache, ContentAccess::Serial)
-    }
-
-    /// As [`History::merge_paths`], but returns `None` where that would read a blob or merge lines.
-    pub fn try_merge_paths(
-        &self,
-        request: PathMergeRequest<'_>,
-        cache: &mut MergeCache,
-    ) -> Result<Option<PathMerge>> {
-        match self.merge_paths_with(request, cache, ContentAccess::CacheOnly) {
-            Err(HistoryError::Storage(error)) if error.is::<CacheMiss>() => Ok(None),
-            result => result.map(Some),
-        }
-    }
-
-    fn merge_paths_with(
-        &self,
         PathMergeRequest { bases, tip, source }: PathMergeRequest<'_>,
         cache: &mut MergeCache,
-        access: ContentAccess,
     ) -> Result<PathMerge> {
-        let mut merger = HeadMerger::new(self, cache, access, MergePurpose::Landing);
+        let mut merger = HeadMerger::new(self, cache, ContentAccess::Serial, MergePurpose::Landing);
         let merged = merger.merge_sides(bases, tip.clone().into(), source.clone().into())?;
         let mut tree = build_output(tip, merged.tree);
         tree.record_automatic_merge();

@@ -1,7 +1,7 @@
 //! The merge of a landing. `merge_texts` also compares it with a leaf's merge in each test that uses it.
 
 use weir_format::Entry;
-use weir_history::{MergeCache, PathMergeRequest, RecordSink};
+use weir_history::{MergeCache, PathMergeRequest, RecordSink, Tree};
 
 use crate::support::Fixture;
 
@@ -39,10 +39,7 @@ fn a_cache_answers_for_a_newer_tip_until_an_overlapping_file_changes() {
     };
     let cache = &mut MergeCache::default();
 
-    let merge = history
-        .try_merge_paths(make_request(1), cache)
-        .unwrap()
-        .unwrap();
+    let merge = history.merge_paths(make_request(1), cache).unwrap();
     assert_eq!(
         (
             merge.source_paths,
@@ -51,17 +48,7 @@ fn a_cache_answers_for_a_newer_tip_until_an_overlapping_file_changes() {
         ),
         (vec![b"a".to_vec()], 1, 0)
     );
-    assert!(
-        history
-            .try_merge_paths(make_request(2), cache)
-            .unwrap()
-            .is_none()
-    );
-    history.merge_paths(make_request(2), cache).unwrap();
-    let merge = history
-        .try_merge_paths(make_request(3), cache)
-        .unwrap()
-        .unwrap();
+    let merge = history.merge_paths(make_request(2), cache).unwrap();
     for record in merge.records {
         fixture.repository.write_record(record).unwrap();
     }
@@ -69,10 +56,13 @@ fn a_cache_answers_for_a_newer_tip_until_an_overlapping_file_changes() {
         fixture.read_text(merge.tree.changes[0].new.unwrap()),
         "tip\n2\nsource\n"
     );
-    assert!(
-        history
-            .try_merge_paths(make_request(4), cache)
-            .unwrap()
-            .is_none()
+
+    for (_, file) in tips.iter().flat_map(Tree::iterate_files) {
+        fixture.repository.remove_artifact(file.content);
+    }
+    assert_eq!(
+        history.merge_paths(make_request(3), cache).unwrap().tree,
+        merge.tree
     );
+    assert!(history.merge_paths(make_request(4), cache).is_err());
 }

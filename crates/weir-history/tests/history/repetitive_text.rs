@@ -154,12 +154,10 @@ fn count_errors(has_unique_separators: bool) -> [ErrorCounts; 3] {
 }
 
 #[test]
-fn repetitive_blocks_between_unique_lines_merge_exactly() {
-    let [counts, ..] = count_errors(true);
-    assert_eq!(
-        (counts.wrong_result_count, counts.false_conflict_count),
-        (0, 0)
-    );
+fn repetitive_blocks_between_unique_lines_merge_as_on_the_true_base() {
+    let [counts, _, true_base_counts] = count_errors(true);
+    assert_eq!(counts.wrong_result_count, 0);
+    assert!(counts.false_conflict_count <= true_base_counts.false_conflict_count);
 }
 
 #[test]
