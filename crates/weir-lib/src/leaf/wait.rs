@@ -63,16 +63,17 @@ impl Leaf {
         let result = self.wait_for_request(request, context.get_timeout(), context, || {
             Ok(backlog.update(self.node.get_status()?.unacknowledged_count, &progress))
         });
-        result
-            .map(Response::into_hubs)
-            .map_err(|error| match error.retryable {
-                true => ApiError::new(
+        result.map(Response::into_hubs).map_err(|error| {
+            if error.retryable {
+                ApiError::new(
                     ErrorCode::OutcomeUnknown,
                     format!("the push is not acknowledged yet: {error}"),
                 )
-                .with_hint("the commits are safe on this leaf; run `weir push` to keep waiting"),
-                false => error,
-            })
+                .with_hint("the commits are safe on this leaf; run `weir push` to keep waiting")
+            } else {
+                error
+            }
+        })
     }
 
     /// Waits until the leaf has all that its hub has now. `check` runs periodically and may end the wait.
@@ -294,26 +295,31 @@ impl Leaf {
         let is_replaced = |config: ClientConfig| {
             !config.token.is_empty() && config.token != self.node.get_config().token
         };
-        match matches!(error.code, ErrorCode::Unauthenticated | ErrorCode::Forbidden)
-            && context.environment.token.is_none()
+        if matches!(
+            error.code,
+            ErrorCode::Unauthenticated | ErrorCode::Forbidden
+        ) && context.environment.token.is_none()
             && ClientConfig::load(&config_path).is_ok_and(is_replaced)
         {
-            true => error.with_hint(format!(
-                "the daemon started with another token than that of {}; run `weir daemon stop`, then `weir daemon start`",
+            error.with_hint(format!(
+                "the daemon started with another token than that of {}; \
+                 run `weir daemon stop`, then `weir daemon start`",
                 config_path.display()
-            )),
-            false => error,
+            ))
+        } else {
+            error
         }
     }
 
     /// Fails if the caller has exited.
     pub fn check_caller(&self, context: &Context) -> ApiResult<()> {
-        match context.get_caller().is_disconnected() {
-            true => Err(ApiError::new(
+        if context.get_caller().is_disconnected() {
+            Err(ApiError::new(
                 ErrorCode::Unavailable,
                 "the caller has exited",
-            )),
-            false => Ok(()),
+            ))
+        } else {
+            Ok(())
         }
     }
 

@@ -193,16 +193,15 @@ pub(super) fn find_pending_outcome(
         return Ok(None);
     };
     let state = session.get_tree_state(context)?;
-    Ok(state
-        .id
-        .zip(state.merge)
-        .filter(|_| attempt.start_id == state.id)
-        .map(|(id, merge)| MergeOutcome {
-            id,
-            is_pending: true,
-            changed_file_count: merge.count_changed_files(),
-            conflicts: merge.conflicts,
-        }))
+    if attempt.start_id != state.id {
+        return Ok(None);
+    }
+    Ok(state.id.zip(state.merge).map(|(id, merge)| MergeOutcome {
+        id,
+        is_pending: true,
+        changed_file_count: merge.count_changed_files(),
+        conflicts: merge.conflicts,
+    }))
 }
 
 /// Returns `outcome` as a commit, or its conflicts as an error.
