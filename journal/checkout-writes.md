@@ -64,3 +64,18 @@ half; `write`, `ftruncate` and `futimens` 15%; opening and closing directories 1
   for sandboxes that filter it. It was added later, since the old path is the fallback anyway ([diverging-agents.md](diverging-agents.md)).
 - **Reuse the inode of a deleted file for an added one.** It would make additions as cheap as overwrites. A process that still has the
   deleted file open would then write into an unrelated file, so no.
+
+## Files that are in use
+
+Replacing only executables was not enough. `bash ci.sh` reads a file without that bit as it goes, and after a checkout it ran a commented-out command of the new revision. A mapped reader got `SIGBUS`.
+
+| Method, 1,000 files of 10 KB, three rounds | CPU µs a file |
+|---|---|
+| Overwrite | 9.1 to 10.9 |
+| **Take a write lease, and overwrite if it is granted** | 12.3 to 13.0 |
+| Always unlink and create, as git does | 55 to 60 |
+
+The kernel grants a write lease only to the sole opener, and a mapping counts. The lease is kept until `close`, so a process that opens the file meanwhile waits and reads it whole.
+The journal has already said that the file is overwritten, so files that are in use are replaced in a second pass, after a second fsync. Probing in the plan would have opened every file twice.
+
+On overlayfs a mapping belongs to the upper file and no lease sees it, so every file is replaced there. That is the slow method on the usual container root, and I found no exact probe.

@@ -153,3 +153,20 @@ nested directories took 6.7 s, and on 2,200 over 40 s. Small waves now share the
 Patterns come from `gix-ignore`. The `ignore` crate compiles globs to regular expressions, takes `{a,b}` for an alternation where git does not, and needs UTF-8
 patterns. Rules are loaded only for a directory with an untracked name. On the crate sources that cargo had downloaded (18,958 files, with their own
 `.gitignore` files), weir selected the same 18,845 files as `git ls-files --others --exclude-standard`.
+
+## Mappings on tmpfs and overlayfs
+
+Both were documented limits, and both are where sandboxes put a tree. A commit silently lacked the bytes.
+
+| File system | Option | Verdict |
+|---|---|---|
+| overlayfs: a store into a dirty page, with no lease to reveal the mapping | Trust a file only after 35 s, when the kernel has written it back | Depends on a sysctl |
+| | `fdatasync` before reading, which write-protects the pages | Flushes the device's cache even for a clean file. It is used on network file systems |
+| | **`FS_IOC_FIEMAP` with `FIEMAP_FLAG_SYNC`** | Reaches the upper file, writes back only dirty pages, and fails if that layer is tmpfs, which is the probe that I needed |
+| tmpfs: no timestamp changes at all | Use atime, which `mmap` sets | Rearming it changes ctime, and `noatime` defeats it |
+| | **Trust no fingerprint without a watch** | A file is hashed once its watch exists, and otherwise by every command. Exact, and slow without a daemon |
+
+## The watch quota across containers
+
+Each mount of `/proc` has its own inodes, so three containers all claimed blocks 0 to 2. A namespace file such as `/proc/self/ns/user` is one inode for the whole kernel, and takes byte-range
+locks. Trees now lock both the user and the time namespace, since Docker's containers share the first and bubblewrap's the second.

@@ -108,3 +108,70 @@ command that runs without a daemon, and a write to the one file that must stay i
 The simulation was checked once against a real file system: ext4 on a loop device, whose image was copied just after a checkout of 450 files and an
 fsynced edit of one, and then mounted. All 450 differed from the manifest. `weir status` repaired 449 and reported the edit. A checkout of a 400 MB file
 onto the same 300 MB file system failed with `No space left on device`, and left the tree clean at its old manifest.
+
+## Three wrong answers that needed no power loss
+
+Trying weir in containers and on failing disks showed that the rules above were wrong in three ways.
+
+| Trial | Result | My wrong assumption |
+|---|---|---|
+| Kill the daemon after a checkout and three edits, and run the next command in a new mount namespace | The deletion, truncation and revert were reversed, and the commit left them out | A new mount id means a lost page cache. Every container start has one. Before Linux 6.8 ids are also reused, which hides a real loss |
+| Check out on a thin volume whose pool is full | Exit status 0, and later 108,894 zero bytes on `main` | A later `syncfs` that succeeds proves the earlier writes. The kernel reports a writeback error once, and marks the pages clean |
+| Check out under `RLIMIT_FSIZE` | 2,000,000 of 2,688,895 bytes were committed as an edit | A write stops at a page or a chunk |
+
+### Timestamps, used in the safe direction
+
+I had rejected timestamps because a *later* ctime does not prove an edit. But an *unchanged* ctime does prove that no edit reached the disk. So each transition
+now records when it ended, and only a file that no timestamp shows as changed since is repaired. For a missing file the evidence is its directory's ctime.
+
+That leaves the files that look like a lost write and have a later ctime. Nearly all are edits.
+
+| Option | Verdict |
+|---|---|
+| Repair and report, as before | Undoes the agent's work, and an agent does not read notices |
+| Take them as edits | Commits a revert in the `touch` case above |
+| **Keep them, and make `commit` ask, but only if the cache is known to be lost** | Chosen. It is the only one that is never wrong. My earlier objection, manual repair after every power loss, no longer holds: untouched files are still repaired |
+
+The end time cannot live in the journal alone. Its last write is not fsynced, and ext4 commits the agent's `unlink` after 5 s and that data after 30 s, so a recovery would
+usually see an unfinished update. A second fsync would be on the handoff's path. Instead the update sets the times of an empty directory, which is metadata too. Its mtime is a random tag of the
+update: I first compared times, but `cp -r` of a half-updated tree would then have made the update look finished.
+
+### Was the cache lost?
+
+| Evidence | Verdict |
+|---|---|
+| The mount id | Wrong in both directions, as above |
+| An unsynced witness file | Writeback has no order, so its survival proves nothing about other files |
+| **The boot id, and the inode number of `/sys/fs/TYPE/DEVICE`** | Chosen. That directory lives exactly as long as the superblock, in every mount of sysfs. Where there is none, as on overlayfs, damage without a new timestamp is still repaired, and the rest counts as edits |
+
+Unsynced transitions are now checked by every process that inherits them, not only after a loss. It syncs their files, evicts the clean pages and hashes what the device returns,
+since an earlier process may have consumed the error. That costs a reread of at most 20 s of checkouts after a daemon is killed.
+
+### A failed writeback
+
+The failure is journaled, and the next command repairs the files as after a power loss. A file that the agent has edited meanwhile can be neither evicted nor rewritten from the store, and its
+clean pages may be absent from the device. Reading and writing it back would race with the agent. `MADV_POPULATE_WRITE` on a shared mapping dirties the pages without storing a byte.
+
+The kernel also forgets the error when it evicts the inode. So the background flush hashes each file after its fsync, and a changed content under an unchanged ctime starts the same check.
+Last, an agent may append to a file that is already zeros. That is neither damage nor an edit, so it is kept and `commit` asks.
+
+A short write is now a tear like any other, but only in the version that an unfinished update was writing. Deleting the last lines of that file looks the same, so the repair saves a copy.
+
+A symlink cannot be opened for an fsync, so one symlink had turned each flush into a `syncfs`. It is now synced with its directory, which holds on a journaling file system.
+
+### The manifest goes last
+
+A merge or revert stored its manifest before it wrote files, because recovery derived the paths from the manifest's diff. On a full disk the command failed, the files were undone, and the
+manifest was pushed all the same. Now the journal lists every path, the files are written, and the manifest is stored last; the entry then shrinks to the two ids. It costs about 100 journal bytes
+a file, and one more store fsync if the merge made blobs.
+
+### The thread beside the fsync
+
+A review listed it as having no measured gain, and I removed it everywhere. Measuring afterwards, on a machine with a load of 50 to 60 (medians of three alternated rounds, in ms):
+
+| | Overlapped | In sequence |
+|---|---|---|
+| A commit's two fsyncs, busy disk | 3.4, 3.7, 6.7 | 7.4, 7.6, 10.3 |
+| A checkout of 1,000 files, reading blobs during the fsync | 17.8, 19.9, 15.3 | 16.2, 21.9, 14.1 |
+
+So the commit has it again and the checkout does not.
