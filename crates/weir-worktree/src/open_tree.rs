@@ -27,6 +27,8 @@ pub(crate) struct OpenTree {
     pub exceptions: IgnoreExceptions,
     /// Those of the last caller, which background scans also use.
     global_excludes: String,
+    /// Whether the last recovery finished an abort, whose command failed and is likely to be repeated.
+    pub(crate) has_recovered_abort: bool,
     pub(crate) unsynced_files: UnsyncedFiles,
 }
 
@@ -58,6 +60,7 @@ impl OpenTree {
             detector: create_change_detector(options.background, system),
             exceptions: IgnoreExceptions::load(&state_directory.path)?,
             global_excludes: String::new(),
+            has_recovered_abort: false,
             unsynced_files: UnsyncedFiles::default(),
             state_directory,
         })

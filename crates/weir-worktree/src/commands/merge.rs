@@ -149,6 +149,9 @@ pub(crate) fn revert(
 }
 
 pub(crate) fn abort_merge(tree: &mut OpenTree, context: Context<'_>) -> Result<usize> {
+    if std::mem::take(&mut tree.has_recovered_abort) && tree.state().merge.is_none() {
+        return Ok(0);
+    }
     let merge = tree
         .state()
         .merge

@@ -143,12 +143,10 @@ impl<'a> Plan<'a> {
 
 pub(crate) fn check_is_stored(history: &History, content: Reference) -> Result<(), HistoryError> {
     let repository = history.repository();
-    if content.kind == Kind::Blob {
-        return repository
-            .contains_artifact(content)?
-            .then_some(())
-            .ok_or(HistoryError::Missing(content));
+    if content.kind == Kind::Blob && repository.contains_artifact(content)? {
+        return Ok(());
     }
+    // Reading a blob tells whether it is missing or damaged.
     repository
         .read_artifact(content)?
         .references()

@@ -35,6 +35,7 @@ pub(crate) fn recover(tree: &mut OpenTree, context: Context<'_>) -> Result<()> {
     tree.journal.begin_recovery()?;
     let mut recovery = Recovery::new(tree, context, identity);
     recovery.cancel_unstored_transition()?;
+    let is_abort = matches!(recovery.tree.journal.phase(), Phase::Updating { previous } if previous.merge.is_some());
     let mut undo_cause = None;
     let mut result = recovery.repair_files();
     if matches!(recovery.tree.journal.phase(), Phase::Updating { .. }) && result.is_err() {
@@ -43,6 +44,7 @@ pub(crate) fn recover(tree: &mut OpenTree, context: Context<'_>) -> Result<()> {
         result = recovery.repair_files();
     }
     result.map_err(|error| Error::UpdateIncomplete(Box::new(error)))?;
+    recovery.tree.has_recovered_abort = is_abort && recovery.tree.state().merge.is_none();
     match undo_cause {
         // A killed update never reported success. One whose end was lost with the power may have.
         Some(cause) if recovery.cache_state == CacheState::Lost => {
