@@ -1,6 +1,7 @@
 //! Measures one agent's commands (T16 to T21), and the design choices behind them.
 //! docs/performance/working-loop.md has the results.
 
+mod checkout;
 mod commands;
 mod detection;
 mod report;
@@ -27,6 +28,8 @@ pub struct Arguments {
 
 #[derive(Subcommand)]
 enum Benchmark {
+    /// Times large checkouts on few cores, and counts the CPU time and disk requests that they cause.
+    Checkout(checkout::Options),
     /// Times commands through the CLIs of weir and git, alternately, and checks every resulting tree.
     Commands(commands::Options),
     /// Times `status` in the library with the watcher, with the parallel scan, and from a cold handle.
@@ -45,6 +48,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let temporary_directory = tempfile::tempdir_in(directory)?;
     let directory = temporary_directory.path().canonicalize()?;
     let report = match benchmark {
+        Benchmark::Checkout(options) => checkout::run_benchmark(&options, &directory, seed),
         Benchmark::Commands(options) => commands::run_benchmark(&options, &directory, seed),
         Benchmark::Detection(options) => detection::run_benchmark(&options, &directory, seed),
         Benchmark::Writes(options) => writes::run_benchmark(&options, &directory, seed),
