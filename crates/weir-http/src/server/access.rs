@@ -14,7 +14,7 @@ use super::response::{HttpError, HttpResult};
 
 /// The authenticated client of a request.
 #[derive(Clone)]
-pub struct Caller {
+pub(super) struct Caller {
     /// The token's name.
     pub name: String,
     /// The token, for a stream to check again.
@@ -24,7 +24,7 @@ pub struct Caller {
 
 impl Caller {
     /// Fails if the token is read-only.
-    pub fn check_write_access(&self) -> ApiResult<()> {
+    pub(super) fn check_write_access(&self) -> ApiResult<()> {
         if self.access < Access::Write {
             let message = format!("the token {:?} is read-only", self.name);
             return Err(ApiError::new(ErrorCode::Forbidden, message).with_hint("use a write token"));
@@ -34,7 +34,7 @@ impl Caller {
 }
 
 /// Requires a bearer token, with write access unless the method only reads. Adds the [`Caller`] to the request.
-pub async fn require_token(
+pub(super) async fn require_token(
     State(context): State<Context>,
     mut request: Request,
     next: Next,
@@ -61,7 +61,7 @@ pub async fn require_token(
 ///
 /// Only the status page accepts Basic credentials. A browser attaches them to cross-site requests too, so they must
 /// never authorize a write or serve a user's file.
-pub async fn require_browser_token(
+pub(super) async fn require_browser_token(
     State(context): State<Context>,
     request: Request,
     next: Next,
@@ -84,7 +84,7 @@ pub async fn require_browser_token(
 }
 
 /// Refuses the request while the hub must not answer queries (I9).
-pub async fn require_caught_up(
+pub(super) async fn require_caught_up(
     State(context): State<Context>,
     request: Request,
     next: Next,
@@ -95,7 +95,7 @@ pub async fn require_caught_up(
 
 /// As [`require_caught_up`], for reads by id. A hub cannot catch up while its disk is full, but what it holds under an
 /// id is right whatever it lacks. So it then answers those reads that succeed.
-pub async fn require_caught_up_or_found(
+pub(super) async fn require_caught_up_or_found(
     State(context): State<Context>,
     request: Request,
     next: Next,

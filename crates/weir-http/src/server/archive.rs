@@ -17,7 +17,7 @@ const PIECE_BYTES: usize = 1 << 20;
 
 /// Yields the pieces of a GNU tar archive. Its bytes depend only on the manifest: files are in path order, with
 /// the manifest's time and owner 0. Directories are implied.
-pub struct Archive {
+pub(super) struct Archive {
     history: History,
     tree: Tree,
     time_seconds: u64,
@@ -29,7 +29,7 @@ pub struct Archive {
 
 impl Archive {
     /// Starts the archive of a visible manifest.
-    pub fn new(queries: &LocalQueries, manifest_id: Id) -> ApiResult<Self> {
+    pub(super) fn new(queries: &LocalQueries, manifest_id: Id) -> ApiResult<Self> {
         let time_seconds = queries
             .describe_manifest(manifest_id)?
             .time

@@ -28,7 +28,7 @@ const JSON_CONTAINER_BYTES: usize = 512;
 const MAX_INLINE_SCAN_BYTES: usize = 64 << 10;
 
 /// A request's body, and its share of the memory. Keep it until all that is made of the bytes is dropped.
-pub struct RequestBody {
+pub(super) struct RequestBody {
     context: Context,
     body: Body,
     reservation: FrameReservation,
@@ -54,7 +54,7 @@ impl FromRequest<Context> for RequestBody {
 impl RequestBody {
     /// Returns the next piece, or `None` at the end, for a caller that holds at most `max_held_bytes` of the body at a
     /// time. A truncated body is an error.
-    pub async fn read_piece(&mut self, max_held_bytes: usize) -> ApiResult<Option<Bytes>> {
+    pub(super) async fn read_piece(&mut self, max_held_bytes: usize) -> ApiResult<Option<Bytes>> {
         let start_time = Instant::now();
         let frame = loop {
             let result = timeout(STEP_TIMEOUT, self.body.frame()).await;
@@ -87,7 +87,7 @@ impl RequestBody {
     }
 
     /// Reads a body of at most `limit` bytes.
-    pub async fn read_all(&mut self, limit: usize) -> ApiResult<Bytes> {
+    pub(super) async fn read_all(&mut self, limit: usize) -> ApiResult<Bytes> {
         let check_size = |size| FormatError::check_limit("request body size", size, limit);
         check_size(self.body.size_hint().lower())?;
         let mut content = Vec::new();
@@ -99,7 +99,7 @@ impl RequestBody {
     }
 
     /// Reads a JSON body, and reserves the memory that it takes once it is parsed.
-    pub async fn read_json(&mut self) -> ApiResult<Bytes> {
+    pub(super) async fn read_json(&mut self) -> ApiResult<Bytes> {
         let content = self.read_all(MAX_JSON_BODY_BYTES).await?;
         let count = if content.len() <= MAX_INLINE_SCAN_BYTES {
             count_json_containers(&content)

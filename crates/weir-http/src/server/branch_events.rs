@@ -8,10 +8,10 @@ use weir_lib::{ApiError, ApiResult, ErrorCode, LocalQueries};
 use weir_store::{HeadQuery, ManifestInfo};
 
 /// The cursor before a branch's first manifest.
-pub const START_CURSOR: &str = "start";
+pub(super) const START_CURSOR: &str = "start";
 
 /// A position in a branch's mainline.
-pub struct BranchPosition {
+pub(super) struct BranchPosition {
     branch: String,
     /// The newest manifest that is sent or in `pending`.
     last_id: Option<Id>,
@@ -23,7 +23,7 @@ pub struct BranchPosition {
 
 impl BranchPosition {
     /// Starts after `cursor`, or else at the tip. Also returns that position as a cursor.
-    pub fn open(
+    pub(super) fn open(
         queries: &LocalQueries,
         branch: String,
         cursor: Option<&str>,
@@ -66,11 +66,11 @@ impl BranchPosition {
     }
 
     /// Whether [`BranchPosition::take_next`] may return a manifest. It reads only memory.
-    pub fn may_have_next(&self, queries: &LocalQueries) -> ApiResult<bool> {
+    pub(super) fn may_have_next(&self, queries: &LocalQueries) -> ApiResult<bool> {
         Ok(!self.pending.is_empty() || queries.find_tip(&self.branch)? != self.known_tip)
     }
 
-    pub fn take_next(&mut self, queries: &LocalQueries) -> ApiResult<Option<Id>> {
+    pub(super) fn take_next(&mut self, queries: &LocalQueries) -> ApiResult<Option<Id>> {
         if self.pending.is_empty() {
             self.refresh(queries)?;
         }

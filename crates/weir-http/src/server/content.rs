@@ -22,7 +22,7 @@ const CACHED_LAYOUT_COUNT: NonZeroUsize = NonZeroUsize::new(32).unwrap();
 type Layout = Arc<[(Id, Range<u64>)]>;
 
 /// The layouts of recent files. A chunk list holds no lengths, so computing one reads the whole file.
-pub struct LayoutCache(Mutex<LruCache<Reference, Layout>>);
+pub(super) struct LayoutCache(Mutex<LruCache<Reference, Layout>>);
 
 impl Default for LayoutCache {
     fn default() -> Self {
@@ -62,7 +62,7 @@ impl ByteRange {
 }
 
 /// Streams the blob or chunk list `content`, or the part of it that `headers` request.
-pub async fn create_content_response(
+pub(super) async fn create_content_response(
     context: Context,
     content: Reference,
     headers: &HeaderMap,

@@ -25,7 +25,7 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The state of every request. Cloning is cheap.
 #[derive(Clone)]
-pub struct Context(Arc<ContextInner>);
+pub(super) struct Context(Arc<ContextInner>);
 
 struct ContextInner {
     hub: HubHandle,
@@ -36,7 +36,7 @@ struct ContextInner {
 }
 
 impl Context {
-    pub fn new(hub: HubHandle) -> Self {
+    pub(super) fn new(hub: HubHandle) -> Self {
         let history = History::new(Arc::new(hub.store().clone()));
         Self(Arc::new(ContextInner {
             queries: LocalQueries::new(hub.store().clone(), history, hub.shared().clone()),
@@ -47,12 +47,12 @@ impl Context {
         }))
     }
 
-    pub fn hub(&self) -> &HubHandle {
+    pub(super) fn hub(&self) -> &HubHandle {
         &self.0.hub
     }
 
     /// Runs `work`, which may read the disk or hash much data, off the runtime's threads.
-    pub async fn run_blocking<T: Send + 'static>(
+    pub(super) async fn run_blocking<T: Send + 'static>(
         &self,
         work: impl FnOnce(&LocalQueries) -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
@@ -72,7 +72,7 @@ impl Context {
     }
 
     /// Runs `query` and serializes its result, both off the runtime's threads.
-    pub async fn answer_query<T: Serialize>(
+    pub(super) async fn answer_query<T: Serialize>(
         &self,
         query: impl FnOnce(&LocalQueries) -> ApiResult<T> + Send + 'static,
     ) -> HttpResult {
@@ -82,20 +82,20 @@ impl Context {
     }
 
     /// Whatever reads the disk belongs in [`Context::run_blocking`].
-    pub fn queries(&self) -> &LocalQueries {
+    pub(super) fn queries(&self) -> &LocalQueries {
         &self.0.queries
     }
 
-    pub fn body_memory(&self) -> &FrameMemory {
+    pub(super) fn body_memory(&self) -> &FrameMemory {
         &self.0.body_memory
     }
 
-    pub fn chunk_layouts(&self) -> &LayoutCache {
+    pub(super) fn chunk_layouts(&self) -> &LayoutCache {
         &self.0.chunk_layouts
     }
 
     /// Returns the valid token `secret`.
-    pub fn authenticate_token(&self, secret: &str) -> ApiResult<Token> {
+    pub(super) fn authenticate_token(&self, secret: &str) -> ApiResult<Token> {
         // A hub that is catching up may not have the token's record yet, so its refusal must be retryable.
         self.hub()
             .authenticate_token(secret)
@@ -103,7 +103,7 @@ impl Context {
     }
 
     /// Fails while the hub may lack something that it showed or confirmed before (I9), or follows no peers.
-    pub fn check_caught_up(&self) -> ApiResult<()> {
+    pub(super) fn check_caught_up(&self) -> ApiResult<()> {
         let (code, reason) = match self.hub().shared().get_state() {
             NodeState::Serving
             | NodeState::Isolated
@@ -126,7 +126,7 @@ impl Context {
         )
     }
 
-    pub async fn get_status(&self) -> ApiResult<HubStatus> {
+    pub(super) async fn get_status(&self) -> ApiResult<HubStatus> {
         let node = self.hub().get_status().await?;
         let recent_landings = self.hub().get_recent_landings(&node);
         Ok(HubStatus::new(
@@ -137,7 +137,11 @@ impl Context {
     }
 
     /// Returns when the manifest is visible or `wait_seconds` have passed. The caller's query reports which.
-    pub async fn wait_until_visible(&self, id: Id, wait_seconds: Option<f64>) -> ApiResult<()> {
+    pub(super) async fn wait_until_visible(
+        &self,
+        id: Id,
+        wait_seconds: Option<f64>,
+    ) -> ApiResult<()> {
         let Some(wait_seconds) = wait_seconds else {
             return Ok(());
         };
@@ -157,7 +161,7 @@ impl Context {
     }
 
     /// Returns the names of two hubs once each holds `records` durably.
-    pub async fn push_records(
+    pub(super) async fn push_records(
         &self,
         records: Vec<Record>,
         require_visible: bool,
@@ -188,7 +192,7 @@ impl Context {
 }
 
 /// A task is cancelled when the hub stops, which is retryable. A panic is a bug.
-pub fn convert_join_error(error: JoinError) -> ApiError {
+pub(super) fn convert_join_error(error: JoinError) -> ApiError {
     let code = if error.is_cancelled() {
         ErrorCode::Unavailable
     } else {

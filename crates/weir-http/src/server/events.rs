@@ -32,13 +32,13 @@ const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(15);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct EventParameters {
+pub(super) struct EventParameters {
     cursor: Option<String>,
     branch: Option<String>,
 }
 
 /// `GET /v1/events`
-pub async fn stream_events(
+pub(super) async fn stream_events(
     State(context): State<Context>,
     Extension(caller): Extension<Caller>,
     Parameters(EventParameters { cursor, branch }): Parameters<EventParameters>,

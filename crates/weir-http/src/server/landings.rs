@@ -39,7 +39,7 @@ struct LandingDocument {
 }
 
 /// `POST /v1/landings`
-pub async fn post_landing(
+pub(super) async fn post_landing(
     State(context): State<Context>,
     _: Parameters<NoParameters>,
     mut body: RequestBody,
@@ -103,7 +103,7 @@ pub async fn post_landing(
 }
 
 /// `GET /v1/branches`
-pub async fn list_branches(
+pub(super) async fn list_branches(
     State(context): State<Context>,
     _: Parameters<NoParameters>,
 ) -> HttpResult {
@@ -135,7 +135,7 @@ async fn request_landing(
 
 /// Requests the landings of acknowledged `manifests`. Returns a record for each open one
 /// on a protected branch, unless a later one closes it.
-pub async fn land_written_manifests(
+pub(super) async fn land_written_manifests(
     context: &Context,
     manifests: Vec<WrittenManifest>,
 ) -> ApiResult<Vec<LandingRecord>> {
@@ -203,7 +203,7 @@ pub async fn land_written_manifests(
 }
 
 /// A manifest that a request has stored.
-pub struct WrittenManifest {
+pub(super) struct WrittenManifest {
     pub id: Id,
     pub branch: String,
     pub closed: bool,

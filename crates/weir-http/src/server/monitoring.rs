@@ -12,12 +12,15 @@ use super::request::{NoParameters, Parameters};
 use super::response::{HttpResult, create_json_response, create_response};
 
 /// `GET /v1/status`
-pub async fn get_status(State(context): State<Context>, _: Parameters<NoParameters>) -> HttpResult {
+pub(super) async fn get_status(
+    State(context): State<Context>,
+    _: Parameters<NoParameters>,
+) -> HttpResult {
     Ok(create_json_response(&context.get_status().await?))
 }
 
 /// `GET /v1/membership`: the hubs and the hashes of the tokens, for the administration commands.
-pub async fn get_membership(
+pub(super) async fn get_membership(
     State(context): State<Context>,
     Extension(caller): Extension<Caller>,
     _: Parameters<NoParameters>,
@@ -29,7 +32,7 @@ pub async fn get_membership(
 }
 
 /// `GET /metrics`
-pub async fn get_metrics(State(context): State<Context>) -> HttpResult {
+pub(super) async fn get_metrics(State(context): State<Context>) -> HttpResult {
     let metrics = context.hub().render_metrics().await?;
     Ok(create_response(
         "application/openmetrics-text; version=1.0.0; charset=utf-8",
@@ -38,7 +41,7 @@ pub async fn get_metrics(State(context): State<Context>) -> HttpResult {
 }
 
 /// `GET /healthz`: 200 only while the hub acknowledges pushes. It needs no token, so it tells only the state.
-pub async fn get_health(State(context): State<Context>) -> HttpResult {
+pub(super) async fn get_health(State(context): State<Context>) -> HttpResult {
     let state = context.hub().shared().get_state();
     if context.hub().check_stall().is_err() {
         return Err(

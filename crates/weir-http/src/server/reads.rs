@@ -19,13 +19,13 @@ use super::response::{HttpResult, create_stream_response};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct WaitParameters {
+pub(super) struct WaitParameters {
     wait_seconds: Option<f64>,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct FilesParameters {
+pub(super) struct FilesParameters {
     wait_seconds: Option<f64>,
     #[serde(default, deserialize_with = "deserialize_limit")]
     limit: Option<usize>,
@@ -34,7 +34,7 @@ pub struct FilesParameters {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct TimelineParameters {
+pub(super) struct TimelineParameters {
     start: Option<Id>,
     path: Option<String>,
     #[serde(default, deserialize_with = "deserialize_limit")]
@@ -44,7 +44,7 @@ pub struct TimelineParameters {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct LeavesParameters {
+pub(super) struct LeavesParameters {
     branch: Option<String>,
     #[serde(default, deserialize_with = "deserialize_flag")]
     open: bool,
@@ -55,7 +55,7 @@ pub struct LeavesParameters {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct DeferredParameters {
+pub(super) struct DeferredParameters {
     id: Option<String>,
     #[serde(default, deserialize_with = "deserialize_limit")]
     limit: Option<usize>,
@@ -64,7 +64,7 @@ pub struct DeferredParameters {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct RevisionParameters {
+pub(super) struct RevisionParameters {
     name: String,
 }
 
@@ -76,7 +76,7 @@ struct VisibleManifest {
 }
 
 /// `GET /v1/manifests/{id}`
-pub async fn get_manifest(
+pub(super) async fn get_manifest(
     State(context): State<Context>,
     PathId(id): PathId,
     Parameters(WaitParameters { wait_seconds }): Parameters<WaitParameters>,
@@ -93,7 +93,7 @@ pub async fn get_manifest(
 }
 
 /// `GET /v1/manifests/{id}/files`
-pub async fn list_files(
+pub(super) async fn list_files(
     State(context): State<Context>,
     PathId(id): PathId,
     Parameters(FilesParameters {
@@ -109,7 +109,7 @@ pub async fn list_files(
 }
 
 /// `GET /v1/manifests/{id}/files/{path}`
-pub async fn get_file(
+pub(super) async fn get_file(
     State(context): State<Context>,
     PathId(id): PathId,
     Parameters(WaitParameters { wait_seconds }): Parameters<WaitParameters>,
@@ -125,7 +125,7 @@ pub async fn get_file(
 }
 
 /// `GET /v1/manifests/{id}/archive`
-pub async fn get_archive(
+pub(super) async fn get_archive(
     State(context): State<Context>,
     PathId(id): PathId,
     Parameters(WaitParameters { wait_seconds }): Parameters<WaitParameters>,
@@ -138,7 +138,7 @@ pub async fn get_archive(
 }
 
 /// `GET /v1/blobs/{id}`: a blob, or the whole file that a chunk list stands for.
-pub async fn get_blob(
+pub(super) async fn get_blob(
     State(context): State<Context>,
     PathId(id): PathId,
     _: Parameters<NoParameters>,
@@ -170,7 +170,7 @@ pub async fn get_blob(
 }
 
 /// `GET /v1/revision`
-pub async fn resolve_revision(
+pub(super) async fn resolve_revision(
     State(context): State<Context>,
     Parameters(RevisionParameters { name }): Parameters<RevisionParameters>,
 ) -> HttpResult {
@@ -180,7 +180,7 @@ pub async fn resolve_revision(
 }
 
 /// `GET /v1/timeline`
-pub async fn list_timeline(
+pub(super) async fn list_timeline(
     State(context): State<Context>,
     Parameters(TimelineParameters {
         start,
@@ -196,7 +196,7 @@ pub async fn list_timeline(
 }
 
 /// `GET /v1/leaves`
-pub async fn list_heads(
+pub(super) async fn list_heads(
     State(context): State<Context>,
     Parameters(LeavesParameters {
         branch,
@@ -212,7 +212,7 @@ pub async fn list_heads(
 }
 
 /// `GET /v1/deferred`
-pub async fn list_deferred(
+pub(super) async fn list_deferred(
     State(context): State<Context>,
     Parameters(DeferredParameters { id, limit, cursor }): Parameters<DeferredParameters>,
 ) -> HttpResult {

@@ -12,7 +12,7 @@ use weir_lib::{ApiError, ApiResult, ErrorCode};
 use super::response::HttpError;
 
 /// The query string. `T` refuses unknown names, so that a misspelt `dry_run` stores nothing.
-pub struct Parameters<T>(pub T);
+pub(super) struct Parameters<T>(pub T);
 
 impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Parameters<T> {
     type Rejection = HttpError;
@@ -26,7 +26,9 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Parameters<T> {
 }
 
 /// Deserializes a boolean parameter as HTTP libraries write it: `true`, `True` or `1`.
-pub fn deserialize_flag<'de, D: Deserializer<'de>>(deserializer: D) -> Result<bool, D::Error> {
+pub(super) fn deserialize_flag<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<bool, D::Error> {
     match String::deserialize(deserializer)?
         .to_ascii_lowercase()
         .as_str()
@@ -40,7 +42,7 @@ pub fn deserialize_flag<'de, D: Deserializer<'de>>(deserializer: D) -> Result<bo
 }
 
 /// Deserializes the `limit` of a page.
-pub fn deserialize_limit<'de, D: Deserializer<'de>>(
+pub(super) fn deserialize_limit<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<Option<usize>, D::Error> {
     match usize::deserialize(deserializer)? {
@@ -54,10 +56,10 @@ pub fn deserialize_limit<'de, D: Deserializer<'de>>(
 /// The parameters of a route that takes none.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct NoParameters {}
+pub(super) struct NoParameters {}
 
 /// The `{id}` of `/v1/COLLECTION/{id}`. axum's own extractor would refuse a file path that is not UTF-8.
-pub struct PathId(pub Id);
+pub(super) struct PathId(pub Id);
 
 impl<S: Sync> FromRequestParts<S> for PathId {
     type Rejection = HttpError;
@@ -78,7 +80,7 @@ impl<S: Sync> FromRequestParts<S> for PathId {
 }
 
 /// Refuses a compressed or multipart body, which would be stored with its wrapping as if that were the file.
-pub async fn require_plain_body(request: Request) -> Result<Request, HttpError> {
+pub(super) async fn require_plain_body(request: Request) -> Result<Request, HttpError> {
     let get_header = |name| {
         request
             .headers()
@@ -99,12 +101,12 @@ pub async fn require_plain_body(request: Request) -> Result<Request, HttpError> 
 }
 
 /// Returns an [`ErrorCode::InvalidInput`].
-pub fn create_input_error(message: impl Into<String>) -> ApiError {
+pub(super) fn create_input_error(message: impl Into<String>) -> ApiError {
     ApiError::new(ErrorCode::InvalidInput, message)
 }
 
 /// Parses a JSON body. The error names the field.
-pub fn parse_json<T: DeserializeOwned>(body: &[u8]) -> ApiResult<T> {
+pub(super) fn parse_json<T: DeserializeOwned>(body: &[u8]) -> ApiResult<T> {
     let body = &*normalize_encoding(body);
     serde_json::from_slice(body).map_err(|error| {
         // Tracking the field costs time, so only a body that has failed is parsed that way.

@@ -12,10 +12,10 @@ use weir_lib::{ApiError, ApiResult, ErrorCode};
 use super::context::Context;
 
 /// The result of a request handler.
-pub type HttpResult<T = Response> = Result<T, HttpError>;
+pub(super) type HttpResult<T = Response> = Result<T, HttpError>;
 
 /// An [`ApiError`] as a response.
-pub struct HttpError(pub ApiError);
+pub(super) struct HttpError(pub ApiError);
 
 impl<E: Into<ApiError>> From<E> for HttpError {
     fn from(error: E) -> Self {
@@ -60,12 +60,12 @@ impl IntoResponse for HttpError {
 }
 
 /// Returns a 200 response with `body`.
-pub fn create_response(content_type: &'static str, body: impl Into<Body>) -> Response {
+pub(super) fn create_response(content_type: &'static str, body: impl Into<Body>) -> Response {
     ([(header::CONTENT_TYPE, content_type)], body.into()).into_response()
 }
 
 /// Returns a 200 response with `document` and a final newline.
-pub fn create_json_response(document: &impl Serialize) -> Response {
+pub(super) fn create_json_response(document: &impl Serialize) -> Response {
     let mut body = serde_json::to_vec(document).expect("records serialize to JSON");
     body.push(b'\n');
     create_response("application/json", body)
@@ -76,7 +76,7 @@ pub fn create_json_response(document: &impl Serialize) -> Response {
 ///
 /// An error in the first two pieces is an error response. A later one aborts the connection before the final chunk,
 /// so that a client cannot take a partial body for a whole one.
-pub async fn create_stream_response<I>(
+pub(super) async fn create_stream_response<I>(
     context: Context,
     content_type: &'static str,
     pieces: I,

@@ -13,7 +13,7 @@ const COLOR_COUNT: usize = 6;
 
 /// What one row draws. A column carries the edges that lead down to one parent.
 #[derive(Debug, PartialEq, Eq)]
-pub struct Row {
+pub(super) struct Row {
     /// The column of the manifest's dot.
     column: usize,
     has_child: bool,
@@ -23,7 +23,7 @@ pub struct Row {
 }
 
 /// Assigns columns to `manifests`, in which children precede their parents.
-pub fn lay_out_rows(manifests: &[ManifestRecord]) -> Vec<Row> {
+pub(super) fn lay_out_rows(manifests: &[ManifestRecord]) -> Vec<Row> {
     let mut columns: Vec<Option<Id>> = Vec::new();
     let lay_out_row = |manifest: &ManifestRecord| {
         let child_column = columns.iter().position(|&id| id == Some(manifest.id));
@@ -68,7 +68,7 @@ fn find_free_column(columns: &mut Vec<Option<Id>>) -> usize {
 
 impl Row {
     /// Draws the row as an SVG element.
-    pub fn render_svg(&self) -> Markup {
+    pub(super) fn render_svg(&self) -> Markup {
         let get_x = |column: usize| column.min(LAST_COLUMN) * COLUMN_PIXELS + COLUMN_PIXELS / 2;
         let get_class = |column: usize| format!("color-{}", column.min(LAST_COLUMN) % COLOR_COUNT);
         let (x, y) = (get_x(self.column), ROW_PIXELS / 2);

@@ -22,7 +22,7 @@ const MISSING_ROW_COUNT: usize = 4;
 const MAX_TEXT_LENGTH: usize = 200;
 
 /// `GET /`
-pub async fn get_status_page(State(context): State<Context>) -> HttpResult {
+pub(super) async fn get_status_page(State(context): State<Context>) -> HttpResult {
     let status = context.get_status().await?;
     let recent_pushes = context.hub().get_recent_pushes(&status.node);
     let readiness = context.check_caught_up();

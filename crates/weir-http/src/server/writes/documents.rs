@@ -23,7 +23,7 @@ use crate::server::request::create_input_error;
 /// The body of `POST /v1/push`.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct PushDocument {
+pub(crate) struct PushDocument {
     #[serde(default)]
     pub blobs: Vec<BlobDocument>,
     #[serde(default)]
@@ -32,7 +32,7 @@ pub struct PushDocument {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct BlobDocument {
+pub(crate) struct BlobDocument {
     id: Option<Id>,
     text: Option<String>,
     base64: Option<String>,
@@ -42,7 +42,7 @@ pub struct BlobDocument {
 /// check-in that deletes every other file. `time` has no default, so that a retry gives the same id.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct ManifestDocument {
+pub(crate) struct ManifestDocument {
     #[serde(default)]
     parents: Vec<Id>,
     baseline: Option<Baseline>,
@@ -104,7 +104,7 @@ enum ContentKind {
 
 /// The validated content of a request.
 #[derive(Default)]
-pub struct EncodedPush {
+pub(crate) struct EncodedPush {
     /// One for each element of `blobs`.
     pub blob_references: Vec<Reference>,
     /// Blobs and chunk lists, including those within entries.
@@ -117,7 +117,7 @@ pub struct EncodedPush {
 
 impl EncodedPush {
     /// Validates and encodes a whole push. The error names the element.
-    pub fn from_document(document: PushDocument, queries: &LocalQueries) -> ApiResult<Self> {
+    pub(crate) fn from_document(document: PushDocument, queries: &LocalQueries) -> ApiResult<Self> {
         let mut push = Self::default();
         for (index, blob) in document.blobs.iter().enumerate() {
             push.add_blob(blob)
@@ -131,12 +131,15 @@ impl EncodedPush {
     }
 
     /// Validates and encodes a manifest, with the content in its entries.
-    pub fn from_manifest(document: ManifestDocument, queries: &LocalQueries) -> ApiResult<Self> {
+    pub(crate) fn from_manifest(
+        document: ManifestDocument,
+        queries: &LocalQueries,
+    ) -> ApiResult<Self> {
         let mut push = Self::default();
         push.add_manifest(document, queries).map(|()| push)
     }
 
-    pub fn list_manifests(&self) -> Vec<WrittenManifest> {
+    pub(crate) fn list_manifests(&self) -> Vec<WrittenManifest> {
         let describe = |manifest: &Manifest| WrittenManifest {
             id: manifest.id(),
             branch: manifest.header().branch.clone(),
@@ -214,7 +217,7 @@ impl EncodedPush {
     }
 
     /// Returns whether every manifest will be visible as soon as the push is in `store`.
-    pub fn is_complete(&self, store: &impl Lookup) -> bool {
+    pub(crate) fn is_complete(&self, store: &impl Lookup) -> bool {
         let records = self.content_records.iter().chain(&self.manifest_records);
         let included: HashSet<Reference> = records.map(Record::reference).collect();
         let mut references = self.manifests.iter().flat_map(Manifest::references);

@@ -24,7 +24,7 @@ const PIPELINE_DEPTH: usize = 3;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct PushParameters {
+pub(super) struct PushParameters {
     #[serde(default, deserialize_with = "deserialize_flag")]
     dry_run: bool,
 }
@@ -50,7 +50,7 @@ struct DryRunResult {
 }
 
 /// `POST /v1/blobs`: streams a file of any size.
-pub async fn post_blob(
+pub(super) async fn post_blob(
     writer: Writer,
     _: Parameters<NoParameters>,
     mut body: RequestBody,
@@ -97,7 +97,7 @@ fn finish_file(splitter: FileSplitter) -> ApiResult<(Reference, Vec<Record>)> {
 }
 
 /// `PUT /v1/blobs/{id}`
-pub async fn put_blob(
+pub(super) async fn put_blob(
     writer: Writer,
     PathId(id): PathId,
     _: Parameters<NoParameters>,
@@ -129,7 +129,7 @@ pub async fn put_blob(
 }
 
 /// `POST /v1/manifests`
-pub async fn post_manifest(
+pub(super) async fn post_manifest(
     writer: Writer,
     Parameters(PushParameters { dry_run }): Parameters<PushParameters>,
     mut body: RequestBody,
@@ -156,7 +156,7 @@ pub async fn post_manifest(
 }
 
 /// `POST /v1/push`
-pub async fn post_push(
+pub(super) async fn post_push(
     writer: Writer,
     Parameters(PushParameters { dry_run }): Parameters<PushParameters>,
     mut body: RequestBody,

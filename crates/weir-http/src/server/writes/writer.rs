@@ -21,10 +21,10 @@ use crate::server::landings::land_written_manifests;
 const GROUP_BYTES: usize = 4 << 20;
 
 /// The hubs that confirmed a request. Each artifact is on at least two of them.
-pub type HubNames = BTreeSet<String>;
+pub(super) type HubNames = BTreeSet<String>;
 
 #[derive(Serialize)]
-pub struct ManifestResult {
+pub(crate) struct ManifestResult {
     id: Id,
     state: &'static str,
     /// `None` if the reports of earlier manifests have filled the response.
@@ -42,7 +42,7 @@ struct ManifestLanding {
 }
 
 /// An acknowledged push.
-pub struct StoredPush {
+pub(crate) struct StoredPush {
     pub manifests: Vec<ManifestResult>,
     pub acknowledged_by: HubNames,
     pub landing: Option<LandingReport>,
@@ -65,7 +65,7 @@ impl ManifestResult {
 
 /// Stores records on behalf of a request's caller.
 #[derive(Clone)]
-pub struct Writer {
+pub(crate) struct Writer {
     pub context: Context,
     sender_name: String,
 }
@@ -87,7 +87,7 @@ impl FromRequestParts<Context> for Writer {
 
 impl Writer {
     /// Stores a push on two hubs, and requests the landing of its manifests on protected branches.
-    pub async fn store_and_land(&self, push: EncodedPush) -> ApiResult<StoredPush> {
+    pub(crate) async fn store_and_land(&self, push: EncodedPush) -> ApiResult<StoredPush> {
         let written = push.list_manifests();
         let (mut manifests, acknowledged_by) = self.store_push(push).await?;
         let records = land_written_manifests(&self.context, written).await?;
@@ -154,7 +154,7 @@ impl Writer {
     }
 
     /// Returns once two hubs hold each of `records`, and with `require_visible` show its manifests.
-    pub async fn push_records(
+    pub(crate) async fn push_records(
         &self,
         records: Vec<Record>,
         require_visible: bool,
