@@ -69,3 +69,39 @@ first. With 10,000 such check-ins, the first read of a file took 81 ms against 2
 | Refuse a chain past a length | A manifest may arrive before its baseline, so the hub cannot always know |
 | Rewrite the baseline silently | The id would no longer follow from the request, which dry runs and children sent first rely on |
 | `"baseline": "auto"` (chosen) | The hub runs the code of `weir commit`. That depends only on the header and the tree, so a retry at another hub gets the same id. It needs visible parents |
+
+## The memory of request bodies
+
+A body first reserved its announced length, or 128 MiB if it had none, from a pool of 1 GiB. That cannot deadlock, but eight uploads of one
+byte each made every other write fail after 20 s. A body is now charged for what has arrived. Partial bodies could then fill the pool and
+wait for each other, so one at a time may finish outside it, and one that stalls for 2 s while the pool is empty is ended. Wire frames use the same code.
+
+Bytes were also the wrong measure: 35 MiB of tiny blobs took a hub to 2.2 GB. The dry run built a JSON tree of its response, which it no longer
+does. The rest is a few hundred bytes for each element, whose text can be three. A limit inside the parser would need a counter that all nested lists
+share, and could not wait for memory. So a scan counts the objects and arrays first, refuses more than 1,400,000, and charges 512 bytes for each.
+Just under that limit, a dry run takes a hub to 469 MiB with blobs and to 727 MiB with manifests (one run each).
+
+## Landing a write
+
+A write to a protected branch requests the landing of each manifest that has no child in the same request. Landing every one would land a
+commit that the same request closes, and the intermediate states of a chain.
+
+A deferred write must land later, when its request is long over.
+
+| Option | Result |
+|---|---|
+| A task that waits for each manifest | A restart forgets it, and the manifest silently stays a fork |
+| The leader lands every new head | A leaf's background push must never move a tip |
+| Mark the manifest with a header | Changes its id, so a retry across an upgrade would store it twice |
+| A note in the store for each | Notes cannot be deleted, and every checkpoint copies them all |
+| **A file of ids on the hub that took the write** | Chosen. It is synced before the response. If that disk is lost, the manifest is a fork until the write is repeated |
+
+## A branch's events
+
+The position in the tip log was the obvious cursor, but the log is compacted, and a hub that catches up skips tips. Each tip's first-parent chain
+contains the tip before it, so that chain is the same on every hub and needs no state. The price is that a landing which moves the tip over three commits gives three events.
+
+## Ranges
+
+A chunk list holds no lengths. Reading them from the records' headers would be cheap, but they are not hash-checked, and a wrong one would shift
+every later byte of a successful response. So the first range of a file reads all of it, and the hub keeps the layouts of the last 32 files.

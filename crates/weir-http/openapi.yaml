@@ -287,7 +287,7 @@ paths:
         - { name: name, in: query, required: true, schema: { type: string } }
       responses:
         "200":
-          description: For a branch, its newest open head by time and id.
+          description: For a branch, its tip, or else its newest open head by time and id.
           content:
             application/json:
               schema:

@@ -36,20 +36,17 @@ impl Leaf {
 
     /// Waits until the manifest `id`, which this command has written, is visible on two hubs, and returns them.
     pub fn push_manifest(&self, id: Id, context: &Context) -> ApiResult<Vec<String>> {
-        match self.connectivity {
-            Connectivity::Daemon => self
-                .wait_for_acknowledgement(Request::WaitUntilManifestAcknowledged { id }, context),
-            // No process would be left to push the other writes.
-            _ => match self.push(context) {
-                // One of them is damaged, which this manifest need not depend on.
-                Err(error) if error.code == ErrorCode::VerificationFailed => self
-                    .wait_for_acknowledgement(
-                        Request::WaitUntilManifestAcknowledged { id },
-                        context,
-                    ),
-                result => result,
-            },
+        // Without a daemon, no process would be left to push the other writes. But one of them may be
+        // damaged, and this manifest need not depend on it.
+        if self.connectivity != Connectivity::Daemon
+            && self.node.store().get_status().damaged_count == 0
+        {
+            match self.push(context) {
+                Err(error) if error.code == ErrorCode::VerificationFailed => {}
+                result => return result,
+            }
         }
+        self.wait_for_acknowledgement(Request::WaitUntilManifestAcknowledged { id }, context)
     }
 
     fn wait_for_acknowledgement(
