@@ -75,7 +75,7 @@ impl Resolver<'_> {
         let (name, generation_count) = split_ancestor_suffix(text);
         let revision = match self.resolve_name(name) {
             Ok(revision) => revision,
-            // An HTTP write may make a branch such as `a~1`. It never hides an ancestor of `a`.
+            // An HTTP write may make a branch such as `a~1`.
             Err(error) if error.code == ErrorCode::NotFound && name != text => {
                 return self
                     .resolve_name(text)
@@ -84,6 +84,18 @@ impl Resolver<'_> {
             Err(error) => return Err(self.add_hint(error, name)),
         };
         let id = (0..generation_count).try_fold(revision.id, |id, _| self.find_parent(id))?;
+        if name != text
+            && name != CURRENT_REVISION
+            && let Ok(head) = self.resolve_name(text)
+        {
+            let message = format!(
+                "{text} is both an ancestor, {id}, and a branch, at {}",
+                head.id
+            );
+            return Err(ApiError::new(ErrorCode::AmbiguousRevision, message)
+                .with_hint("pass one of the two ids")
+                .with_detail("candidates", [id, head.id]));
+        }
         Ok(Revision { id, ..revision })
     }
 

@@ -523,6 +523,24 @@ fn flags_and_base64_are_accepted_as_common_tools_write_them() {
 }
 
 #[test]
+fn a_branch_named_like_an_ancestor_resolves_unless_that_ancestor_exists() {
+    let cluster = Cluster::start(2);
+    let api = Api::connect(&cluster, "hub-1");
+    let root_id = api.push_manifest(&build_manifest(&[], "Root", json!([])));
+    api.push_manifest(&build_manifest(&[&root_id], "Second", json!([])));
+    let [topic_id, _] = ["topic~1", "main~1"].map(|branch| {
+        let mut manifest = build_manifest(&[&root_id], branch, json!([]));
+        manifest["branch"] = json!(branch);
+        api.push_manifest(&manifest)
+    });
+    let agent = cluster.clone_agent("agent", &["--hub", "hub-1"]);
+    assert_eq!(agent.run_json(&["files", "topic~1"])["id"], topic_id);
+    agent
+        .try_json(&["files", "main~1"])
+        .expect_error(1, "ambiguous_revision");
+}
+
+#[test]
 fn more_heads_than_one_merge_takes_are_merged_in_two() {
     let cluster = Cluster::start(2);
     let api = Api::connect(&cluster, "hub-1");
