@@ -44,6 +44,8 @@ pub enum ScenarioProfile {
     Rollback,
     /// A hub loses its disk while the only other holder of recent pushes is unreachable
     PairLoss,
+    /// Many pulls, waits and widenings on leaves with full and failing disks, beside hubs that are behind
+    LeafDisks,
     /// Many tasks on up to seven hubs, and faults of which half hit the leader
     Landing,
     /// Scripted: a paused leader resumes beside a voter that was rolled back into its term
@@ -68,6 +70,8 @@ pub struct Scenario {
     pub(crate) storm_count: usize,
     /// Single commits by agents, and as many pushes through the hubs' API.
     pub(crate) commit_count: usize,
+    /// Pulls, waits and widenings.
+    pub(crate) query_count: usize,
     /// Tasks that land on a protected branch.
     pub(crate) task_count: usize,
     /// Replaces the random load and faults.
@@ -119,6 +123,7 @@ impl Scenario {
                     FaultKind::LostFrame | FaultKind::OldDisk | FaultKind::EmptyDisk
                 )
             });
+        let commit_count = random.random_range(2..16);
         let digest_seconds = if may_lose_data {
             5
         } else {
@@ -130,7 +135,8 @@ impl Scenario {
             hub_count,
             leaves,
             storm_count: choose(random, &[1, 1, 2]),
-            commit_count: random.random_range(2..16),
+            commit_count,
+            query_count: 2 * commit_count,
             task_count: random.random_range(0..12),
             script: None,
             leader_fault_fraction: 0.0,
@@ -198,12 +204,28 @@ impl Scenario {
                     .extend([Crash, Isolation, OldDisk, OldMachine, Partition, Pause]);
                 scenario.duration = Duration::from_secs(choose(random, &[6, 12]));
             }
+            ScenarioProfile::LeafDisks => {
+                use FaultKind::{BitFlip, Crash, DiskErrors, FullDisk, Isolation, Partition};
+                scenario.hub_count = 3;
+                scenario.leaves = vec![LeafKind::Full, make_main_leaf(), draw_scoped_leaf(random)];
+                scenario.storm_count = 0;
+                scenario.task_count /= 3;
+                scenario.commit_count = 20;
+                scenario.query_count = 80;
+                scenario.fault_kinds =
+                    vec![BitFlip, Crash, DiskErrors, FullDisk, Isolation, Partition];
+                scenario
+                    .fault_kinds
+                    .retain(|&kind| kind == Crash || random.random());
+                scenario.duration = Duration::from_millis(choose(random, &[1500, 4000]));
+            }
             ScenarioProfile::Scoped => {
                 scenario.leaves.truncate(1);
                 scenario
                     .leaves
                     .extend((0..3).map(|_| draw_scoped_leaf(random)));
                 scenario.commit_count += 8;
+                scenario.query_count += 16;
             }
             ScenarioProfile::DataLoss => {
                 use FaultKind::{BitFlip, EmptyDisk, LostFrame, OldDisk};
@@ -233,7 +255,10 @@ impl Scenario {
                 scenario.duration = scenario.duration.max(Duration::from_secs(4));
             }
         }
-        if profile != ScenarioProfile::Scoped {
+        if !matches!(
+            profile,
+            ScenarioProfile::Scoped | ScenarioProfile::LeafDisks
+        ) {
             scenario.may_lose_data = true;
             scenario.tuning.digest_interval = Tuning::default().digest_interval;
         }
@@ -280,6 +305,7 @@ impl Scenario {
             leaves: vec![LeafKind::Full; 2],
             storm_count: 1,
             commit_count: 3,
+            query_count: 6,
             task_count: 4,
             duration: Duration::from_millis(300),
             fault_count: 0,

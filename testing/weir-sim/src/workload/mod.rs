@@ -88,13 +88,16 @@ impl Workload {
             for event in [
                 WorkloadEvent::Commit { is_storm: false },
                 WorkloadEvent::ClientCommit,
-                WorkloadEvent::Query,
-                WorkloadEvent::Query,
             ] {
                 cluster
                     .scheduler
                     .schedule_within(duration, Event::Workload(event));
             }
+        }
+        for _ in 0..cluster.scenario.query_count {
+            cluster
+                .scheduler
+                .schedule_within(duration, Event::Workload(WorkloadEvent::Query));
         }
         // Tasks start in bursts, so that landings are pipelined and conflict.
         let mut burst_time = duration / 8;
