@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 use crate::tree::Tree;
 
 /// The protected branch.
-pub const MAIN_BRANCH: &str = "main";
+pub(crate) const MAIN_BRANCH: &str = "main";
 /// The file in which tasks change slots. Edits of two slots merge, and different edits of one slot conflict.
-pub const SHARED_PATH: &str = "landing/shared.txt";
-pub const SLOT_COUNT: usize = 8;
+pub(crate) const SHARED_PATH: &str = "landing/shared.txt";
+pub(crate) const SLOT_COUNT: usize = 8;
 const DIRECTORY: &str = "landing/";
 const SLOT_PREFIX: &str = "slot-";
 
@@ -19,7 +19,7 @@ const SLOT_PREFIX: &str = "slot-";
 pub struct LandingFiles(pub BTreeMap<String, String>);
 
 /// Returns the key of a slot of the shared file.
-pub fn format_slot_key(index: usize) -> String {
+pub(crate) fn format_slot_key(index: usize) -> String {
     format!("{SLOT_PREFIX}{index}")
 }
 

@@ -4,6 +4,8 @@
 //! send and receive to files ([`record`]). A separate step ([`check`]) reads only those files.
 //! [`local`] runs all of it on one machine. docs/testing.md is the manual.
 
+#![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
+
 pub mod check;
 mod client;
 pub mod damage;

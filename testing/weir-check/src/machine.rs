@@ -95,7 +95,7 @@ pub(crate) struct Leaf {
 
 impl Leaf {
     /// Kills the daemon if it runs, and starts another.
-    pub fn start_daemon(&self) -> Result<()> {
+    pub(crate) fn start_daemon(&self) -> Result<()> {
         let mut daemon = self.daemon.lock();
         *daemon = None;
         *daemon = Some(Process::spawn(

@@ -41,7 +41,7 @@ struct Deferred {
 }
 
 /// The only reader of a node's timeline, so its listings are totally ordered.
-pub struct Observer<'a> {
+pub(crate) struct Observer<'a> {
     session: &'a Session,
     node: &'a dyn Node,
     role: Role,
@@ -56,7 +56,7 @@ pub struct Observer<'a> {
 }
 
 impl<'a> Observer<'a> {
-    pub fn new(session: &'a Session, node: &'a dyn Node, role: Role) -> Self {
+    pub(crate) fn new(session: &'a Session, node: &'a dyn Node, role: Role) -> Self {
         session.recorder.record_event(Event::Observer {
             node: node.get_name().to_owned(),
             role,
@@ -75,7 +75,7 @@ impl<'a> Observer<'a> {
     }
 
     /// Makes the observer pull `leaf`, or widen its scope, from the next poll on. Other leaves depend on their feed.
-    pub fn enable_pulls(&mut self, leaf: &'a Cli) {
+    pub(crate) fn enable_pulls(&mut self, leaf: &'a Cli) {
         self.pulling_leaf = Some(leaf);
         self.next_complete_listing = self
             .next_complete_listing
@@ -125,7 +125,7 @@ impl<'a> Observer<'a> {
     }
 
     /// Polls until the session ends, passing each newly visible manifest's JSON to `handle_manifest`.
-    pub fn run(&mut self, mut handle_manifest: impl FnMut(Value)) {
+    pub(crate) fn run(&mut self, mut handle_manifest: impl FnMut(Value)) {
         while self.session.get_phase() != Phase::Finished {
             self.poll_node(&mut handle_manifest);
             thread::sleep(if self.failure_code.is_some() {
@@ -137,7 +137,7 @@ impl<'a> Observer<'a> {
     }
 
     /// Lists the timeline once. The first answer after a failure is a complete listing.
-    pub fn poll_node(&mut self, handle_manifest: &mut impl FnMut(Value)) {
+    pub(crate) fn poll_node(&mut self, handle_manifest: &mut impl FnMut(Value)) {
         let recorder = &self.session.recorder;
         let start = recorder.get_time();
         let takes_snapshot =
@@ -295,6 +295,6 @@ fn parse_value<T: serde::de::DeserializeOwned>(value: Value) -> Response<T> {
 }
 
 /// Parses an element of the timeline into its full id and its header.
-pub fn parse_manifest(manifest: Value) -> Response<(String, Manifest)> {
+pub(crate) fn parse_manifest(manifest: Value) -> Response<(String, Manifest)> {
     Ok((get_field(&manifest, "id")?, parse_value(manifest)?))
 }

@@ -10,11 +10,11 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 
 /// A hub or a leaf's daemon. Dropping it sends SIGKILL.
-pub struct Process(Child);
+pub(crate) struct Process(Child);
 
 impl Process {
     /// Starts `command`, appending its output to `log_path`.
-    pub fn spawn(command: &mut Command, log_path: &Path) -> Result<Self> {
+    pub(crate) fn spawn(command: &mut Command, log_path: &Path) -> Result<Self> {
         let log = File::options().create(true).append(true).open(log_path)?;
         let child = command
             .stdin(Stdio::null())
@@ -27,12 +27,12 @@ impl Process {
     }
 
     /// Sends a signal. The pid cannot have been reused, because only the end of `self` reaps the child.
-    pub fn send_signal(&self, signal: Signal) -> Result<()> {
+    pub(crate) fn send_signal(&self, signal: Signal) -> Result<()> {
         Ok(kill_process(Pid::from_child(&self.0), signal)?)
     }
 
     /// Sends SIGTERM, and requires exit status 0 within `timeout`.
-    pub fn terminate(mut self, timeout: Duration) -> Result<()> {
+    pub(crate) fn terminate(mut self, timeout: Duration) -> Result<()> {
         self.send_signal(Signal::TERM)?;
         let deadline = Instant::now() + timeout;
         loop {

@@ -79,7 +79,9 @@ impl fmt::Debug for Id {
 /// What a node is, and therefore which manifests it must come to show.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
+    /// A hub, observed through HTTP.
     Hub,
+    /// A leaf that holds the whole repository.
     FullLeaf,
     /// A leaf whose scope is the storm branches.
     BranchLeaf,
@@ -117,37 +119,57 @@ impl Role {
 /// A manifest's header, as the timeline lists it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Manifest {
+    /// The manifest's id.
     pub id: Id,
+    /// The parents, in the author's order.
     pub parents: Vec<Id>,
+    /// The manifest whose tree this one changes.
     pub baseline: Option<Id>,
+    /// The branch name.
     pub branch: String,
+    /// The message, which identifies a client's commit.
     pub message: String,
+    /// Whether it is a closing manifest.
     pub closed: bool,
 }
 
 /// An entry of a deferred manifest's `missing` list.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Missing {
+    /// The absent artifact.
     pub id: Id,
+    /// The artifact's kind, as in JSON output.
     pub kind: String,
+    /// The file that needs it, unless it is a manifest.
     pub path: Option<String>,
 }
 
 /// A fault, or the end of one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 pub enum Fault {
+    /// SIGKILL.
     Kill,
+    /// SIGTERM.
     Terminate,
+    /// SIGSTOP, or a paused machine.
     Pause,
+    /// A stop that drops unsynced writes.
     PowerLoss,
+    /// Links are cut.
     Partition,
+    /// The wall clock is set forward or back.
     ClockSkew,
+    /// The node loses its disk.
     EmptyDisk,
+    /// The node's disk is rolled back.
     OldDisk,
+    /// The node's disk is full until its next recovery.
     FullDisk,
     /// A copy of a stopped leaf is taken, to which its next old-disk fault returns it.
     SaveDisk,
+    /// A hub joins the cluster.
     AddHub,
+    /// A hub leaves the cluster permanently.
     RemoveHub,
     /// A partition ends. The report gives the time from each of these to convergence.
     Heal,
@@ -177,6 +199,7 @@ pub enum Expectation {
 
 /// One request or response.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant's comment describes its fields")]
 pub enum Event {
     /// An observer of `node` starts with an empty set of known manifests.
     Observer { node: String, role: Role },
@@ -354,8 +377,11 @@ impl Event {
 /// An event with the interval in which it happened.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Record {
+    /// When the request was sent.
     pub start: Time,
+    /// When its outcome was known.
     pub end: Time,
+    /// What happened.
     pub event: Event,
 }
 

@@ -14,16 +14,16 @@ use rand_chacha::ChaCha8Rng;
 use crate::record::Id;
 
 /// The number of agents that fork in one storm.
-pub const STORM_WIDTH: usize = 16;
+pub(crate) const STORM_WIDTH: usize = 16;
 /// The prefix of every storm's branch name.
-pub const STORM_PREFIX: &str = "storm-";
+pub(crate) const STORM_PREFIX: &str = "storm-";
 /// The file in which each agent of a storm changes a line of its own.
-pub const STORM_FILE: &str = "storm/shared.txt";
+pub(crate) const STORM_FILE: &str = "storm/shared.txt";
 /// The number of files in the root manifest.
-pub const SOURCE_FILE_COUNT: usize = 24;
+pub(crate) const SOURCE_FILE_COUNT: usize = 24;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Mode {
+pub(crate) enum Mode {
     File,
     Executable,
     Symlink,
@@ -41,11 +41,11 @@ impl Mode {
 
 /// Paths with their modes and content.
 #[derive(Clone, Default)]
-pub struct Tree(pub BTreeMap<String, (Mode, Vec<u8>)>);
+pub(crate) struct Tree(pub BTreeMap<String, (Mode, Vec<u8>)>);
 
 impl Tree {
     /// Builds the tree of the root manifest.
-    pub fn build_root() -> Self {
+    pub(crate) fn build_root() -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(0);
         let mut tree = Self::default();
         for index in 0..SOURCE_FILE_COUNT {
@@ -55,7 +55,7 @@ impl Tree {
     }
 
     /// Builds a storm's tree with the changes of the agents whose bits are set in `slots`.
-    pub fn build_storm(branch: &str, slots: u32) -> Self {
+    pub(crate) fn build_storm(branch: &str, slots: u32) -> Self {
         let mut tree = Self::build_root();
         let mut shared = String::new();
         for slot in 0..STORM_WIDTH {
@@ -72,7 +72,7 @@ impl Tree {
     }
 
     /// Reads a working tree, without `.weir`.
-    pub fn read_directory(directory: &Path) -> Result<Self> {
+    pub(crate) fn read_directory(directory: &Path) -> Result<Self> {
         let mut tree = Self::default();
         for entry in walkdir::WalkDir::new(directory)
             .into_iter()
@@ -105,7 +105,7 @@ impl Tree {
     }
 
     /// Reads a tar archive.
-    pub fn read_archive(archive: &[u8]) -> Result<Self> {
+    pub(crate) fn read_archive(archive: &[u8]) -> Result<Self> {
         let mut tree = Self::default();
         for entry in tar::Archive::new(archive).entries()? {
             let mut entry = entry?;
@@ -127,12 +127,12 @@ impl Tree {
     }
 
     /// Adds or replaces a text file.
-    pub fn set_file(&mut self, path: String, text: String) {
+    pub(crate) fn set_file(&mut self, path: String, text: String) {
         self.0.insert(path, (Mode::File, text.into_bytes()));
     }
 
     /// Changes `directory`, which holds `previous`, to hold this tree.
-    pub fn write_changes(&self, previous: &Self, directory: &Path) -> Result<()> {
+    pub(crate) fn write_changes(&self, previous: &Self, directory: &Path) -> Result<()> {
         for (path, (mode, _)) in &previous.0 {
             let new_mode = self.0.get(path).map(|file| file.0);
             if new_mode.is_none_or(|new_mode| new_mode == Mode::Symlink || *mode == Mode::Symlink) {
@@ -161,7 +161,7 @@ impl Tree {
     }
 
     /// Hashes every path, mode and byte.
-    pub fn compute_digest(&self) -> Id {
+    pub(crate) fn compute_digest(&self) -> Id {
         let mut hasher = blake3::Hasher::new();
         for (path, (mode, content)) in &self.0 {
             hasher.update(path.as_bytes()).update(&[0, *mode as u8]);
@@ -174,12 +174,12 @@ impl Tree {
 }
 
 /// Returns the path of a file of the root manifest.
-pub fn get_source_path(index: usize) -> String {
+pub(crate) fn get_source_path(index: usize) -> String {
     format!("src/module_{}/file_{index}.rs", index % 4)
 }
 
 /// Generates lines that occur nowhere else.
-pub fn generate_text(random: &mut impl Rng, line_count: usize) -> String {
+pub(crate) fn generate_text(random: &mut impl Rng, line_count: usize) -> String {
     (0..line_count)
         .map(|_| {
             format!(
@@ -192,11 +192,11 @@ pub fn generate_text(random: &mut impl Rng, line_count: usize) -> String {
 }
 
 /// Returns the commit message of a storm's agent.
-pub fn format_storm_message(slot: usize) -> String {
+pub(crate) fn format_storm_message(slot: usize) -> String {
     format!("slot {slot}")
 }
 
 /// Inverts [`format_storm_message`].
-pub fn parse_storm_message(message: &str) -> Option<usize> {
+pub(crate) fn parse_storm_message(message: &str) -> Option<usize> {
     message.strip_prefix("slot ")?.parse().ok()
 }

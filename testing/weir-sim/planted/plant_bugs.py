@@ -64,9 +64,11 @@ def plant_bug(sources: dict[Path, bytes], bug: Bug) -> None:
 def build_simulator(sources: dict[Path, bytes]) -> None:
     """Makes the copy equal to `sources`, and builds it. Unchanged files are not compiled again."""
     for name in ["crates", "testing"]:
-        for path in (COPY_DIRECTORY / name).rglob("*"):
+        for path in sorted((COPY_DIRECTORY / name).rglob("*"), reverse=True):
             if path.is_file() and path.relative_to(COPY_DIRECTORY) not in sources:
                 path.unlink()
+            elif path.is_dir() and not any(path.iterdir()):
+                path.rmdir()
     for relative_path, content in sources.items():
         path = COPY_DIRECTORY / relative_path
         if not path.exists() or path.read_bytes() != content:

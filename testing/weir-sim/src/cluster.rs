@@ -41,7 +41,7 @@ type ConsensusFilter = Box<dyn Fn(NodeIndex, NodeIndex, MessageKind) -> bool>;
 
 /// Something that happened to a node, which the checkers and the workload must learn of.
 #[derive(Debug)]
-pub enum Observation {
+pub(crate) enum Observation {
     Started,
     /// The process handled its inputs and timers.
     Stepped,
@@ -70,7 +70,7 @@ pub enum Observation {
 
 /// The machines, the network between them, and virtual time. It knows no checker and no workload:
 /// they learn of its events through [`Cluster::pop_observation`].
-pub struct Cluster {
+pub(crate) struct Cluster {
     pub scenario: Scenario,
     pub scheduler: Scheduler,
     pub network: Network,
@@ -89,7 +89,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn new(scenario: Scenario, is_tracing: bool) -> Self {
+    pub(crate) fn new(scenario: Scenario, is_tracing: bool) -> Self {
         let mut scheduler = Scheduler::new(scenario.seed);
         let hubs: Vec<_> = (0..scenario.hub_count).map(make_hub_address).collect();
         let hub_roles = hubs.iter().map(|hub| (hub.name.clone(), Role::Hub));
@@ -121,28 +121,28 @@ impl Cluster {
     }
 
     /// Returns the nodes that have not been retired and satisfy `predicate`.
-    pub fn select_nodes(&self, predicate: impl Fn(&Node) -> bool) -> Vec<NodeIndex> {
+    pub(crate) fn select_nodes(&self, predicate: impl Fn(&Node) -> bool) -> Vec<NodeIndex> {
         (0..self.nodes.len())
             .filter(|&index| !self.nodes[index].is_retired && predicate(&self.nodes[index]))
             .collect()
     }
 
-    pub fn trace(&self, line: fmt::Arguments<'_>) {
+    pub(crate) fn trace(&self, line: fmt::Arguments<'_>) {
         if self.is_tracing {
             println!("{:10.6} {line}", self.scheduler.now.as_secs_f64());
         }
     }
 
-    pub fn push_observation(&mut self, node_index: NodeIndex, observation: Observation) {
+    pub(crate) fn push_observation(&mut self, node_index: NodeIndex, observation: Observation) {
         self.observations.push_back((node_index, observation));
     }
 
-    pub fn pop_observation(&mut self) -> Option<(NodeIndex, Observation)> {
+    pub(crate) fn pop_observation(&mut self) -> Option<(NodeIndex, Observation)> {
         self.observations.pop_front()
     }
 
     /// Passes `request` to a running process, and returns its id. `label` describes it in a trace.
-    pub fn send_request(
+    pub(crate) fn send_request(
         &mut self,
         node_index: NodeIndex,
         request: Request,
@@ -163,7 +163,7 @@ impl Cluster {
     }
 
     /// Adds a manifest to the model if a leader made it. Returns false if no running node can supply all of it.
-    pub fn import_manifest(&mut self, id: Id) -> bool {
+    pub(crate) fn import_manifest(&mut self, id: Id) -> bool {
         let reference = Reference::manifest(id);
         self.model.contains(reference) || {
             let stores: Vec<_> = self.nodes.iter().filter_map(Node::get_store).collect();
@@ -171,7 +171,7 @@ impl Cluster {
         }
     }
 
-    pub fn get_consensus_status(&self, node_index: NodeIndex) -> Option<ConsensusStatus> {
+    pub(crate) fn get_consensus_status(&self, node_index: NodeIndex) -> Option<ConsensusStatus> {
         let process = self.nodes[node_index].process.as_ref()?;
         process
             .machine
@@ -179,7 +179,7 @@ impl Cluster {
             .consensus
     }
 
-    pub fn count_snapshots(&self) -> u64 {
+    pub(crate) fn count_snapshots(&self) -> u64 {
         self.statistics
             .0
             .get(SNAPSHOT_STATISTIC)
@@ -188,12 +188,12 @@ impl Cluster {
     }
 
     /// Stops a machine permanently.
-    pub fn retire_node(&mut self, node_index: NodeIndex) {
+    pub(crate) fn retire_node(&mut self, node_index: NodeIndex) {
         self.nodes[node_index].is_retired = true;
         self.stop_node(node_index, true, Duration::ZERO);
     }
 
-    pub fn start_node(&mut self, node_index: NodeIndex) -> CheckResult {
+    pub(crate) fn start_node(&mut self, node_index: NodeIndex) -> CheckResult {
         if self.nodes[node_index].process.is_some() || self.nodes[node_index].is_retired {
             return Ok(());
         }
@@ -291,7 +291,12 @@ impl Cluster {
     }
 
     /// Ends the node's process, if it has one, and starts another after `downtime`.
-    pub fn stop_node(&mut self, node_index: NodeIndex, is_power_loss: bool, downtime: Duration) {
+    pub(crate) fn stop_node(
+        &mut self,
+        node_index: NodeIndex,
+        is_power_loss: bool,
+        downtime: Duration,
+    ) {
         self.trace(format_args!(
             "{} stops, is_power_loss={is_power_loss}",
             self.nodes[node_index].name
@@ -331,7 +336,11 @@ impl Cluster {
     }
 
     /// Restarts a process that failed, which needs an injected cause.
-    pub fn handle_store_failure(&mut self, node_index: NodeIndex, reason: &str) -> CheckResult {
+    pub(crate) fn handle_store_failure(
+        &mut self,
+        node_index: NodeIndex,
+        reason: &str,
+    ) -> CheckResult {
         let node = &self.nodes[node_index];
         self.trace(format_args!("{} fails: {reason}", node.name));
         let has_cause = node.disk_faults.may_fail_reads() || node.disk_faults.is_full;
@@ -372,19 +381,19 @@ impl Cluster {
         result
     }
 
-    pub fn get_unix_time(&self, node_index: NodeIndex) -> u64 {
+    pub(crate) fn get_unix_time(&self, node_index: NodeIndex) -> u64 {
         START_UNIX_TIME + (self.scheduler.now + self.nodes[node_index].clock_offset).as_secs()
     }
 
     /// Returns the node's process, which must be running.
-    pub fn get_process(&mut self, node_index: NodeIndex) -> &mut Process {
+    pub(crate) fn get_process(&mut self, node_index: NodeIndex) -> &mut Process {
         self.nodes[node_index]
             .process
             .as_mut()
             .expect("the process is running")
     }
 
-    pub fn schedule_process_event(
+    pub(crate) fn schedule_process_event(
         &mut self,
         node_index: NodeIndex,
         delay: Duration,
@@ -401,7 +410,7 @@ impl Cluster {
         );
     }
 
-    pub fn schedule_poll(&mut self, node_index: NodeIndex, delay: Duration) {
+    pub(crate) fn schedule_poll(&mut self, node_index: NodeIndex, delay: Duration) {
         let time = self.scheduler.now + delay;
         let poll_time = &mut self.get_process(node_index).poll_time;
         if poll_time.is_none_or(|scheduled| time < scheduled) {
@@ -410,13 +419,13 @@ impl Cluster {
         }
     }
 
-    pub fn queue_input(&mut self, node_index: NodeIndex, input: Input) {
+    pub(crate) fn queue_input(&mut self, node_index: NodeIndex, input: Input) {
         self.get_process(node_index).inbox.push_back(input);
         let delay = self.scheduler.draw_delay(MAX_POLL_DELAY);
         self.schedule_poll(node_index, delay);
     }
 
-    pub fn handle_process_event(&mut self, node_index: NodeIndex, event: ProcessEvent) {
+    pub(crate) fn handle_process_event(&mut self, node_index: NodeIndex, event: ProcessEvent) {
         if let Some(paused_events) = &mut self.get_process(node_index).paused_events {
             paused_events.push(event);
             return;
@@ -542,7 +551,7 @@ impl Cluster {
         }
     }
 
-    pub fn deliver_packet(&mut self, direction: Direction) {
+    pub(crate) fn deliver_packet(&mut self, direction: Direction) {
         let delivery = self
             .network
             .receive(&mut self.scheduler, direction, |index| {

@@ -6,7 +6,7 @@ use crate::cluster::Cluster;
 use crate::node::{Node, NodeIndex};
 
 /// Returns the running hub that leads the highest term.
-pub fn find_leader(cluster: &Cluster) -> Option<NodeIndex> {
+pub(crate) fn find_leader(cluster: &Cluster) -> Option<NodeIndex> {
     let get_leadership = |node_index| {
         let status = cluster.get_consensus_status(node_index)?;
         (status.role == Role::Leader).then_some((status.epoch, status.term, node_index))
@@ -19,12 +19,12 @@ pub fn find_leader(cluster: &Cluster) -> Option<NodeIndex> {
 }
 
 /// Whether there is a leader, every hub has reached its bound (I12), and all agree on a full set of live voters.
-pub fn is_group_settled(cluster: &Cluster) -> bool {
+pub(crate) fn is_group_settled(cluster: &Cluster) -> bool {
     are_hubs_settled(cluster, &cluster.select_nodes(Node::is_hub))
 }
 
 /// Like [`is_group_settled`], for a group that must consist of `hubs` alone.
-pub fn are_hubs_settled(cluster: &Cluster, hubs: &[NodeIndex]) -> bool {
+pub(crate) fn are_hubs_settled(cluster: &Cluster, hubs: &[NodeIndex]) -> bool {
     let statuses: Option<Vec<_>> = hubs
         .iter()
         .map(|&index| cluster.get_consensus_status(index))
@@ -52,7 +52,7 @@ pub fn are_hubs_settled(cluster: &Cluster, hubs: &[NodeIndex]) -> bool {
 
 /// Whether the running hubs include a majority of voters that have reached their bounds. Without
 /// one, I12 stops landings until every voter has returned or is removed.
-pub fn has_majority(cluster: &Cluster) -> bool {
+pub(crate) fn has_majority(cluster: &Cluster) -> bool {
     let mut configurations = Vec::new();
     let mut ready_names = Vec::new();
     for node_index in cluster.select_nodes(Node::is_hub) {

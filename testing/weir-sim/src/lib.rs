@@ -3,6 +3,8 @@
 //!
 //! A run is a function of its [`Scenario`] alone: one thread, virtual time, one seeded generator.
 
+#![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
+
 mod checkers;
 mod cluster;
 mod faults;

@@ -6,10 +6,10 @@ use weir_format::{Artifact, Id, Kind, Manifest, Reference};
 use weir_store::Store;
 
 /// The content of each path of a check-in.
-pub type Tree = BTreeMap<String, Reference>;
+pub(crate) type Tree = BTreeMap<String, Reference>;
 
 #[derive(Default)]
-pub struct Model {
+pub(crate) struct Model {
     artifacts: BTreeMap<Reference, Artifact>,
     /// Every artifact, after all that it references.
     creation_order: Vec<Reference>,
@@ -19,7 +19,7 @@ pub struct Model {
 }
 
 impl Model {
-    pub fn add_artifact(&mut self, artifact: Artifact) -> Reference {
+    pub(crate) fn add_artifact(&mut self, artifact: Artifact) -> Reference {
         let reference = artifact.reference();
         if self.artifacts.insert(reference, artifact).is_none() {
             self.creation_order.push(reference);
@@ -27,13 +27,13 @@ impl Model {
         reference
     }
 
-    pub fn add_manifest(&mut self, manifest: Manifest, tree: Tree) -> Reference {
+    pub(crate) fn add_manifest(&mut self, manifest: Manifest, tree: Tree) -> Reference {
         self.trees.insert(manifest.id(), tree);
         self.add_artifact(Artifact::Manifest(manifest))
     }
 
     /// Adds an artifact that a leader made, with all that it references. Returns false if no store can supply some of it.
-    pub fn import_artifact(&mut self, stores: &[Store], reference: Reference) -> bool {
+    pub(crate) fn import_artifact(&mut self, stores: &[Store], reference: Reference) -> bool {
         if self.contains(reference) {
             return true;
         }
@@ -67,19 +67,19 @@ impl Model {
         self.add_artifact(artifact) == reference
     }
 
-    pub fn list_leader_manifests(&self) -> &[Id] {
+    pub(crate) fn list_leader_manifests(&self) -> &[Id] {
         &self.leader_manifests
     }
 
     /// Returns `id`, its first parent, and so on.
-    pub fn list_first_parents(&self, id: Id) -> impl Iterator<Item = Id> {
+    pub(crate) fn list_first_parents(&self, id: Id) -> impl Iterator<Item = Id> {
         std::iter::successors(Some(id), |&id| {
             self.get_manifest(id).header().parents.first().copied()
         })
     }
 
     /// Returns `id` and its ancestors.
-    pub fn list_ancestors(&self, id: Id) -> BTreeSet<Id> {
+    pub(crate) fn list_ancestors(&self, id: Id) -> BTreeSet<Id> {
         let (mut ancestors, mut stack) = (BTreeSet::new(), vec![id]);
         while let Some(id) = stack.pop() {
             if ancestors.insert(id) {
@@ -90,7 +90,7 @@ impl Model {
     }
 
     /// Returns the common ancestors that are no parent of another.
-    pub fn find_merge_bases(&self, first: Id, second: Id) -> Vec<Id> {
+    pub(crate) fn find_merge_bases(&self, first: Id, second: Id) -> Vec<Id> {
         let common = &self.list_ancestors(first) & &self.list_ancestors(second);
         let parents = common
             .iter()
@@ -98,30 +98,30 @@ impl Model {
         common.difference(&parents.collect()).copied().collect()
     }
 
-    pub fn contains(&self, reference: Reference) -> bool {
+    pub(crate) fn contains(&self, reference: Reference) -> bool {
         self.artifacts.contains_key(&reference)
     }
 
-    pub fn get_artifact(&self, reference: Reference) -> &Artifact {
+    pub(crate) fn get_artifact(&self, reference: Reference) -> &Artifact {
         &self.artifacts[&reference]
     }
 
-    pub fn get_manifest(&self, id: Id) -> &Manifest {
+    pub(crate) fn get_manifest(&self, id: Id) -> &Manifest {
         let Artifact::Manifest(manifest) = self.get_artifact(Reference::manifest(id)) else {
             unreachable!()
         };
         manifest
     }
 
-    pub fn get_tree(&self, id: Id) -> &Tree {
+    pub(crate) fn get_tree(&self, id: Id) -> &Tree {
         &self.trees[&id]
     }
 
-    pub fn list_artifacts(&self) -> &[Reference] {
+    pub(crate) fn list_artifacts(&self) -> &[Reference] {
         &self.creation_order
     }
 
-    pub fn list_manifests(&self) -> impl Iterator<Item = Id> {
+    pub(crate) fn list_manifests(&self) -> impl Iterator<Item = Id> {
         self.creation_order
             .iter()
             .filter(|reference| reference.kind == Kind::Manifest)
@@ -129,7 +129,7 @@ impl Model {
     }
 
     /// Returns the references of `owner`, less the parents for which `is_exempt(owner, parent)` holds.
-    pub fn list_needed(
+    pub(crate) fn list_needed(
         &self,
         owner: Reference,
         is_exempt: impl Fn(Id, Id) -> bool,
@@ -146,7 +146,7 @@ impl Model {
     }
 
     /// Returns, for each artifact that `is_present`, every absent one that it reaches.
-    pub fn compute_missing(
+    pub(crate) fn compute_missing(
         &self,
         is_present: impl Fn(Reference) -> bool,
         is_exempt: impl Fn(Id, Id) -> bool,
@@ -170,7 +170,7 @@ impl Model {
     }
 
     /// Returns the manifests that a full replica of the artifacts that are `is_present` shows.
-    pub fn compute_visible(&self, is_present: impl Fn(Reference) -> bool) -> BTreeSet<Id> {
+    pub(crate) fn compute_visible(&self, is_present: impl Fn(Reference) -> bool) -> BTreeSet<Id> {
         let missing_sets = self.compute_missing(is_present, |_, _| false).into_iter();
         let closed = missing_sets
             .filter(|(owner, missing)| owner.kind == Kind::Manifest && missing.is_empty());
@@ -178,13 +178,13 @@ impl Model {
     }
 
     /// Whether a scoped leaf holds `id` when it is a head of one of the leaf's branches, even if it is no tip.
-    pub fn is_followed_by_scopes(&self, id: Id) -> bool {
+    pub(crate) fn is_followed_by_scopes(&self, id: Id) -> bool {
         let header = self.get_manifest(id).header();
         !header.closed && header.get_landing_term().is_none()
     }
 
     /// Returns `id`, and each manifest that descends from it without leaving its branch.
-    pub fn list_branch_descendants(&self, id: Id) -> BTreeSet<Id> {
+    pub(crate) fn list_branch_descendants(&self, id: Id) -> BTreeSet<Id> {
         let branch = &self.get_manifest(id).header().branch;
         let mut descendants = BTreeSet::from([id]);
         for candidate in self.list_manifests() {
@@ -202,7 +202,7 @@ impl Model {
     }
 
     /// Returns the members of `visible` that have no child in it on their own branch.
-    pub fn compute_heads(&self, visible: &BTreeSet<Id>) -> BTreeSet<Id> {
+    pub(crate) fn compute_heads(&self, visible: &BTreeSet<Id>) -> BTreeSet<Id> {
         let mut heads = visible.clone();
         for header in visible.iter().map(|&id| self.get_manifest(id).header()) {
             for parent in &header.parents {

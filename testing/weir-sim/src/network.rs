@@ -12,13 +12,13 @@ use crate::scheduler::{Event, Scheduler};
 
 /// One direction of a connection, which also names the socket that sends in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Direction {
+pub(crate) struct Direction {
     pub connection_number: u64,
     pub is_from_client: bool,
 }
 
 impl Direction {
-    pub fn reverse(self) -> Self {
+    pub(crate) fn reverse(self) -> Self {
         Self {
             is_from_client: !self.is_from_client,
             ..self
@@ -27,7 +27,7 @@ impl Direction {
 }
 
 #[derive(Debug)]
-pub enum Packet {
+pub(crate) enum Packet {
     Connect,
     Accept,
     Frame(Bytes),
@@ -48,7 +48,7 @@ struct Socket {
 }
 
 /// A packet that has reached the machine `receiver`.
-pub struct Delivery {
+pub(crate) struct Delivery {
     pub sender: NodeIndex,
     pub receiver: NodeIndex,
     /// The receiver's name for the connection, if it has it open.
@@ -59,7 +59,7 @@ pub struct Delivery {
 }
 
 #[derive(Default)]
-pub struct Network {
+pub(crate) struct Network {
     sockets: Vec<Socket>,
     open_sockets: BTreeMap<(NodeIndex, ConnectionId), Direction>,
     /// For each (sender, receiver), the time until which it delivers nothing.
@@ -72,14 +72,14 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(max_latency: Duration) -> Self {
+    pub(crate) fn new(max_latency: Duration) -> Self {
         Self {
             max_latency,
             ..Self::default()
         }
     }
 
-    pub fn connect(
+    pub(crate) fn connect(
         &mut self,
         scheduler: &mut Scheduler,
         client: NodeIndex,
@@ -106,7 +106,11 @@ impl Network {
     }
 
     /// Opens the server's socket of the connection whose [`Packet::Connect`] came in `direction`.
-    pub fn accept(&mut self, scheduler: &mut Scheduler, direction: Direction) -> ConnectionId {
+    pub(crate) fn accept(
+        &mut self,
+        scheduler: &mut Scheduler,
+        direction: Direction,
+    ) -> ConnectionId {
         let id = ConnectionId::Inbound(direction.connection_number);
         self.open_socket(direction.reverse(), id);
         self.send_packet(scheduler, direction.reverse(), Packet::Accept);
@@ -114,7 +118,7 @@ impl Network {
     }
 
     /// Sends `bytes`, which may end within a frame.
-    pub fn send(
+    pub(crate) fn send(
         &mut self,
         scheduler: &mut Scheduler,
         node: NodeIndex,
@@ -142,7 +146,12 @@ impl Network {
         self.get_socket(direction).partial_frame = bytes.to_vec();
     }
 
-    pub fn send_packet(&mut self, scheduler: &mut Scheduler, direction: Direction, packet: Packet) {
+    pub(crate) fn send_packet(
+        &mut self,
+        scheduler: &mut Scheduler,
+        direction: Direction,
+        packet: Packet,
+    ) {
         let &mut Socket {
             sender, receiver, ..
         } = self.get_socket(direction);
@@ -161,7 +170,7 @@ impl Network {
     }
 
     /// Closes a socket. What it has sent still arrives.
-    pub fn close(&mut self, scheduler: &mut Scheduler, node: NodeIndex, id: ConnectionId) {
+    pub(crate) fn close(&mut self, scheduler: &mut Scheduler, node: NodeIndex, id: ConnectionId) {
         if let Some(direction) = self.remove_socket(node, id) {
             self.send_packet(scheduler, direction, Packet::Close);
         }
@@ -169,7 +178,7 @@ impl Network {
 
     /// Closes a socket and loses a random suffix of what it has sent. If `is_silent`, the other
     /// side learns of it only when it next sends.
-    pub fn abort(
+    pub(crate) fn abort(
         &mut self,
         scheduler: &mut Scheduler,
         node: NodeIndex,
@@ -187,13 +196,13 @@ impl Network {
     }
 
     /// Closes a socket without sending anything.
-    pub fn remove_socket(&mut self, node: NodeIndex, id: ConnectionId) -> Option<Direction> {
+    pub(crate) fn remove_socket(&mut self, node: NodeIndex, id: ConnectionId) -> Option<Direction> {
         let direction = self.open_sockets.remove(&(node, id))?;
         self.get_socket(direction).id = None;
         Some(direction)
     }
 
-    pub fn list_connections(&self, node: NodeIndex) -> Vec<ConnectionId> {
+    pub(crate) fn list_connections(&self, node: NodeIndex) -> Vec<ConnectionId> {
         self.open_sockets
             .keys()
             .filter(|key| key.0 == node)
@@ -203,7 +212,7 @@ impl Network {
 
     /// Returns the packet that is due in `direction`, unless its link is blocked or its receiver
     /// is unresponsive. The packet then waits for [`Network::retry_stalled`].
-    pub fn receive(
+    pub(crate) fn receive(
         &mut self,
         scheduler: &mut Scheduler,
         direction: Direction,
@@ -244,23 +253,23 @@ impl Network {
     }
 
     /// Retransmits on every stalled direction.
-    pub fn retry_stalled(&mut self, scheduler: &mut Scheduler) {
+    pub(crate) fn retry_stalled(&mut self, scheduler: &mut Scheduler) {
         for direction in self.stalled.drain(..) {
             let delay = scheduler.draw_delay(Duration::from_millis(200));
             scheduler.schedule(delay, Event::Packet(direction));
         }
     }
 
-    pub fn block_link(&mut self, sender: NodeIndex, receiver: NodeIndex, end_time: Time) {
+    pub(crate) fn block_link(&mut self, sender: NodeIndex, receiver: NodeIndex, end_time: Time) {
         let entry = self.blocked_links.entry((sender, receiver)).or_default();
         *entry = end_time.max(*entry);
     }
 
-    pub fn slow_down(&mut self, node: NodeIndex, extra_latency: Duration, end_time: Time) {
+    pub(crate) fn slow_down(&mut self, node: NodeIndex, extra_latency: Duration, end_time: Time) {
         self.slow_nodes.insert(node, (extra_latency, end_time));
     }
 
-    pub fn end_faults(&mut self, scheduler: &mut Scheduler) {
+    pub(crate) fn end_faults(&mut self, scheduler: &mut Scheduler) {
         self.blocked_links.clear();
         self.slow_nodes.clear();
         self.retry_stalled(scheduler);

@@ -17,15 +17,15 @@ use crate::scheduler::ProcessEvent;
 use crate::{Check, Violation};
 
 /// Hubs come first, then leaves, then hubs that were added later.
-pub type NodeIndex = usize;
+pub(crate) type NodeIndex = usize;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Role {
+pub(crate) enum Role {
     Hub,
     Leaf(LeafKind),
 }
 
-pub struct Process {
+pub(crate) struct Process {
     pub machine: Box<dyn StateMachine>,
     pub start_time: Time,
     pub inbox: VecDeque<Input>,
@@ -38,11 +38,11 @@ pub struct Process {
 }
 
 /// For each file name and offset, the index of the frame there and the byte before its first flip.
-pub type FrameFlips = BTreeMap<(String, usize), (usize, u8)>;
+pub(crate) type FrameFlips = BTreeMap<(String, usize), (usize, u8)>;
 
 /// The disk faults that are active on a node, or whose effects may still be visible.
 #[derive(Default)]
-pub struct DiskFaults {
+pub(crate) struct DiskFaults {
     /// The time until which operations fail at random.
     pub error_end_time: Time,
     pub slow_end_time: Time,
@@ -63,32 +63,32 @@ pub struct DiskFaults {
 
 impl DiskFaults {
     /// Whether a failed read has an injected cause.
-    pub fn may_fail_reads(&self) -> bool {
+    pub(crate) fn may_fail_reads(&self) -> bool {
         self.has_returned_error || self.has_flipped_bit
     }
 }
 
 /// How far the log of a store has come.
 #[derive(Clone)]
-pub struct DurablePosition {
+pub(crate) struct DurablePosition {
     vector: VersionVector,
     log_position: LogPosition,
 }
 
 impl DurablePosition {
-    pub fn of_store(store: &Store) -> Self {
+    pub(crate) fn of_store(store: &Store) -> Self {
         Self {
             vector: store.get_vector(),
             log_position: store.get_status().durable_position,
         }
     }
 
-    pub fn is_behind(&self, other: &Self) -> bool {
+    pub(crate) fn is_behind(&self, other: &Self) -> bool {
         self.log_position < other.log_position || !self.vector.includes(&other.vector)
     }
 }
 
-pub struct Node {
+pub(crate) struct Node {
     pub index: NodeIndex,
     pub name: String,
     pub role: Role,
@@ -114,7 +114,7 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn new(
+    pub(crate) fn new(
         index: NodeIndex,
         name: String,
         role: Role,
@@ -141,16 +141,16 @@ impl Node {
         }
     }
 
-    pub fn is_hub(&self) -> bool {
+    pub(crate) fn is_hub(&self) -> bool {
         self.role == Role::Hub
     }
 
-    pub fn is_scoped(&self) -> bool {
+    pub(crate) fn is_scoped(&self) -> bool {
         matches!(self.role, Role::Leaf(LeafKind::Scoped(_)))
     }
 
     /// Whether the machine takes packets. One without a process does, and refuses them.
-    pub fn is_responsive(&self) -> bool {
+    pub(crate) fn is_responsive(&self) -> bool {
         self.has_power
             && self
                 .process
@@ -159,26 +159,26 @@ impl Node {
     }
 
     /// Returns the store of the running process.
-    pub fn get_store(&self) -> Option<Store> {
+    pub(crate) fn get_store(&self) -> Option<Store> {
         self.process
             .as_ref()
             .map(|process| process.machine.store().clone())
     }
 
-    pub fn get_state(&self) -> Option<NodeState> {
+    pub(crate) fn get_state(&self) -> Option<NodeState> {
         self.process
             .as_ref()
             .map(|process| process.machine.shared().get_state())
     }
 
     /// Returns the store, if the node would answer a query from it.
-    pub fn get_answering_store(&self) -> Option<Store> {
+    pub(crate) fn get_answering_store(&self) -> Option<Store> {
         self.get_store()
             .filter(|_| self.get_state() != Some(NodeState::Recovering))
     }
 
     /// Whether a start without the index would report a lost frame, because the node has not replaced it yet.
-    pub fn has_unreplaced_frame(&self) -> bool {
+    pub(crate) fn has_unreplaced_frame(&self) -> bool {
         self.disk_faults.has_lost_frame && {
             let disk = self.disk.snapshot(0);
             let _ = disk.remove("checkpoint");
@@ -188,7 +188,7 @@ impl Node {
     }
 
     /// Whether a start would report lost entries, or find the log behind the recorded position.
-    pub fn is_loss_evident(&self) -> bool {
+    pub(crate) fn is_loss_evident(&self) -> bool {
         self.recover_synced_state().is_ok_and(|(writer, report)| {
             let position = DurablePosition::of_store(writer.store());
             report.lost_entry_count > 0
@@ -200,12 +200,12 @@ impl Node {
     }
 
     /// Returns the store that the node would recover if it lost every unsynced write now.
-    pub fn recover_synced_store(&self) -> CheckResult<Store> {
+    pub(crate) fn recover_synced_store(&self) -> CheckResult<Store> {
         Ok(self.recover_synced_state()?.0.store().clone())
     }
 
     /// Like [`Node::recover_synced_store`], with the writer and the report of that recovery.
-    pub fn recover_synced_state(&self) -> CheckResult<(StoreWriter, RecoveryReport)> {
+    pub(crate) fn recover_synced_state(&self) -> CheckResult<(StoreWriter, RecoveryReport)> {
         match StoreWriter::open(
             Arc::new(self.disk.snapshot(0)),
             StoreOptions::for_simulation(),
@@ -220,6 +220,6 @@ impl Node {
 }
 
 /// Whether `store` holds a durable copy of `reference` that it does not know to be damaged.
-pub fn has_durable_copy(store: &Store, reference: Reference) -> bool {
+pub(crate) fn has_durable_copy(store: &Store, reference: Reference) -> bool {
     store.get_presence(reference) == Ok(Presence::Durable)
 }

@@ -17,7 +17,7 @@ use crate::scenario::choose;
 use crate::scheduler::Event;
 use crate::workload::Clients;
 
-pub static ADMIN_KEY: LazyLock<AdminKey> = LazyLock::new(|| AdminKey::from_seed(&[7; 32]));
+pub(crate) static ADMIN_KEY: LazyLock<AdminKey> = LazyLock::new(|| AdminKey::from_seed(&[7; 32]));
 
 /// A change that has been requested and has not finished.
 #[derive(Clone, Copy, Debug)]
@@ -28,7 +28,7 @@ enum MembershipChange {
     Remove(NodeIndex),
 }
 
-pub fn make_hub_address(node_index: NodeIndex) -> HubAddress {
+pub(crate) fn make_hub_address(node_index: NodeIndex) -> HubAddress {
     HubAddress {
         name: format!("hub-{node_index}"),
         address: node_index.to_string(),
@@ -36,7 +36,7 @@ pub fn make_hub_address(node_index: NodeIndex) -> HubAddress {
 }
 
 #[derive(Default)]
-pub struct Operator {
+pub(crate) struct Operator {
     membership_change: Option<MembershipChange>,
     /// The `min_epoch` of the last rebuild.
     min_epoch: u64,
@@ -44,13 +44,13 @@ pub struct Operator {
 
 impl Operator {
     /// Whether no change is in progress.
-    pub fn is_idle(&self) -> bool {
+    pub(crate) fn is_idle(&self) -> bool {
         self.membership_change.is_none()
     }
 
     /// Requests a change, unless one is in progress. At least one of the first hubs stays, because
     /// a leaf that has never connected knows no other.
-    pub fn begin_membership_change(&mut self, cluster: &mut Cluster, clients: &mut Clients) {
+    pub(crate) fn begin_membership_change(&mut self, cluster: &mut Cluster, clients: &mut Clients) {
         // Removing a hub while another lacks data would give up a second copy.
         detect_repairs(cluster);
         if self.membership_change.is_some()
@@ -118,7 +118,7 @@ impl Operator {
     }
 
     /// Rebuilds the consensus group if a hub says that it needs that. One lost disk explains it only among two voters.
-    pub fn rebuild_lost_group(
+    pub(crate) fn rebuild_lost_group(
         &mut self,
         cluster: &mut Cluster,
         clients: &mut Clients,
@@ -154,7 +154,7 @@ impl Operator {
     }
 
     /// Finishes the change in progress if it is complete, and returns whether that removed a hub.
-    pub fn advance_membership_change(
+    pub(crate) fn advance_membership_change(
         &mut self,
         cluster: &mut Cluster,
         clients: &mut Clients,

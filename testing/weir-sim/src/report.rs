@@ -35,7 +35,9 @@ pub enum Check {
 /// The first violation of a run.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Violation {
+    /// The violated property.
     pub check: Check,
+    /// What was found, with the nodes and ids to search for in a trace.
     pub message: String,
 }
 
@@ -78,6 +80,7 @@ impl Statistics {
 /// What one run did and found.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {
+    /// The violation that ended the run, if any.
     pub violation: Option<Violation>,
     /// A hash of every frame and its time. It is equal for two runs of one scenario.
     pub trace_hash: u64,
@@ -87,5 +90,6 @@ pub struct Report {
     pub convergence_time: Time,
     /// The writes and fsyncs of each node's disk.
     pub mutation_counts: Vec<u64>,
+    /// The counts of the run.
     pub statistics: Statistics,
 }

@@ -24,6 +24,7 @@ pub(crate) enum LeafKind {
 /// A crash of one node in the middle of one write or fsync.
 #[derive(Clone, Copy, Debug)]
 pub struct CrashPoint {
+    /// The node that crashes.
     pub node_index: usize,
     /// The writes and fsyncs that succeed first.
     pub mutation_count: u64,
@@ -35,6 +36,7 @@ pub struct CrashPoint {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum ScenarioProfile {
     #[default]
+    /// Any scenario with random faults
     All,
     /// Several scoped leaves, and many faults
     Scoped,
@@ -63,7 +65,9 @@ pub enum ScenarioProfile {
 /// Everything that determines a run.
 #[derive(Clone, Debug)]
 pub struct Scenario {
+    /// The seed of the run's only random generator.
     pub seed: u64,
+    /// A crash in addition to the random faults.
     pub crash_point: Option<CrashPoint>,
     pub(crate) hub_count: usize,
     pub(crate) leaves: Vec<LeafKind>,

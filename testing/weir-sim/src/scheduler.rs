@@ -13,7 +13,7 @@ use crate::node::NodeIndex;
 use crate::workload::WorkloadEvent;
 
 #[derive(Debug)]
-pub enum Event {
+pub(crate) enum Event {
     /// An event of one process, which is dropped if that process has ended.
     Process {
         node_index: NodeIndex,
@@ -32,13 +32,13 @@ pub enum Event {
 }
 
 #[derive(Debug)]
-pub enum ProcessEvent {
+pub(crate) enum ProcessEvent {
     Poll,
     RunJob(Box<Job>),
     Input(Box<Input>),
 }
 
-pub struct Scheduler {
+pub(crate) struct Scheduler {
     pub now: Time,
     pub random: ChaCha8Rng,
     /// Keyed by time, then by order of insertion.
@@ -47,7 +47,7 @@ pub struct Scheduler {
 }
 
 impl Scheduler {
-    pub fn new(seed: u64) -> Self {
+    pub(crate) fn new(seed: u64) -> Self {
         Self {
             now: Time::ZERO,
             random: ChaCha8Rng::seed_from_u64(seed),
@@ -56,26 +56,26 @@ impl Scheduler {
         }
     }
 
-    pub fn schedule(&mut self, delay: Duration, event: Event) {
+    pub(crate) fn schedule(&mut self, delay: Duration, event: Event) {
         self.inserted_count += 1;
         self.events
             .insert((self.now + delay, self.inserted_count), event);
     }
 
     /// Schedules `event` at a uniformly random time within `max_delay`.
-    pub fn schedule_within(&mut self, max_delay: Duration, event: Event) {
+    pub(crate) fn schedule_within(&mut self, max_delay: Duration, event: Event) {
         let delay = max_delay.mul_f64(self.random.random());
         self.schedule(delay, event);
     }
 
     /// Returns a delay of up to `max_delay` that is usually much shorter.
-    pub fn draw_delay(&mut self, max_delay: Duration) -> Duration {
+    pub(crate) fn draw_delay(&mut self, max_delay: Duration) -> Duration {
         let fraction: f64 = self.random.random();
         Duration::from_micros(10) + max_delay.mul_f64(fraction * fraction * fraction)
     }
 
     /// Advances to the next event and returns it, or advances to `deadline` if that comes first.
-    pub fn pop_until(&mut self, deadline: Time) -> Option<Event> {
+    pub(crate) fn pop_until(&mut self, deadline: Time) -> Option<Event> {
         let entry = self
             .events
             .first_entry()

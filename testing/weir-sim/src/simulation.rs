@@ -22,7 +22,7 @@ const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Far more events than any run needs. Past it, some nodes are in a loop.
 const MAX_EVENT_COUNT: u64 = 20_000_000;
 
-pub struct Simulation {
+pub(crate) struct Simulation {
     pub cluster: Cluster,
     pub checkers: Checkers,
     pub workload: Workload,
@@ -169,7 +169,7 @@ impl Simulation {
         self.checkers.check_leader_manifests(&mut self.cluster)
     }
 
-    pub fn run_until(&mut self, deadline: Time) -> CheckResult {
+    pub(crate) fn run_until(&mut self, deadline: Time) -> CheckResult {
         self.dispatch_observations()?;
         while let Some(event) = self.cluster.scheduler.pop_until(deadline) {
             self.event_count += 1;

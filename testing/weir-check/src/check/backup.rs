@@ -6,7 +6,7 @@ use super::Report;
 use super::history::History;
 use crate::record::{Event, Id};
 
-pub fn check_backups(history: &History, report: &mut Report) {
+pub(super) fn check_backups(history: &History, report: &mut Report) {
     for backup in &history.records {
         let Event::Backup { hubs, manifests } = &backup.event else {
             continue;

@@ -8,7 +8,7 @@ use super::mainline::Mainline;
 use crate::record::{Event, Id, Manifest};
 use crate::tree::{STORM_PREFIX, Tree, parse_storm_message};
 
-pub fn check_content(history: &History, mainline: &Mainline, report: &mut Report) {
+pub(super) fn check_content(history: &History, mainline: &Mainline, report: &mut Report) {
     let expected_trees = compute_expected_trees(history, mainline, report);
     let mut compared = HashSet::new();
     for record in &history.records {

@@ -23,7 +23,7 @@ struct FinalState {
     heads: HashSet<Id>,
 }
 
-pub fn check_convergence(history: &History, mainline: &Mainline, report: &mut Report) {
+pub(super) fn check_convergence(history: &History, mainline: &Mainline, report: &mut Report) {
     let mut state = compute_final_state(history);
     // A tip is listed even if it is no head.
     state.heads.extend(mainline.ids.last());

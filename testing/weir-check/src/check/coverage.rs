@@ -7,7 +7,7 @@ use super::history::History;
 use crate::record::Event;
 
 /// Runs after the other checks, whose counts it reads.
-pub fn check_coverage(history: &History, report: &mut Report) {
+pub(super) fn check_coverage(history: &History, report: &mut Report) {
     let mut gaps = Vec::new();
     for (name, node) in &history.nodes {
         if node.listing_starts.is_empty() && !node.is_removed {

@@ -7,7 +7,7 @@ use super::Report;
 use super::history::History;
 use crate::record::{Event, Id, Missing, Time};
 
-pub fn check_deferral(history: &History, report: &mut Report) {
+pub(super) fn check_deferral(history: &History, report: &mut Report) {
     report.add_count("incomplete_manifests", history.withheld.len());
     // One client sends and queries a chain, so its records are in program order.
     let mut holders: HashMap<Id, (Time, &Vec<String>)> = HashMap::new();

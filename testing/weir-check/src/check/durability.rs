@@ -12,7 +12,7 @@ struct Disk {
     incomplete: HashSet<Id>,
 }
 
-pub fn check_durability(history: &History, report: &mut Report) {
+pub(super) fn check_durability(history: &History, report: &mut Report) {
     let disks = collect_disks(history);
     report.add_count("inspected_disks", disks.values().map(Vec::len).sum());
     for record in &history.records {

@@ -44,7 +44,7 @@ fn check_failures_end(history: &History, report: &mut Report) {
     }
 }
 
-pub fn check_failures(history: &History, report: &mut Report) {
+pub(super) fn check_failures(history: &History, report: &mut Report) {
     check_failures_end(history, report);
     // The time of each node's damage, until `weir verify` passes.
     let mut unrepaired = BTreeMap::new();

@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use crate::record::{Event, Fault, Id, Manifest, Missing, Record, Role, Time};
 
 /// Separates a leaf's name from the number of times that it has lost its disk.
-pub const LOSS_SEPARATOR: char = '#';
+pub(super) const LOSS_SEPARATOR: char = '#';
 
 /// What is known of one node.
 #[derive(Default)]
-pub struct NodeHistory {
+pub(super) struct NodeHistory {
     pub role: Option<Role>,
     /// Whether it is a removed hub, or a leaf whose disk was lost.
     pub is_removed: bool,
@@ -23,7 +23,7 @@ pub struct NodeHistory {
     pub widened: BTreeMap<String, bool>,
 }
 
-pub struct History {
+pub(super) struct History {
     /// In order of their ends.
     pub records: Vec<Record>,
     pub nodes: BTreeMap<String, NodeHistory>,
@@ -109,7 +109,7 @@ fn split_leaf_histories(records: Vec<Record>) -> Vec<Record> {
 }
 
 impl History {
-    pub fn new(mut records: Vec<Record>, clock_error: Time) -> Self {
+    pub(super) fn new(mut records: Vec<Record>, clock_error: Time) -> Self {
         records.sort_by_key(|record| record.end);
         let records = split_leaf_histories(records);
         let mut nodes: BTreeMap<String, NodeHistory> = BTreeMap::new();
@@ -214,7 +214,7 @@ impl History {
     }
 
     /// Returns the time of the last write or fault.
-    pub fn get_last_fault_time(&self) -> Time {
+    pub(super) fn get_last_fault_time(&self) -> Time {
         let is_disturbance = |record: &&Record| {
             matches!(
                 record.event,
@@ -228,13 +228,13 @@ impl History {
     }
 
     /// Returns whether `earlier` certainly precedes `later`, although different clocks may have given them.
-    pub fn is_before(&self, earlier: Time, later: Time) -> bool {
+    pub(super) fn is_before(&self, earlier: Time, later: Time) -> bool {
         earlier + self.clock_error < later
     }
 
     /// Returns whether `node` may have had the only copy of `id` on a disk that it lost before `time`. This is
     /// the documented limit of P3: a node gets back only what another holds.
-    pub fn is_lost_with_disk(&self, node: &str, id: Id, time: Time) -> bool {
+    pub(super) fn is_lost_with_disk(&self, node: &str, id: Id, time: Time) -> bool {
         let Some(node_history) = self.nodes.get(node) else {
             return false;
         };
@@ -255,7 +255,7 @@ impl History {
     }
 
     /// Returns the references of `id` that no client had begun to send by `time`.
-    pub fn get_unsent(&self, id: Id, time: Time) -> BTreeSet<Missing> {
+    pub(super) fn get_unsent(&self, id: Id, time: Time) -> BTreeSet<Missing> {
         let is_unsent = |missing: &&Missing| {
             self.supply_starts
                 .get(&missing.id)

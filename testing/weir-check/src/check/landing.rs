@@ -32,7 +32,7 @@ impl Progress {
     }
 }
 
-pub fn check_landings(history: &History, mainline: &Mainline, report: &mut Report) {
+pub(super) fn check_landings(history: &History, mainline: &Mainline, report: &mut Report) {
     let confirmations = check_tips(history, mainline, report);
     for record in &history.records {
         check_outcome(history, mainline, &confirmations, record, report);

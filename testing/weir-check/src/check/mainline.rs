@@ -7,7 +7,7 @@ use super::history::History;
 use crate::landing_files::{LandingFiles, MAIN_BRANCH};
 use crate::record::{Event, Id, Manifest};
 
-pub struct Mainline {
+pub(super) struct Mainline {
     /// The first parents of the newest tip that any node gave, from the root to that tip.
     pub ids: Vec<Id>,
     indexes: HashMap<Id, usize>,
@@ -46,7 +46,7 @@ fn sort_manifests(history: &History) -> Vec<&Manifest> {
 }
 
 impl Mainline {
-    pub fn new(history: &History, report: &mut Report) -> Self {
+    pub(super) fn new(history: &History, report: &mut Report) -> Self {
         let manifests = sort_manifests(history);
         let mut depths: HashMap<Id, usize> = HashMap::new();
         for manifest in &manifests {
@@ -140,17 +140,17 @@ impl Mainline {
     }
 
     /// Returns the position of `id` in the chain.
-    pub fn get_index(&self, id: Id) -> Option<usize> {
+    pub(super) fn get_index(&self, id: Id) -> Option<usize> {
         self.indexes.get(&id).copied()
     }
 
     /// Returns the first member of the chain that contains `id`.
-    pub fn find_landing(&self, id: Id) -> Option<Id> {
+    pub(super) fn find_landing(&self, id: Id) -> Option<Id> {
         Some(self.ids[*self.landing_indexes.get(&id)?])
     }
 
     /// Returns the members of the chain that `source` lacks, and that lack `source`.
-    pub fn list_tips_since_base(&self, source: Id) -> &[Id] {
+    pub(super) fn list_tips_since_base(&self, source: Id) -> &[Id] {
         let end = self
             .landing_indexes
             .get(&source)
@@ -163,7 +163,7 @@ impl Mainline {
     }
 
     /// Merges an unlanded `source` into `tip`. A task merges only tips, so its base is its newest ancestor in the chain.
-    pub fn merge_source(
+    pub(super) fn merge_source(
         &self,
         tip: Id,
         source: Id,
@@ -180,7 +180,11 @@ impl Mainline {
     }
 
     /// Undoes on `head` what `id` changed since its first parent.
-    pub fn revert(&self, id: Id, head: Id) -> Option<Result<LandingFiles, BTreeSet<String>>> {
+    pub(super) fn revert(
+        &self,
+        id: Id,
+        head: Id,
+    ) -> Option<Result<LandingFiles, BTreeSet<String>>> {
         let parent = self.ids[self.get_index(id)?.checked_sub(1)?];
         Some(
             self.files

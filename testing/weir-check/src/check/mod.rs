@@ -33,7 +33,9 @@ const MAX_EXAMPLE_COUNT: usize = 6;
 /// The violations of one check.
 #[derive(Debug, Default, Serialize)]
 pub struct Violations {
+    /// How many there are.
     pub count: usize,
+    /// Descriptions of the first few.
     pub examples: Vec<String>,
 }
 

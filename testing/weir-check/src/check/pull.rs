@@ -12,7 +12,7 @@ fn matches_glob(glob: &str, branch: &str) -> bool {
         .map_or(glob == branch, |prefix| branch.starts_with(prefix))
 }
 
-pub fn check_pulls(history: &History, report: &mut Report) {
+pub(super) fn check_pulls(history: &History, report: &mut Report) {
     // Each hub's manifests in the order in which it showed them, and how many of those a leaf's pulls have covered.
     let mut timelines: HashMap<&String, Vec<(Time, Id)>> = HashMap::new();
     let mut checked_counts: HashMap<_, usize> = HashMap::new();

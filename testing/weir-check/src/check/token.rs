@@ -17,7 +17,7 @@ struct Token<'a> {
     revocation: Option<(Time, HashSet<&'a String>)>,
 }
 
-pub fn check_tokens(history: &History, report: &mut Report) {
+pub(super) fn check_tokens(history: &History, report: &mut Report) {
     let mut tokens: HashMap<&String, Token> = HashMap::new();
     let mut removed_hubs = HashSet::new();
     // For each hub and revoked token, whether the last request was served.

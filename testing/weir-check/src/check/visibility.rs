@@ -22,7 +22,7 @@ impl Replay {
     }
 }
 
-pub fn check_visibility(history: &History, report: &mut Report) {
+pub(super) fn check_visibility(history: &History, report: &mut Report) {
     let mut replays = HashMap::new();
     for record in &history.records {
         match &record.event {

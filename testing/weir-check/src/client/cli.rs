@@ -18,7 +18,7 @@ const HANG_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The command line in one directory.
 #[derive(Clone)]
-pub struct Cli {
+pub(crate) struct Cli {
     pub binary: PathBuf,
     pub directory: PathBuf,
     /// The node that the commands act on.
@@ -26,7 +26,7 @@ pub struct Cli {
 }
 
 impl Cli {
-    pub fn new(binary: &Path, directory: &Path, node: &str) -> Self {
+    pub(crate) fn new(binary: &Path, directory: &Path, node: &str) -> Self {
         Self {
             binary: binary.to_owned(),
             directory: directory.to_owned(),
@@ -35,7 +35,7 @@ impl Cli {
     }
 
     /// Builds a command without running it.
-    pub fn build_command(&self, arguments: &[&str]) -> Command {
+    pub(crate) fn build_command(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new(&self.binary);
         command
             .current_dir(&self.directory)
@@ -46,7 +46,7 @@ impl Cli {
     }
 
     /// Runs a command with `--json`, and requires one document that agrees with the exit status.
-    pub fn run_command(&self, timeout_seconds: u64, arguments: &[&str]) -> Response {
+    pub(crate) fn run_command(&self, timeout_seconds: u64, arguments: &[&str]) -> Response {
         let mut command =
             self.build_command(&["--json", "--timeout", &timeout_seconds.to_string()]);
         command
@@ -90,7 +90,7 @@ impl Cli {
     }
 
     /// Runs a command as [`Self::run_command`] does, and records its failure.
-    pub fn run_recorded_command(
+    pub(crate) fn run_recorded_command(
         &self,
         recorder: &Recorder,
         timeout_seconds: u64,
@@ -102,7 +102,7 @@ impl Cli {
     }
 
     /// Runs `weir verify` with `options`, records the outcome, and returns whether it passed.
-    pub fn verify_store(&self, recorder: &Recorder, options: &[&str]) -> bool {
+    pub(crate) fn verify_store(&self, recorder: &Recorder, options: &[&str]) -> bool {
         let start = recorder.get_time();
         let response = self.run_recorded_command(recorder, 60, &[&["verify"], options].concat());
         if response.is_ok() {
@@ -117,7 +117,7 @@ impl Cli {
     }
 
     /// Repeats a command while its failure is retryable, for at most P5's limit.
-    pub fn run_with_retries(&self, arguments: &[&str]) -> anyhow::Result<Value> {
+    pub(crate) fn run_with_retries(&self, arguments: &[&str]) -> anyhow::Result<Value> {
         let deadline = Instant::now() + Duration::from_millis(CONVERGENCE_LIMIT);
         loop {
             match self.run_command(CONVERGENCE_LIMIT / 1000, arguments) {

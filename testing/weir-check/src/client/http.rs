@@ -30,7 +30,7 @@ struct HubAddress {
 
 /// A client of one hub.
 #[derive(Clone)]
-pub struct Hub {
+pub(crate) struct Hub {
     pub name: String,
     agent: ureq::Agent,
     url: String,
@@ -38,7 +38,7 @@ pub struct Hub {
 }
 
 /// Creates a client for each hub in a `client.toml`.
-pub fn load_hubs(path: &Path) -> Result<Vec<Hub>> {
+pub(crate) fn load_hubs(path: &Path) -> Result<Vec<Hub>> {
     let text =
         std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
     let config: ClientConfig = toml::from_str(&text)?;
@@ -83,7 +83,7 @@ fn read_body(response: Result<ureq::http::Response<ureq::Body>, ureq::Error>) ->
 
 impl Hub {
     /// Returns a client of the same hub that presents `token`.
-    pub fn clone_with_token(&self, token: &str) -> Self {
+    pub(crate) fn clone_with_token(&self, token: &str) -> Self {
         Self {
             authorization: format!("Bearer {token}"),
             ..self.clone()
@@ -91,13 +91,13 @@ impl Hub {
     }
 
     /// Sends a GET request and returns the body.
-    pub fn get_bytes(&self, path: &str) -> Response<Vec<u8>> {
+    pub(crate) fn get_bytes(&self, path: &str) -> Response<Vec<u8>> {
         let request = self.agent.get(format!("{}{path}", self.url));
         read_body(request.header("Authorization", &self.authorization).call())
     }
 
     /// Sends a GET request and returns a reader of the body, which fails after `timeout`.
-    pub fn open_stream(&self, path: &str, timeout: Duration) -> Response<Box<dyn Read>> {
+    pub(crate) fn open_stream(&self, path: &str, timeout: Duration) -> Response<Box<dyn Read>> {
         let request = self
             .agent
             .get(format!("{}{path}", self.url))
@@ -116,12 +116,12 @@ impl Hub {
     }
 
     /// Sends a GET request and parses the body.
-    pub fn get_json(&self, path: &str) -> Response {
+    pub(crate) fn get_json(&self, path: &str) -> Response {
         parse_json(&self.get_bytes(path)?)
     }
 
     /// Sends a POST request with a JSON body.
-    pub fn post_json(&self, path: &str, body: &Value) -> Response {
+    pub(crate) fn post_json(&self, path: &str, body: &Value) -> Response {
         let request = self
             .agent
             .post(format!("{}{path}", self.url))

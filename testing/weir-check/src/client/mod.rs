@@ -3,15 +3,15 @@
 mod cli;
 mod http;
 
-pub use cli::Cli;
-pub use http::{Hub, load_hubs};
+pub(crate) use cli::Cli;
+pub(crate) use http::{Hub, load_hubs};
 use serde_json::Value;
 
 use crate::record::{Event, Recorder, Time};
 
 /// An error document of either interface, or a failure to get one.
 #[derive(Debug)]
-pub struct Failure {
+pub(crate) struct Failure {
     pub code: String,
     pub message: String,
     pub is_retryable: bool,
@@ -20,7 +20,7 @@ pub struct Failure {
 }
 
 /// The outcome of a request.
-pub type Response<T = Value> = Result<T, Failure>;
+pub(crate) type Response<T = Value> = Result<T, Failure>;
 
 impl Failure {
     fn new(code: &str, message: impl ToString, is_retryable: bool) -> Self {
@@ -33,7 +33,7 @@ impl Failure {
     }
 
     /// Reports a response that does not have the documented form.
-    pub fn from_malformed(error: impl ToString) -> Self {
+    pub(crate) fn from_malformed(error: impl ToString) -> Self {
         Self::new("malformed_response", error, false)
     }
 
@@ -56,12 +56,12 @@ impl Failure {
     }
 
     /// Returns whether the node said that it does not show the requested manifest.
-    pub fn is_not_shown(&self) -> bool {
+    pub(crate) fn is_not_shown(&self) -> bool {
         matches!(self.code.as_str(), "not_visible" | "unknown_id")
     }
 
     /// Records this failure.
-    pub fn record_as(&self, recorder: &Recorder, start: Time, node: &str, request: &str) {
+    pub(crate) fn record_as(&self, recorder: &Recorder, start: Time, node: &str, request: &str) {
         let (node, request) = (node.to_owned(), request.to_owned());
         let (code, message, is_retryable) =
             (self.code.clone(), self.message.clone(), self.is_retryable);
@@ -79,14 +79,17 @@ impl Failure {
 }
 
 /// Extracts a typed field of a response.
-pub fn get_field<T: serde::de::DeserializeOwned>(document: &Value, field: &str) -> Response<T> {
+pub(crate) fn get_field<T: serde::de::DeserializeOwned>(
+    document: &Value,
+    field: &str,
+) -> Response<T> {
     T::deserialize(&document[field])
         .map_err(|error| Failure::from_malformed(format!("field {field}: {error}")))
 }
 
 /// A list that hubs and leaves both serve.
 #[derive(Clone, Copy)]
-pub enum List {
+pub(crate) enum List {
     Timeline,
     Heads,
     Deferred,
@@ -94,7 +97,7 @@ pub enum List {
 
 impl List {
     /// Returns the name of the response's field that has the elements.
-    pub fn get_field_name(self) -> &'static str {
+    pub(crate) fn get_field_name(self) -> &'static str {
         match self {
             Self::Timeline => "manifests",
             Self::Heads => "leaves",
@@ -104,7 +107,7 @@ impl List {
 }
 
 /// A hub or a leaf.
-pub trait Node: Sync {
+pub(crate) trait Node: Sync {
     /// Returns the name under which the history knows the node.
     fn get_name(&self) -> &str;
 

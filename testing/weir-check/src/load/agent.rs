@@ -24,7 +24,7 @@ const CONFLICT_INTERVAL: u32 = 24;
 
 /// An agent's position in the fleet, and its load.
 #[derive(Clone, Copy)]
-pub struct Schedule {
+pub(crate) struct Schedule {
     pub agent_index: u64,
     pub agent_count: u64,
     pub commit_interval: Time,
@@ -32,7 +32,7 @@ pub struct Schedule {
     pub large_file_interval: u32,
 }
 
-pub struct Agent<'a> {
+pub(crate) struct Agent<'a> {
     pub(super) session: &'a Session,
     pub(super) cli: Cli,
     writer: Writer<'a>,
@@ -45,7 +45,7 @@ pub struct Agent<'a> {
 }
 
 impl<'a> Agent<'a> {
-    pub fn new(
+    pub(crate) fn new(
         session: &'a Session,
         cli: Cli,
         hubs: &'a [Hub],
@@ -70,7 +70,7 @@ impl<'a> Agent<'a> {
     }
 
     /// Works until the load stops. After a write that found the disk full, it starts again from a clean tree.
-    pub fn run(&mut self) -> Result<()> {
+    pub(crate) fn run(&mut self) -> Result<()> {
         loop {
             match self.run_schedule() {
                 Err(error)

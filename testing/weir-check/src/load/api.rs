@@ -27,7 +27,7 @@ fn build_entry(tree: &Tree, path: &str) -> Value {
 }
 
 /// Writes through randomly chosen hubs. Each method returns `None` if the load stopped first.
-pub struct Writer<'a> {
+pub(crate) struct Writer<'a> {
     session: &'a Session,
     hubs: &'a [Hub],
     random: ChaCha8Rng,
@@ -35,7 +35,7 @@ pub struct Writer<'a> {
 }
 
 impl<'a> Writer<'a> {
-    pub fn new(session: &'a Session, hubs: &'a [Hub], name: &str) -> Self {
+    pub(crate) fn new(session: &'a Session, hubs: &'a [Hub], name: &str) -> Self {
         Self {
             session,
             hubs,
@@ -104,7 +104,7 @@ impl<'a> Writer<'a> {
     }
 
     /// Pushes the root manifest, which is the same for every client.
-    pub fn push_root(&mut self) -> Option<String> {
+    pub(crate) fn push_root(&mut self) -> Option<String> {
         let tree = Tree::build_root();
         let entries = tree.0.keys().map(|path| build_entry(&tree, path)).collect();
         let manifest = build_manifest(None, "root", "root", entries);
@@ -113,7 +113,7 @@ impl<'a> Writer<'a> {
     }
 
     /// Lands the first commit of `main`, which is the same for every client.
-    pub fn land_first_commit(&mut self, root: &str) -> Option<()> {
+    pub(crate) fn land_first_commit(&mut self, root: &str) -> Option<()> {
         let (message, files) = ("first tip".to_owned(), LandingFiles::default());
         let entries = vec![build_entry(&files.build_tree(), SHARED_PATH)];
         let manifest = build_manifest(Some(root), MAIN_BRANCH, &message, entries);
@@ -128,7 +128,7 @@ impl<'a> Writer<'a> {
     }
 
     /// Pushes the manifest from which a storm's agents fork, which is the same for each of them.
-    pub fn push_storm_base(&mut self, root: &str, branch: &str) -> Option<String> {
+    pub(crate) fn push_storm_base(&mut self, root: &str, branch: &str) -> Option<String> {
         let entries = vec![build_entry(&Tree::build_storm(branch, 0), STORM_FILE)];
         Some(
             self.push_manifest(&build_manifest(Some(root), branch, "base", entries))?
@@ -150,7 +150,7 @@ impl<'a> Writer<'a> {
     }
 
     /// Pushes one complete check-in on the root manifest.
-    pub fn push_child(&mut self, root: &str) -> Option<String> {
+    pub(crate) fn push_child(&mut self, root: &str) -> Option<String> {
         let mut tree = Tree::build_root();
         let manifest = self.build_change(root, &mut tree);
         self.record_intent(&manifest, &tree);
@@ -158,7 +158,7 @@ impl<'a> Writer<'a> {
     }
 
     /// Pushes a chain of complete check-ins, one every `interval` milliseconds on average.
-    pub fn run_pushes(&mut self, interval: Time) -> Option<()> {
+    pub(crate) fn run_pushes(&mut self, interval: Time) -> Option<()> {
         let root = self.push_root()?;
         let mut next_start =
             self.session.recorder.get_time() + self.random.random_range(0..=interval);
@@ -175,7 +175,7 @@ impl<'a> Writer<'a> {
     }
 
     /// Repeatedly pushes incomplete chains, and completes most of them one artifact at a time.
-    pub fn run_deferrals(&mut self) -> Option<()> {
+    pub(crate) fn run_deferrals(&mut self) -> Option<()> {
         let root = self.push_root()?;
         for chain_index in 0.. {
             self.run_deferral(&root, chain_index % 8 == 0)?;
@@ -305,7 +305,7 @@ impl<'a> Writer<'a> {
 }
 
 /// Reads the tree of a manifest that `hub` has listed, and returns whether that succeeded.
-pub fn read_archive(session: &Session, hub: &Hub, full_id: &str, id: Id) -> bool {
+pub(crate) fn read_archive(session: &Session, hub: &Hub, full_id: &str, id: Id) -> bool {
     let (recorder, node) = (&session.recorder, hub.name.clone());
     let start = recorder.get_time();
     let tree = hub.get_bytes(&format!("/v1/manifests/{full_id}/archive"));

@@ -15,7 +15,7 @@ const MIN_INTERVAL_MILLISECONDS: Time = 2000;
 const SEARCH_SPACING: Time = 20;
 
 /// Updates the backup in `directory` until the load stops.
-pub fn run_backups(
+pub(crate) fn run_backups(
     session: &Session,
     operator: &Cli,
     client_config: &Path,

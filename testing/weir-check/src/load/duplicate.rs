@@ -21,7 +21,7 @@ const BLOB_COUNT: usize = 64;
 const INTERVAL_STEP_MILLISECONDS: Time = 500;
 
 /// Makes attempts at random hubs until the load stops.
-pub fn run_duplicates(session: &Session, hubs: &[Hub]) {
+pub(crate) fn run_duplicates(session: &Session, hubs: &[Hub]) {
     let mut random = session.create_random("duplicates");
     let mut interval = 0;
     while session.sleep_until(session.recorder.get_time() + interval) {

@@ -18,7 +18,7 @@ const LARGE_FILE_BYTES: usize = 5 << 20;
 
 /// A way to change a file that is harder to detect than an ordinary write.
 #[derive(Clone, Copy, Debug)]
-pub enum WriteMethod {
+pub(super) enum WriteMethod {
     KeepModificationTime,
     Rename,
     HardLink,
@@ -26,7 +26,11 @@ pub enum WriteMethod {
 }
 
 /// Changes a few lines of up to three files, and sometimes adds, deletes, renames or retypes one.
-pub fn edit_tree(previous: &Tree, random: &mut ChaCha8Rng, large_file_interval: u32) -> Tree {
+pub(super) fn edit_tree(
+    previous: &Tree,
+    random: &mut ChaCha8Rng,
+    large_file_interval: u32,
+) -> Tree {
     let mut tree = previous.clone();
     tree.0
         .retain(|path, _| path.starts_with("src/") || path.starts_with("extra/"));
@@ -67,7 +71,7 @@ pub fn edit_tree(previous: &Tree, random: &mut ChaCha8Rng, large_file_interval: 
 }
 
 /// Changes one byte of a source file in `tree` and in `directory`. A returned mapping is to outlive the commit.
-pub fn overwrite_byte(
+pub(super) fn overwrite_byte(
     tree: &mut Tree,
     directory: &Path,
     random: &mut ChaCha8Rng,

@@ -65,7 +65,7 @@ impl Subscription {
 }
 
 /// Follows the events of the hubs in `client_config` until the session is finished.
-pub fn run_subscriber(session: &Session, client_config: &Path) -> Result<()> {
+pub(crate) fn run_subscriber(session: &Session, client_config: &Path) -> Result<()> {
     let (recorder, mut random) = (&session.recorder, session.create_random("events"));
     let mut subscription = Subscription::default();
     while session.get_phase() != Phase::Finished {

@@ -41,7 +41,7 @@ impl From<anyhow::Error> for Interruption {
 
 type TaskResult<T = ()> = Result<T, Interruption>;
 
-pub struct LandingAgent<'a> {
+pub(crate) struct LandingAgent<'a> {
     session: &'a Session,
     cli: Cli,
     hubs: &'a [Hub],
@@ -52,7 +52,7 @@ pub struct LandingAgent<'a> {
 }
 
 impl<'a> LandingAgent<'a> {
-    pub fn new(session: &'a Session, cli: Cli, hubs: &'a [Hub], agent_index: u64) -> Self {
+    pub(crate) fn new(session: &'a Session, cli: Cli, hubs: &'a [Hub], agent_index: u64) -> Self {
         let name = format!("lander-{agent_index}");
         Self {
             session,
@@ -65,7 +65,7 @@ impl<'a> LandingAgent<'a> {
     }
 
     /// Works until the load stops.
-    pub fn run(&mut self, root: &str) -> Result<()> {
+    pub(crate) fn run(&mut self, root: &str) -> Result<()> {
         Writer::new(self.session, self.hubs, &self.name).land_first_commit(root);
         while self.pause() {
             if let Err(Interruption::Error(error)) = self.run_task() {

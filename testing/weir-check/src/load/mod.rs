@@ -1,14 +1,14 @@
 //! The clients that write and read, and the state that they share in one process.
 
-pub mod agent;
-pub mod api;
-pub mod backup;
+pub(crate) mod agent;
+pub(crate) mod api;
+pub(crate) mod backup;
 mod conflict;
-pub mod duplicate;
+pub(crate) mod duplicate;
 mod edit;
-pub mod events;
-pub mod landing;
-pub mod token;
+pub(crate) mod events;
+pub(crate) mod landing;
+pub(crate) mod token;
 
 use std::thread;
 use std::time::Duration;
@@ -23,14 +23,17 @@ use crate::record::{Event, Id, Recorder, Time};
 /// The stage of a run.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Phase {
+    /// Clients write.
     Loading,
     /// Nothing is written, and observers take snapshots.
     Settling,
+    /// Every client returns.
     Finished,
 }
 
 /// What the clients of one process share.
 pub struct Session {
+    /// The history of this process.
     pub recorder: Recorder,
     seed: u64,
     phase: Mutex<Phase>,

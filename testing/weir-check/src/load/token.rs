@@ -29,13 +29,13 @@ struct Token {
 }
 
 /// The tokens in use.
-pub struct Tokens<'a> {
+pub(crate) struct Tokens<'a> {
     session: &'a Session,
     newest: Mutex<VecDeque<Token>>,
 }
 
 impl<'a> Tokens<'a> {
-    pub fn new(session: &'a Session) -> Self {
+    pub(crate) fn new(session: &'a Session) -> Self {
         Self {
             session,
             newest: Mutex::default(),
@@ -43,7 +43,7 @@ impl<'a> Tokens<'a> {
     }
 
     /// Creates and revokes tokens until the load stops. Each change is tried at once at one of `hubs`.
-    pub fn run_changes(&self, operator: &Cli, hubs: &[Hub]) {
+    pub(crate) fn run_changes(&self, operator: &Cli, hubs: &[Hub]) {
         let (recorder, mut random) = (&self.session.recorder, self.session.create_random("tokens"));
         let mut active = VecDeque::new();
         while self
@@ -109,7 +109,7 @@ impl<'a> Tokens<'a> {
     }
 
     /// Reads and writes at `hub` with random tokens until the session is finished.
-    pub fn run_requests(&self, hub: &Hub) {
+    pub(crate) fn run_requests(&self, hub: &Hub) {
         let mut random = self
             .session
             .create_random(&format!("tokens of {}", hub.name));

@@ -30,10 +30,10 @@ const LEAF_KILL_COUNT: usize = 6;
 const LEAF_DAMAGES: [Damage; 2] = [Damage::RootBlobs, Damage::IndexBit];
 
 /// Injects one kind of fault.
-pub type InjectFault = fn(&mut Injector) -> Result<()>;
+pub(super) type InjectFault = fn(&mut Injector) -> Result<()>;
 
 /// The faults of random hubs and leaves.
-pub const NODE_FAULTS: &[InjectFault] = &[
+pub(super) const NODE_FAULTS: &[InjectFault] = &[
     |injector| injector.kill_hub().map(drop),
     |injector| injector.kill_hubs(&Vec::from_iter(0..injector.cluster.hubs.len())),
     |injector| injector.restart_two_hubs(),
@@ -60,7 +60,7 @@ pub const NODE_FAULTS: &[InjectFault] = &[
 ];
 
 /// Injects faults into a running cluster and its leaves.
-pub struct Injector<'a> {
+pub(super) struct Injector<'a> {
     pub session: &'a Session,
     pub cluster: &'a mut LocalCluster,
     pub leaves: &'a mut LocalLeaves,
@@ -109,7 +109,7 @@ fn pause_process(process: Option<&Process>, random: &mut ChaCha8Rng) -> Result<(
 
 impl Injector<'_> {
     /// Injects each of `faults` once, in random order.
-    pub fn run_round(&mut self, faults: &[InjectFault]) -> Result<()> {
+    pub(super) fn run_round(&mut self, faults: &[InjectFault]) -> Result<()> {
         let mut injectors = faults.to_vec();
         injectors.shuffle(&mut self.random);
         for inject_fault in injectors {

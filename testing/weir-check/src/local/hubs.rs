@@ -20,13 +20,13 @@ const MAX_VOTER_COUNT: usize = 5;
 const AWAITED_TIP_COUNT: usize = 5;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-pub struct LocalHub {
+pub(super) struct LocalHub {
     pub name: String,
     pub process: Option<Process>,
 }
 
 /// A cluster's directory and its members.
-pub struct LocalCluster {
+pub(super) struct LocalCluster {
     pub cli: Cli,
     pub hubs: Vec<LocalHub>,
     created_hub_count: u64,
@@ -46,7 +46,7 @@ fn find_address() -> Result<String> {
 
 impl LocalCluster {
     /// Creates a cluster in the directory of `cli`, and waits until it serves.
-    pub fn start(cli: Cli, hub_count: u64) -> Result<Self> {
+    pub(super) fn start(cli: Cli, hub_count: u64) -> Result<Self> {
         let mut cluster = Self {
             cli,
             hubs: Vec::new(),
@@ -91,24 +91,24 @@ impl LocalCluster {
     }
 
     /// Cuts the links between the hubs `indexes` and the others, and restores the rest. No hub may have been replaced.
-    pub fn isolate_hubs(&self, indexes: &[usize]) {
+    pub(super) fn isolate_hubs(&self, indexes: &[usize]) {
         for ([first, second], proxy) in &self.proxies {
             proxy.set_blocked(indexes.contains(first) != indexes.contains(second));
         }
     }
 
-    pub fn get_client_config(&self) -> PathBuf {
+    pub(super) fn get_client_config(&self) -> PathBuf {
         self.cli.directory.join("client.toml")
     }
 
-    pub fn get_path(&self, index: usize, extension: &str) -> PathBuf {
+    pub(super) fn get_path(&self, index: usize, extension: &str) -> PathBuf {
         self.cli
             .directory
             .join(format!("{}.{extension}", self.hubs[index].name))
     }
 
     /// Adds a stopped hub to the list, and returns its `NAME=ADDRESS`.
-    pub fn allocate_hub(&mut self) -> Result<String> {
+    pub(super) fn allocate_hub(&mut self) -> Result<String> {
         self.created_hub_count += 1;
         let name = format!("hub-{}", self.created_hub_count);
         self.hubs.push(LocalHub {
@@ -119,7 +119,7 @@ impl LocalCluster {
     }
 
     /// Starts a hub, unless it runs.
-    pub fn start_hub(&mut self, index: usize) -> Result<()> {
+    pub(super) fn start_hub(&mut self, index: usize) -> Result<()> {
         if self.hubs[index].process.is_none() {
             let mut command = self.cli.build_command(&["hub", "--config"]);
             command.arg(self.get_path(index, "toml"));
@@ -130,12 +130,12 @@ impl LocalCluster {
     }
 
     /// Starts the hubs that are stopped.
-    pub fn start_hubs(&mut self) -> Result<()> {
+    pub(super) fn start_hubs(&mut self) -> Result<()> {
         (0..self.hubs.len()).try_for_each(|index| self.start_hub(index))
     }
 
     /// Sends a signal to a running hub.
-    pub fn signal_hub(&self, index: usize, signal: Signal) -> Result<()> {
+    pub(super) fn signal_hub(&self, index: usize, signal: Signal) -> Result<()> {
         let hub = &self.hubs[index];
         hub.process
             .as_ref()
@@ -144,7 +144,7 @@ impl LocalCluster {
     }
 
     /// Creates an HTTP client of a hub.
-    pub fn create_client(&self, index: usize) -> Result<Hub> {
+    pub(super) fn create_client(&self, index: usize) -> Result<Hub> {
         let name = &self.hubs[index].name;
         let client = load_hubs(&self.get_client_config())?
             .into_iter()
@@ -153,7 +153,7 @@ impl LocalCluster {
     }
 
     /// Repeats a request to each hub until it succeeds, for at most P5's limit in all. `action` is for the error message.
-    pub fn wait_for_hubs<T>(
+    pub(super) fn wait_for_hubs<T>(
         &self,
         indexes: impl IntoIterator<Item = usize>,
         action: &str,
@@ -175,14 +175,14 @@ impl LocalCluster {
     }
 
     /// Waits until a hub reports its status, which it must also do while it is recovering.
-    pub fn wait_until_listening(&self, index: usize) -> Result<()> {
+    pub(super) fn wait_until_listening(&self, index: usize) -> Result<()> {
         self.wait_for_hubs([index], "report its status", |hub| {
             hub.get_json("/v1/status")
         })
     }
 
     /// Waits until a hub rewrites its position file, which it does once a second under load.
-    pub fn wait_for_new_position(&self, index: usize) -> Result<()> {
+    pub(super) fn wait_for_new_position(&self, index: usize) -> Result<()> {
         let path = self.get_path(index, "position");
         let deadline = Instant::now() + Duration::from_millis(CONVERGENCE_LIMIT);
         let old_position = fs::read(&path)?;
@@ -198,12 +198,12 @@ impl LocalCluster {
     }
 
     /// Waits until every hub is ready and has reached its bound. P1 and P6 cover one lost disk at a time.
-    pub fn wait_until_serving(&self) -> Result<()> {
+    pub(super) fn wait_until_serving(&self) -> Result<()> {
         self.wait_for_leader().map(drop)
     }
 
     /// Like [`Self::wait_until_serving`], and returns the index of the leader.
-    pub fn wait_for_leader(&self) -> Result<usize> {
+    pub(super) fn wait_for_leader(&self) -> Result<usize> {
         self.wait_for_hubs(0..self.hubs.len(), "serve", |hub| hub.get_bytes("/healthz"))?;
         let clients = (0..self.hubs.len())
             .map(|index| self.create_client(index))
@@ -241,7 +241,7 @@ impl LocalCluster {
     }
 
     /// Waits until a hub has shown several new tips of `main`.
-    pub fn wait_for_landings(&self, index: usize) -> Result<()> {
+    pub(super) fn wait_for_landings(&self, index: usize) -> Result<()> {
         let hub = self.create_client(index)?;
         let deadline = Instant::now() + Duration::from_millis(CONVERGENCE_LIMIT);
         let mut tips = Vec::new();
@@ -263,7 +263,7 @@ impl LocalCluster {
 }
 
 /// Runs a `weir cluster` command in the cluster's directory. As documented, it is repeated after exit status 4.
-pub fn run_cluster_command(cli: &Cli, arguments: &[&str]) -> Result<()> {
+pub(super) fn run_cluster_command(cli: &Cli, arguments: &[&str]) -> Result<()> {
     cli.run_with_retries(&[&["cluster"], arguments, &["--directory", "."]].concat())
         .map(drop)
 }

@@ -15,7 +15,7 @@ use crate::record::{Event, Fault};
 const DEPOSED_DURATION: Duration = Duration::from_secs(2);
 
 /// These need the proxies between the hubs, which a hub that is added later lacks.
-pub const LEADER_FAULTS: &[InjectFault] = &[
+pub(super) const LEADER_FAULTS: &[InjectFault] = &[
     kill_leader,
     pause_leader,
     isolate_leader,

@@ -10,7 +10,7 @@ use crate::machine::{LeafMachine, LeafOptions, Phase, Session};
 use crate::record::Recorder;
 
 /// One start of the leaves and their agents.
-pub struct LocalLeaves {
+pub(super) struct LocalLeaves {
     pub machine: Arc<LeafMachine>,
     pub session: Arc<Session>,
     thread: Option<JoinHandle<Result<()>>>,
@@ -21,7 +21,7 @@ pub struct LocalLeaves {
 
 impl LocalLeaves {
     /// Clones the leaves that do not exist, and runs them all in another thread.
-    pub fn start(options: LeafOptions, client_config: PathBuf, seed: u64) -> Result<Self> {
+    pub(super) fn start(options: LeafOptions, client_config: PathBuf, seed: u64) -> Result<Self> {
         let session = Arc::new(Session::new(
             Recorder::create(&options.directory.join("records"))?,
             seed,
@@ -45,7 +45,7 @@ impl LocalLeaves {
     }
 
     /// Ends the agents and observers, and then kills the daemons.
-    pub fn stop(&mut self) -> Result<()> {
+    pub(super) fn stop(&mut self) -> Result<()> {
         self.session.set_phase(Phase::Finished);
         let outcome = self.thread.take().map_or(Ok(Ok(())), JoinHandle::join);
         for leaf in &self.machine.leaves {
@@ -55,7 +55,7 @@ impl LocalLeaves {
     }
 
     /// Starts the stopped leaves. The seed changes, so that no commit message is repeated.
-    pub fn restart(&mut self) -> Result<()> {
+    pub(super) fn restart(&mut self) -> Result<()> {
         *self = Self::start(
             self.options.clone(),
             self.client_config.clone(),

@@ -28,6 +28,7 @@ use crate::record::{Recorder, read_records};
 #[derive(clap::Args)]
 pub struct LocalOptions {
     #[command(flatten)]
+    /// The leaves and their load
     pub leaves: LeafOptions,
     /// The number of hubs
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u64).range(3..))]

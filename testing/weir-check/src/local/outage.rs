@@ -29,7 +29,7 @@ const STOP_DELAY: Duration = Duration::from_millis(50);
 
 /// Why a peer does not answer.
 #[derive(Clone, Copy)]
-pub enum Outage {
+pub(super) enum Outage {
     /// Its connections time out.
     Pause,
     /// Its connections are refused, and it is recovering itself when it returns.
@@ -38,7 +38,7 @@ pub enum Outage {
 
 /// How the peers of a rolled-back hub return.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum PeerReturn {
+pub(super) enum PeerReturn {
     /// All start at the same time as the hub.
     WithHub,
     /// All return at once, after the hub has run alone.
@@ -49,7 +49,7 @@ pub enum PeerReturn {
 
 /// What a hub starts with after the loss of its disk.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum DiskLoss {
+pub(super) enum DiskLoss {
     Empty,
     /// An old data directory, which the position file reveals.
     OldData,

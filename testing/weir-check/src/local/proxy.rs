@@ -12,13 +12,13 @@ use anyhow::Result;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Accepts connections until it is dropped. While it is blocked, it delivers nothing and closes nothing.
-pub struct Proxy {
+pub(super) struct Proxy {
     pub address: SocketAddr,
     is_blocked: Arc<AtomicBool>,
 }
 
 impl Proxy {
-    pub fn start(target: SocketAddr) -> Result<Self> {
+    pub(super) fn start(target: SocketAddr) -> Result<Self> {
         let listener = TcpListener::bind("127.0.0.1:0")?;
         let proxy = Self {
             address: listener.local_addr()?,
@@ -44,7 +44,7 @@ impl Proxy {
         Ok(proxy)
     }
 
-    pub fn set_blocked(&self, is_blocked: bool) {
+    pub(super) fn set_blocked(&self, is_blocked: bool) {
         self.is_blocked.store(is_blocked, Ordering::SeqCst);
     }
 }

@@ -16,10 +16,10 @@ const FOUNDING_INDEX: u64 = 1;
 
 /// The newest record of each branch that any node had shown or returned at some time.
 #[derive(Debug, Default)]
-pub struct KnownTips(pub BTreeMap<String, BranchRecord>);
+pub(crate) struct KnownTips(pub BTreeMap<String, BranchRecord>);
 
 impl KnownTips {
-    pub fn get_tip(&self, branch: &str) -> Option<Id> {
+    pub(crate) fn get_tip(&self, branch: &str) -> Option<Id> {
         self.0.get(branch)?.get_tip()
     }
 }
@@ -33,7 +33,7 @@ struct Landing {
 
 /// Reconstructs the committed history of each branch from what nodes show and answer.
 #[derive(Default)]
-pub struct BranchChecker {
+pub(crate) struct BranchChecker {
     records: BTreeMap<String, BTreeMap<TipPosition, BranchRecord>>,
     newest_epoch: u64,
     /// The epochs in which a branch has changed. Only an operator may end one.
@@ -43,7 +43,7 @@ pub struct BranchChecker {
 }
 
 impl BranchChecker {
-    pub fn get_known_tips(&self) -> KnownTips {
+    pub(crate) fn get_known_tips(&self) -> KnownTips {
         let newest = self
             .records
             .values()
@@ -104,7 +104,7 @@ impl BranchChecker {
     }
 
     /// Checks the answer to a landing that was requested when `known_tips` were known.
-    pub fn check_outcome(
+    pub(crate) fn check_outcome(
         &mut self,
         cluster: &mut Cluster,
         known_tips: &KnownTips,
@@ -185,7 +185,7 @@ impl BranchChecker {
     }
 
     /// Checks that confirmed `records` are no older than any that was shown or acknowledged before the request.
-    pub fn check_confirmation(
+    pub(crate) fn check_confirmation(
         &mut self,
         cluster: &mut Cluster,
         known_tips: &KnownTips,
@@ -210,7 +210,7 @@ impl BranchChecker {
     }
 
     /// Checks the final `visible` set: landed sources and failed proposals are closed, and no leader has closed a tip.
-    pub fn check_closed_heads(&self, model: &Model, visible: &BTreeSet<Id>) -> CheckResult {
+    pub(crate) fn check_closed_heads(&self, model: &Model, visible: &BTreeSet<Id>) -> CheckResult {
         let known_tips = self.get_known_tips();
         let epoch = self.newest_epoch;
         for head in model.compute_heads(visible) {

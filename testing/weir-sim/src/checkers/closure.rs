@@ -103,7 +103,11 @@ pub(super) fn check_synced_visibility(
 }
 
 /// Checks that the manifests that a node announced, or that a wait returned, are visible.
-pub fn check_announced(cluster: &mut Cluster, node_index: NodeIndex, ids: &[Id]) -> CheckResult {
+pub(crate) fn check_announced(
+    cluster: &mut Cluster,
+    node_index: NodeIndex,
+    ids: &[Id],
+) -> CheckResult {
     let node = &cluster.nodes[node_index];
     let store = node.get_store().expect("the process is running");
     for &id in ids {

@@ -59,7 +59,7 @@ fn require_equal(
 
 /// Checks that no work is pending, and that every node shows the closure of all that the hubs
 /// hold together, which it returns. The caller repeats it until it passes or the time is up.
-pub fn check_convergence(
+pub(crate) fn check_convergence(
     cluster: &Cluster,
     checkers: &Checkers,
     agents: &Agents,
@@ -208,7 +208,10 @@ fn check_scoped_convergence(
 }
 
 /// Checks P2 to P4 in full on every node, and each sound log against its indexes.
-pub fn check_final_state(cluster: &mut Cluster, visibility: &VisibilityChecker) -> CheckResult {
+pub(crate) fn check_final_state(
+    cluster: &mut Cluster,
+    visibility: &VisibilityChecker,
+) -> CheckResult {
     for node_index in cluster.select_nodes(|_| true) {
         check_missing_reports(cluster, node_index)?;
         let node = &cluster.nodes[node_index];

@@ -13,11 +13,11 @@ use crate::workload::Push;
 
 /// The fraction of checks that recover a copy of the synced bytes instead of asking the process.
 /// Recovery is the costliest step of a run.
-pub const RECOVERY_CHECK_FRACTION: f64 = 0.02;
+pub(super) const RECOVERY_CHECK_FRACTION: f64 = 0.02;
 
 /// Everything that clients were told is safe.
 #[derive(Default)]
-pub struct DurabilityChecker {
+pub(crate) struct DurabilityChecker {
     artifacts: BTreeSet<Reference>,
     /// The manifests that were also acknowledged as visible.
     pub visible: BTreeSet<Id>,
@@ -40,7 +40,7 @@ impl DurabilityChecker {
     /// Checks a push at the moment of its acknowledgement, on `named_hubs` if they are known.
     ///
     /// A hub that lost data after the push began counts as a holder: it may have confirmed first.
-    pub fn check_acknowledged_durability(
+    pub(crate) fn check_acknowledged_durability(
         &mut self,
         cluster: &mut Cluster,
         push: &Push,
@@ -88,7 +88,7 @@ impl DurabilityChecker {
     }
 
     /// Checks that a hub reported its removal only after two other hubs held what it confirmed.
-    pub fn check_copies_after_removal(&self, cluster: &Cluster) -> CheckResult {
+    pub(crate) fn check_copies_after_removal(&self, cluster: &Cluster) -> CheckResult {
         let mut stores = Vec::new();
         for node in cluster
             .select_nodes(Node::is_hub)
@@ -111,7 +111,7 @@ impl DurabilityChecker {
     }
 
     /// Checks, after convergence, that every acknowledged artifact has survived on every hub.
-    pub fn check_acknowledged_survival(
+    pub(crate) fn check_acknowledged_survival(
         &self,
         cluster: &Cluster,
         node: &Node,
@@ -134,7 +134,7 @@ impl DurabilityChecker {
 }
 
 /// Checks that a batch in a feed is durable on two hubs, so that no leaf is ahead of those that survive.
-pub fn check_feed_batch(cluster: &Cluster, batch: &Batch) -> CheckResult {
+pub(super) fn check_feed_batch(cluster: &Cluster, batch: &Batch) -> CheckResult {
     let may_hold = |node: &&Node| {
         let is_durable = |store: Store| store.get_durable_sequence(batch.origin) >= batch.sequence;
         node.is_hub()
@@ -154,7 +154,11 @@ pub fn check_feed_batch(cluster: &Cluster, batch: &Batch) -> CheckResult {
 }
 
 /// Checks that a leaf's commit is durable there when its write returns.
-pub fn check_local_write(cluster: &Cluster, node_index: NodeIndex, push: &Push) -> CheckResult {
+pub(crate) fn check_local_write(
+    cluster: &Cluster,
+    node_index: NodeIndex,
+    push: &Push,
+) -> CheckResult {
     let node = &cluster.nodes[node_index];
     let store = node.get_store().expect("the leaf has replied");
     for &reference in &push.references {

@@ -12,7 +12,7 @@ use crate::report::{CheckResult, require};
 
 /// Compares a node's deferred list and missing sets with the model's. A manifest that lacks
 /// nothing may still be listed while its promotion is queued; P5 bounds that time.
-pub fn check_missing_reports(cluster: &mut Cluster, node_index: NodeIndex) -> CheckResult {
+pub(crate) fn check_missing_reports(cluster: &mut Cluster, node_index: NodeIndex) -> CheckResult {
     let Some(store) = cluster.nodes[node_index].get_answering_store() else {
         return Ok(());
     };

@@ -14,21 +14,21 @@ mod tips;
 use weir_store::StoreError;
 use weir_sync::Scope;
 
-pub use self::branches::{BranchChecker, KnownTips};
-pub use self::closure::check_announced;
-pub use self::convergence::{check_convergence, check_final_state};
-pub use self::durability::{DurabilityChecker, check_local_write};
-pub use self::missing::check_missing_reports;
-pub use self::monotonicity::VisibilityChecker;
-pub use self::pull::PullExpectation;
-pub use self::tips::{TipChecker, check_confirmed_tips_are_shown};
+pub(crate) use self::branches::{BranchChecker, KnownTips};
+pub(crate) use self::closure::check_announced;
+pub(crate) use self::convergence::{check_convergence, check_final_state};
+pub(crate) use self::durability::{DurabilityChecker, check_local_write};
+pub(crate) use self::missing::check_missing_reports;
+pub(crate) use self::monotonicity::VisibilityChecker;
+pub(crate) use self::pull::PullExpectation;
+pub(crate) use self::tips::{TipChecker, check_confirmed_tips_are_shown};
 use crate::cluster::{Cluster, Observation};
 use crate::node::{Node, NodeIndex};
 use crate::report::{CheckResult, require};
 
 /// The checkers that remember what nodes have shown and told their clients.
 #[derive(Default)]
-pub struct Checkers {
+pub(crate) struct Checkers {
     pub durability: DurabilityChecker,
     pub visibility: VisibilityChecker,
     pub branches: BranchChecker,
@@ -40,7 +40,7 @@ pub struct Checkers {
 
 impl Checkers {
     /// Checks the manifests that were imported since the last call.
-    pub fn check_leader_manifests(&mut self, cluster: &mut Cluster) -> CheckResult {
+    pub(crate) fn check_leader_manifests(&mut self, cluster: &mut Cluster) -> CheckResult {
         for &id in &cluster.model.list_leader_manifests()[self.checked_leader_manifest_count..] {
             merges::check_leader_manifest(&cluster.model, id)?;
             cluster.statistics.count("manifests made by leaders");
@@ -49,7 +49,7 @@ impl Checkers {
         Ok(())
     }
 
-    pub fn handle_observation(
+    pub(crate) fn handle_observation(
         &mut self,
         cluster: &mut Cluster,
         node_index: NodeIndex,
@@ -85,7 +85,7 @@ fn accept_read<T>(node: &Node, result: Result<T, StoreError>) -> CheckResult<Opt
 }
 
 /// Whether `scope` follows `branch`. The workload's only glob is a trailing `*`.
-pub fn is_branch_in_scope(scope: &Scope, branch: &str) -> bool {
+pub(crate) fn is_branch_in_scope(scope: &Scope, branch: &str) -> bool {
     let is_match = |glob: &String| match glob.strip_suffix('*') {
         Some(prefix) => branch.starts_with(prefix),
         None => branch == glob,

@@ -21,7 +21,7 @@ struct NodeHistory {
 
 /// Follows the timeline of each node.
 #[derive(Default)]
-pub struct VisibilityChecker {
+pub(crate) struct VisibilityChecker {
     histories: BTreeMap<NodeIndex, NodeHistory>,
     /// Every manifest that any hub has shown, even if it was lost since.
     hub_visible_ids: BTreeSet<Id>,
@@ -29,14 +29,14 @@ pub struct VisibilityChecker {
 
 impl VisibilityChecker {
     /// Returns the manifests that a node must show whenever it answers.
-    pub fn get_visible_ids(&self, node_index: NodeIndex) -> &BTreeSet<Id> {
+    pub(crate) fn get_visible_ids(&self, node_index: NodeIndex) -> &BTreeSet<Id> {
         static EMPTY: BTreeSet<Id> = BTreeSet::new();
         self.histories
             .get(&node_index)
             .map_or(&EMPTY, |history| &history.visible_ids)
     }
 
-    pub fn was_shown_by_a_hub(&self, id: Id) -> bool {
+    pub(crate) fn was_shown_by_a_hub(&self, id: Id) -> bool {
         self.hub_visible_ids.contains(&id)
     }
 

@@ -12,17 +12,17 @@ use crate::report::{CheckResult, require};
 
 /// The manifests that every hub has shown since a pull began, so that its choice of hub does not matter.
 #[derive(Debug)]
-pub struct PullExpectation(BTreeSet<Id>);
+pub(crate) struct PullExpectation(BTreeSet<Id>);
 
 impl PullExpectation {
-    pub fn new(cluster: &Cluster, visibility: &VisibilityChecker) -> Self {
+    pub(crate) fn new(cluster: &Cluster, visibility: &VisibilityChecker) -> Self {
         let mut expectation = Self(cluster.model.list_manifests().collect());
         expectation.retain_shown(cluster, visibility);
         expectation
     }
 
     /// Drops what some hub need not show, because it has lost data or has just been added.
-    pub fn retain_shown(&mut self, cluster: &Cluster, visibility: &VisibilityChecker) {
+    pub(crate) fn retain_shown(&mut self, cluster: &Cluster, visibility: &VisibilityChecker) {
         for node in cluster.nodes.iter().filter(|node| node.is_hub()) {
             self.0
                 .retain(|id| visibility.get_visible_ids(node.index).contains(id));
@@ -30,7 +30,7 @@ impl PullExpectation {
     }
 
     /// Checks a leaf whose pull has returned. `scopes` is empty for a full replica.
-    pub fn check_leaf(
+    pub(crate) fn check_leaf(
         &self,
         cluster: &mut Cluster,
         visibility: &VisibilityChecker,

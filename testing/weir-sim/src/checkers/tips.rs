@@ -16,7 +16,7 @@ use crate::workload::Agents;
 
 /// Follows the branch records that each node shows.
 #[derive(Default)]
-pub struct TipChecker {
+pub(crate) struct TipChecker {
     /// For each node, its records at its last answer.
     shown_records: BTreeMap<NodeIndex, Vec<BranchRecord>>,
     /// For each node and branch, the oldest position that the node may show.
@@ -24,7 +24,7 @@ pub struct TipChecker {
 }
 
 impl TipChecker {
-    pub fn get_shown_tip(&self, node_index: NodeIndex, branch: &str) -> Option<Id> {
+    pub(crate) fn get_shown_tip(&self, node_index: NodeIndex, branch: &str) -> Option<Id> {
         self.get_shown_record(node_index, branch)?.get_tip()
     }
 
@@ -134,7 +134,7 @@ impl TipChecker {
     }
 
     /// P5 for tips: checks that every node shows the newest record of each branch in its scope.
-    pub fn check_convergence(
+    pub(crate) fn check_convergence(
         &self,
         cluster: &Cluster,
         known_tips: &KnownTips,
@@ -177,7 +177,7 @@ fn check_record_is_synced(node: &Node, record: &BranchRecord) -> CheckResult {
 }
 
 /// Checks that a node shows the `records` that it has just confirmed, or newer ones, within its `scope`.
-pub fn check_confirmed_tips_are_shown(
+pub(crate) fn check_confirmed_tips_are_shown(
     node: &Node,
     scope: Option<&Scope>,
     records: &[BranchRecord],

@@ -19,7 +19,7 @@ use crate::node::{DiskFaults, DurablePosition, FrameFlips, Node, NodeIndex, has_
 const FRAME_MAGIC: &[u8] = b"\xf5WF1";
 
 /// A copy of a node's disk from an earlier time.
-pub struct OldDisk {
+pub(super) struct OldDisk {
     pub disk: MemoryDisk,
     pub position: DurablePosition,
     pub has_flipped_bit: bool,
@@ -73,7 +73,7 @@ fn can_lose_data(cluster: &Cluster, node_index: NodeIndex) -> bool {
 
 /// Clears `is_degraded` on each serving hub that holds a sound copy of all that any hub has, once the
 /// consensus group has settled: P6 allows no second loss before the first hub has reached its bound (I12).
-pub fn detect_repairs(cluster: &mut Cluster) {
+pub(crate) fn detect_repairs(cluster: &mut Cluster) {
     let hubs = cluster.select_nodes(Node::is_hub);
     if !hubs.iter().any(|&index| cluster.nodes[index].is_degraded) || !is_group_settled(cluster) {
         return;

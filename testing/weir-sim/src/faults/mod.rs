@@ -10,7 +10,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use weir_store::disk::{Disk, MemoryDisk};
 use weir_sync::{Input, NodeState};
 
-pub use self::data_loss::detect_repairs;
+pub(crate) use self::data_loss::detect_repairs;
 use self::data_loss::{OldDisk, destroy_frame, flip_bit, replace_disk};
 use crate::cluster::Cluster;
 use crate::group::find_leader;
@@ -21,7 +21,7 @@ use crate::scenario::choose;
 use crate::scheduler::Event;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum FaultKind {
+pub(crate) enum FaultKind {
     Crash,
     PowerLoss,
     /// A crash or power loss in the middle of one of the next writes and fsyncs.
@@ -51,7 +51,7 @@ pub enum FaultKind {
 }
 
 impl FaultKind {
-    pub const ALL: [Self; 17] = [
+    pub(crate) const ALL: [Self; 17] = [
         Self::Crash,
         Self::PowerLoss,
         Self::CrashInOperation,
@@ -105,7 +105,7 @@ impl FaultKind {
 }
 
 #[derive(Debug)]
-pub enum FaultEvent {
+pub(crate) enum FaultEvent {
     /// Tries again later, up to `attempt_count` times, while the fault is not allowed.
     Inject {
         kind: FaultKind,
@@ -120,13 +120,13 @@ pub enum FaultEvent {
 }
 
 #[derive(Default)]
-pub struct FaultInjector {
+pub(crate) struct FaultInjector {
     /// For each node, the copy of its disk that a later fault may restore.
     old_disks: BTreeMap<NodeIndex, Option<OldDisk>>,
 }
 
 impl FaultInjector {
-    pub fn schedule_faults(&mut self, cluster: &mut Cluster) {
+    pub(crate) fn schedule_faults(&mut self, cluster: &mut Cluster) {
         let scenario = &cluster.scenario;
         let mut events = Vec::new();
         for _ in 0..scenario.fault_count {
@@ -163,7 +163,7 @@ impl FaultInjector {
         }
     }
 
-    pub fn handle_fault_event(
+    pub(crate) fn handle_fault_event(
         &mut self,
         cluster: &mut Cluster,
         operator: &Operator,
@@ -235,7 +235,11 @@ impl FaultInjector {
     }
 
     /// Keeps a copy of a running node's disk, unless the node lacks data.
-    pub fn save_disk(&mut self, cluster: &mut Cluster, node_index: NodeIndex) -> CheckResult {
+    pub(crate) fn save_disk(
+        &mut self,
+        cluster: &mut Cluster,
+        node_index: NodeIndex,
+    ) -> CheckResult {
         let node = &mut cluster.nodes[node_index];
         if node.get_store().is_some() && !node.is_degraded {
             *self.old_disks.entry(node_index).or_default() = Some(OldDisk {
@@ -251,7 +255,7 @@ impl FaultInjector {
     }
 
     /// Returns whether the fault was possible and allowed.
-    pub fn inject_fault(
+    pub(crate) fn inject_fault(
         &mut self,
         cluster: &mut Cluster,
         kind: FaultKind,
@@ -375,7 +379,7 @@ impl FaultInjector {
 }
 
 /// Pauses a process, with `is_frozen` together with its monotonic clock. Returns whether the node has one.
-pub fn pause_node(cluster: &mut Cluster, node_index: NodeIndex, is_frozen: bool) -> bool {
+pub(crate) fn pause_node(cluster: &mut Cluster, node_index: NodeIndex, is_frozen: bool) -> bool {
     let Some(process) = &mut cluster.nodes[node_index].process else {
         return false;
     };
@@ -386,7 +390,7 @@ pub fn pause_node(cluster: &mut Cluster, node_index: NodeIndex, is_frozen: bool)
     true
 }
 
-pub fn resume_node(cluster: &mut Cluster, node_index: NodeIndex) {
+pub(crate) fn resume_node(cluster: &mut Cluster, node_index: NodeIndex) {
     let mut events = None;
     if let Some(process) = &mut cluster.nodes[node_index].process {
         events = process.paused_events.take();
@@ -406,7 +410,7 @@ fn free_space(cluster: &mut Cluster, node_index: NodeIndex) {
 }
 
 /// Ends every fault and starts every node, except a hub that the scenario leaves dead.
-pub fn end_faults(cluster: &mut Cluster) {
+pub(crate) fn end_faults(cluster: &mut Cluster) {
     cluster.trace(format_args!("the faults and the load end"));
     cluster.are_faults_ended = true;
     cluster.consensus_filter = None;

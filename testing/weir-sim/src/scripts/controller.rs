@@ -22,19 +22,19 @@ const POLL_INTERVAL: Duration = Duration::from_millis(2);
 pub(super) struct Controller<'a>(pub &'a mut Simulation);
 
 impl Controller<'_> {
-    pub fn run_for(&mut self, duration: Duration) -> CheckResult {
+    pub(super) fn run_for(&mut self, duration: Duration) -> CheckResult {
         self.0.run_until(self.0.cluster.scheduler.now + duration)
     }
 
     /// Runs for a random time, up to that of a few landings.
-    pub fn run_briefly(&mut self) -> CheckResult {
+    pub(super) fn run_briefly(&mut self) -> CheckResult {
         let scenario = &self.0.cluster.scenario;
         let max_duration = (scenario.max_disk_latency + scenario.max_network_latency) * 20;
         let duration = self.0.cluster.scheduler.draw_delay(max_duration);
         self.run_for(duration)
     }
 
-    pub fn wait_until(
+    pub(super) fn wait_until(
         &mut self,
         description: &str,
         is_reached: impl Fn(&Simulation) -> bool,
@@ -54,7 +54,7 @@ impl Controller<'_> {
         Ok(())
     }
 
-    pub fn wait_for_status(
+    pub(super) fn wait_for_status(
         &mut self,
         node_index: NodeIndex,
         description: &str,
@@ -69,7 +69,7 @@ impl Controller<'_> {
     }
 
     /// Waits until a hub has stored one more entry, and has acknowledged it.
-    pub fn wait_for_new_entry(&mut self, node_index: NodeIndex) -> CheckResult {
+    pub(super) fn wait_for_new_entry(&mut self, node_index: NodeIndex) -> CheckResult {
         let last_index = self
             .0
             .cluster
@@ -83,7 +83,7 @@ impl Controller<'_> {
     }
 
     /// Waits until every hub votes. Returns the leader, and then the others in random order.
-    pub fn wait_for_leader<const HUB_COUNT: usize>(
+    pub(super) fn wait_for_leader<const HUB_COUNT: usize>(
         &mut self,
     ) -> CheckResult<[NodeIndex; HUB_COUNT]> {
         self.wait_until("a leader", |simulation| {
@@ -97,19 +97,19 @@ impl Controller<'_> {
     }
 
     /// From now on, drops each consensus message for whose sender, receiver and kind `is_dropped` holds.
-    pub fn drop_messages(
+    pub(super) fn drop_messages(
         &mut self,
         is_dropped: impl Fn(NodeIndex, NodeIndex, MessageKind) -> bool + 'static,
     ) {
         self.0.cluster.consensus_filter = Some(Box::new(is_dropped));
     }
 
-    pub fn save_disk(&mut self, node_index: NodeIndex) -> CheckResult {
+    pub(super) fn save_disk(&mut self, node_index: NodeIndex) -> CheckResult {
         self.0.faults.save_disk(&mut self.0.cluster, node_index)
     }
 
     /// Restores a hub's saved disk and position file, and starts it.
-    pub fn roll_back(&mut self, node_index: NodeIndex) -> CheckResult {
+    pub(super) fn roll_back(&mut self, node_index: NodeIndex) -> CheckResult {
         let is_injected = self.0.faults.inject_fault(
             &mut self.0.cluster,
             FaultKind::OldMachine,
@@ -121,28 +121,28 @@ impl Controller<'_> {
     }
 
     /// Cuts a node's power, and starts it after `downtime`.
-    pub fn restart(&mut self, node_index: NodeIndex, downtime: Duration) -> CheckResult {
+    pub(super) fn restart(&mut self, node_index: NodeIndex, downtime: Duration) -> CheckResult {
         self.0.cluster.stop_node(node_index, true, downtime);
         self.run_for(Duration::ZERO)
     }
 
     /// Pauses a machine together with its monotonic clock.
-    pub fn freeze(&mut self, node_index: NodeIndex) {
+    pub(super) fn freeze(&mut self, node_index: NodeIndex) {
         assert!(pause_node(&mut self.0.cluster, node_index, true));
     }
 
-    pub fn resume(&mut self, node_index: NodeIndex) {
+    pub(super) fn resume(&mut self, node_index: NodeIndex) {
         resume_node(&mut self.0.cluster, node_index);
     }
 
     /// Pushes the first commit of `main`.
-    pub fn push_root(&mut self) -> CheckResult<Id> {
+    pub(super) fn push_root(&mut self) -> CheckResult<Id> {
         let root = make_task_commit(&mut self.0.cluster.model, Vec::new(), "main", None);
         self.push_source(root)
     }
 
     /// Pushes a child of `parent` that adds a file, and changes `slot` of the shared file.
-    pub fn push_commit(
+    pub(super) fn push_commit(
         &mut self,
         parent: Id,
         branch: &str,
@@ -153,7 +153,7 @@ impl Controller<'_> {
     }
 
     /// Gives `main` its first tip. Returns the hubs as [`Self::wait_for_leader`] does, and the tip.
-    pub fn land_root<const HUB_COUNT: usize>(
+    pub(super) fn land_root<const HUB_COUNT: usize>(
         &mut self,
     ) -> CheckResult<([NodeIndex; HUB_COUNT], Id)> {
         let root = self.push_root()?;
@@ -162,11 +162,11 @@ impl Controller<'_> {
         Ok((self.wait_for_leader()?, root))
     }
 
-    pub fn request_landing(&mut self, source: Id, route: Route) -> TaskIndex {
+    pub(super) fn request_landing(&mut self, source: Id, route: Route) -> TaskIndex {
         self.start_task(Task::new(source, route, [Step::Land; 2]))
     }
 
-    pub fn wait_until_landed(&mut self, task_index: TaskIndex) -> CheckResult {
+    pub(super) fn wait_until_landed(&mut self, task_index: TaskIndex) -> CheckResult {
         self.wait_for_task("a landing", task_index)?;
         let task = self.0.workload.tasks.get_task(task_index);
         require!(
@@ -177,13 +177,13 @@ impl Controller<'_> {
         Ok(())
     }
 
-    pub fn land(&mut self, source: Id, route: Route) -> CheckResult {
+    pub(super) fn land(&mut self, source: Id, route: Route) -> CheckResult {
         let task_index = self.request_landing(source, route);
         self.wait_until_landed(task_index)
     }
 
     /// Asks a node for confirmed tips several times, without waiting for its answers.
-    pub fn request_confirmations(&mut self, node_index: NodeIndex) -> CheckResult {
+    pub(super) fn request_confirmations(&mut self, node_index: NodeIndex) -> CheckResult {
         let source = self
             .0
             .cluster

@@ -77,20 +77,20 @@ struct LeafState {
 }
 
 #[derive(Default)]
-pub struct Agents {
+pub(crate) struct Agents {
     leaves: BTreeMap<NodeIndex, LeafState>,
 }
 
 impl Agents {
     /// Whether every write has been acknowledged.
-    pub fn is_idle(&self) -> bool {
+    pub(crate) fn is_idle(&self) -> bool {
         self.leaves
             .values()
             .all(|leaf| leaf.unacknowledged.is_empty())
     }
 
     /// Returns the first scope of `node` and each confirmed widening. A full replica has none.
-    pub fn list_scopes(&self, node: &Node) -> Vec<Scope> {
+    pub(crate) fn list_scopes(&self, node: &Node) -> Vec<Scope> {
         let Role::Leaf(LeafKind::Scoped(scope)) = &node.role else {
             return Vec::new();
         };

@@ -19,7 +19,7 @@ use crate::scenario::choose;
 use crate::scheduler::Event;
 
 #[derive(Default)]
-pub struct Clients {
+pub(crate) struct Clients {
     /// The pushes that wait for a reply, by hub and request id.
     requests: BTreeMap<(NodeIndex, u64), Push>,
     /// The pushes that have not been acknowledged. Clients retry until they are.
@@ -35,7 +35,7 @@ fn schedule_retry(cluster: &mut Cluster, push: Push) {
 
 impl Clients {
     /// Whether every push has been acknowledged.
-    pub fn is_idle(&self) -> bool {
+    pub(crate) fn is_idle(&self) -> bool {
         self.pending_push_count == 0
     }
 
@@ -115,7 +115,7 @@ impl Clients {
         }
     }
 
-    pub fn schedule_push(
+    pub(crate) fn schedule_push(
         &mut self,
         cluster: &mut Cluster,
         references: Vec<Reference>,

@@ -16,14 +16,14 @@ use crate::model::{Model, Tree};
 const PATH_COUNT: usize = 8;
 
 /// A manifest, and the content that it changed.
-pub struct Commit {
+pub(super) struct Commit {
     pub manifest: Reference,
     /// Each blob or chunk list, chunks first, with the previous version of its path.
     pub contents: Vec<(Reference, Option<Reference>)>,
 }
 
 /// Changes one to three paths of `header`'s first parent.
-pub fn make_commit(
+pub(super) fn make_commit(
     model: &mut Model,
     random: &mut ChaCha8Rng,
     mut header: ManifestHeader,
@@ -86,7 +86,7 @@ pub fn make_commit(
 }
 
 /// Merges `parents` deterministically, so that agents with the same heads make the same manifest.
-pub fn make_merge(model: &mut Model, branch: &str, mut parents: Vec<Id>) -> Commit {
+pub(super) fn make_merge(model: &mut Model, branch: &str, mut parents: Vec<Id>) -> Commit {
     parents.sort();
     let tree = parents
         .iter()
@@ -106,7 +106,11 @@ pub fn make_merge(model: &mut Model, branch: &str, mut parents: Vec<Id>) -> Comm
 }
 
 /// Encodes an artifact, as a delta on `base` if there is one and that is smaller.
-pub fn encode_record(model: &Model, reference: Reference, base: Option<Reference>) -> Record {
+pub(super) fn encode_record(
+    model: &Model,
+    reference: Reference,
+    base: Option<Reference>,
+) -> Record {
     let artifact = model.get_artifact(reference);
     match base {
         Some(base) => {
@@ -131,7 +135,7 @@ fn make_blob(model: &mut Model, random: &mut ChaCha8Rng, previous: Option<Refere
     model.add_artifact(Artifact::parse(Kind::Blob, content.into()).expect("a small blob is valid"))
 }
 
-pub fn add_manifest(model: &mut Model, header: ManifestHeader, tree: Tree) -> Reference {
+pub(super) fn add_manifest(model: &mut Model, header: ManifestHeader, tree: Tree) -> Reference {
     let empty_tree = Tree::new();
     let baseline_tree = header
         .baseline

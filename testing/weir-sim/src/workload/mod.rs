@@ -5,7 +5,7 @@ mod clients;
 mod commit;
 #[cfg(test)]
 mod delivery_tests;
-pub mod task_files;
+pub(crate) mod task_files;
 mod tasks;
 
 use std::fmt::Debug;
@@ -14,9 +14,9 @@ use rand::Rng;
 use weir_format::Reference;
 use weir_sync::{Response, SyncError, Time};
 
-pub use self::agents::Agents;
-pub use self::clients::Clients;
-pub use self::tasks::{Route, Step, Task, TaskIndex, Tasks, make_task_commit};
+pub(crate) use self::agents::Agents;
+pub(crate) use self::clients::Clients;
+pub(crate) use self::tasks::{Route, Step, Task, TaskIndex, Tasks, make_task_commit};
 use crate::checkers::Checkers;
 use crate::cluster::{Cluster, Observation};
 use crate::node::{Node, NodeIndex};
@@ -27,7 +27,7 @@ use crate::scheduler::Event;
 const STORM_AGENT_COUNT: usize = 16;
 
 #[derive(Debug)]
-pub enum WorkloadEvent {
+pub(crate) enum WorkloadEvent {
     /// An agent commits on its leaf.
     Commit {
         is_storm: bool,
@@ -50,14 +50,14 @@ pub enum WorkloadEvent {
 
 /// Artifacts that are acknowledged together.
 #[derive(Clone, Debug)]
-pub struct Push {
+pub(crate) struct Push {
     pub references: Vec<Reference>,
     pub require_visible: bool,
     pub start_time: Time,
 }
 
 #[derive(Default)]
-pub struct Workload {
+pub(crate) struct Workload {
     pub agents: Agents,
     pub clients: Clients,
     pub tasks: Tasks,
@@ -82,7 +82,7 @@ fn require_retryable(
 }
 
 impl Workload {
-    pub fn schedule_workload(&mut self, cluster: &mut Cluster) {
+    pub(crate) fn schedule_workload(&mut self, cluster: &mut Cluster) {
         let duration = cluster.scenario.duration;
         for _ in 0..cluster.scenario.commit_count {
             for event in [
@@ -127,7 +127,7 @@ impl Workload {
         }
     }
 
-    pub fn handle_event(
+    pub(crate) fn handle_event(
         &mut self,
         cluster: &mut Cluster,
         checkers: &Checkers,
@@ -158,7 +158,7 @@ impl Workload {
         Ok(())
     }
 
-    pub fn handle_observation(
+    pub(crate) fn handle_observation(
         &mut self,
         cluster: &mut Cluster,
         checkers: &mut Checkers,

@@ -24,14 +24,14 @@ use crate::scenario::choose;
 use crate::scheduler::Event;
 
 /// The index of a task in the order of creation.
-pub type TaskIndex = usize;
+pub(crate) type TaskIndex = usize;
 
 /// The conflicts after which an agent abandons its task.
 const MAX_CONFLICT_COUNT: usize = 3;
 
 /// The request that a task sends next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Step {
+pub(crate) enum Step {
     /// On a leaf: waits for this parent of the source.
     AwaitParent(Id),
     /// Writes the source to a leaf, or pushes it to a hub.
@@ -45,14 +45,14 @@ pub enum Step {
 
 /// Where a task sends its requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Route {
+pub(crate) enum Route {
     Node(NodeIndex),
     /// Each request goes to a random hub, and often times out early.
     AnyHub,
 }
 
 #[derive(Clone, Debug)]
-pub struct Task {
+pub(crate) struct Task {
     pub source: Id,
     pub target_branch: &'static str,
     pub route: Route,
@@ -68,7 +68,7 @@ pub struct Task {
 
 impl Task {
     /// Describes the `steps` of landing `source` on `main`, from the first to the last.
-    pub fn new(source: Id, route: Route, [step, last_step]: [Step; 2]) -> Self {
+    pub(crate) fn new(source: Id, route: Route, [step, last_step]: [Step; 2]) -> Self {
         Self {
             source,
             target_branch: "main",
@@ -88,7 +88,7 @@ struct PendingRequest {
 }
 
 #[derive(Default)]
-pub struct Tasks {
+pub(crate) struct Tasks {
     tasks: Vec<Task>,
     /// By node and request id.
     requests: BTreeMap<(NodeIndex, u64), PendingRequest>,
@@ -96,7 +96,7 @@ pub struct Tasks {
 
 /// Commits a new file, and a new value of the shared file's `slot`, on the first of `parents`. The commit also has the
 /// task files of the other parents.
-pub fn make_task_commit(
+pub(crate) fn make_task_commit(
     model: &mut Model,
     parents: Vec<Id>,
     branch: &str,
@@ -154,15 +154,15 @@ fn schedule_step(cluster: &mut Cluster, task_index: TaskIndex, max_delay: Durati
 
 impl Tasks {
     /// Returns a task that is not done.
-    pub fn find_unfinished(&self) -> Option<&Task> {
+    pub(crate) fn find_unfinished(&self) -> Option<&Task> {
         self.tasks.iter().find(|task| task.step != Step::Done)
     }
 
-    pub fn get_task(&self, task_index: TaskIndex) -> &Task {
+    pub(crate) fn get_task(&self, task_index: TaskIndex) -> &Task {
         &self.tasks[task_index]
     }
 
-    pub fn add_task(&mut self, cluster: &mut Cluster, task: Task) -> TaskIndex {
+    pub(crate) fn add_task(&mut self, cluster: &mut Cluster, task: Task) -> TaskIndex {
         self.tasks.push(task);
         schedule_step(cluster, self.tasks.len() - 1, Duration::ZERO);
         self.tasks.len() - 1
