@@ -40,6 +40,8 @@ pub struct Consensus {
     has_new_reports: bool,
     unanswered_probes: Vec<(String, Probe)>,
     blocker: Option<Blocker>,
+    /// The last poll at which `blocker` was not [`Blocker::LostEntries`].
+    intact_time: Time,
     tick_time: Time,
     probe_time: Time,
     /// Whether a proposal or read waits for the next poll.
@@ -69,6 +71,7 @@ impl Consensus {
             has_new_reports: false,
             unanswered_probes: Vec::new(),
             blocker: None,
+            intact_time: now,
             tick_time: now,
             probe_time: now,
             needs_poll: true,
@@ -185,6 +188,9 @@ impl Consensus {
         if std::mem::take(&mut self.has_new_reports) || is_tick {
             result = self.evaluate_reports(host);
         }
+        if self.blocker != Some(Blocker::LostEntries) {
+            self.intact_time = now;
+        }
         if let Some(replica) = &mut self.replica {
             if is_tick {
                 replica.advance_timers(&self.environment, &self.reports, &mut self.outputs);
@@ -288,7 +294,11 @@ impl Consensus {
                 Some(Blocker::AwaitedHubs(names)) => {
                     status.awaited_hubs = names.iter().cloned().collect()
                 }
-                Some(Blocker::LostEntries) => status.needs_rebuild = true,
+                // Under load a stored tip can be ahead of the reports until the leader's barrier arrives.
+                Some(Blocker::LostEntries) => {
+                    let timeout = self.environment.options.tuning.get_contact_timeout();
+                    status.needs_rebuild |= self.environment.now >= self.intact_time + timeout;
+                }
                 None => {}
             }
         }

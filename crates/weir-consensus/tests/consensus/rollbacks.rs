@@ -334,3 +334,16 @@ fn test_bound_counts_as_reached_only_once_it_is_durable() {
     cluster.finish_flush('c');
     assert!(cluster.get_status('c').has_reached_bound);
 }
+
+#[test]
+fn test_tip_that_is_stored_after_the_reports_needs_no_rebuild() {
+    let mut cluster = Cluster::form_group("abc", 0);
+    cluster.restart_hub('c');
+    cluster.deliver_matching(|packet| packet.kind == MessageKind::Probe);
+    cluster.assert_progress("ab");
+    cluster.get_hub('c').store = cluster.get_hub('a').store.clone();
+    cluster.deliver_matching(|packet| packet.kind == MessageKind::Report);
+    let status = cluster.get_status('c');
+    assert_eq!((status.role, status.needs_rebuild), (Role::Waiting, false));
+    cluster.assert_progress("abc");
+}
