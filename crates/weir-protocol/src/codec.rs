@@ -6,8 +6,8 @@ use weir_format::limits::{MAX_ERROR_BYTES, MAX_MESSAGE_REFERENCE_COUNT, MAX_NAME
 use weir_format::{Batch, FormatError, Id, Origin, Reference, VersionVector};
 
 use crate::{
-    AdminChange, BatchHash, BatchIdentity, BranchMessage, Condition, Digest, ErrorCode, Hello,
-    Listing, ListingQuery, Message, NodeState, PeerState, Progress, SyncError, Welcome,
+    AdminChange, BatchHash, BatchIdentity, BranchMessage, Condition, DeltaFetch, Digest, ErrorCode,
+    Hello, Listing, ListingQuery, Message, NodeState, PeerState, Progress, SyncError, Welcome,
 };
 
 /// The size of the length that precedes each frame body.
@@ -275,6 +275,11 @@ impl Message {
                 write_varint(output, *request_id);
                 write_references(output, references);
             }
+            Self::FetchDeltas { request_id, fetch } => {
+                output.push(41);
+                write_varint(output, *request_id);
+                fetch.write_to(output);
+            }
             Self::RequestHubRecords => output.push(39),
             Self::HubRecords(records) => {
                 output.push(40);
@@ -436,6 +441,10 @@ impl Message {
             40 => Self::HubRecords(read_list(reader, |reader| {
                 Ok(body.slice_ref(reader.read_bytes("admin record", body.len())?))
             })?),
+            41 => Self::FetchDeltas {
+                request_id: read_request_id(reader)?,
+                fetch: DeltaFetch::read_from(reader)?,
+            },
             tag => {
                 return Err(
                     FormatError::malformed("message tag", format!("unknown tag {tag}")).into(),

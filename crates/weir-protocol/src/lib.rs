@@ -3,6 +3,7 @@
 mod admin;
 mod branch;
 mod codec;
+mod delta_fetch;
 mod error;
 mod handshake;
 mod listing;
@@ -18,6 +19,7 @@ pub use branch::{
     LandingOutcome, LandingRequest, RefusalReason, TipPosition,
 };
 pub use codec::{FRAME_HEADER_BYTES, parse_frame_header, write_batch_header};
+pub use delta_fetch::{DeltaFetch, DeltaTarget};
 pub use error::{ErrorCode, SyncError};
 pub use handshake::{Capabilities, Hello, PROTOCOL_VERSION, Welcome, explain_refusal};
 pub use listing::{BranchRule, Listing, ListingQuery, find_depth};

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use weir_format::{Batch, Id, Origin, Record, Reference, VersionVector};
 
 use crate::{
-    AdminChange, BranchMessage, Capabilities, Hello, Listing, ListingQuery, SyncError, Welcome,
+    AdminChange, BranchMessage, Capabilities, DeltaFetch, Hello, Listing, ListingQuery, SyncError,
+    Welcome,
 };
 
 /// One message. Cloning is cheap for those that carry records.
@@ -123,6 +124,9 @@ pub enum Message {
     RequestHubRecords,
     /// Answers a [`Message::RequestHubRecords`] with the content of each signed admin record about a hub.
     HubRecords(Vec<Bytes>),
+    /// From a scoped leaf: like [`Message::Fetch`], but the records of the reply may be deltas, may include
+    /// their bases, and have not been checked against their hashes.
+    FetchDeltas { request_id: u64, fetch: DeltaFetch },
     /// From a client: asks which of at most 64 artifacts the hub lacks.
     FindAbsent {
         request_id: u64,

@@ -107,7 +107,7 @@ impl Store {
     }
 
     /// Returns the unverified record that the store would use for `reference`.
-    pub(crate) fn load_record(&self, reference: Reference) -> Result<Option<Record>, StoreError> {
+    pub fn load_record(&self, reference: Reference) -> Result<Option<Record>, StoreError> {
         // A staged delta never overrides a durable record: its base may be a delta on this very artifact.
         // Nor does a staged manifest or chunk list, or the gate could close it before its repair is durable.
         let staged = self.shared.staged_records.read().get(&reference).cloned();

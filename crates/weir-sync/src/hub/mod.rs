@@ -5,6 +5,7 @@
 
 mod admission;
 mod branches;
+mod deltas;
 #[cfg(test)]
 mod fixture;
 mod lag;
@@ -51,6 +52,7 @@ pub struct Hub {
     sources: sources::Sources,
     pushes: pushes::Pushes,
     listings: listings::Listings,
+    deltas: deltas::DeltaServer,
     branches: branches::Branches,
     quotas: quotas::Quotas,
     lag_monitor: lag::LagMonitor,
@@ -121,6 +123,7 @@ impl Hub {
             sources: sources::Sources::default(),
             pushes: pushes::Pushes::default(),
             listings: listings::Listings::default(),
+            deltas: deltas::DeltaServer::new(),
             branches: branches::Branches::open(&mut replica, tip_log_disk)?,
             quotas: quotas::Quotas::default(),
             lag_monitor: lag::LagMonitor::default(),
@@ -208,6 +211,10 @@ impl Hub {
             }
             Message::List { request_id, query } => {
                 self.listings.handle_query(replica, id, request_id, query)
+            }
+            Message::FetchDeltas { request_id, fetch } => {
+                self.deltas
+                    .handle_fetch(replica, &mut self.listings, id, request_id, fetch)
             }
             Message::FindAbsent {
                 request_id,

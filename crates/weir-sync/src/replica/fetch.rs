@@ -12,6 +12,8 @@ use crate::ConnectionId;
 pub(crate) struct FetchRequest {
     pub references: Vec<Reference>,
     pub purpose: FetchPurpose,
+    /// Whether it was a [`crate::Message::FetchDeltas`].
+    pub allows_deltas: bool,
 }
 
 /// Why a fetch was made, which decides what follows its reply.
@@ -36,5 +38,6 @@ pub(crate) struct FetchReply {
     pub connection: ConnectionId,
     pub purpose: FetchPurpose,
     pub searched_count: usize,
-    pub records: VerifiedRecords,
+    /// `None` if deltas could not be verified, because of damage on either side.
+    pub records: Option<VerifiedRecords>,
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use weir_format::limits::{MAX_FETCH_REFERENCE_COUNT, MAX_PENDING_FETCH_COUNT};
 use weir_format::{Batch, Lane, Reference, VersionVector};
+use weir_protocol::DeltaFetch;
 use weir_store::StoreError;
 
 use super::batches::{EncodedBatches, read_batches};
@@ -290,6 +291,42 @@ impl Replica {
         mut references: Vec<Reference>,
         purpose: FetchPurpose,
     ) -> bool {
+        references.truncate(MAX_FETCH_REFERENCE_COUNT);
+        let request = FetchRequest {
+            references: references.clone(),
+            purpose,
+            allows_deltas: false,
+        };
+        self.send_fetch(id, request, |request_id| Message::Fetch {
+            request_id,
+            references,
+        })
+    }
+
+    /// Like [`Self::fetch`], for a scoped leaf that names what it has.
+    pub fn fetch_deltas(
+        &mut self,
+        id: ConnectionId,
+        fetch: DeltaFetch,
+        purpose: FetchPurpose,
+    ) -> bool {
+        let request = FetchRequest {
+            references: fetch.list_references(),
+            purpose,
+            allows_deltas: true,
+        };
+        self.send_fetch(id, request, |request_id| Message::FetchDeltas {
+            request_id,
+            fetch,
+        })
+    }
+
+    fn send_fetch(
+        &mut self,
+        id: ConnectionId,
+        request: FetchRequest,
+        build_message: impl FnOnce(u64) -> Message,
+    ) -> bool {
         let request_id = self.allocate_number();
         let Some(connection) = self.connections.get_mut(&id) else {
             return false;
@@ -297,23 +334,11 @@ impl Replica {
         if connection.fetches.len() >= MAX_PENDING_FETCH_COUNT {
             return false;
         }
-        references.truncate(MAX_FETCH_REFERENCE_COUNT);
-        tracing::trace!(from = ?connection.name, reference_count = references.len(), "fetching by id");
-        self.counters.requested_reference_count += references.len() as u64;
-        connection.fetches.insert(
-            request_id,
-            FetchRequest {
-                references: references.clone(),
-                purpose,
-            },
-        );
-        self.send(
-            id,
-            &Message::Fetch {
-                request_id,
-                references,
-            },
-        );
+        let reference_count = request.references.len();
+        tracing::trace!(from = ?connection.name, reference_count, "fetching artifacts");
+        self.counters.requested_reference_count += reference_count as u64;
+        connection.fetches.insert(request_id, request);
+        self.send(id, &build_message(request_id));
         true
     }
 

@@ -8,7 +8,7 @@ use weir_format::{FormatError, Kind, Record, Reference, encode_records};
 use weir_store::{Store, StoreError, VerifiedRecords};
 
 use crate::job::Output;
-use crate::replica::Replica;
+use crate::replica::{FetchRequest, Replica};
 use crate::{ConnectionId, Message};
 
 /// Reads `references` in order until the reply has `budget_bytes`. A damaged artifact counts as not found.
@@ -69,11 +69,15 @@ fn find_last_ordinal(store: &Store, references: &[Reference]) -> Result<u64, Sto
 /// Verifies a reply. Only requested artifacts count, so a client with a read token cannot write through it.
 pub(super) fn verify_reply(
     store: &Store,
-    references: &[Reference],
+    request: &FetchRequest,
     body: Bytes,
 ) -> Result<VerifiedRecords, StoreError> {
-    let requested: HashSet<&Reference> = references.iter().collect();
     let records = store.verify_body(body)?;
+    // Only a hub is asked for deltas.
+    if request.allows_deltas {
+        return Ok(records);
+    }
+    let requested: HashSet<&Reference> = request.references.iter().collect();
     let is_unexpected =
         |record: &&Record| record.base().is_some() || !requested.contains(&record.reference());
     match records.records().iter().find(is_unexpected) {

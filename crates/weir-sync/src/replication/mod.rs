@@ -272,7 +272,7 @@ impl Replication {
         let searched_count = (searched_count as usize).max(1).min(reference_count);
         replica.spawn_job(move |store| Output::FetchVerified {
             connection: id,
-            result: fetcher::verify_reply(store, &request.references, body),
+            result: fetcher::verify_reply(store, &request, body),
             request,
             searched_count,
         });
@@ -287,7 +287,13 @@ impl Replication {
         result: Result<VerifiedRecords, StoreError>,
     ) {
         let records = match result {
-            Ok(records) => records,
+            Ok(records) => Some(records),
+            Err(error) if request.allows_deltas => {
+                replica.log_warning(format!(
+                    "fetching whole artifacts, because deltas failed: {error}"
+                ));
+                None
+            }
             Err(error) => return replica.refuse(id, error.into()),
         };
         if replica.is_scoped() {
@@ -299,7 +305,7 @@ impl Replication {
             };
             return replica.events.push_back(Event::Fetched(reply));
         }
-        let has_progress = replica.store_fetched(id, records);
+        let has_progress = records.is_some_and(|records| replica.store_fetched(id, records));
         let mut remaining = request.references.split_off(searched_count);
         remaining.retain(|&reference| replica.needs_artifact(reference));
         if has_progress && !remaining.is_empty() {

@@ -151,6 +151,16 @@ fn list_examples() -> Vec<Message> {
         },
         Message::RequestHubRecords,
         Message::HubRecords(vec![Bytes::from_static(b"signed")]),
+        Message::FetchDeltas {
+            request_id,
+            fetch: weir_protocol::DeltaFetch {
+                known: vec![blob.id],
+                target: weir_protocol::DeltaTarget::Files(vec![(
+                    blob.reference(),
+                    b"path".to_vec(),
+                )]),
+            },
+        },
     ]
 }
 

@@ -15,4 +15,5 @@ mod recovery;
 mod refusal;
 mod replication;
 mod scope;
+mod scoped_fetches;
 mod support;

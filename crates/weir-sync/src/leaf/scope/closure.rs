@@ -3,19 +3,19 @@
 //! Each manifest is admitted as it arrives: permanent log records, written before it, exempt its parents past the
 //! horizon and keep it from being taken for a head. Its blobs and its baseline are never exempt, so P2 holds in full.
 
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::time::Duration;
 
 use weir_format::{Artifact, Id, Kind, Lane, Manifest, Reference};
-use weir_store::ScopeRecord;
+use weir_store::{ScopeRecord, VerifiedRecords};
 
 use super::heads::is_local_head;
+use super::requests::{FETCH_SIZE, Requests};
 use crate::replica::{FetchPurpose, FetchReply, Replica, compute_backoff};
 use crate::{BranchRule, ConnectionId, Listing, ListingQuery, Message, Time};
 
-/// The references in one fetch. At a few KB each they fill about one reply.
-const FETCH_SIZE: usize = 256;
-/// The fetches in flight in each lane. The hub reads their replies, and the leaf verifies them, in parallel.
-const MAX_FETCH_COUNT: usize = 12;
+/// The delay before an artifact that was not found is requested again, which then doubles.
+const FIRST_RETRY_DELAY: Duration = Duration::from_micros(6250);
 /// The targets that one poll examines.
 const STEP_SIZE: usize = 4096;
 /// The most manifests whose depth is remembered. Forgetting costs one more walk of the local history.
@@ -65,13 +65,10 @@ pub(super) struct Closure {
     absent: BTreeMap<Id, Target>,
     /// The targets that are not visible, each with whether it is required.
     incomplete: BTreeMap<Id, bool>,
-    /// For each lane, the references to request.
-    unsent: [VecDeque<Reference>; 2],
-    /// The fetches in flight, by number.
-    sent: BTreeMap<u64, (Lane, Vec<Reference>)>,
-    /// Everything in `unsent` and `sent`, with the number of manifests among it.
-    requested: HashSet<Reference>,
-    requested_manifest_count: usize,
+    requests: Requests,
+    /// Baselines that came with a requested manifest. Each is admitted when it becomes a target, since only
+    /// then is its depth known.
+    prefetched: BTreeMap<Id, (ConnectionId, VerifiedRecords)>,
     /// What the hub did not have: the number of attempts and the time of the next.
     retries: BTreeMap<Reference, (u32, Option<Time>)>,
     /// Absent parents whose ancestors are needed too. Asking for a list of those saves a round trip a generation.
@@ -99,7 +96,11 @@ impl Closure {
             }
             closure.request_references(
                 deferred.reference.kind,
-                deferred.find_absent(&replica.store),
+                deferred
+                    .find_absent(&replica.store)
+                    .into_iter()
+                    .map(|reference| (reference, &[][..]))
+                    .collect(),
                 Target::REFERENCED,
             );
         }
@@ -149,7 +150,8 @@ impl Closure {
     pub fn is_planning(&self) -> bool {
         !self.queue.is_empty()
             || !self.unreadable.is_empty()
-            || self.requested_manifest_count > 0
+            || !self.prefetched.is_empty()
+            || self.requests.has_manifests()
             || self.ancestor_request_id.is_some()
     }
 
@@ -158,47 +160,52 @@ impl Closure {
     }
 
     pub fn is_fetching(&self) -> bool {
-        !self.requested.is_empty()
+        self.requests.count() > 0
     }
 
     pub fn count_requested(&self) -> usize {
-        self.requested.len() + self.retries.len()
+        self.requests.count() + self.retries.len()
     }
 
     /// Makes everything that is needed due to be requested, from a new hub.
     pub fn requeue_requests(&mut self) {
-        for (lane, references) in std::mem::take(&mut self.sent).into_values() {
-            self.unsent[lane as usize].extend(references);
-        }
-        self.retries
-            .values_mut()
-            .for_each(|retry| *retry = (0, Some(Time::ZERO)));
+        self.requeue_fetches();
         self.ancestor_request_id = None;
     }
 
-    fn request(&mut self, lane: Lane, reference: Reference) {
-        if self.requested.insert(reference) {
-            self.requested_manifest_count += usize::from(reference.kind == Kind::Manifest);
-            self.unsent[lane as usize].push_back(reference);
+    fn requeue_fetches(&mut self) {
+        self.requests.requeue_sent();
+        for retry in self.retries.values_mut() {
+            *retry = (0, Some(Time::ZERO));
         }
     }
 
-    /// Requests the absent `references` of an artifact of `kind`. The manifests among them get `target`.
-    fn request_references(&mut self, kind: Kind, references: Vec<Reference>, target: Target) {
+    /// Requests the absent `references` of an artifact of `kind`, each with its path. The manifests among them get `target`.
+    fn request_references(
+        &mut self,
+        kind: Kind,
+        references: Vec<(Reference, &[u8])>,
+        target: Target,
+    ) {
         let lane = if kind == Kind::ChunkList || references.len() > FETCH_SIZE {
             Lane::Bulk
         } else {
             Lane::Small
         };
-        for reference in references {
+        for (reference, path) in references {
             match reference.kind {
                 Kind::Manifest => self.add_target(reference.id, target),
-                _ => self.request(lane, reference),
+                _ => self.requests.add(lane, reference, path),
             }
         }
     }
 
-    pub fn advance(&mut self, replica: &mut Replica, connections: [Option<ConnectionId>; 2]) {
+    pub fn advance(
+        &mut self,
+        replica: &mut Replica,
+        connections: [Option<ConnectionId>; 2],
+        list_known: impl Fn(Reference) -> Vec<Id>,
+    ) {
         if replica.storage.get_fault().is_some() {
             return;
         }
@@ -209,18 +216,19 @@ impl Closure {
             self.add_target(id, target);
         }
         for _ in 0..STEP_SIZE {
-            let Some((id, target)) = self.queue.pop_front() else {
+            if let Some((id, target)) = self.queue.pop_front() {
+                self.examine_target(replica, id, target);
+            } else if !self.admit_prefetched(replica) {
                 break;
-            };
-            self.examine_target(replica, id, target);
+            }
         }
-        self.unreadable
-            .front()
-            .into_iter()
-            .for_each(|&(time, ..)| replica.wake_at(time));
-        if !self.queue.is_empty() {
+        if let Some(&(time, ..)) = self.unreadable.front() {
+            replica.wake_at(time);
+        }
+        if !self.queue.is_empty() || self.admit_prefetched(replica) {
             return replica.wake_at(replica.now);
         }
+        self.prefetched.clear();
         self.retry_absent(replica);
         let Some(small_id) = connections[0] else {
             return;
@@ -238,9 +246,10 @@ impl Closure {
             };
             replica.send(small_id, &Message::List { request_id, query });
         }
-        for (lane, id) in [Lane::Small, Lane::Bulk].into_iter().zip(connections) {
-            id.into_iter()
-                .for_each(|id| self.send_fetches(replica, lane, id));
+        for (lane, id) in Lane::ALL.into_iter().zip(connections) {
+            if let Some(id) = id {
+                self.requests.send(replica, lane, id, &list_known);
+            }
         }
     }
 
@@ -254,7 +263,10 @@ impl Closure {
                 planned.depth = planned.depth.max(target.depth);
                 planned.is_head |= target.is_head;
                 planned.is_required |= target.is_required;
-                return self.request(Lane::Small, reference);
+                if !self.prefetched.contains_key(&id) {
+                    self.requests.add(Lane::Small, reference, &[]);
+                }
+                return;
             }
         }
         if target.is_head && (info.is_none() || !is_local_head(replica, id)) {
@@ -342,60 +354,30 @@ impl Closure {
                 // If a deferred manifest needs it, healing goes on asking.
                 self.abandon_target(id);
             } else {
-                self.request(Lane::Small, reference);
+                self.requests.add(Lane::Small, reference, &[]);
             }
-        }
-    }
-
-    fn send_fetches(&mut self, replica: &mut Replica, lane: Lane, id: ConnectionId) {
-        let unsent = &mut self.unsent[lane as usize];
-        let mut fetch_count = self
-            .sent
-            .values()
-            .filter(|(sent_lane, _)| *sent_lane == lane)
-            .count();
-        let has_capacity = replica.storage.get_staged_bytes()
-            < 2 * replica.tuning.window_bytes[Lane::Bulk as usize];
-        while has_capacity && fetch_count < MAX_FETCH_COUNT && !unsent.is_empty() {
-            let references: Vec<Reference> = unsent.iter().take(FETCH_SIZE).copied().collect();
-            let number = replica.allocate_number();
-            if !replica.fetch(id, references.clone(), FetchPurpose::Scope { number }) {
-                return;
-            }
-            unsent.drain(..references.len());
-            self.sent.insert(number, (lane, references));
-            fetch_count += 1;
         }
     }
 
     /// Stores a reply, and returns the manifests that many requests have not found.
     pub fn handle_fetched(&mut self, replica: &mut Replica, reply: FetchReply) -> Vec<Id> {
-        let mut artifacts = reply.records.artifacts().to_vec();
-        artifacts.retain(|artifact| replica.needs_artifact(artifact.reference()));
-        let is_admitted = artifacts.iter().all(|artifact| match artifact {
-            Artifact::Manifest(manifest) => self.admit_manifest(replica, manifest, &artifacts),
-            _ => true,
-        });
-        if is_admitted && replica.store_fetched(reply.connection, reply.records) {
-            artifacts
-                .iter()
-                .for_each(|artifact| self.expand_artifact(replica, artifact));
+        let (mut searched_count, mut is_admitted) = (reply.searched_count, false);
+        match reply.records {
+            Some(records) if matches!(reply.purpose, FetchPurpose::Scope { .. }) => {
+                let records = self.set_aside_baselines(replica, reply.connection, records);
+                is_admitted = self.store_records(replica, reply.connection, records);
+            }
+            Some(records) => is_admitted = self.store_records(replica, reply.connection, records),
+            None => {
+                self.requests.suspend_deltas(replica.now);
+                searched_count = 0;
+            }
         }
         let FetchPurpose::Scope { number } = reply.purpose else {
             return Vec::new();
         };
-        let Some((lane, mut references)) = self.sent.remove(&number) else {
-            return Vec::new();
-        };
-        let unsearched = references.split_off(reply.searched_count.min(references.len()));
-        unsearched
-            .into_iter()
-            .rev()
-            .for_each(|reference| self.unsent[lane as usize].push_front(reference));
         let mut absent_ids = Vec::new();
-        for reference in references {
-            self.requested.remove(&reference);
-            self.requested_manifest_count -= usize::from(reference.kind == Kind::Manifest);
+        for reference in self.requests.finish_fetch(number, searched_count) {
             if !replica.needs_artifact(reference) {
                 self.retries.remove(&reference);
                 continue;
@@ -407,10 +389,8 @@ impl Closure {
             } else {
                 tuning.max_fetch_interval
             };
-            *retry_time = Some(
-                replica.now
-                    + compute_backoff(tuning.heartbeat_interval / 16, *attempt_count, limit),
-            );
+            *retry_time =
+                Some(replica.now + compute_backoff(FIRST_RETRY_DELAY, *attempt_count, limit));
             *attempt_count = attempt_count.saturating_add(1);
             if reference.kind == Kind::Manifest
                 && *attempt_count >= ABSENCE_ATTEMPT_COUNT
@@ -420,6 +400,64 @@ impl Closure {
             }
         }
         absent_ids
+    }
+
+    /// Moves the manifests that were not requested from `records` to `prefetched`.
+    fn set_aside_baselines(
+        &mut self,
+        replica: &Replica,
+        connection: ConnectionId,
+        mut records: VerifiedRecords,
+    ) -> VerifiedRecords {
+        let is_unrequested = |reference: Reference| {
+            reference.kind == Kind::Manifest && !self.requests.contains(reference)
+        };
+        for reference in records.artifacts().iter().map(Artifact::reference) {
+            if is_unrequested(reference) && replica.needs_artifact(reference) {
+                let mut baseline = records.clone();
+                baseline.retain(|record| record.reference() == reference);
+                self.prefetched.insert(reference.id, (connection, baseline));
+            }
+        }
+        records.retain(|record| !is_unrequested(record.reference()));
+        records
+    }
+
+    /// Stores one prefetched manifest that has become a target, and returns whether there was one.
+    fn admit_prefetched(&mut self, replica: &mut Replica) -> bool {
+        let Some((id, (connection, records))) = self
+            .prefetched
+            .extract_if(.., |id, _| self.absent.contains_key(id))
+            .next()
+        else {
+            return false;
+        };
+        self.store_records(replica, connection, records);
+        if self.absent.contains_key(&id) {
+            self.requests.add(Lane::Small, Reference::manifest(id), &[]);
+        }
+        true
+    }
+
+    /// Admits and appends `records`, and requests what they reference. Returns whether they were admitted.
+    fn store_records(
+        &mut self,
+        replica: &mut Replica,
+        connection: ConnectionId,
+        records: VerifiedRecords,
+    ) -> bool {
+        let mut artifacts = records.artifacts().to_vec();
+        artifacts.retain(|artifact| replica.needs_artifact(artifact.reference()));
+        let is_admitted = artifacts.iter().all(|artifact| match artifact {
+            Artifact::Manifest(manifest) => self.admit_manifest(replica, manifest, &artifacts),
+            _ => true,
+        });
+        if is_admitted && replica.store_fetched(connection, records) {
+            for artifact in &artifacts {
+                self.expand_artifact(replica, artifact);
+            }
+        }
+        is_admitted
     }
 
     /// Writes the scope records of a manifest that is about to be appended, together with `siblings`.
@@ -466,22 +504,27 @@ impl Closure {
     fn expand_artifact(&mut self, replica: &Replica, artifact: &Artifact) {
         let Reference { id, kind } = artifact.reference();
         let mut baseline_target = Target::REFERENCED;
-        let mut references: Vec<Reference> = artifact.references().collect();
+        let mut references: Vec<(Reference, &[u8])> = Vec::new();
         if let Artifact::Manifest(manifest) = artifact {
             let (target, header) = (
                 self.absent.remove(&id).unwrap_or(Target::REFERENCED),
                 manifest.header(),
             );
             self.add_parents(replica, id, &header.parents, target);
-            references.retain(|reference| {
-                reference.kind != Kind::Manifest || Some(reference.id) == header.baseline
-            });
+            references.extend(header.baseline.map(|id| (Reference::manifest(id), &[][..])));
+            references.extend(
+                manifest
+                    .entries()
+                    .filter_map(|entry| Some((entry.file?.content, entry.path))),
+            );
             baseline_target.is_required = target.is_required;
             if target.depth == BranchRule::UNLIMITED_DEPTH {
                 baseline_target.depth = target.depth;
             }
+        } else {
+            references.extend(artifact.references().map(|reference| (reference, &[][..])));
         }
-        references.retain(|&reference| replica.needs_artifact(reference));
+        references.retain(|&(reference, _)| replica.needs_artifact(reference));
         self.request_references(kind, references, baseline_target);
     }
 }

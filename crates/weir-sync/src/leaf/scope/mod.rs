@@ -7,6 +7,7 @@ mod closure;
 mod heads;
 mod lookups;
 mod pace;
+mod requests;
 mod rules;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -48,6 +49,10 @@ pub(super) struct ScopedSync {
     requested_tips: BTreeSet<Id>,
     /// The position of the newest record of any followed branch.
     newest_tip_position: TipPosition,
+    /// The visible tip that the leaf got last, and the manifest that became visible last. Fetches name them,
+    /// so that a hub sends only what differs.
+    last_tip: Option<Id>,
+    last_visible: Option<Id>,
     /// Pulls and widenings.
     barriers: BTreeMap<u64, Barrier>,
 }
@@ -100,6 +105,14 @@ impl ScopedSync {
             return Ok(None);
         };
         replica.role = crate::replica::NodeRole::ScopedLeaf;
+        let store = &replica.store;
+        let newest_record = list_branch_records(store)?
+            .into_iter()
+            .max_by_key(|record| record.position);
+        let last_tip = newest_record.and_then(|record| record.get_tip());
+        let last_page =
+            store.list_timeline_after(store.get_visible_count().saturating_sub(1), 1)?;
+        let last_visible = last_page.first().map(|info| info.id);
         Ok(Some(Self {
             rules,
             closure: Closure::load(replica),
@@ -112,6 +125,8 @@ impl ScopedSync {
             recent_commits: VecDeque::new(),
             requested_tips: BTreeSet::new(),
             newest_tip_position: TipPosition::default(),
+            last_tip,
+            last_visible,
             barriers: BTreeMap::new(),
         }))
     }
@@ -285,7 +300,10 @@ impl ScopedSync {
     pub(super) fn handle_published(&mut self, replica: &mut Replica, published: &Published) {
         for &id in &published.visible {
             self.closure.handle_visible(id);
-            self.requested_tips.remove(&id);
+            self.last_visible = Some(id);
+            if self.requested_tips.remove(&id) {
+                self.last_tip = Some(id);
+            }
             self.heads.handle_visible(replica, id);
         }
     }
@@ -379,6 +397,7 @@ impl ScopedSync {
         // A tip may have become visible for another reason, with less history than its rule needs.
         for record in newly_shown {
             if self.is_followed(&record.branch) {
+                self.last_tip = record.get_tip().or(self.last_tip);
                 self.add_tip_target(record);
             }
         }
@@ -431,7 +450,16 @@ impl ScopedSync {
         }
         // Fetching waits for the listing, so that no parent is exempted which the listing is about to name.
         if matches!(self.stage, Stage::Timeline { .. }) {
-            self.closure.advance(replica, connections);
+            self.closure.advance(replica, connections, |reference| {
+                let mut known = Vec::from_iter(self.last_tip);
+                // Followers that name only their tip share one reply.
+                let is_next_tip =
+                    self.last_tip.is_some() && self.requested_tips.contains(&reference.id);
+                if !is_next_tip && self.last_visible != self.last_tip {
+                    known.splice(..0, self.last_visible);
+                }
+                known
+            });
             if !self.closure.is_planning() && self.has_barrier(&Barrier::Listed) {
                 let required = self.closure.list_required().collect();
                 self.advance_barriers(&Barrier::Listed, &Barrier::Fetching(required));

@@ -1,0 +1,74 @@
+//! A cache of bounded size that jobs share.
+
+use std::hash::Hash;
+
+use lru::LruCache;
+use parking_lot::Mutex;
+
+/// The memory of an entry apart from its value's content.
+const ENTRY_OVERHEAD_BYTES: usize = 256;
+
+pub(super) struct SharedCache<K, V> {
+    capacity_bytes: usize,
+    contents: Mutex<Contents<K, V>>,
+}
+
+struct Contents<K, V> {
+    /// Each value with its size.
+    entries: LruCache<K, (V, usize)>,
+    total_bytes: usize,
+}
+
+impl<K: Hash + Eq, V: Clone> SharedCache<K, V> {
+    pub(super) fn new(capacity_bytes: usize) -> Self {
+        Self {
+            capacity_bytes,
+            contents: Mutex::new(Contents {
+                entries: LruCache::unbounded(),
+                total_bytes: 0,
+            }),
+        }
+    }
+
+    pub(super) fn get(&self, key: &K) -> Option<V> {
+        self.contents
+            .lock()
+            .entries
+            .get(key)
+            .map(|(value, _)| value.clone())
+    }
+
+    pub(super) fn insert(&self, key: K, value: V, content_bytes: usize) {
+        let Contents {
+            entries,
+            total_bytes,
+        } = &mut *self.contents.lock();
+        let entry_bytes = content_bytes + ENTRY_OVERHEAD_BYTES;
+        *total_bytes += entry_bytes;
+        if let Some((_, replaced_bytes)) = entries.put(key, (value, entry_bytes)) {
+            *total_bytes -= replaced_bytes;
+        }
+        while *total_bytes > self.capacity_bytes
+            && let Some((_, (_, evicted_bytes))) = entries.pop_lru()
+        {
+            *total_bytes -= evicted_bytes;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_least_recently_used_entry_is_evicted_and_a_replaced_one_counts_once() {
+        let cache = SharedCache::new(2 * ENTRY_OVERHEAD_BYTES);
+        for key in [1, 2, 1, 3] {
+            cache.insert(key, (), 0);
+        }
+        assert_eq!(
+            [1, 2, 3].map(|key| cache.get(&key).is_some()),
+            [true, false, true]
+        );
+    }
+}

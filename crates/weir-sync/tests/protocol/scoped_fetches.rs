@@ -1,0 +1,176 @@
+//! What a scoped leaf's fetches cost, in bytes and round trips, and which hubs answer them.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use weir_format::{Artifact, Entry, FileState, Id, Kind, Manifest, ManifestHeader, Mode, Record};
+use weir_store::disk::Disk;
+use weir_sync::{Request, Response, Scope};
+
+use crate::support::*;
+
+const FILE_BYTES: usize = 10_000;
+
+/// Incompressible files, whose commits are each a delta on the one before.
+struct Tree {
+    contents: Vec<Vec<u8>>,
+    head: Option<Id>,
+}
+
+impl Tree {
+    /// Appends a line to the files `indexes`, and pushes them as deltas.
+    fn push_edit(
+        &mut self,
+        cluster: &mut Cluster,
+        hub: &str,
+        branch: &str,
+        indexes: Range<usize>,
+    ) -> Id {
+        let paths: Vec<_> = indexes
+            .clone()
+            .map(|index| format!("file-{index}"))
+            .collect();
+        let mut records = Vec::new();
+        for content in &mut self.contents[indexes] {
+            let base = content.clone();
+            content.extend(b"line\n");
+            let blob = Artifact::parse(Kind::Blob, content.clone().into()).unwrap();
+            records.push(match self.head {
+                Some(_) => {
+                    Record::from_artifact_with_base(&blob, Id::compute(Kind::Blob, &base), &base)
+                }
+                None => Record::from_artifact(&blob),
+            });
+        }
+        let entries = paths.iter().zip(&records).map(|(path, record)| Entry {
+            path: path.as_bytes(),
+            file: Some(FileState {
+                mode: Mode::File,
+                content: record.reference(),
+            }),
+        });
+        let header = ManifestHeader {
+            parents: Vec::from_iter(self.head),
+            baseline: self.head,
+            branch: branch.to_owned(),
+            ..Default::default()
+        };
+        let manifest = Manifest::build(&header, entries).unwrap();
+        let id = *self.head.insert(manifest.id());
+        records.push(Record::from_artifact(&Artifact::Manifest(manifest)));
+        cluster.push_to_hub(hub, &records).unwrap();
+        cluster.run_for(seconds(0.2));
+        id
+    }
+}
+
+/// Starts the leaf `scoped` on `hub-a`, with a tree of `file_count` files.
+fn start_with_tree(hub_count: u8, file_count: usize) -> (Cluster, Tree) {
+    let mut cluster = Cluster::start(hub_count);
+    let contents = (0..file_count as u64)
+        .map(|seed| make_blob(seed, FILE_BYTES).payload.to_vec())
+        .collect();
+    let mut tree = Tree {
+        contents,
+        head: None,
+    };
+    for _ in 0..3 {
+        tree.push_edit(&mut cluster, "hub-a", "trunk", 0..file_count);
+    }
+    cluster.start_leaf_with("scoped", "hub-a", |options| {
+        options.scope = Some(Scope {
+            branches: vec!["trunk".to_owned()],
+            depth: Some(1),
+            revisions: Vec::new(),
+        });
+    });
+    assert_eq!(cluster.request("scoped", Request::Pull), Ok(Response::Done));
+    cluster.run_for(seconds(0.5));
+    cluster.network.traffic.clear();
+    (cluster, tree)
+}
+
+fn wait_for_manifest(cluster: &mut Cluster, id: Id) -> Duration {
+    let start_time = cluster.network.now;
+    assert_eq!(
+        cluster.request("scoped", Request::WaitUntilVisible { id }),
+        Ok(Response::Done)
+    );
+    cluster.network.now - start_time
+}
+
+fn count_requested(cluster: &Cluster) -> u64 {
+    cluster
+        .get_status("scoped")
+        .counters
+        .requested_reference_count
+}
+
+#[test]
+fn one_request_brings_a_commit_with_its_baselines_and_their_blobs_as_deltas() {
+    // The longer chains pass the length at which a hub stores a blob again.
+    for commit_count in [1, 2, 8] {
+        let (mut cluster, mut tree) = start_with_tree(2, 10);
+        for _ in 0..commit_count {
+            tree.push_edit(&mut cluster, "hub-b", "task", 0..3);
+        }
+        let requested_count = count_requested(&cluster);
+        wait_for_manifest(&mut cluster, tree.head.unwrap());
+        assert_eq!(count_requested(&cluster), requested_count + 1);
+        assert!(cluster.count_traffic("hub", "scoped") < FILE_BYTES);
+        let content = &tree.contents[0];
+        assert_eq!(
+            cluster
+                .get_store("scoped")
+                .read_blob(Id::compute(Kind::Blob, content)),
+            Ok(Some(content.clone().into()))
+        );
+    }
+}
+
+#[test]
+fn the_files_that_exceed_one_reply_also_arrive_as_deltas() {
+    let file_count = 2000;
+    let (mut cluster, mut tree) = start_with_tree(2, file_count);
+    let id = tree.push_edit(&mut cluster, "hub-a", "task", 0..file_count);
+    let requested_count = count_requested(&cluster);
+    wait_for_manifest(&mut cluster, id);
+    assert!(count_requested(&cluster) > requested_count + 256);
+    assert!(cluster.count_traffic("hub", "scoped") < 200 * file_count);
+}
+
+#[test]
+fn damage_to_a_base_on_the_leaf_or_to_a_delta_on_the_hub_only_delays_a_commit() {
+    for node in ["scoped", "hub-a"] {
+        let (mut cluster, mut tree) = start_with_tree(3, 1);
+        let id = tree.push_edit(&mut cluster, "hub-b", "task", 0..1);
+        let content = &tree.contents[0];
+        let pattern = if node == "scoped" {
+            &content[..32]
+        } else {
+            b"line\n"
+        };
+        let disk = cluster.network.get_node(node).disk.clone();
+        disk.write_back();
+        let mut damaged_count = 0;
+        for name in disk.list().unwrap() {
+            if let Some(offset) = disk
+                .read_file(&name)
+                .unwrap()
+                .windows(pattern.len())
+                .rposition(|window| window == pattern)
+            {
+                disk.flip_bit(&name, offset as u64, 0).unwrap();
+                damaged_count += 1;
+            }
+        }
+        assert_eq!(damaged_count, 1);
+        assert!(wait_for_manifest(&mut cluster, id) < seconds(0.5));
+        assert_eq!(
+            cluster
+                .get_store("scoped")
+                .read_blob(Id::compute(Kind::Blob, content)),
+            Ok(Some(content.clone().into()))
+        );
+    }
+}
