@@ -205,6 +205,14 @@ impl HubLinks {
         }
     }
 
+    /// Returns every hub but the current one, in this leaf's order.
+    pub(super) fn list_other_hubs(&self) -> impl Iterator<Item = HubAddress> {
+        self.order
+            .iter()
+            .filter(|hub| Some(hub.name.as_str()) != self.get_current_name())
+            .cloned()
+    }
+
     /// Returns the next hub in the order to which there is no connection.
     fn choose_hub(&mut self) -> Option<HubAddress> {
         let is_linked = |hub: &HubAddress| {

@@ -244,7 +244,7 @@ impl Leaf {
                 if self.replica.wait_until_visible(request_id, id)
                     && let Some(scope) = scope
                 {
-                    scope.fetch_manifest(id);
+                    scope.fetch_manifest(self.replica.now, id);
                 }
             }
             (Request::WidenScope { scope: addition }, Some(scope)) => {
@@ -344,7 +344,11 @@ impl Leaf {
                 );
             }
             let [_, bulk_connection] = self.feed.get_connections();
-            for output in scope.advance(&mut self.replica, [connection, bulk_connection]) {
+            for output in scope.advance(
+                &mut self.replica,
+                [connection, bulk_connection],
+                self.hubs.list_other_hubs(),
+            ) {
                 match output {
                     ScopeOutput::Pulled { request_id } => {
                         let followed = self

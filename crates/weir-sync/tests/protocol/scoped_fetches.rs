@@ -174,3 +174,40 @@ fn damage_to_a_base_on_the_leaf_or_to_a_delta_on_the_hub_only_delays_a_commit() 
         );
     }
 }
+
+#[test]
+fn a_commit_on_the_other_side_of_a_split_arrives_within_100_ms_and_the_leaf_keeps_its_hub() {
+    let (mut cluster, mut tree) = start_with_tree(6, 10);
+    for hub in ["hub-a", "hub-b", "hub-c", "hub-d"] {
+        cluster.partition(hub, &["hub-e", "hub-f"]);
+    }
+    for max_seconds in [0.1, 0.02] {
+        let id = tree.push_edit(&mut cluster, "hub-e", "task", 0..3);
+        assert!(wait_for_manifest(&mut cluster, id) < seconds(max_seconds));
+    }
+    cluster.run_for(seconds(11.0));
+    assert_eq!(cluster.get_status("scoped").counters.failover_count, 0);
+    let client_counts = cluster
+        .hubs
+        .iter()
+        .map(|hub| cluster.get_status(&hub.name).client_count);
+    assert_eq!(client_counts.sum::<u64>(), 1);
+}
+
+#[test]
+fn a_fetch_that_its_hub_leaves_unanswered_goes_to_another_before_any_failover() {
+    let (mut cluster, mut tree) = start_with_tree(3, 10);
+    let id = tree.push_edit(&mut cluster, "hub-b", "task", 0..3);
+    cluster.network.get_node("hub-a").is_paused = true;
+    assert!(wait_for_manifest(&mut cluster, id) < seconds(0.08));
+    assert_eq!(cluster.get_status("scoped").counters.failover_count, 0);
+}
+
+#[test]
+fn a_manifest_that_no_hub_has_costs_the_other_hubs_a_few_requests_a_minute() {
+    let (mut cluster, _) = start_with_tree(3, 10);
+    cluster.begin_request("scoped", Request::WaitUntilVisible { id: Id([7; 32]) });
+    cluster.run_for(seconds(60.0));
+    let sent_bytes = cluster.count_traffic("scoped", "hub-b");
+    assert!((1..2000).contains(&sent_bytes), "{sent_bytes}");
+}

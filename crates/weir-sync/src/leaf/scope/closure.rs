@@ -173,7 +173,21 @@ impl Closure {
         self.ancestor_request_id = None;
     }
 
-    fn requeue_fetches(&mut self) {
+    pub fn has_fetch_in_flight(&self) -> bool {
+        self.requests.has_fetch_in_flight()
+    }
+
+    /// Returns the most times that one artifact has not been found.
+    pub fn get_max_miss_count(&self) -> u32 {
+        self.retries
+            .values()
+            .map(|&(count, _)| count)
+            .max()
+            .unwrap_or(0)
+    }
+
+    /// Makes the fetches due to be sent again, to another hub.
+    pub fn requeue_fetches(&mut self) {
         self.requests.requeue_sent();
         for retry in self.retries.values_mut() {
             *retry = (0, Some(Time::ZERO));
@@ -203,6 +217,7 @@ impl Closure {
     pub fn advance(
         &mut self,
         replica: &mut Replica,
+        listing_connection: ConnectionId,
         connections: [Option<ConnectionId>; 2],
         list_known: impl Fn(Reference) -> Vec<Id>,
     ) {
@@ -230,9 +245,7 @@ impl Closure {
         }
         self.prefetched.clear();
         self.retry_absent(replica);
-        let Some(small_id) = connections[0] else {
-            return;
-        };
+
         if self.ancestor_request_id.is_none() && !self.ancestor_roots.is_empty() {
             let (request_id, mut roots) = (
                 replica.allocate_number(),
@@ -244,7 +257,7 @@ impl Closure {
                 roots,
                 limit: self.ancestor_limit,
             };
-            replica.send(small_id, &Message::List { request_id, query });
+            replica.send(listing_connection, &Message::List { request_id, query });
         }
         for (lane, id) in Lane::ALL.into_iter().zip(connections) {
             if let Some(id) = id {

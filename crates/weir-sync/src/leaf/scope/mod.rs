@@ -5,6 +5,7 @@
 
 mod closure;
 mod heads;
+mod hedging;
 mod lookups;
 mod pace;
 mod requests;
@@ -18,6 +19,7 @@ use weir_store::{Published, StoreError};
 
 use self::closure::{Closure, Target};
 use self::heads::HeadTracker;
+use self::hedging::{FetchProgress, Hedging};
 pub(super) use self::lookups::Lookup;
 use self::lookups::Lookups;
 use self::pace::Pace;
@@ -26,7 +28,7 @@ use super::branches::BranchClient;
 use crate::replica::{FetchReply, Replica};
 use crate::tips::TipTable;
 use crate::{
-    ConnectionId, ErrorCode, Listing, ListingQuery, Message, Scope, SyncError, Time,
+    ConnectionId, ErrorCode, HubAddress, Listing, ListingQuery, Message, Scope, SyncError, Time,
     list_branch_records,
 };
 
@@ -38,6 +40,7 @@ pub(super) struct ScopedSync {
     rules: Rules,
     closure: Closure,
     heads: HeadTracker,
+    hedging: Hedging,
     lookups: Lookups,
     pace: Pace,
     stage: Stage,
@@ -47,6 +50,8 @@ pub(super) struct ScopedSync {
     recent_commits: VecDeque<Id>,
     /// The tips that are being fetched.
     requested_tips: BTreeSet<Id>,
+    /// Whether a request is waiting for a tip.
+    is_tip_awaited: bool,
     /// The position of the newest record of any followed branch.
     newest_tip_position: TipPosition,
     /// The visible tip that the leaf got last, and the manifest that became visible last. Fetches name them,
@@ -117,6 +122,7 @@ impl ScopedSync {
             rules,
             closure: Closure::load(replica),
             heads: HeadTracker::default(),
+            hedging: Hedging::new(replica.now),
             lookups: Lookups::default(),
             pace: Pace::new(replica.now),
             stage: Stage::Restarting,
@@ -124,6 +130,7 @@ impl ScopedSync {
             cursor: 0,
             recent_commits: VecDeque::new(),
             requested_tips: BTreeSet::new(),
+            is_tip_awaited: false,
             newest_tip_position: TipPosition::default(),
             last_tip,
             last_visible,
@@ -247,7 +254,8 @@ impl ScopedSync {
     }
 
     /// Fetches the manifest `id` whether or not it is in the scope, as soon as the hub has it.
-    pub(super) fn fetch_manifest(&mut self, id: Id) {
+    pub(super) fn fetch_manifest(&mut self, now: Time, id: Id) {
+        self.hedging.allow_round(now);
         self.closure.add_target(
             id,
             Target {
@@ -282,6 +290,7 @@ impl ScopedSync {
     }
 
     pub(super) fn handle_fetched(&mut self, replica: &mut Replica, reply: FetchReply) {
+        self.hedging.record_reply(replica.now);
         for id in self.closure.handle_fetched(replica, reply) {
             if self.rules.remove_absent_revision(replica, id) {
                 self.closure.abandon_target(id);
@@ -402,6 +411,7 @@ impl ScopedSync {
             }
         }
         let mut due: Vec<&BranchRecord> = branches.list_awaited().collect();
+        self.is_tip_awaited = !due.is_empty();
         let unshown: Vec<&BranchRecord> = branches
             .tips()
             .list_unshown()
@@ -436,6 +446,7 @@ impl ScopedSync {
         &mut self,
         replica: &mut Replica,
         connections: [Option<ConnectionId>; 2],
+        other_hubs: impl Iterator<Item = HubAddress>,
     ) -> Vec<ScopeOutput> {
         let mut outputs = Vec::new();
         let Some(connection) = connections[0] else {
@@ -450,16 +461,34 @@ impl ScopedSync {
         }
         // Fetching waits for the listing, so that no parent is exempted which the listing is about to name.
         if matches!(self.stage, Stage::Timeline { .. }) {
-            self.closure.advance(replica, connections, |reference| {
-                let mut known = Vec::from_iter(self.last_tip);
-                // Followers that name only their tip share one reply.
-                let is_next_tip =
-                    self.last_tip.is_some() && self.requested_tips.contains(&reference.id);
-                if !is_next_tip && self.last_visible != self.last_tip {
-                    known.splice(..0, self.last_visible);
-                }
-                known
-            });
+            let progress = FetchProgress {
+                is_outstanding: self.closure.count_requested() > 0,
+                is_awaited: self.is_tip_awaited
+                    || self.has_requests()
+                    || replica.list_awaited_manifests().len() > 0,
+                is_in_flight: self.closure.has_fetch_in_flight(),
+                is_large: self.last_visible.is_none()
+                    || self.closure.count_requested() > requests::FETCH_SIZE,
+                miss_count: self.closure.get_max_miss_count(),
+            };
+            if self
+                .hedging
+                .update(replica, connections, other_hubs, &progress)
+            {
+                self.closure.requeue_fetches();
+            }
+            let sources = self.hedging.get_connections(connections);
+            self.closure
+                .advance(replica, connection, sources, |reference| {
+                    let mut known = Vec::from_iter(self.last_tip);
+                    // Followers that name only their tip share one reply.
+                    let is_next_tip =
+                        self.last_tip.is_some() && self.requested_tips.contains(&reference.id);
+                    if !is_next_tip && self.last_visible != self.last_tip {
+                        known.splice(..0, self.last_visible);
+                    }
+                    known
+                });
             if !self.closure.is_planning() && self.has_barrier(&Barrier::Listed) {
                 let required = self.closure.list_required().collect();
                 self.advance_barriers(&Barrier::Listed, &Barrier::Fetching(required));

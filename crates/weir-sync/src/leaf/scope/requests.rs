@@ -39,6 +39,10 @@ impl Requests {
         self.paths.contains_key(&reference)
     }
 
+    pub(super) fn has_fetch_in_flight(&self) -> bool {
+        !self.sent.is_empty()
+    }
+
     pub(super) fn has_manifests(&self) -> bool {
         self.manifest_count > 0
     }
