@@ -10,6 +10,7 @@ use weir_protocol::RefusalReason;
 use crate::error::{LandingError, refuse_on_panic};
 use crate::job::Context;
 use crate::mainline::{MainlineIndex, Relation};
+use crate::prepared::{PreparedMerge, SourceTree, list_explained_paths};
 use crate::view::ProposalView;
 
 /// How far the hub's clock, which it reads once a second in whole seconds, may be behind the true time.
@@ -37,46 +38,9 @@ pub(crate) struct Landing {
     pub(crate) cache: MergeCache,
     /// The last merge that a job of its own has made.
     pub(crate) prepared_merge: Option<PreparedMerge>,
+    pub(crate) preparation_count: u32,
     /// The error of its last job.
     pub(crate) failure: Option<LandingError>,
-}
-
-/// The manifest and the files of a source.
-#[derive(Clone)]
-pub(crate) struct SourceTree {
-    pub(crate) manifest: Manifest,
-    /// One delta on the base. The source's own chain may share so little with the base's that each merge would
-    /// compare thousands of entries.
-    pub(crate) tree: Tree,
-}
-
-impl SourceTree {
-    pub(crate) fn load(history: &History, source: Id, base: Id) -> Result<Self, LandingError> {
-        let base = history.load_tree(base)?;
-        let changes = base.diff(&history.load_tree(source)?);
-        Ok(Self {
-            manifest: history.read_manifest(source)?,
-            tree: base.apply_changes(changes.iter().map(Change::to_entry))?,
-        })
-    }
-}
-
-/// What remains of a merge that only served to fill the cache.
-pub(crate) struct PreparedMerge {
-    pub(crate) source: SourceTree,
-    tip: Tree,
-    source_paths: Vec<Vec<u8>>,
-}
-
-impl PreparedMerge {
-    /// Returns the source's paths that have changed in `tip` since this merge, sorted.
-    pub(crate) fn list_contended_paths(&self, tip: &Tree) -> Vec<Vec<u8>> {
-        self.source_paths
-            .iter()
-            .filter(|path| self.tip.find_file(path) != tip.find_file(path))
-            .cloned()
-            .collect()
-    }
 }
 
 /// Work that would hold up the queue.
@@ -102,6 +66,7 @@ impl Landing {
             relation: None,
             cache: MergeCache::default(),
             prepared_merge: None,
+            preparation_count: 0,
             failure: None,
         }
     }
@@ -136,15 +101,13 @@ impl Landing {
             source: &source.tree,
         };
         let merge = history.merge_paths(request, &mut self.cache)?;
-        let source_paths = list_explained_paths(&merge)
-            .into_iter()
-            .map(<[u8]>::to_vec)
-            .collect();
         self.prepared_merge = Some(PreparedMerge {
             source,
+            bases: bases.to_vec(),
             tip,
-            source_paths,
+            merge,
         });
+        self.preparation_count += 1;
         Ok(())
     }
 
@@ -184,16 +147,6 @@ impl Landing {
         header.mark_landing(context.term);
         header
     }
-}
-
-/// Returns the paths that the source changed or that a rename involves, sorted.
-fn list_explained_paths(merge: &PathMerge) -> Vec<&[u8]> {
-    let mut paths: Vec<&[u8]> = merge.source_paths.iter().map(Vec::as_slice).collect();
-    for rename in &merge.tree.renames {
-        paths.extend([rename.source.as_slice(), rename.target.as_slice()]);
-    }
-    paths.sort_unstable();
-    paths
 }
 
 /// Returns all that the clean `merge` changes in `tip`, with the implicit removals. Refuses a change that neither the

@@ -14,6 +14,7 @@ mod job;
 mod landing;
 mod leader;
 mod mainline;
+mod prepared;
 mod queue;
 mod sequencer;
 mod tip;

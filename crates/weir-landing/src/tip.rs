@@ -11,9 +11,13 @@ use weir_store::ManifestInfo;
 use crate::batch::{Decision, Progress, Run};
 use crate::error::{LandingError, refuse_on_panic};
 use crate::job::Context;
-use crate::landing::{Landing, SlowWork, SourceTree, list_checked_changes};
+use crate::landing::{Landing, SlowWork, list_checked_changes};
 use crate::mainline::{Divergence, MainlineIndex, Relation};
+use crate::prepared::SourceTree;
 use crate::view::MeteredView;
+
+/// After this many jobs whose results were outdated, the sequencer looks for renames itself, so that the landing ends.
+const MAX_RENAME_JOB_COUNT: u32 = 4;
 
 pub(crate) struct Tip {
     tree: Tree,
@@ -218,6 +222,17 @@ impl Tip {
             }
             (None, _) => return Ok(None),
         };
+        if source.needs_rename_search(&self.tree) {
+            if let Some(prepared) = &landing.prepared_merge
+                && prepared.bases == bases
+                && prepared.holds_with(&self.tree)
+            {
+                return Ok(Some((source.manifest, prepared.merge.clone())));
+            }
+            if landing.preparation_count < MAX_RENAME_JOB_COUNT {
+                return Ok(None);
+            }
+        }
         let request = PathMergeRequest {
             bases,
             tip: &self.tree,

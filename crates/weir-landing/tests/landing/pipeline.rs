@@ -4,12 +4,22 @@ use std::collections::BTreeMap;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use weir_history::{MergeCache, PathMergeRequest};
+use weir_landing::Job;
 use weir_protocol::{LandingConflict, LandingOutcome};
 
 use crate::support::{Fixture, make_text};
 
 /// Such a file exceeds what the sequencer reads itself.
 const LARGE_LINE_COUNT: usize = 16_000;
+
+/// Runs the sequencer once, and returns the job that it starts for its only task.
+fn take_slow_job(fixture: &mut Fixture) -> Job {
+    fixture.poll();
+    let sequencer_job = fixture.host.jobs.pop_front().unwrap();
+    fixture.run_job(sequencer_job);
+    fixture.host.jobs.pop_front().unwrap()
+}
 
 #[test]
 fn landings_share_a_flush_and_each_is_answered_only_once_its_own_entry_commits() {
@@ -79,12 +89,6 @@ fn slow_merge_delays_only_those_that_would_make_it_start_a_third_time() {
         let ticket = fixture.submit(source, "main");
         fixture.drain();
         ticket
-    };
-    let take_slow_job = |fixture: &mut Fixture| {
-        fixture.poll();
-        let sequencer_job = fixture.host.jobs.pop_front().unwrap();
-        fixture.run_job(sequencer_job);
-        fixture.host.jobs.pop_front().unwrap()
     };
     submit_edit(&mut fixture, "large", &make_large_text(&[(10, "one")]));
     let slow_source = fixture.commit(
@@ -239,4 +243,73 @@ fn random_schedules_agree_with_a_model_of_regions() {
         landed_count > 1000 && conflict_count > 100,
         "{landed_count} {conflict_count}"
     );
+}
+
+/// The sequencer takes a merge that looked for renames from its job, unless a landing in between could change it.
+#[test]
+fn merge_with_renames_equals_a_fresh_one_whatever_lands_during_its_job() {
+    let [text, edited] = [&[][..], &[(5, "edit")]].map(|edits| make_text(30, edits));
+    let other_edit = make_text(30, &[(20, "other")]);
+    let interferences: [&[(&str, &str)]; 8] = [
+        &[("unrelated", "new")],
+        &[("new", &other_edit)],
+        &[("new", "")],
+        &[("new", ""), ("newer", &text)],
+        &[("added/below", "file and directory")],
+        &[("from/late", "stranded by the source")],
+        &[("kept/file", ""), ("moved/file", "kept")],
+        &[("from/file", "edited under the source's rename")],
+    ];
+    for files in interferences {
+        let (mut fixture, root) =
+            Fixture::with_root(&[("old", &text), ("from/file", "from"), ("kept/file", "kept")]);
+        let rename = fixture.commit("rename", &[root], &[("old", ""), ("new", &text)]);
+        let earlier_tip = fixture.land_cleanly(rename);
+        let changes = [
+            ("old", &*edited),
+            ("added", "added"),
+            ("from/file", ""),
+            ("to/file", "from"),
+            ("kept/second", "second"),
+        ];
+        let source = fixture.commit("slow", &[root], &changes);
+        let ticket = fixture.submit(source, "main");
+        let job = take_slow_job(&mut fixture);
+
+        let other = fixture.commit("other", &[earlier_tip], files);
+        let tip = fixture.land_cleanly(other);
+        let [tip_tree, source_tree] =
+            [tip, source].map(|id| fixture.history.load_tree(id).unwrap());
+        let request = PathMergeRequest {
+            bases: &[root],
+            tip: &tip_tree,
+            source: &source_tree,
+        };
+        let expected = fixture
+            .history
+            .merge_paths(request, &mut MergeCache::default())
+            .unwrap()
+            .tree;
+        fixture.run_job(job);
+        fixture.drain();
+        match fixture.get_outcome(ticket) {
+            LandingOutcome::Conflicted { conflicts, .. } => {
+                let expected_paths = expected.conflicts.iter().map(|conflict| &conflict.path);
+                assert!(
+                    conflicts
+                        .iter()
+                        .map(|conflict| &conflict.path)
+                        .eq(expected_paths),
+                    "{files:?}"
+                );
+            }
+            _ => {
+                assert_eq!(expected.conflicts, [], "{files:?}");
+                let changes = fixture
+                    .history
+                    .diff(Some(tip), Some(fixture.get_landing(ticket).0));
+                assert_eq!(changes.unwrap(), expected.changes, "{files:?}");
+            }
+        }
+    }
 }
