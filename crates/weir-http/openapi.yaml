@@ -309,6 +309,18 @@ paths:
           in: query
           description: List only this manifest and its ancestors.
           schema: { $ref: "#/components/schemas/Id" }
+        - name: exclude
+          in: query
+          description: Leave out this manifest and its ancestors. It needs `start`.
+          schema: { $ref: "#/components/schemas/Id" }
+        - name: first_parent
+          in: query
+          description: Follow only the first parent of each merge. It needs `start`.
+          schema: { type: boolean }
+        - name: author
+          in: query
+          description: List only manifests whose author contains this text.
+          schema: { type: string }
         - name: path
           in: query
           description: List only manifests that change this file or directory.

@@ -24,7 +24,7 @@ pub enum HistoryError {
         missing: Vec<Id>,
     },
     /// The manifest to revert is a merge with no one side that stays.
-    #[error("cannot tell which side of the merge {0} to undo: revert its check-ins one by one")]
+    #[error("cannot tell which side of the merge {0} it brought in: name its commits one by one")]
     AmbiguousRevert(Id),
     /// A manifest or a file to be written is invalid.
     #[error(transparent)]

@@ -39,15 +39,15 @@ mod tree;
 
 pub use content::{ContentChunks, hash_file};
 pub use error::{HistoryError, Result};
-pub use graph::{KnownMergeBases, Log};
+pub use graph::{KnownMergeBases, Log, LogFilter};
 pub use grouper::RecordGrouper;
 pub use history::History;
 pub use memory::MemoryRepository;
 pub use merge::{
     Conflict, ConflictKind, GitAttributes, Merge, MergeCache, MergeRequest, PathMerge,
-    PathMergeRequest, Rename, TreeMerge,
+    PathMergeRequest, PickDirection, Rename, TreeMerge,
 };
-pub use patch::{get_git_mode, quote_path, write_patch};
+pub use patch::{count_changed_lines, get_git_mode, quote_path, write_patch};
 pub use repository::{GraphNode, RecordSink, Repository};
 pub use splitter::FileSplitter;
 pub use store::StoreSink;

@@ -77,6 +77,18 @@ pub fn write_patch(
     Ok(())
 }
 
+/// Returns how many lines a patch from `old` to `new` adds and removes, or `None` if either is binary.
+pub fn count_changed_lines(old: &[u8], new: &[u8]) -> Option<[usize; 2]> {
+    if is_binary(old) || is_binary(new) {
+        return None;
+    }
+    let hunks = LineComparer::new(old).compare_text(new).1;
+    Some([
+        hunks.iter().map(|hunk| hunk.new.len()).sum(),
+        hunks.iter().map(|hunk| hunk.old.len()).sum(),
+    ])
+}
+
 /// Returns `path` as git prints it: in double quotes with C escapes if it has unusual bytes.
 pub fn quote_path(path: &[u8]) -> String {
     let mut text = String::new();

@@ -41,6 +41,13 @@ pub struct LogQuery {
     pub start: Option<Id>,
     /// Only manifests that change this file or directory, in the text form of [`weir_format::escape_path`].
     pub path: Option<String>,
+    /// Not this manifest or its ancestors. It needs `start`.
+    pub exclude: Option<Id>,
+    /// Whether to follow only the first parent of each merge. It needs `start`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub first_parent: bool,
+    /// Only manifests whose author contains this text.
+    pub author: Option<String>,
 }
 
 /// Which heads [`Queries::list_heads`] returns.

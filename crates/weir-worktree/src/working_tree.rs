@@ -8,7 +8,7 @@ use std::thread::{self, JoinHandle};
 
 use parking_lot::{Condvar, Mutex};
 use weir_format::{Id, validate_path};
-use weir_history::{Change, Conflict};
+use weir_history::{Change, Conflict, PickDirection};
 use weir_os::files::allow_absence;
 
 use crate::disk::open_file;
@@ -190,7 +190,19 @@ impl WorkingTree {
         description: Option<Description<'_>>,
     ) -> Result<MergeOutcome> {
         self.run_command(context, |tree| {
-            commands::revert(tree, context, target, description)
+            commands::pick_changes(tree, context, target, PickDirection::Reverse, description)
+        })
+    }
+
+    /// As [`Self::revert`], but applies the changes of `target`.
+    pub fn cherry_pick(
+        &self,
+        context: Context<'_>,
+        target: Id,
+        description: Option<Description<'_>>,
+    ) -> Result<MergeOutcome> {
+        self.run_command(context, |tree| {
+            commands::pick_changes(tree, context, target, PickDirection::Forward, description)
         })
     }
 

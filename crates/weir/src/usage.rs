@@ -51,7 +51,7 @@ fn find_git_hint(git_word: &str) -> Option<&'static str> {
         }
         "switch" => "run `weir checkout REV`",
         "fetch" => "run `weir pull`, which leaves the working tree alone",
-        "rebase" | "cherry-pick" => "history is never rewritten: run `weir merge REV`",
+        "rebase" => "history is never rewritten: run `weir merge REV`",
         "reset" => {
             "`weir restore PATH` discards uncommitted changes, and `weir revert REV` undoes a commit"
         }
@@ -76,7 +76,7 @@ fn find_git_hint(git_word: &str) -> Option<&'static str> {
             "`weir pull` leaves the working tree alone, and `weir merge --all-heads` then merges"
         }
         "--oneline" => "`weir log` prints one line for each commit, and `weir show REV` the rest",
-        "--stat" | "--name-status" => {
+        "--name-status" => {
             "`weir diff --name-only` lists the files, and `--json` adds the kind of each change"
         }
         "--porcelain" | "--short" | "--format" | "--pretty" => {

@@ -8,18 +8,32 @@ use weir_format::{Id, Manifest};
 
 use crate::baseline::find_skip_target;
 use crate::tree::touches_path;
-use crate::{GraphNode, History, Result, Tree};
+use crate::{GraphNode, History, HistoryError, Result, Tree};
 
 /// Manifests with children before their parents, read as they are requested. It ends at a scoped leaf's horizon.
 #[derive(Clone)]
 pub struct Log {
     history: History,
     paths: Vec<Vec<u8>>,
+    filter: LogFilter,
+    /// The excluded manifests whose parents have not been visited, with the keys of `queue`.
+    excluded_queue: BTreeSet<(i64, i64, Id)>,
     /// Rank, time and id. A manifest's rank exceeds those of its visible parents.
     queue: BTreeSet<(i64, i64, Id)>,
     /// The ranks that are not stored generations.
     ranks: Arc<HashMap<Id, i64>>,
     is_truncated: bool,
+}
+
+/// Which ancestors a [`Log`] lists.
+#[derive(Clone, Debug, Default)]
+pub struct LogFilter {
+    /// This manifest and its ancestors are left out.
+    pub excluded_id: Option<Id>,
+    /// Whether to follow only the first parent of each merge, and to compare paths only with that one.
+    pub first_parent: bool,
+    /// Text that a manifest's author must contain.
+    pub author: String,
 }
 
 /// The order of the manifests of a log that do not descend from each other.
@@ -36,13 +50,28 @@ impl History {
     /// As in `git log -- PATH`, a merge that takes the paths unchanged from one parent is left out, and only that
     /// parent is followed.
     pub fn iterate_path_log(&self, heads: &[Id], paths: Vec<Vec<u8>>) -> Result<Log> {
-        self.start_log(heads, paths, LogOrder::Generation)
+        self.iterate_filtered_log(heads, paths, LogFilter::default())
+    }
+
+    /// As [`History::iterate_path_log`], with only the manifests that pass `filter`.
+    pub fn iterate_filtered_log(
+        &self,
+        heads: &[Id],
+        paths: Vec<Vec<u8>>,
+        filter: LogFilter,
+    ) -> Result<Log> {
+        self.start_log(heads, paths, filter, LogOrder::Generation)
     }
 
     /// As [`History::iterate_path_log`], with the newest first where ancestry allows. Generations cannot order the
     /// separate parts of history that a scoped leaf holds. It visits every ancestor before it returns.
-    pub fn iterate_log_by_time(&self, heads: &[Id], paths: Vec<Vec<u8>>) -> Result<Log> {
-        self.start_log(heads, paths, LogOrder::Time)
+    pub fn iterate_log_by_time(
+        &self,
+        heads: &[Id],
+        paths: Vec<Vec<u8>>,
+        filter: LogFilter,
+    ) -> Result<Log> {
+        self.start_log(heads, paths, filter, LogOrder::Time)
     }
 
     /// A stored generation is too low if an ancestor arrived later, so this computes those that may be again.
@@ -76,17 +105,30 @@ impl History {
         Ok(ranks)
     }
 
-    fn start_log(&self, heads: &[Id], paths: Vec<Vec<u8>>, order: LogOrder) -> Result<Log> {
+    fn start_log(
+        &self,
+        heads: &[Id],
+        paths: Vec<Vec<u8>>,
+        filter: LogFilter,
+        order: LogOrder,
+    ) -> Result<Log> {
+        let ranks = self.compute_ranks(&[heads, filter.excluded_id.as_slice()].concat(), order)?;
         let mut log = Log {
             history: self.clone(),
             paths,
+            filter,
+            excluded_queue: BTreeSet::new(),
             queue: BTreeSet::new(),
-            ranks: Arc::new(self.compute_ranks(heads, order)?),
+            ranks: Arc::new(ranks),
             is_truncated: false,
         };
         for &head in heads {
             self.get_visible_node(head)?;
             log.enqueue(head, i64::MAX)?;
+        }
+        if let Some(id) = log.filter.excluded_id {
+            self.get_visible_node(id)?;
+            log.excluded_queue.extend(log.find_queue_key(id)?);
         }
         Ok(log)
     }
@@ -188,9 +230,53 @@ impl Log {
         Ok(key.is_some())
     }
 
+    /// Keys must be asked for in decreasing order.
+    fn is_excluded(&mut self, key: (i64, i64, Id)) -> Result<bool> {
+        while let Some(&excluded_key) = self.excluded_queue.last()
+            && excluded_key > key
+        {
+            self.excluded_queue.pop_last();
+            for parent in self.history.get_visible_node(excluded_key.2)?.parents {
+                let parent_key = self.find_queue_key(parent)?;
+                self.is_truncated |= parent_key.is_none();
+                self.excluded_queue.extend(parent_key);
+            }
+        }
+        Ok(self.excluded_queue.contains(&key))
+    }
+
+    /// Queues the first parent of `manifest`, and returns whether the two differ in the log's paths.
+    fn follow_first_parent(&mut self, manifest: &Manifest, rank: i64) -> Result<bool> {
+        let parent = match self.history.find_first_parent(manifest.header()) {
+            Ok(None) => None,
+            Ok(Some(parent)) if self.enqueue(parent, rank)? => Some(parent),
+            Ok(Some(_)) | Err(HistoryError::HistoryMissing { .. }) => {
+                self.is_truncated = true;
+                return Ok(self.paths.is_empty());
+            }
+            Err(error) => return Err(error),
+        };
+        Ok(self.paths.is_empty()
+            || has_changes(
+                &self.history.load_tree(parent)?,
+                &self.history.load_tree(manifest.id())?,
+                &self.paths,
+            ))
+    }
+
     fn find_next(&mut self) -> Result<Option<Manifest>> {
-        while let Some((rank, _, id)) = self.queue.pop_last() {
+        while let Some(key @ (rank, _, id)) = self.queue.pop_last() {
+            if self.is_excluded(key)? {
+                continue;
+            }
             let manifest = self.history.read_manifest(id)?;
+            let has_author = manifest.header().author.contains(&self.filter.author);
+            if self.filter.first_parent {
+                if self.follow_first_parent(&manifest, rank)? && has_author {
+                    return Ok(Some(manifest));
+                }
+                continue;
+            }
             let mut effect = self.history.find_path_effect(&manifest, &self.paths)?;
             if let PathEffect::Inherited(Some(ancestor)) = effect {
                 if self.enqueue(ancestor, rank)? {
@@ -210,7 +296,7 @@ impl Log {
                     }
                 }
             }
-            if matches!(effect, PathEffect::Changed) {
+            if matches!(effect, PathEffect::Changed) && has_author {
                 return Ok(Some(manifest));
             }
         }

@@ -7,4 +7,4 @@ mod mainline;
 
 pub(crate) use self::ancestry::Ancestry;
 pub use self::known_bases::KnownMergeBases;
-pub use self::log::Log;
+pub use self::log::{Log, LogFilter};

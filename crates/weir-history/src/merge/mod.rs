@@ -83,6 +83,15 @@ impl TreeMerge {
     }
 }
 
+/// What [`History::pick_changes`] does with a manifest's changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PickDirection {
+    /// It applies them: a cherry-pick.
+    Forward,
+    /// It undoes them: a revert.
+    Reverse,
+}
+
 /// A file that moved.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rename {
@@ -142,6 +151,18 @@ impl History {
     /// Reverting a merge undoes what it brought in. It fails with `AmbiguousRevert` unless some of its parents, but
     /// not all, are its mainline (see [`History::list_mainline_parents`]).
     pub fn revert(&self, ours: Id, target: Id, sink: &dyn RecordSink) -> Result<TreeMerge> {
+        self.pick_changes(ours, target, PickDirection::Reverse, sink)
+    }
+
+    /// Applies or undoes, in the tree of `ours`, the changes that `target` made to its mainline. It fails as
+    /// [`History::revert`] does.
+    pub fn pick_changes(
+        &self,
+        ours: Id,
+        target: Id,
+        direction: PickDirection,
+        sink: &dyn RecordSink,
+    ) -> Result<TreeMerge> {
         let manifest = self.read_manifest(target)?;
         let parent_count = manifest.header().parents.len();
         let mainline = self.list_mainline_parents(manifest.header())?;
@@ -162,8 +183,11 @@ impl History {
             result => result?,
         };
         let our_tree = self.load_tree(ours)?;
-        let mainline = merger.merge_heads(&mainline, None)?;
-        let merged = merger.merge_sides(&[target], our_tree.clone().into(), mainline)?;
+        let (bases, theirs) = match direction {
+            PickDirection::Forward => (mainline, self.load_tree(target)?.into()),
+            PickDirection::Reverse => (vec![target], merger.merge_heads(&mainline, None)?),
+        };
+        let merged = merger.merge_sides(&bases, our_tree.clone().into(), theirs)?;
         let tree = build_output(&our_tree, merged.tree);
         merger.contents().write_contents(&tree.changes, sink)?;
         Ok(tree)

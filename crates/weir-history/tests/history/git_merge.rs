@@ -196,6 +196,12 @@ fn classify_outcome(fixture: &Fixture, case: &Case, merge: &GitMerge) -> Option<
         })
     };
     let extra_paths = &paths - &git_paths;
+    let base_files = fixture.list_files(case.bases[0]);
+    let is_copy_of_conflicted_file = |path: &String| {
+        extra_paths
+            .iter()
+            .any(|source| base_files.get(source.as_bytes()) == files[2].get(path.as_bytes()))
+    };
     let are_other_files_equal = merge
         .differing_paths
         .is_subset(&(&paths | &merge.conflict_paths));
@@ -205,7 +211,10 @@ fn classify_outcome(fixture: &Fixture, case: &Case, merge: &GitMerge) -> Option<
         Some(Outcome::SameConflicts)
     } else if has_conflicting_bases(fixture, &case.bases) {
         Some(Outcome::ConflictInVirtualBase)
-    } else if !extra_paths.is_empty()
+    } else if (&merge.differing_paths - &(&paths | &merge.conflict_paths))
+        .iter()
+        .all(is_copy_of_conflicted_file)
+        && !extra_paths.is_empty()
         && extra_paths
             .iter()
             .all(|path| is_edit_delete(path) && has_two_copies(path))

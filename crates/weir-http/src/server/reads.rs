@@ -37,6 +37,10 @@ pub(super) struct FilesParameters {
 pub(super) struct TimelineParameters {
     start: Option<Id>,
     path: Option<String>,
+    exclude: Option<Id>,
+    #[serde(default)]
+    first_parent: bool,
+    author: Option<String>,
     #[serde(default, deserialize_with = "deserialize_limit")]
     limit: Option<usize>,
     cursor: Option<String>,
@@ -185,11 +189,21 @@ pub(super) async fn list_timeline(
     Parameters(TimelineParameters {
         start,
         path,
+        exclude,
+        first_parent,
+        author,
         limit,
         cursor,
     }): Parameters<TimelineParameters>,
 ) -> HttpResult {
-    let (query, page) = (LogQuery { start, path }, PageRequest { limit, cursor });
+    let query = LogQuery {
+        start,
+        path,
+        exclude,
+        first_parent,
+        author,
+    };
+    let page = PageRequest { limit, cursor };
     context
         .answer_query(move |queries| queries.list_manifests(&query, &page))
         .await

@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use parking_lot::Mutex;
 use weir_format::{Id, Manifest, unescape_path, validate_path};
-use weir_history::Log;
+use weir_history::{Log, LogFilter};
 use weir_store::ManifestInfo;
 
 use super::cursor::{create_malformed_cursor_error, decode_cursor, encode_cursor};
@@ -178,12 +178,18 @@ impl LocalQueries {
         paths.iter().try_for_each(|path| validate_path(path))?;
         let limit = page.get_limit()?;
         let cursor = page.cursor.as_deref();
+        if query.start.is_none() && (query.exclude.is_some() || query.first_parent) {
+            return Err(ApiError::new(
+                ErrorCode::InvalidInput,
+                "exclude and first_parent need a start",
+            ));
+        }
         match query.start {
             None if self.store.is_scoped() => {
                 self.read_scoped_timeline_page(query, paths, limit, cursor)
             }
             None => Ok(LocalLogPage {
-                page: self.read_timeline_page(&paths, limit, cursor)?,
+                page: self.read_timeline_page(&paths, query.author.as_deref(), limit, cursor)?,
                 is_truncated: false,
             }),
             Some(start) => self.read_ancestry_page(query, start, paths, limit, cursor),
@@ -194,12 +200,13 @@ impl LocalQueries {
     fn read_timeline_page(
         &self,
         paths: &[Vec<u8>],
+        author: Option<&str>,
         limit: usize,
         cursor: Option<&str>,
     ) -> ApiResult<LogPage> {
         let position = cursor.map_or_else(|| self.get_timeline_end(), str::parse)?;
         self.check_timeline_position(position)?;
-        let scan_count = if paths.is_empty() {
+        let scan_count = if paths.is_empty() && author.is_none() {
             limit
         } else {
             PATH_SCAN_COUNT
@@ -211,6 +218,16 @@ impl LocalQueries {
         let records = infos.iter().filter_map(|info| {
             remaining_count = info.ordinal - 1;
             let describe_if_selected = || {
+                if let Some(author) = author
+                    && !self
+                        .history
+                        .read_manifest(info.id)?
+                        .header()
+                        .author
+                        .contains(author)
+                {
+                    return Ok(None);
+                }
                 let is_selected = paths.is_empty() || self.history.changes_paths(info.id, paths)?;
                 is_selected
                     .then(|| self.describe_manifest(info.id))
@@ -247,7 +264,9 @@ impl LocalQueries {
                 .store
                 .list_timeline_after(0, position.ordinal as usize)?;
             let ids: Vec<Id> = infos.iter().map(|info| info.id).collect();
-            Ok(self.history.iterate_log_by_time(&ids, paths)?)
+            Ok(self
+                .history
+                .iterate_log_by_time(&ids, paths, create_filter(query))?)
         })?;
         self.read_walk_page(query, log, limit, |listed_count, _| {
             format!("{}.{position}", skip_count + listed_count)
@@ -271,7 +290,9 @@ impl LocalQueries {
             Some(cursor) => AncestryCursor::decode(cursor)?,
         };
         let log = self.suspended_logs.resume(query, cursor, skip_count, || {
-            Ok(self.history.iterate_path_log(&heads, paths)?)
+            Ok(self
+                .history
+                .iterate_filtered_log(&heads, paths, create_filter(query))?)
         })?;
         let has_complete_history = self.has_complete_history(start)?;
         self.read_walk_page(query, log, limit, |listed_count, pending_ids| {
@@ -362,6 +383,14 @@ impl AncestryCursor {
 
 fn create_record(manifest: &Manifest) -> ManifestRecord {
     ManifestRecord::new(manifest.id(), manifest.header().clone())
+}
+
+fn create_filter(query: &LogQuery) -> LogFilter {
+    LogFilter {
+        excluded_id: query.exclude,
+        first_parent: query.first_parent,
+        author: query.author.clone().unwrap_or_default(),
+    }
 }
 
 fn count_record_bytes(record: &ManifestRecord) -> usize {

@@ -166,6 +166,7 @@ fn every_page_size_gives_the_same_list() {
             let query = LogQuery {
                 start,
                 path: path.map(str::to_owned),
+                ..LogQuery::default()
             };
             let expected = node.list_log_ids(&query, 1000);
             assert!(!expected.is_empty());

@@ -11,15 +11,16 @@ use serde::{Deserialize, Serialize};
 use weir_format::limits::MAX_PATCH_FILE_BYTES;
 use weir_format::path::is_within;
 use weir_format::{FileState, Id, Mode, Reference, escape_path};
-use weir_history::{Change, quote_path, write_patch};
+use weir_history::{Change, count_changed_lines, quote_path, write_patch};
 use weir_worktree::PathChange;
 
+use super::merge_base::{find_merge_base, split_range};
 use super::revision::resolve_revision;
 use super::{Access, Operation};
 use crate::context::Context;
 use crate::json_content::JsonContent;
 use crate::leaf::Session;
-use crate::text::escape_text;
+use crate::text::{escape_text, format_count};
 use crate::{ApiResult, Encoding, LocalPath};
 
 /// The changes to print, and where the content that is only in the working tree can be read.
@@ -105,7 +106,8 @@ impl Diff {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct DiffRequest {
-    /// The old side, or else the checked-out revision.
+    /// The old side, or else the checked-out revision. Alone, `A..B` gives both sides, and `A...B` compares their merge
+    /// base with `B`.
     pub old_revision: Option<String>,
     /// The new side, or else the working tree.
     pub new_revision: Option<String>,
@@ -115,6 +117,9 @@ pub struct DiffRequest {
     /// Whether to list the changed files without a patch.
     #[serde(default)]
     pub name_only: bool,
+    /// Whether to count each file's changed lines, in place of the patch.
+    #[serde(default)]
+    pub stat: bool,
     /// Whether the bytes go to the caller's output stream, instead of into the result.
     #[serde(default)]
     pub stream: bool,
@@ -131,7 +136,7 @@ pub struct DiffResult {
     /// The encoding of `diff`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub encoding: Option<Encoding>,
-    /// A patch that `git apply` accepts, unless `name_only` was set.
+    /// A patch that `git apply` accepts, or the table of `stat`, unless `name_only` was set.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub diff: Option<String>,
 }
@@ -164,6 +169,33 @@ pub enum NewMode {
     Present(Mode),
 }
 
+impl DiffRequest {
+    fn resolve_sides(
+        &self,
+        session: &Session,
+        context: &Context,
+    ) -> ApiResult<(Option<Id>, Option<Id>)> {
+        let queries = &session.leaf.queries;
+        let resolve = |text| ApiResult::Ok(resolve_revision(text, queries, session, context)?.id);
+        if let (Some(text), None) = (&self.old_revision, &self.new_revision) {
+            if let Some([old, new]) = split_range(text, "...", queries)? {
+                let heads = [resolve(old)?, resolve(new)?];
+                return Ok((
+                    Some(find_merge_base(heads, session, context)?.id),
+                    Some(heads[1]),
+                ));
+            }
+            if let Some([old, new]) = split_range(text, "..", queries)? {
+                return Ok((Some(resolve(old)?), Some(resolve(new)?)));
+            }
+        }
+        Ok((
+            self.old_revision.as_deref().map(resolve).transpose()?,
+            self.new_revision.as_deref().map(resolve).transpose()?,
+        ))
+    }
+}
+
 impl Operation for DiffRequest {
     const NAME: &str = "diff";
     type Output = DiffResult;
@@ -174,15 +206,7 @@ impl Operation for DiffRequest {
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<DiffResult> {
         let paths = session.to_tree_paths(&self.paths, context)?;
-        let resolve = |text: &Option<String>| {
-            let revision = text
-                .as_ref()
-                .map(|text| resolve_revision(text, &session.leaf.queries, session, context));
-            revision
-                .transpose()
-                .map(|revision| revision.map(|revision| revision.id))
-        };
-        let diff = match (resolve(&self.old_revision)?, resolve(&self.new_revision)?) {
+        let diff = match self.resolve_sides(session, context)? {
             (None, Some(new_id)) => {
                 Diff::between_manifests(session.get_current_id(context)?, new_id, &paths, session)?
             }
@@ -191,7 +215,34 @@ impl Operation for DiffRequest {
                 Diff::to_working_tree(old_id, &paths, self.output_file, session, context)?
             }
         };
-        describe_diff(&diff, &paths, self.name_only, self.stream, session, context)
+        describe_diff(
+            &diff,
+            &paths,
+            DiffFormat::choose(self.name_only, self.stat),
+            self.stream,
+            session,
+            context,
+        )
+    }
+}
+
+/// What describes each changed file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum DiffFormat {
+    Patch,
+    Names,
+    Statistics,
+}
+
+impl DiffFormat {
+    pub(super) fn choose(name_only: bool, stat: bool) -> Self {
+        if name_only {
+            Self::Names
+        } else if stat {
+            Self::Statistics
+        } else {
+            Self::Patch
+        }
     }
 }
 
@@ -199,7 +250,7 @@ impl Operation for DiffRequest {
 pub(super) fn describe_diff(
     diff: &Diff,
     paths: &[Vec<u8>],
-    name_only: bool,
+    format: DiffFormat,
     stream: bool,
     session: &Session,
     context: &Context,
@@ -207,6 +258,12 @@ pub(super) fn describe_diff(
     if diff.changes.is_empty() {
         session.refuse_patterns(paths)?;
     }
+    let name_only = format == DiffFormat::Names;
+    let write_text = if format == DiffFormat::Statistics {
+        write_statistics
+    } else {
+        write_diff
+    };
     let mut result = DiffResult::default();
     if stream {
         let mut output = BufWriter::with_capacity(64 << 10, context.get_output());
@@ -215,7 +272,7 @@ pub(super) fn describe_diff(
                 writeln!(output, "{}", escape_text(&escape_path(&change.path)))?;
             }
         } else {
-            write_diff(diff, session, context, &mut output)?;
+            write_text(diff, session, context, &mut output)?;
         }
         output.flush()?;
         return Ok(result);
@@ -233,11 +290,62 @@ pub(super) fn describe_diff(
     result.files = Some(files.collect());
     if !name_only {
         let ((), encoding, patch) =
-            JsonContent::collect(|output| write_diff(diff, session, context, output))?;
+            JsonContent::collect(|output| write_text(diff, session, context, output))?;
         result.encoding = Some(encoding);
         result.diff = Some(patch);
     }
     Ok(result)
+}
+
+/// Writes the table of `git diff --stat`.
+fn write_statistics(
+    diff: &Diff,
+    session: &Session,
+    context: &Context,
+    output: &mut dyn Write,
+) -> ApiResult<()> {
+    const MAX_GRAPH_WIDTH: usize = 40;
+    let read_file = |file: Option<FileState>| match file {
+        Some(file) => read_content(file.content, diff, session, context),
+        None => Ok(Some(Bytes::new())),
+    };
+    let mut rows = Vec::new();
+    for change in &diff.changes {
+        let contents = read_file(change.old)?.zip(read_file(change.new)?);
+        let counts = contents.and_then(|(old, new)| count_changed_lines(&old, &new));
+        rows.push((escape_text(&escape_path(&change.path)).to_string(), counts));
+    }
+    let Some(path_width) = rows.iter().map(|(path, _)| path.chars().count()).max() else {
+        return Ok(());
+    };
+    let all_counts = rows.iter().filter_map(|(_, counts)| *counts);
+    let max_count = all_counts
+        .clone()
+        .map(|[added, removed]| added + removed)
+        .max()
+        .unwrap_or(0);
+    let count_width = max_count.to_string().len();
+    let scale = |count: usize| (count * MAX_GRAPH_WIDTH).div_ceil(max_count.max(MAX_GRAPH_WIDTH));
+    for (path, counts) in &rows {
+        let description = match *counts {
+            Some([added, removed]) => format!(
+                "{:count_width$} {}{}",
+                added + removed,
+                "+".repeat(scale(added)),
+                "-".repeat(scale(removed))
+            ),
+            None => "Bin".to_owned(),
+        };
+        writeln!(output, " {path:path_width$} | {}", description.trim_end())?;
+    }
+    write!(output, " {} changed", format_count(rows.len(), "file"))?;
+    for (index, noun, sign) in [(0, "insertion", '+'), (1, "deletion", '-')] {
+        let total: usize = all_counts.clone().map(|counts| counts[index]).sum();
+        if total > 0 {
+            write!(output, ", {}({sign})", format_count(total, noun))?;
+        }
+    }
+    Ok(writeln!(output)?)
 }
 
 fn write_diff(

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_format::escape_path;
+use weir_format::{Id, escape_path};
 
+use super::merge_base::split_range;
 use super::revision::resolve_revision;
 use super::{Access, Operation};
 use crate::{
@@ -22,13 +23,18 @@ const HUB_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LogRequest {
-    /// The revision whose ancestry to list, or else the checked-out one.
+    /// The revision whose ancestry to list, or else the checked-out one. `A..B` leaves out the ancestry of `A`.
     pub revision: Option<String>,
     /// Whether to list every visible manifest if `revision` is absent.
     #[serde(default)]
     pub all: bool,
     /// List only the manifests that changed this file or directory.
     pub path: Option<LocalPath>,
+    /// Whether to follow only the first parent of each merge.
+    #[serde(default)]
+    pub first_parent: bool,
+    /// List only the manifests whose author contains this text.
+    pub author: Option<String>,
     /// The most records in the page.
     pub limit: Option<usize>,
     /// The `next_cursor` of the previous page.
@@ -46,6 +52,9 @@ pub struct LogResult {
     /// Where the list starts. Pass its id as the `revision` of later pages.
     #[serde(flatten)]
     pub revision: Option<Revision>,
+    /// The first side of a range. Pass `EXCLUDED_ID..ID` as the `revision` of later pages.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub excluded_id: Option<Id>,
     /// Whether the list lacks commits that are outside this leaf's scope.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub truncated: bool,
@@ -61,8 +70,22 @@ impl Operation for LogRequest {
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<LogResult> {
         let queries = session.open_queries(self.hub.as_deref(), context)?;
+        let resolve = |text| resolve_revision(text, &*queries, session, context);
+        let mut excluded_id = None;
         let revision = match &self.revision {
-            Some(text) => Some(resolve_revision(text, &*queries, session, context)?),
+            Some(text) => match split_range(text, "..", &*queries)? {
+                Some(_) if text.contains("...") => {
+                    return Err(
+                        ApiError::new(ErrorCode::InvalidInput, "log has no range A...B")
+                            .with_hint("list A..B and B..A"),
+                    );
+                }
+                Some([excluded, start]) => {
+                    excluded_id = Some(resolve(excluded)?.id);
+                    Some(resolve(start)?)
+                }
+                None => Some(resolve(text)?),
+            },
             None if self.all => None,
             None => session.get_current_id(context)?.map(|id| Revision {
                 id,
@@ -74,12 +97,16 @@ impl Operation for LogRequest {
             return Ok(LogResult {
                 page: LogPage::default(),
                 revision,
+                excluded_id,
                 truncated: false,
             });
         }
         let query = LogQuery {
             start: revision.as_ref().map(|revision| revision.id),
             path: paths.first().map(|path| escape_path(path).into_owned()),
+            exclude: excluded_id,
+            first_parent: self.first_parent,
+            author: self.author.clone(),
         };
         let read_page = |cursor| {
             let request = PageRequest {
@@ -102,13 +129,14 @@ impl Operation for LogRequest {
         Ok(LogResult {
             page,
             revision,
+            excluded_id,
             truncated,
         })
     }
 }
 
-/// Returns a page, and whether the list is truncated. Which commit last changed a path cannot be told from a part of
-/// the history, so a scoped leaf asks a hub for that.
+/// Returns a page, and whether the list is truncated. A filtered list cannot be made from a part of the history, so a
+/// scoped leaf asks a hub for it.
 fn read_leaf_page(
     query: &LogQuery,
     mut request: PageRequest,
@@ -117,8 +145,15 @@ fn read_leaf_page(
 ) -> ApiResult<(LogPage, bool)> {
     let queries = &session.leaf.queries;
     let prefers_hub = match query.start {
-        Some(start) if query.path.is_some() => {
-            queries.store().is_scoped() && !queries.has_complete_history(start)?
+        Some(start)
+            if query.path.is_some()
+                || query.exclude.is_some()
+                || query.first_parent
+                || query.author.is_some() =>
+        {
+            queries.store().is_scoped()
+                && !(queries.has_complete_history(start)?
+                    && queries.has_complete_history(query.exclude.unwrap_or(start))?)
         }
         _ => false,
     };

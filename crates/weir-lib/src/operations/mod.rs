@@ -17,6 +17,7 @@ mod history;
 pub mod land;
 pub mod log;
 pub mod merge;
+pub mod merge_base;
 mod new_directory;
 mod outcome;
 pub mod pull;

@@ -1,9 +1,11 @@
-//! `revert`.
+//! `revert` and `cherry-pick`.
 
 use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
+use weir_history::PickDirection;
+use weir_worktree::Description;
 
 use super::history::run_with_history;
 use super::merge::{find_pending_outcome, finish_merge};
@@ -42,11 +44,80 @@ impl Operation for RevertRequest {
     }
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<CommitResult> {
-        check_message(self.message.as_deref())?;
-        let record = &OperationRecord::locate(self, session.tree_root, context);
+        let pick = Pick {
+            revision: &self.revision,
+            message: self.message.as_deref(),
+            push: self.push,
+            direction: PickDirection::Reverse,
+        };
+        pick.run(
+            &OperationRecord::locate(self, session.tree_root, context),
+            session,
+            context,
+        )
+    }
+}
 
-        // This comes first, so that if `REV` already means an earlier attempt's revert, that attempt's record exists.
-        let mut target_id = wait_for_revision(&self.revision, session, context)?.id;
+/// Commits a revision's changes again, with its author. A retry applies what the first attempt did, or
+/// returns the commit that it made.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CherryPickRequest {
+    /// The revision whose changes to apply.
+    pub revision: String,
+    /// The commit message. It has a default.
+    pub message: Option<String>,
+    /// Whether to wait until two hubs have acknowledged the commit.
+    #[serde(default)]
+    pub push: bool,
+}
+
+impl Operation for CherryPickRequest {
+    const NAME: &str = "cherry_pick";
+    type Output = CommitResult;
+
+    fn get_access(&self) -> Access {
+        Access::Network
+    }
+
+    fn keeps_record(&self) -> bool {
+        true
+    }
+
+    fn run(&self, session: &Session, context: &Context) -> ApiResult<CommitResult> {
+        let pick = Pick {
+            revision: &self.revision,
+            message: self.message.as_deref(),
+            push: self.push,
+            direction: PickDirection::Forward,
+        };
+        pick.run(
+            &OperationRecord::locate(self, session.tree_root, context),
+            session,
+            context,
+        )
+    }
+}
+
+/// A revert or a cherry-pick.
+struct Pick<'a> {
+    revision: &'a str,
+    message: Option<&'a str>,
+    push: bool,
+    direction: PickDirection,
+}
+
+impl Pick<'_> {
+    fn run(
+        &self,
+        record: &OperationRecord,
+        session: &Session,
+        context: &Context,
+    ) -> ApiResult<CommitResult> {
+        check_message(self.message)?;
+
+        // This comes first, so that if `REV` already means an earlier attempt's commit, that attempt's record exists.
+        let mut target_id = wait_for_revision(self.revision, session, context)?.id;
         let start_time = Instant::now();
         let start_id = session.get_current_id(context)?;
         if let Some(outcome) = find_pending_outcome(record, session, context)? {
@@ -65,10 +136,10 @@ impl Operation for RevertRequest {
                 let manifest = history.read_manifest(id)?;
                 let header = manifest.header();
                 if header.parents == earlier_start_id.as_slice()
-                    && header.message == format_revert_message(self, earlier_target_id, session)?
+                    && header.message == self.format_message(earlier_target_id, session)?
                 {
                     context.report_notice(
-                        "an interrupted run of this command has made the revert already",
+                        "an interrupted run of this command has made its commit already",
                     );
                     let changed_file_count = history.diff(earlier_start_id, start_id)?.len();
                     return CommitOutcome {
@@ -80,14 +151,36 @@ impl Operation for RevertRequest {
                 }
             }
         }
-        let message = format_revert_message(self, target_id, session)?;
+        let message = self.format_message(target_id, session)?;
+        let target = session.leaf.queries.history().read_manifest(target_id)?;
         let outcome = record.run_attempt(Some(target_id), session, context, |attempt| {
             let description = attempt.describe_commit(&message, context);
             run_with_history(session, context, |tree, tree_context| {
-                tree.revert(tree_context, target_id, Some(description))
+                match self.direction {
+                    PickDirection::Forward => {
+                        let author = &target.header().author;
+                        tree.cherry_pick(
+                            tree_context,
+                            target_id,
+                            Some(Description {
+                                author,
+                                ..description
+                            }),
+                        )
+                    }
+                    PickDirection::Reverse => {
+                        tree.revert(tree_context, target_id, Some(description))
+                    }
+                }
             })
         });
         let outcome = outcome.map_err(|error| match error.code {
+            ErrorCode::NothingToCommit if self.direction == PickDirection::Forward => {
+                ApiError::new(
+                    error.code,
+                    format!("the checked-out commit already has the changes of {target_id:.12}"),
+                )
+            }
             ErrorCode::NothingToCommit => ApiError::new(
                 error.code,
                 format!("the checked-out commit has none of the changes of {target_id:.12}"),
@@ -97,15 +190,17 @@ impl Operation for RevertRequest {
         })?;
         finish_merge(outcome, start_time, self.push, session, context)
     }
-}
 
-fn format_revert_message(
-    request: &RevertRequest,
-    target_id: Id,
-    session: &Session,
-) -> ApiResult<String> {
-    let target = session.leaf.queries.history().read_manifest(target_id)?;
-    let subject = target.header().message.lines().next().unwrap_or_default();
-    let default_message = format!("Revert \"{subject:.200}\"\n\nThis reverts {target_id}.");
-    Ok(request.message.clone().unwrap_or(default_message))
+    fn format_message(&self, target_id: Id, session: &Session) -> ApiResult<String> {
+        let target = session.leaf.queries.history().read_manifest(target_id)?;
+        let original = target.header().message.trim_end();
+        let subject = original.lines().next().unwrap_or_default();
+        Ok(match (self.message, self.direction) {
+            (Some(message), _) => message.to_owned(),
+            (None, PickDirection::Forward) => format!("{original}\n\nThis repeats {target_id}."),
+            (None, PickDirection::Reverse) => {
+                format!("Revert \"{subject:.200}\"\n\nThis reverts {target_id}.")
+            }
+        })
+    }
 }

@@ -166,7 +166,7 @@ impl Resolver<'_> {
         (self.wait_for_id)(id)?;
         let query = LogQuery {
             start: Some(id),
-            path: None,
+            ..LogQuery::default()
         };
         let page = PageRequest {
             limit: Some(1),

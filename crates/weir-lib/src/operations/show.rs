@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
 
-use super::diff::{Diff, DiffResult, describe_diff};
+use super::diff::{Diff, DiffFormat, DiffResult, describe_diff};
 use super::revision::{CURRENT_REVISION, resolve_revision};
 use super::{Access, Operation};
 use crate::{ApiResult, Context, ErrorCode, LocalPath, ManifestRecord, Session};
@@ -21,6 +21,9 @@ pub struct ShowRequest {
     /// Whether to list the changed files without a patch.
     #[serde(default)]
     pub name_only: bool,
+    /// Whether to count each file's changed lines, in place of the patch.
+    #[serde(default)]
+    pub stat: bool,
     /// Whether the bytes go to the caller's output stream, instead of into the result.
     #[serde(default)]
     pub stream: bool,
@@ -63,7 +66,14 @@ impl Operation for ShowRequest {
         };
         let paths = session.to_tree_paths(&self.paths, context)?;
         let diff = Diff::between_manifests(parent_id, manifest.id, &paths, session)?;
-        let diff = describe_diff(&diff, &paths, self.name_only, self.stream, session, context)?;
+        let diff = describe_diff(
+            &diff,
+            &paths,
+            DiffFormat::choose(self.name_only, self.stat),
+            self.stream,
+            session,
+            context,
+        )?;
         Ok(ShowResult {
             manifest,
             old_id: parent_id,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use weir_format::{Id, Manifest, Record, validate_branch};
-use weir_history::{Change, Conflict, TreeMerge};
+use weir_history::{Change, Conflict, PickDirection, TreeMerge};
 
 use super::checkout::checkout;
 use super::merge_output::MergeOutput;
@@ -118,19 +118,25 @@ pub(crate) fn merge(
     }
 }
 
-pub(crate) fn revert(
+pub(crate) fn pick_changes(
     tree: &mut OpenTree,
     context: Context<'_>,
     target: Id,
+    direction: PickDirection,
     description: Option<Description<'_>>,
 ) -> Result<MergeOutcome> {
     if tree.state().merge.is_some() {
-        return Err(Error::MergeInProgress("revert"));
+        return Err(Error::MergeInProgress(match direction {
+            PickDirection::Forward => "cherry-pick",
+            PickDirection::Reverse => "revert",
+        }));
     }
     let ours = tree.state().id.ok_or(Error::NoCommit)?;
     let state = TreeState::new(Some(ours), tree.state().branch.clone());
     let output = MergeOutput::default();
-    let result = context.history.revert(ours, target, &output)?;
+    let result = context
+        .history
+        .pick_changes(ours, target, direction, &output)?;
     let conflict_records = output.take_conflict_records(&result, context.sink)?;
     match description {
         _ if result.changes.is_empty() && result.conflicts.is_empty() => {

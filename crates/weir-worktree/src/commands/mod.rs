@@ -15,6 +15,6 @@ pub use commit::{Commit, CommitRequest, Description};
 pub(crate) use commit::{commit, preview_commit};
 pub(crate) use conflicts::{list_unresolved_conflicts, resolve_conflicts};
 pub use merge::{MergeCommit, MergeOutcome, MergeRequest};
-pub(crate) use merge::{abort_merge, merge, revert};
+pub(crate) use merge::{abort_merge, merge, pick_changes};
 pub use status::{ChangeKind, PathChange, Status};
 pub(crate) use status::{get_status, list_changes, record_recent_edits};

@@ -10,7 +10,7 @@ use crate::context::Context;
 
 #[derive(Debug, Args)]
 pub(crate) struct DiffArguments {
-    /// The old side [default: the checked-out revision]
+    /// The old side, or A...B for the changes of B since its merge base with A [default: the checked-out revision]
     #[arg(value_name = "REV")]
     old_revision: Option<String>,
     /// The new side [default: the working tree]
@@ -31,6 +31,7 @@ pub(crate) fn run_diff(
         new_revision: arguments.new_revision,
         paths: unescape_arguments(&arguments.options.paths),
         name_only: arguments.options.name_only,
+        stat: arguments.options.stat,
         stream: !context.json,
         output_file: crate::console::identify_stdout_file(),
     };

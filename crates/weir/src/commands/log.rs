@@ -15,12 +15,18 @@ use crate::output::to_json_object;
 
 #[derive(Debug, Args)]
 pub(crate) struct LogArguments {
-    /// Show this revision and its ancestors [default: the checked-out revision]
+    /// Show this revision and its ancestors; A..B leaves out those of A [default: the checked-out revision]
     #[arg(value_name = "REV")]
     revision: Option<String>,
     /// Show every visible manifest, on all branches
     #[arg(long, conflicts_with = "revision")]
     all: bool,
+    /// Follow only the first parent of each merge: on a protected branch, its landings
+    #[arg(long, conflicts_with = "all")]
+    first_parent: bool,
+    /// Show only the manifests whose author contains this text
+    #[arg(long, value_name = "TEXT")]
+    author: Option<String>,
     #[command(flatten)]
     page: PageOptions,
     #[command(flatten)]
@@ -46,13 +52,21 @@ pub(crate) fn run_log(
         let result = client.run(&LogRequest {
             revision: revision.take(),
             all: arguments.all,
+            first_parent: arguments.first_parent,
+            author: arguments.author.clone(),
             path: arguments.path.as_deref().map(unescape_argument),
             limit: page.limit,
             cursor: page.cursor,
             hub: arguments.hub.hub_name.clone(),
         })?;
         // A branch may move between two pages.
-        revision = result.revision.as_ref().map(|start| start.id.to_string());
+        revision = result
+            .revision
+            .as_ref()
+            .map(|start| match result.excluded_id {
+                Some(excluded_id) => format!("{excluded_id}..{}", start.id),
+                None => start.id.to_string(),
+            });
         let mut fields = result
             .revision
             .as_ref()

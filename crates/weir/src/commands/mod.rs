@@ -17,6 +17,7 @@ mod land;
 mod listing;
 mod log;
 mod merge;
+mod merge_base;
 mod options;
 mod pull;
 mod push;
@@ -61,6 +62,8 @@ pub(crate) enum LeafCommand {
     Land(land::LandArguments),
     /// Commit the inverse of a revision's changes
     Revert(revert::RevertArguments),
+    /// Commit a revision's changes again, here
+    CherryPick(revert::CherryPickArguments),
     /// Mark conflicts as resolved where no edit can show it, or where marker text is intended
     Resolve(resolve::ResolveArguments),
     /// Discard the working tree's changes to paths, or take them from another revision
@@ -83,6 +86,8 @@ pub(crate) enum LeafCommand {
     Cat(cat::CatArguments),
     /// Print a unified diff that `git apply` accepts
     Diff(diff::DiffArguments),
+    /// Print the best common ancestor of two revisions
+    MergeBase(merge_base::MergeBaseArguments),
     /// List deferred manifests with exactly what each is missing
     Deferred(deferred::DeferredArguments),
     /// Operate on blobs
@@ -135,6 +140,8 @@ fn dispatch_command(command: LeafCommand, client: &LeafClient, context: &Context
         LeafCommand::Merge(arguments) => merge::run_merge(arguments, client, context),
         LeafCommand::Land(arguments) => land::run_land(arguments, client, context),
         LeafCommand::Revert(arguments) => revert::run_revert(arguments, client, context),
+        LeafCommand::CherryPick(arguments) => revert::run_cherry_pick(arguments, client, context),
+        LeafCommand::MergeBase(arguments) => merge_base::run_merge_base(arguments, client, context),
         LeafCommand::Resolve(arguments) => resolve::run_resolve(arguments, client, context),
         LeafCommand::Restore(arguments) => restore::run_restore(arguments, client, context),
         LeafCommand::Close(arguments) => close::run_close(arguments, client, context),

@@ -61,6 +61,9 @@ pub(crate) struct DiffOptions {
     /// List the changed files instead of printing a patch
     #[arg(long)]
     pub name_only: bool,
+    /// Count each file's changed lines instead of printing a patch
+    #[arg(long, conflicts_with = "name_only")]
+    pub stat: bool,
     /// Compare only these files or directories
     #[arg(value_name = "PATH", last = true)]
     pub paths: Vec<PathBuf>,

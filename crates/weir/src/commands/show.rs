@@ -30,6 +30,7 @@ pub(crate) fn run_show(
         revision: arguments.revision,
         paths: unescape_arguments(&arguments.options.paths),
         name_only: arguments.options.name_only,
+        stat: arguments.options.stat,
         stream: !context.json,
     };
     if request.stream && !request.name_only {

@@ -22,6 +22,7 @@ mod protocol;
 mod recovery;
 mod relay;
 mod retries;
+mod review;
 mod sandboxes;
 mod scope;
 mod scoped_log;

@@ -1,0 +1,103 @@
+//! What a reviewer or a release manager uses: ranges, merge bases, statistics and `cherry-pick`.
+
+use serde_json::json;
+
+use crate::support::{Agent, Cluster, collect_field, get_string};
+
+/// Commits a file on the new branch `name`, from `main`.
+fn start_task(agent: &Agent, name: &str) -> String {
+    agent.run_json(&["checkout", "main", "--new-branch", name]);
+    agent.write_file(name, "1\n2\n");
+    agent.commit_and_push(name)
+}
+
+fn start_repository(cluster: &Cluster) -> (Agent, String) {
+    let agent = cluster.clone_agent("alice", &[]);
+    agent.write_file("base", "base\n");
+    let base_id = agent.commit_and_push("base");
+    (agent, base_id)
+}
+
+fn list_paths(agent: &Agent, revision: &str) -> Vec<String> {
+    collect_field(&agent.run_json(&["files", revision])["files"], "path")
+}
+
+#[test]
+fn ranges_and_merge_bases_are_the_same_on_a_full_and_on_a_scoped_leaf() {
+    let cluster = Cluster::start(2);
+    let (alice, base_id) = start_repository(&cluster);
+    let open_id = start_task(&alice, "open");
+    let mut mainline = vec![base_id.clone()];
+    for name in ["first", "second", "third"] {
+        start_task(&alice, name);
+        mainline.insert(0, get_string(&alice.run_json(&["land"]), "id"));
+    }
+    let scoped = cluster.clone_agent(
+        "bob",
+        &["--depth", "1", "--branch", "main", "--branch", "open"],
+    );
+    for agent in [alice, scoped] {
+        let list_log = |arguments: &[&str]| {
+            collect_field(
+                &agent.run_json(&[&["log"], arguments].concat())["manifests"],
+                "id",
+            )
+        };
+        assert_eq!(list_log(&["main..open"]), [&*open_id]);
+        assert_eq!(list_log(&["open..main"]).len(), 6);
+        assert_eq!(list_log(&["main", "--first-parent"]), mainline);
+        assert_eq!(
+            list_log(&["main", "--first-parent", "--", "second"]),
+            mainline[1..2]
+        );
+        assert_eq!(
+            list_log(&["open..main", "--first-parent", "--author", "lic"]),
+            mainline[..3]
+        );
+        assert!(list_log(&["main", "--author", "bob"]).is_empty());
+        assert!(list_log(&["--all", "--author", "bob"]).is_empty());
+        assert_eq!(
+            agent.run_json(&["merge-base", "main", "open"]),
+            json!({"id": base_id, "bases": [base_id]})
+        );
+        assert_eq!(
+            collect_field(&agent.run_json(&["diff", "main...open"])["files"], "path"),
+            ["open"]
+        );
+        assert_eq!(
+            agent
+                .run(&["diff", "main...open", "--stat"])
+                .expect_success()
+                .trim_end(),
+            " open | 2 ++\n 1 file changed, 2 insertions(+)"
+        );
+        agent
+            .try_json(&["log", "main...open"])
+            .expect_error(1, "invalid_input");
+    }
+}
+
+#[test]
+fn cherry_pick_takes_only_the_changes_of_one_commit_or_landing() {
+    let cluster = Cluster::start(2);
+    let (agent, base_id) = start_repository(&cluster);
+    let [_, (fix_id, _), (_, landing_id)] = ["unreleased", "fix", "second-fix"].map(|name| {
+        (
+            start_task(&agent, name),
+            get_string(&agent.run_json(&["land"]), "id"),
+        )
+    });
+    let manager = cluster.clone_agent("bob", &["--depth", "1", "--branch", "main"]);
+    manager.run_json(&["checkout", &base_id, "--new-branch", "stable"]);
+    for id in [&fix_id, &landing_id] {
+        manager.run_json(&["cherry-pick", id, "--push"]);
+    }
+    assert_eq!(list_paths(&manager, "HEAD"), ["base", "fix", "second-fix"]);
+    assert_eq!(
+        manager.run_json(&["show"])["author"],
+        agent.run_json(&["show", &fix_id])["author"]
+    );
+    manager
+        .try_json(&["cherry-pick", &fix_id])
+        .expect_error(1, "nothing_to_commit");
+}
