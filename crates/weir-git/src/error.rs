@@ -26,6 +26,11 @@ pub enum GitError {
         /// What is wrong with it.
         reason: String,
     },
+    /// The source has the parents of this commit, whose manifest lacks them.
+    #[error(
+        "git commit {0} was imported from a shallow clone without its parents, and a manifest cannot gain parents"
+    )]
+    ShallowImport(String),
     /// An option names a branch that does not exist.
     #[error("there is no branch {0:?}")]
     UnknownBranch(String),

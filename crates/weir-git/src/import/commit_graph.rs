@@ -21,8 +21,6 @@ pub(super) struct CommitObject {
 pub(super) struct CommitGraph {
     pub commits: HashMap<String, CommitObject>,
     pub existing: ExistingCommits,
-    /// The commits that weir lacks although it has a child, which it imported from a shallow clone.
-    pub omitted_parents: BTreeSet<String>,
     /// The commits that are not visible here, but are ancestors of one that is.
     out_of_scope_ids: HashSet<String>,
 }
@@ -58,7 +56,6 @@ impl CommitGraph {
         let mut graph = Self {
             commits,
             existing,
-            omitted_parents: BTreeSet::new(),
             out_of_scope_ids: HashSet::new(),
         };
         let missing = graph.classify_ancestors(bridge)?;
@@ -136,7 +133,7 @@ impl CommitGraph {
                     self.existing.insert_git_id(id, parent_id);
                     known_ids.push(parent_id);
                 } else {
-                    self.omitted_parents.insert(parent_id.clone());
+                    return Err(GitError::ShallowImport(git_id.clone()));
                 }
             }
         }
@@ -148,12 +145,6 @@ impl CommitGraph {
                 invisible_ids.extend(&commit.parent_ids);
             }
         }
-        self.omitted_parents = self
-            .omitted_parents
-            .iter()
-            .filter(|git_id| self.is_new(git_id))
-            .cloned()
-            .collect();
         Ok(missing)
     }
 }

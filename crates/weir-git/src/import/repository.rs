@@ -91,12 +91,7 @@ struct RepositoryImporter<'a> {
 impl RepositoryImporter<'_> {
     fn import_refs(&self, refs: Vec<GitRef>, options: &ImportOptions) -> Result<ImportReport> {
         let tip_lines = join_lines(refs.iter().filter_map(|git_ref| git_ref.commit_id.as_ref()));
-        let mut graph = CommitGraph::load(&self.bridge, &self.repository, &tip_lines)?;
-        let mut older_report = ImportReport::default();
-        if !graph.omitted_parents.is_empty() {
-            older_report = self.import_omitted_history(&graph)?;
-            graph = CommitGraph::load(&self.bridge, &self.repository, &tip_lines)?;
-        }
+        let graph = CommitGraph::load(&self.bridge, &self.repository, &tip_lines)?;
 
         let mut stream = self.read_new_commits(&graph, &refs, &tip_lines)?;
         self.connect_shallow_commits(&graph, &mut stream)?;
@@ -135,33 +130,7 @@ impl RepositoryImporter<'_> {
         let mut report = self
             .bridge
             .store_stream(stream, &graph.existing, options, self.sink)?;
-        report.existing_count += graph
-            .iterate_known_ids()
-            .count()
-            .saturating_sub(older_report.imported_count);
-        report.imported_count += older_report.imported_count;
-        report.branches.extend(older_report.branches);
-        report.warnings.extend(older_report.warnings);
-        Ok(report)
-    }
-
-    /// Imports the history that an earlier import of a shallow clone lacked. A manifest cannot gain parents, so that
-    /// history gets branches of its own.
-    fn import_omitted_history(&self, graph: &CommitGraph) -> Result<ImportReport> {
-        let mut refs = Vec::new();
-        let mut warnings = Vec::new();
-        for git_id in &graph.omitted_parents {
-            let branch = format!("shallow/{git_id:.12}");
-            let message = "holds the history behind an earlier shallow import, whose manifests cannot gain parents";
-            warnings.push(Warning::new(WarningKind::Branch, &branch, message));
-            refs.push(GitRef {
-                name: format!("refs/heads/{branch}"),
-                revision: git_id.clone().into(),
-                commit_id: Some(git_id.clone()),
-            });
-        }
-        let mut report = self.import_refs(refs, &ImportOptions::default())?;
-        report.warnings.extend(warnings);
+        report.existing_count += graph.iterate_known_ids().count();
         Ok(report)
     }
 

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use weir_git::{ImportOptions, WarningKind};
+use weir_git::{GitError, ImportOptions, WarningKind};
 
 use crate::support::{Git, Leaf, format_commit, list_names};
 
@@ -31,30 +31,23 @@ fn clone_shallowly(git: &Git, depth: &str) -> Git {
 }
 
 #[test]
-fn a_deeper_import_adds_the_history_behind_a_shallow_one() {
+fn an_import_that_would_extend_a_shallow_one_fails_and_a_shallow_one_continues_it() {
     let (leaf, git) = (Leaf::new(), create_repository(10));
     let report = leaf.import_repository(&clone_shallowly(&git, "2"));
     assert_eq!(
         (report.imported_count, report.warnings[0].kind),
         (2, WarningKind::Commit)
     );
-    assert_eq!(
-        leaf.import_repository(&clone_shallowly(&git, "5"))
-            .imported_count,
-        3
+    let result =
+        leaf.get_bridge()
+            .import_repository(git.0.path(), &ImportOptions::default(), &leaf.sink);
+    assert!(
+        matches!(result, Err(GitError::ShallowImport(_))),
+        "{result:?}"
     );
-    git.import_stream(
-        format_commit("main", 11, "from refs/heads/main^0\n")
-            + &format_commit("old", 12, "from refs/heads/main~8\n"),
-    );
-    for expected_counts in [(7, 5), (0, 12)] {
-        let report = leaf.import_repository(&git);
-        assert_eq!(
-            (report.imported_count, report.existing_count),
-            expected_counts
-        );
-    }
-    assert_eq!(leaf.list_open_branches().len(), 4);
+    git.import_stream(format_commit("main", 11, "from refs/heads/main^0\n"));
+    let report = leaf.import_repository(&clone_shallowly(&git, "3"));
+    assert_eq!((report.imported_count, report.existing_count), (1, 2));
 }
 
 #[test]

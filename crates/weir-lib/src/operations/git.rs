@@ -233,6 +233,9 @@ fn convert_error(error: GitError) -> ApiError {
         GitError::Commit { .. } => {
             invalid_input.with_hint("no commit was imported; rewrite that commit in git first")
         }
+        GitError::ShallowImport(_) => invalid_input.with_hint(
+            "import the full history into a new cluster, or keep importing from the shallow clone",
+        ),
         GitError::Process { .. } => invalid_input,
         GitError::Interrupted(message) => {
             ApiError::new(ErrorCode::Unavailable, message).with_hint("run the same command again")
