@@ -65,3 +65,12 @@ CPU seconds of the daemon and its git processes, on a busy machine, for 120,000 
 
 What remains is linear in the number of refs and commits, without their trees. My first import looked each commit up among the manifests with
 its text, and took 11 to 29 s: 10,000 generated commits had the same text, which made that quadratic.
+
+## Losses that were silent
+
+| Loss | Options | Choice |
+|---|---|---|
+| A landing dropped a submodule update | Merge the `git-submodules` header in every merge; or merge at export | At export. Commits inherit submodules, so the leader would walk to the last imported commit for each landing, and older merges would stay wrong. The price: a conflict is a warning, since nothing in weir could resolve it |
+| A full import after a shallow one added nothing | Import everything again; put the older history on a side branch; fail | Fail. The first makes a history that can never land on the tip. I built the second: it has every commit, but `log` and merge bases still lack them, with exit status 0 |
+| An export failed for good after a fork or a reused name | Always force; never move; force only what an export wrote | The last, with a backup ref. Always forcing would rewind a team's own `main` while its import waits to land |
+| `ignore = all`, `core.ignorecase` and grafts changed what git read or wrote | Replace the subprocesses with gitoxide; override each setting | Override them. gitoxide would also mean writing packs, and irregular trees need their raw bytes in any case. It does supply ref-name rules, path rules and unquoting |

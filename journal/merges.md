@@ -6,6 +6,8 @@ One push in five is a merge. With 3,000 agents on one branch, landings overlap, 
 several in turn. git's recursive merge builds each virtual base as a whole tree, down to where a base is unique. Here that may be
 the start of the history. The result must also be the same on every node, and no change may be dropped silently.
 
+The next two sections describe the first design, which [merge-bases.md](merge-bases.md) replaced.
+
 ## Evaluate one path at a time
 
 A node is a real tree or the merge of two nodes, and its base is the node of their merge bases. A path is resolved on demand, and
@@ -86,3 +88,26 @@ ancestor of the other by way of an absent manifest. That is now an error too.
 
 Reverting to "the first parent" would be wrong here, because parents are sorted by id. A landing on two heads of `main` reverts to
 the merge of those two heads. A merge within one branch is refused.
+
+## Visiting only their side's paths
+
+The leader needs 2,000 landings a second, and the first merge resolved every path on which the heads differed: 46 to 49 ms for a source that forked
+500 landings ago. The three-way merge is now a function of the diff from the base to their side, for leaves and landings alike. Our side's diff is computed only to find
+a rename. Medians on 60,000 four-line files, in memory, on an overloaded machine:
+
+| The source | Lag 40 | Lag 500 |
+|---|---|---|
+| Changes 4 files that the tip did not | 15 µs | 10 µs |
+| Changes 20 | 60 µs | 52 µs |
+| Changes 20 that the tip changed too, with a `.gitattributes` | 318 µs | 187 µs |
+| Adds 20, in 20 directories | 941 µs | 413 µs |
+| The same, once "does this directory exist" tries the full manifest's first file before all layers | 207 µs | 137 µs |
+
+I also built `try_merge_paths`, which gave up before it read any content, so that the ordering thread would never wait. The failed first attempts cost the leader more than
+they saved, and it was removed.
+
+## Unions
+
+`merge=union` in git puts ours first, which would end deterministic merges, so I sorted the two blocks. One of Flask's 1,734 merges then differed from git. A landing has an order,
+so it now puts the tip first, and all agree. A storm of unions duplicated lines in its fifth round: earlier unions had ordered the same lines differently, and two moves of
+one line are two insertions. A line that no input repeats is now kept once.
