@@ -229,7 +229,14 @@ impl Command {
                 fixture.run(|tree, context| commands::merge(tree, context, request).map(drop))
             }
             Self::Revert { target } => fixture.run(|tree, context| {
-                commands::revert(tree, context, target, Some(DESCRIPTION)).map(drop)
+                commands::pick_changes(
+                    tree,
+                    context,
+                    target,
+                    weir_history::PickDirection::Reverse,
+                    Some(DESCRIPTION),
+                )
+                .map(drop)
             }),
             Self::AbortMerge => {
                 fixture.run(|tree, context| commands::abort_merge(tree, context).map(drop))
