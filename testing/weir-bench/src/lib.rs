@@ -2,9 +2,11 @@
 
 pub mod catch_up;
 pub mod command_line;
+mod connection;
 pub mod deferred_designs;
 pub mod deferred_hub;
 pub mod feed_replay;
+pub mod fleet;
 pub mod handoff;
 pub mod history;
 pub mod http;

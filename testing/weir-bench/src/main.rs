@@ -29,6 +29,9 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Benchmark {
+    /// Run the fleet workload: scoped leaves that hand off and land tasks while main moves
+    #[command(subcommand)]
+    Fleet(weir_bench::fleet::Command),
     /// Measure the handoff on this machine alone, with a temporary cluster and leaves
     Handoff {
         /// Where to put the temporary directory; it must be on a real disk
@@ -175,6 +178,7 @@ fn main() -> Result<()> {
                 .transpose()?;
             print_small_pushes(&cluster.get_client_config(), &load)
         }
+        Benchmark::Fleet(command) => weir_bench::fleet::run(command),
         Benchmark::LandingLoop(arguments) => landing_loop::run(arguments),
         Benchmark::LandingThroughput(arguments) => landing_throughput::run(arguments),
         Benchmark::CatchUp(arguments) => catch_up::run(arguments),

@@ -38,3 +38,16 @@ pub fn read_process_field(pid: impl Display, file_name: &str, prefix: &str) -> R
 pub fn read_anonymous_megabytes(pid: impl Display) -> Result<u64> {
     Ok(read_process_field(pid, "status", "RssAnon:")? * 1024 / 1_000_000)
 }
+
+/// Returns the user and system time of the process whose id is in the file `pid_path`.
+pub fn read_cpu_time(pid_path: &std::path::Path) -> Result<Duration> {
+    let pid = std::fs::read_to_string(pid_path)
+        .with_context(|| format!("cannot read {}", pid_path.display()))?;
+    let text = std::fs::read_to_string(format!("/proc/{}/stat", pid.trim()))?;
+    let (_, fields) = text.rsplit_once(") ").context("a process has no name")?;
+    let tick_counts = fields.split(' ').skip(11).take(2).map(str::parse::<u64>);
+    // Linux reports these times in hundredths of a second.
+    Ok(Duration::from_millis(
+        10 * tick_counts.sum::<Result<u64, _>>()?,
+    ))
+}

@@ -7,7 +7,7 @@
 mod agent;
 mod expectation;
 pub mod fleet;
-mod peer;
+pub(crate) mod peer;
 mod pool;
 mod propagation;
 pub mod report;

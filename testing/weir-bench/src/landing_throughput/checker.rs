@@ -12,9 +12,10 @@ use weir_format::{Artifact, Id, Manifest};
 use weir_protocol::{BranchRecord, LandingOutcome, TipPosition};
 
 use super::LANDING_TIMEOUT;
-use super::connection::Connection;
 use super::model::Model;
 use super::task::Task;
+use crate::connection::Connection;
+use crate::workload::tasks::list_changes;
 
 /// Answers that arrive within this time share one fetch of their manifests.
 const FETCH_INTERVAL: Duration = Duration::from_millis(5);
@@ -150,7 +151,7 @@ impl Checker {
                 .derive_tree(&manifest)
                 .context("a landing's baseline is not a link of its first parent")?;
             ensure!(
-                model.tree.diff(&tree) == model.list_changes(&results),
+                model.tree.diff(&tree) == list_changes(&model.files, &results),
                 "{manifest:?} has a wrong tree"
             );
             drop(model);

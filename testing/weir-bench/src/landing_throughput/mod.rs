@@ -1,7 +1,6 @@
 //! Landings a second on one branch: wire clients push the fleet's tasks and land them, in an open loop.
 
 mod checker;
-mod connection;
 mod model;
 mod task;
 
@@ -21,11 +20,13 @@ use weir_node::{ClientConfig, WireClient};
 use weir_protocol::{BranchRecord, LandingOutcome};
 
 use self::checker::Checker;
-use self::connection::Connection;
 use self::model::Model;
 use self::task::{Task, TaskGenerator};
+use crate::connection::Connection;
 use crate::process::{LocalCluster, Weir, confine_to_cores};
 use crate::statistics::{Summary, summarize_samples, to_milliseconds};
+use crate::usage::read_cpu_time;
+use crate::workload::tasks::TaskTree;
 use crate::workload::{generate_arrivals, make_random};
 
 /// A landing that has no answer this long after its scheduled start fails the run.
@@ -79,7 +80,6 @@ struct Report {
 
 /// Runs the load at each rate on a temporary cluster, and fails if any answer differs from the model's.
 pub fn run(arguments: Arguments) -> Result<()> {
-    ensure!(arguments.files >= 200, "--files must be at least 200");
     ensure!(arguments.commits > 0, "--commits must be at least 1");
     let directory = tempfile::Builder::new()
         .prefix("weir-bench-")
@@ -93,11 +93,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     let config = ClientConfig::load(&cluster.get_client_config())?;
     let runtime = tokio::runtime::Runtime::new()?;
-    let generator = Arc::new(TaskGenerator::new(
-        arguments.seed,
-        arguments.files,
-        arguments.commits,
-    ));
+    let generator = Arc::new(TaskGenerator {
+        tree: TaskTree::new(arguments.seed, arguments.files)?,
+        commit_count: arguments.commits,
+    });
     let (model, record) = runtime.block_on(land_initial_tree(&config, &generator))?;
     let model = Arc::new(RwLock::new(model));
     let mut checker = Checker::new(model.clone(), record);
@@ -133,6 +132,19 @@ pub fn run(arguments: Arguments) -> Result<()> {
         };
         println!("{}", serde_json::to_string(&report)?);
     }
+    Ok(())
+}
+
+/// Makes the initial files of `tree` the first tip of `main`.
+pub(crate) async fn push_initial_tree(config: &ClientConfig, tree: TaskTree) -> Result<()> {
+    land_initial_tree(
+        config,
+        &TaskGenerator {
+            tree,
+            commit_count: 1,
+        },
+    )
+    .await?;
     Ok(())
 }
 
@@ -172,18 +184,11 @@ async fn connect_to_hubs(config: &ClientConfig) -> Result<Vec<Connection>> {
 
 /// Returns the user and system time of each hub of the cluster in `directory`.
 fn read_cpu_times(directory: &Path, config: &ClientConfig) -> Result<Vec<Duration>> {
-    let mut times = Vec::new();
-    for hub in &config.hubs {
-        let pid = std::fs::read_to_string(directory.join(format!("{}.pid", hub.name)))?;
-        let text = std::fs::read_to_string(format!("/proc/{}/stat", pid.trim()))?;
-        let (_, fields) = text.rsplit_once(") ").context("a process has no name")?;
-        let tick_counts = fields.split(' ').skip(11).take(2).map(str::parse::<u64>);
-        // Linux reports these times in hundredths of a second.
-        times.push(Duration::from_millis(
-            10 * tick_counts.sum::<Result<u64, _>>()?,
-        ));
-    }
-    Ok(times)
+    config
+        .hubs
+        .iter()
+        .map(|hub| read_cpu_time(&directory.join(format!("{}.pid", hub.name))))
+        .collect()
 }
 
 /// The tasks of one run.

@@ -1,62 +1,11 @@
 //! The files of `main`, and what a task does to them. It merges by line numbers, without the product's merge.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
-use bytes::Bytes;
-use weir_format::{FileState, Id, Kind, Mode, Reference};
-use weir_history::{Change, Tree};
+use weir_history::Tree;
 
 use crate::workload::FileKey;
-
-/// The lines from one region to the next. The lines between them never change.
-pub(super) const REGION_STRIDE: usize = 8;
-pub(super) const REGION_LINE_COUNT: usize = 3;
-
-/// One version of a file.
-#[derive(Clone)]
-pub(super) struct File {
-    pub(super) path: String,
-    pub(super) content: Bytes,
-    pub(super) id: Id,
-}
-
-impl File {
-    pub(super) fn new(path: String, content: Bytes) -> Self {
-        Self {
-            path,
-            id: Id::compute(Kind::Blob, &content),
-            content,
-        }
-    }
-
-    pub(super) fn get_state(&self) -> FileState {
-        FileState {
-            mode: Mode::File,
-            content: Reference::blob(self.id),
-        }
-    }
-
-    pub(super) fn count_regions(&self) -> usize {
-        memchr::memchr_iter(b'\n', &self.content).count() / REGION_STRIDE
-    }
-
-    pub(super) fn get_region(&self, index: usize) -> &[u8] {
-        &self.content[self.find_region(index)]
-    }
-
-    pub(super) fn replace_region(&self, index: usize, text: &[u8]) -> Self {
-        let Range { start, end } = self.find_region(index);
-        let content = [&self.content[..start], text, &self.content[end..]].concat();
-        Self::new(self.path.clone(), content.into())
-    }
-
-    fn find_region(&self, index: usize) -> Range<usize> {
-        let mut line_ends = memchr::memchr_iter(b'\n', &self.content);
-        let mut skip_lines = |count| line_ends.nth(count - 1).expect("the file has the region") + 1;
-        skip_lines(index * REGION_STRIDE + 1)..skip_lines(REGION_LINE_COUNT)
-    }
-}
+use crate::workload::tasks::File;
 
 /// What a task does to one file.
 pub(super) enum Operation {
@@ -120,28 +69,5 @@ impl Model {
             results.push((*key, result));
         }
         Ok(results)
-    }
-
-    /// Returns what the versions `results` change in the tree, sorted by path.
-    pub(super) fn list_changes(&self, results: &[(FileKey, Option<File>)]) -> Vec<Change> {
-        let mut states: BTreeMap<&str, [Option<FileState>; 2]> = BTreeMap::new();
-        for (key, result) in results {
-            for (side_index, file) in [self.files.get(key), result.as_ref()]
-                .into_iter()
-                .enumerate()
-            {
-                if let Some(file) = file {
-                    states.entry(&file.path).or_default()[side_index] = Some(file.get_state());
-                }
-            }
-        }
-        states
-            .into_iter()
-            .map(|(path, [old, new])| Change {
-                path: path.into(),
-                old,
-                new,
-            })
-            .collect()
     }
 }

@@ -1,27 +1,17 @@
 //! The fleet's tasks: one region in each of a few files, most often popular ones.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use parking_lot::RwLock;
 use rand::Rng;
-use rand::distr::weighted::WeightedIndex;
-use rand_distr::LogNormal;
 use rayon::prelude::*;
 use weir_format::{Artifact, Entry, Id, ManifestHeader, Record};
 use weir_history::{Change, Tree};
 
-use super::model::{File, Model, Operation, REGION_LINE_COUNT};
-use crate::workload::{FileKey, SourceTree, make_random};
-
-const MEDIAN_FILE_COUNT: f64 = 3.0;
-/// With the median, this gives a mean of 5 files.
-const FILE_COUNT_SIGMA: f64 = 1.01;
-const MAX_FILE_COUNT: usize = 100;
-/// The mean length of a generated line.
-const LINE_BYTES: usize = 32;
-/// A file with fewer regions could be too dissimilar after an edit for its rename to be found.
-const MIN_REGION_COUNT: usize = 4;
+use super::model::{Model, Operation};
+use crate::workload::FileKey;
+use crate::workload::tasks::{File, TaskTree, generate_region};
 
 /// A pushed task.
 pub(super) struct Task {
@@ -29,32 +19,20 @@ pub(super) struct Task {
     pub(super) operations: Vec<(FileKey, Operation)>,
 }
 
-/// The key of an initial file is its rank by popularity.
 pub(super) struct TaskGenerator {
-    seed: u64,
-    tree: SourceTree,
-    popularity: WeightedIndex<f64>,
-    commit_count: usize,
+    pub(super) tree: TaskTree,
+    pub(super) commit_count: usize,
 }
 
 impl TaskGenerator {
-    pub(super) fn new(seed: u64, file_count: usize, commit_count: usize) -> Self {
-        let weights = (0..file_count).map(|rank| (rank as f64 + 10.0).powf(-0.8));
-        Self {
-            seed,
-            tree: SourceTree::new(seed, file_count),
-            popularity: WeightedIndex::new(weights).expect("the weights are positive"),
-            commit_count,
-        }
-    }
-
     /// Returns the model of the root commit, and its records.
     pub(super) fn create_initial_tree(&self) -> Result<(Model, Vec<Record>)> {
-        let (files, mut records): (BTreeMap<_, _>, Vec<_>) = (0..self.tree.get_file_count()
-            as FileKey)
+        let (files, mut records): (BTreeMap<_, _>, Vec<_>) = self
+            .tree
+            .list_initial_keys()
             .into_par_iter()
             .map(|key| {
-                let file = self.generate_file(key);
+                let file = self.tree.generate_file(key);
                 let record = Record::from_artifact(&to_artifact(&file));
                 ((key, file), record)
             })
@@ -74,14 +52,7 @@ impl TaskGenerator {
         model: &RwLock<Model>,
     ) -> Result<(Task, Vec<Record>)> {
         let name: u64 = random.random();
-        let file_count = random.sample(LogNormal::new(MEDIAN_FILE_COUNT.ln(), FILE_COUNT_SIGMA)?);
-        let other_key =
-            random.random_range(self.count_popular_files()..self.tree.get_file_count() as FileKey);
-        let mut keys = BTreeSet::new();
-        while keys.len() < (file_count.round() as usize).clamp(1, MAX_FILE_COUNT) {
-            keys.insert(random.sample(&self.popularity) as FileKey);
-            keys.remove(&other_key);
-        }
+        let (keys, other_key) = self.tree.choose_task_keys(random);
         let (mut tree, old_files, other_file) = {
             let model = model.read();
             let files = keys
@@ -99,7 +70,7 @@ impl TaskGenerator {
         let mut operations = Vec::new();
         match (random.random_range(0..30), other_file) {
             (0, _) => {
-                let file = self.generate_file(name);
+                let file = self.tree.generate_file(name);
                 records.push(Record::from_artifact(&to_artifact(&file)));
                 changes.push(make_change(&file.path, Some(&file)));
                 operations.push((name, Operation::Add(file)));
@@ -165,40 +136,6 @@ impl TaskGenerator {
         let source = tree.id().context("the task has no commit")?;
         Ok((Task { source, operations }, records))
     }
-
-    fn count_popular_files(&self) -> FileKey {
-        self.tree.get_file_count() as FileKey / 100
-    }
-
-    fn generate_file(&self, key: FileKey) -> File {
-        let random = &mut make_random(!self.seed, key);
-        let mut content = if key < self.count_popular_files() {
-            let line_count = random.random_range(200..=2000);
-            self.tree
-                .text
-                .generate_text(random, line_count * LINE_BYTES)
-        } else {
-            self.tree.generate_content(key)
-        };
-        loop {
-            let file = File::new(self.tree.get_path(key), content.into());
-            if file.count_regions() >= MIN_REGION_COUNT {
-                return file;
-            }
-            content = [
-                file.content.into(),
-                self.tree.text.generate_text(random, 8 * LINE_BYTES),
-            ]
-            .concat();
-        }
-    }
-}
-
-/// Generates lines that occur nowhere else.
-fn generate_region(random: &mut impl Rng) -> Vec<u8> {
-    (0..REGION_LINE_COUNT)
-        .flat_map(|_| format!("        total += {:#x};\n", random.random::<u64>()).into_bytes())
-        .collect()
 }
 
 fn to_artifact(file: &File) -> Artifact {

@@ -2,6 +2,7 @@
 
 mod change;
 pub mod placeholder;
+pub(crate) mod tasks;
 mod text;
 mod tree;
 

@@ -15,10 +15,10 @@ use weir_protocol::{
 type Call = (u64, Message, oneshot::Sender<Message>);
 
 #[derive(Clone)]
-pub(super) struct Connection(mpsc::UnboundedSender<Call>);
+pub(crate) struct Connection(mpsc::UnboundedSender<Call>);
 
 impl Connection {
-    pub(super) async fn open(config: &ClientConfig, hub: &HubAddress) -> Result<Self> {
+    pub(crate) async fn open(config: &ClientConfig, hub: &HubAddress) -> Result<Self> {
         let (client, _) = WireClient::connect(config, hub, "agent", Lane::Small).await?;
         let (sender, calls) = mpsc::unbounded_channel();
         tokio::spawn(async move {
@@ -29,7 +29,7 @@ impl Connection {
         Ok(Self(sender))
     }
 
-    pub(super) async fn push(&self, records: &[Record]) -> Result<()> {
+    pub(crate) async fn push(&self, records: &[Record]) -> Result<()> {
         let records = encode_records(records);
         match self
             .call(|request_id| Message::Push {
@@ -44,7 +44,7 @@ impl Connection {
         }
     }
 
-    pub(super) async fn land(&self, source: Id) -> Result<LandingOutcome> {
+    pub(crate) async fn land(&self, source: Id) -> Result<LandingOutcome> {
         let request = LandingRequest {
             source,
             branch: "main".to_owned(),
@@ -56,7 +56,7 @@ impl Connection {
         }
     }
 
-    pub(super) async fn confirm_tips(&self) -> Result<Vec<BranchRecord>> {
+    pub(crate) async fn confirm_tips(&self) -> Result<Vec<BranchRecord>> {
         match self.request(BranchRequest::ConfirmTips).await? {
             BranchResponse::ConfirmedTips(records) => Ok(records),
             response => bail!("a confirmation got {response:?}"),
@@ -64,7 +64,7 @@ impl Connection {
     }
 
     /// Returns those of the manifests `ids` that the hub has, as far as they fit one reply.
-    pub(super) async fn fetch_manifests(&self, ids: &[Id]) -> Result<Vec<Record>> {
+    pub(crate) async fn fetch_manifests(&self, ids: &[Id]) -> Result<Vec<Record>> {
         let references = ids.iter().copied().map(Reference::manifest).collect();
         match self
             .call(|request_id| Message::Fetch {

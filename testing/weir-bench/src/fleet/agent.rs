@@ -1,0 +1,266 @@
+//! One agent: its pushes, and the handoffs that it receives.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use rand::Rng;
+use serde_json::{Value, json};
+use weir_format::Id;
+
+use super::checker::hash_file;
+use super::record::{Checkout, Recorder};
+use super::socket::{Conflicts, SocketClient};
+use super::task::{Task, WorkingTree};
+use crate::process::get_text;
+use crate::workload::tasks::TaskTree;
+
+/// The files outside the task that a receiver reads.
+const OTHER_FILE_COUNT: usize = 20;
+
+/// What a push does with its task.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum PushKind {
+    Commit,
+    MergeMain,
+    Land,
+}
+
+pub(super) struct Agent<'a> {
+    pub(super) index: usize,
+    pub(super) hub_index: usize,
+    /// Whether the agent has yet to run its first command.
+    pub(super) is_idle: bool,
+    /// Whether its last work may have left changes in the working tree.
+    pub(super) has_failed: bool,
+    /// The checked-out task, with its last commit.
+    pub(super) task: Option<(Task, Id)>,
+    /// The mean time that resolving a conflict takes.
+    pub(super) resolution_duration: Duration,
+    pub(super) client: SocketClient,
+    pub(super) tree: &'a TaskTree,
+    pub(super) recorder: &'a Recorder,
+}
+
+impl Agent<'_> {
+    /// Makes the push that was scheduled at `time`, and returns the acknowledged commit to hand off, if there is one.
+    /// The start of a task and the resolution of a conflict are no part of the push, so they advance `time`.
+    pub(super) fn push(
+        &mut self,
+        kind: PushKind,
+        time: &mut Instant,
+        random: &mut impl Rng,
+    ) -> Result<Option<(Task, Id)>> {
+        let (mut task, mut id) = match self.task.take() {
+            Some(task) if kind != PushKind::Commit => task,
+            Some((mut task, _)) => {
+                self.get_files().continue_task(&mut task, random)?;
+                let id = self.commit(&task, true, *time)?;
+                (task, id)
+            }
+            None => {
+                let start_time = Instant::now();
+                let base = self.check_out_main(random);
+                self.recorder
+                    .add_latency("task_start_ms", start_time, &base);
+                *time += start_time.elapsed();
+                let task = self.get_files().begin_task(base?, random)?;
+                let id = self.commit(&task, kind == PushKind::Commit, *time)?;
+                (task, id)
+            }
+        };
+        match kind {
+            PushKind::Commit => {}
+            PushKind::Land => return self.land(task, id, *time, random).map(|()| None),
+            PushKind::MergeMain => match self.merge_main(&mut task, time, random)? {
+                Some(merge_id) => id = merge_id,
+                None => return Ok(None),
+            },
+        }
+        Ok(Some((task, id)))
+    }
+
+    /// Drops the agent's task, checks out the commit `id` of `task`, and reads its files and some others.
+    pub(super) fn receive(&mut self, task: Task, id: Id, random: &mut impl Rng) -> Result<()> {
+        let time = Instant::now();
+        self.task = None;
+        let result = self.client.run(
+            "checkout",
+            json!({"revision": id, "force": self.has_failed}),
+        )?;
+        self.recorder.add_stages("checkout", time, &result);
+        let own_keys = task
+            .edits
+            .iter()
+            .map(|edit| edit.key)
+            .chain(task.other_change.iter().map(|(key, _)| *key));
+        let mut files = Vec::new();
+        for key in
+            own_keys.chain((0..OTHER_FILE_COUNT).map(|_| self.tree.choose_popular_key(random)))
+        {
+            files.push((
+                key,
+                self.get_files().read_file(key)?.as_ref().map(hash_file),
+            ));
+        }
+        self.recorder.lock().checkouts.push(Checkout {
+            task: task.clone(),
+            files,
+        });
+        self.task = Some((task, id));
+        Ok(())
+    }
+
+    fn get_files(&self) -> WorkingTree<'_> {
+        WorkingTree {
+            root: &self.client.root,
+            tree: self.tree,
+        }
+    }
+
+    fn check_out_main(&mut self, random: &mut impl Rng) -> Result<Id> {
+        let time = Instant::now();
+        self.pull()?;
+        let branch = format!("task-{:016x}", random.random::<u64>());
+        let result = self.client.run(
+            "checkout",
+            json!({"revision": "main", "new_branch": branch, "force": self.has_failed}),
+        )?;
+        self.recorder.add_stages("task_start", time, &result);
+        get_id(&result, "id")
+    }
+
+    fn pull(&mut self) -> Result<()> {
+        let time = Instant::now();
+        let result = self.client.run("pull", json!({}));
+        self.recorder.add_latency("pull_ms", time, &result);
+        if result?["tips_confirmed"] != true {
+            self.recorder.add_sample("unconfirmed_pulls", time, 1.0);
+        }
+        Ok(())
+    }
+
+    fn read_main_tip(&mut self) -> Result<Id> {
+        let result = self.client.run("list_branches", json!({}))?;
+        let mut branches = result["branches"].as_array().into_iter().flatten();
+        get_id(
+            branches
+                .find(|branch| branch["name"] == "main")
+                .context("main is not protected")?,
+            "tip",
+        )
+    }
+
+    fn commit(&mut self, task: &Task, push: bool, time: Instant) -> Result<Id> {
+        let result = self.client.run(
+            "commit",
+            json!({"message": serde_json::to_string(task)?, "push": push}),
+        )?;
+        if push {
+            self.recorder.add_stages("commit", time, &result);
+            check_acknowledgement(&result)?;
+        }
+        get_id(&result, "id")
+    }
+
+    /// Returns the pushed merge, or `None` if the agent has abandoned the task.
+    fn merge_main(
+        &mut self,
+        task: &mut Task,
+        time: &mut Instant,
+        random: &mut impl Rng,
+    ) -> Result<Option<Id>> {
+        self.pull()?;
+        let tip = self.read_main_tip()?;
+        let message = serde_json::to_string(&Task {
+            base: tip,
+            ..task.clone()
+        })?;
+        let conflicts = match self.client.run_merge(
+            "merge",
+            json!({"revisions": [tip], "message": message, "push": true}),
+        )? {
+            Ok(result) => {
+                task.base = tip;
+                self.recorder.add_stages("merge", *time, &result);
+                check_acknowledgement(&result)?;
+                return get_id(&result, "id").map(Some);
+            }
+            Err(conflicts) => conflicts,
+        };
+        self.recorder.add_sample("merge_conflicts", *time, 1.0);
+        let start_time = Instant::now();
+        if !self.resolve(task, tip, &conflicts, random)? {
+            return Ok(None);
+        }
+        *time += start_time.elapsed();
+        self.commit(task, true, *time).map(Some)
+    }
+
+    fn land(
+        &mut self,
+        mut task: Task,
+        mut source: Id,
+        mut time: Instant,
+        random: &mut impl Rng,
+    ) -> Result<()> {
+        loop {
+            let outcome = self.client.run_merge("land", json!({}))?;
+            self.recorder.add_latency("land_ms", time, &Ok(()));
+            let conflicts = match outcome {
+                Ok(result) => {
+                    self.recorder.add_stages("land", time, &result);
+                    self.recorder
+                        .lock()
+                        .landings
+                        .push((source, get_id(&result, "id")?));
+                    return Ok(());
+                }
+                Err(conflicts) => conflicts,
+            };
+            self.recorder.add_sample("land_conflicts", time, 1.0);
+            let tip = self.read_main_tip()?;
+            if !self.resolve(&mut task, tip, &conflicts, random)? {
+                return Ok(());
+            }
+            time = Instant::now();
+            source = self.commit(&task, false, time)?;
+        }
+    }
+
+    /// Resolves `conflicts` with `tip`. Returns false if it abandons the task, because one side deleted or renamed a file.
+    fn resolve(
+        &mut self,
+        task: &mut Task,
+        tip: Id,
+        conflicts: &Conflicts,
+        random: &mut impl Rng,
+    ) -> Result<bool> {
+        self.recorder.lock().conflicts.push((task.clone(), tip));
+        if conflicts.iter().any(|(_, kind)| kind != "content") {
+            self.client.run("abort_merge", json!({}))?;
+            self.recorder
+                .add_sample("abandoned_tasks", Instant::now(), 1.0);
+            return Ok(false);
+        }
+        std::thread::sleep(
+            self.resolution_duration
+                .mul_f64(random.random_range(0.5..1.5)),
+        );
+        task.base = tip;
+        self.get_files().resolve_conflicts(task, random)?;
+        Ok(true)
+    }
+}
+
+fn get_id(result: &Value, key: &str) -> Result<Id> {
+    Ok(get_text(result, key)?.parse()?)
+}
+
+fn check_acknowledgement(result: &Value) -> Result<()> {
+    let hubs = &result["acknowledged_by"];
+    ensure!(
+        hubs[1].is_string() && hubs[0] != hubs[1],
+        "two hubs did not acknowledge {result}"
+    );
+    Ok(())
+}
