@@ -11,6 +11,7 @@ mod leaf;
 mod options;
 mod replica;
 mod replication;
+mod scope_metadata;
 mod status;
 mod tips;
 
@@ -23,6 +24,7 @@ pub use inbound::{Inbound, ParsedFrame};
 pub use job::{Job, JobKind, JobOutput};
 pub use leaf::{Leaf, load_membership};
 pub use options::{HubOptions, LeafOptions, Scope, Tuning};
+pub use scope_metadata::read_scope_rules;
 pub use status::{Counters, FetchAttempts, PeerStatus, SharedState, Status};
 pub use tips::{is_landing_head, list_branch_records, read_branch_record};
 pub use weir_protocol::{

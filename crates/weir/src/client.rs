@@ -7,6 +7,7 @@ use std::time::Instant;
 use weir_history::History;
 use weir_lib::location::{LeafLock, Location};
 use weir_lib::operations::git::LeafStore;
+use weir_lib::operations::reclone::{RECLONE_OPERATION, RecloneResult, StagedStore};
 use weir_lib::operations::{Access, Operation, OperationRecord, run_operation};
 use weir_lib::{ApiResult, Context, ErrorCode, Leaf, Session};
 use weir_node::Connectivity;
@@ -99,6 +100,19 @@ impl<'a> LeafClient<'a> {
             leaf.wait_for_repairs(Instant::now() + self.context.get_timeout(), &self.context);
         }
         result
+    }
+
+    /// Replaces the leaf's store. It must be the command's only operation.
+    pub(crate) fn reclone_leaf(&self) -> ApiResult<RecloneResult> {
+        let mut daemon = self.daemon.borrow_mut();
+        let request = daemon.build_request(RECLONE_OPERATION);
+        let lock = match daemon.send_or_lock(&request, &[])? {
+            Dispatch::Finished(result) => return Ok(result),
+            Dispatch::Locked(lock) => lock,
+        };
+        let leaf = Leaf::open(&lock, Connectivity::Client, &self.context)?;
+        let staged = StagedStore::download(&leaf, &self.context).inspect_err(|_| leaf.close())?;
+        staged.install(&leaf, &self.context)?.delete()
     }
 
     /// Releases the leaf and delivers the rest of the output. The same command line is a new command

@@ -6,13 +6,14 @@ mod sink;
 mod trees;
 mod wait;
 
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use weir_history::History;
-
 use weir_node::{Connectivity, LEAF_CONFIG_FILE, LeafHandle};
+use weir_os::files::allow_absence;
 use weir_protocol::{BranchRecord, BranchRule, find_depth};
 use weir_sync::{NodeState, Request};
 
@@ -24,8 +25,6 @@ use crate::context::Context;
 use crate::location::{LeafLock, is_trusted_user};
 use crate::operations::{DEFAULT_BRANCH, migrate_unlanded_commits};
 use crate::{ApiError, ApiResult, ErrorCode, HubClient, LocalQueries, PathContext};
-use std::os::unix::fs::MetadataExt;
-use weir_os::files::allow_absence;
 
 /// The store, network connection and working trees of one leaf.
 pub struct Leaf {
@@ -142,6 +141,11 @@ impl Leaf {
     /// Makes every wait for the network end with a retryable error.
     pub fn interrupt_waits(&self) {
         self.is_stopping.store(true, Ordering::Relaxed);
+    }
+
+    /// Undoes [`Leaf::interrupt_waits`].
+    pub fn resume_waits(&self) {
+        self.is_stopping.store(false, Ordering::Relaxed);
     }
 
     fn is_stopping(&self) -> bool {

@@ -233,7 +233,7 @@ impl Leaf {
 
     /// Waits for a local fsync. A small `--timeout` does not cut it short, since the write would take effect
     /// without the command knowing.
-    pub(super) fn wait_until_durable(&self, mut write: PendingRequest) -> ApiResult<()> {
+    pub(crate) fn wait_until_durable(&self, mut write: PendingRequest) -> ApiResult<()> {
         let deadline = Instant::now() + DEFAULT_TIMEOUT * 10;
         loop {
             match write.wait(POLL_INTERVAL) {

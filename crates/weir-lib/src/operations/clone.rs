@@ -25,6 +25,9 @@ const DISK_SPACE_FACTOR: f64 = 1.1;
 /// A download that is done by now is not worth a connection to ask for the repository's size.
 const DISK_CHECK_DELAY_SECONDS: f64 = 0.3;
 
+/// The field of an error after which the partial download is kept.
+const RESUMABLE_DETAIL: &str = "resumable";
+
 /// The settings of a new leaf.
 #[derive(Clone, Debug, Default)]
 pub struct CloneOptions {
@@ -41,25 +44,35 @@ pub struct CloneOptions {
 }
 
 /// Creates an empty leaf and calls `populate`, which runs a [`PopulateRequest`] on it. If that
-/// fails it must have closed the leaf, and nothing is left behind.
+/// fails it must have closed the leaf. Nothing is then left behind, unless the same call can resume
+/// the download.
 pub fn clone_leaf<T>(
     options: &CloneOptions,
     context: &Context,
     populate: impl FnOnce(&Location) -> ApiResult<T>,
 ) -> ApiResult<T> {
     let config = build_config(options, context)?;
+    // A store keeps the scope that it began with, so only a clone of that scope may resume it.
+    let mut purpose = config.repository.clone();
+    if !config.scope.is_full() {
+        purpose = format!("{} {purpose}", serde_json::json!(config.scope));
+    }
     let directory = NewDirectory::claim(
         &context.resolve_path(&options.directory),
-        config.repository.as_bytes(),
+        purpose.as_bytes(),
     )?;
     let location = Location::from_clone_root(directory.root.clone());
     let result = create_leaf(&location, &config).and_then(|()| populate(&location));
-    if result.is_ok() {
-        directory.finish()?;
-    } else {
-        directory.discard();
+    match result {
+        Ok(output) => directory.finish().map(|()| output),
+        Err(error) if error.details.contains_key(RESUMABLE_DETAIL) => {
+            Err(error.with_hint("run the same command again; it continues where it stopped"))
+        }
+        Err(error) => {
+            directory.discard();
+            Err(error)
+        }
     }
-    result
 }
 
 /// Returns `client.toml` with the options applied. Any scope option replaces the file's whole default scope.
@@ -169,6 +182,20 @@ impl Operation for PopulateRequest {
     }
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<CloneResult> {
+        self.populate_leaf(session, context).map_err(|error| {
+            let status = session.leaf.node.store().get_status();
+            let has_progress = status.blob_count + status.visible_count + status.deferred_count > 0;
+            if error.retryable && has_progress {
+                error.with_detail(RESUMABLE_DETAIL, true)
+            } else {
+                error
+            }
+        })
+    }
+}
+
+impl PopulateRequest {
+    fn populate_leaf(&self, session: &Session, context: &Context) -> ApiResult<CloneResult> {
         let leaf = session.leaf;
         let scope = leaf.node.get_config().scope;
         let confirmation = begin_confirmation(session);

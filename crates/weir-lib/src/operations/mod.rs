@@ -22,6 +22,7 @@ mod new_directory;
 mod outcome;
 pub mod pull;
 pub mod push;
+pub mod reclone;
 mod record;
 mod registry;
 pub mod resolve;

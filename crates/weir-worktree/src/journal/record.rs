@@ -63,6 +63,12 @@ impl PendingMerge {
         }
     }
 
+    /// Returns the content that the merge left in its files, which no manifest may name yet.
+    pub fn list_contents(&self) -> Vec<weir_format::Reference> {
+        let files = self.files.iter().flatten().flatten();
+        files.map(|file| file.content).collect()
+    }
+
     /// Returns how many files the merge wrote or deleted.
     pub fn count_changed_files(&self) -> usize {
         self.paths.len()

@@ -21,6 +21,7 @@ mod merge_base;
 mod options;
 mod pull;
 mod push;
+mod reclone;
 mod resolve;
 mod restore;
 mod revert;
@@ -96,6 +97,8 @@ pub(crate) enum LeafCommand {
     /// Manage the working trees that share this leaf's store
     #[command(subcommand)]
     Worktree(worktree::WorktreeCommand),
+    /// Free disk space: replace the store with a new one of the same scope, keeping all work
+    Reclone,
     /// Change the part of the repository that a scoped leaf holds
     #[command(subcommand)]
     Scope(scope::ScopeCommand),
@@ -155,6 +158,7 @@ fn dispatch_command(command: LeafCommand, client: &LeafClient, context: &Context
         LeafCommand::Deferred(arguments) => deferred::run_deferred(arguments, client, context),
         LeafCommand::Blob(arguments) => blob::run_blob(arguments, client, context),
         LeafCommand::Worktree(arguments) => worktree::run_worktree(arguments, client, context),
+        LeafCommand::Reclone => reclone::run_reclone(client, context),
         LeafCommand::Scope(arguments) => scope::run_scope(arguments, client, context),
         LeafCommand::Git(arguments) => git::run_git(arguments, client, context),
     }

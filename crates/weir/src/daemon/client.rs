@@ -84,7 +84,11 @@ impl DaemonClient {
         operation: &R,
         input_paths: &[LocalPath],
     ) -> ApiResult<Dispatch<R::Output>> {
-        self.send_or_lock(&self.build_request(operation), input_paths)
+        let request = Request {
+            parameters: Some(to_raw_value(operation).expect("requests serialize to JSON")),
+            ..self.build_request(R::NAME)
+        };
+        self.send_or_lock(&request, input_paths)
     }
 
     /// Runs `request` in the daemon, or takes the leaf's lock if there is no daemon.
@@ -132,12 +136,13 @@ impl DaemonClient {
         }
     }
 
-    fn build_request<R: Operation>(&self, operation: &R) -> Request {
+    /// Returns a request of the context's caller, without parameters.
+    pub(crate) fn build_request(&self, operation: &str) -> Request {
         let environment = &self.context.environment;
         let has_timeout = self.context.explicit_timeout.is_some();
         Request {
-            operation: R::NAME.to_owned(),
-            parameters: Some(to_raw_value(operation).expect("requests serialize to JSON")),
+            operation: operation.to_owned(),
+            parameters: None,
             tree: Some(self.location.tree_root.clone().into()),
             directory: Some(environment.working_directory.clone().into()),
             author: Some(environment.author.clone()),

@@ -3,18 +3,21 @@
 use std::io::{self, Write};
 use std::os::unix::net::UnixStream;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
 use weir_lib::location::{FileIdentity, Location, is_trusted_user};
+use weir_lib::operations::reclone::{RECLONE_OPERATION, RecloneResult, StagedStore};
 use weir_lib::operations::{
     Access, OPERATION_NAMES, Operation, OperationRecord, OperationVisitor, run_operation,
     visit_operation,
 };
 use weir_lib::{ApiError, ApiResult, Context, Environment, ErrorCode, Leaf, PathContext, Session};
+use weir_node::Connectivity;
 
 use super::access::AccessChecker;
 use super::base_cache::BaseCacheSizer;
@@ -29,7 +32,10 @@ use crate::arguments::convert_seconds;
 /// What the connections of one opening of the leaf share.
 pub(crate) struct RequestHandler {
     /// The leaf, or why it could not be opened again.
-    pub leaf: ApiResult<Leaf>,
+    /// Each request holds the lock for reading, and a reclone takes it for writing.
+    pub leaf: RwLock<ApiResult<Leaf>>,
+    /// The context that the daemon was started with, which has its token.
+    pub daemon_context: Context,
     pub ownership: Arc<LeafOwnership>,
     pub base_cache_sizer: Mutex<BaseCacheSizer>,
     /// A byte that is written here stops the daemon.
@@ -80,6 +86,59 @@ impl RequestHandler {
         }
     }
 
+    /// Opens the leaf, which must be closed.
+    pub(crate) fn reopen_leaf(&self) -> ApiResult<Leaf> {
+        let lock = &self.ownership.lock;
+        // Thread pools panic if the process may not start a thread.
+        catch_unwind(AssertUnwindSafe(|| {
+            Leaf::open(lock, Connectivity::Daemon, &self.daemon_context)
+        }))
+        .unwrap_or_else(|_| Err(ApiError::new(ErrorCode::Internal, "opening it panicked")))
+        .inspect_err(|error| tracing::warn!(%error, "cannot open the leaf"))
+    }
+
+    fn replace_store(&self, staged: StagedStore, context: &Context) -> ApiResult<RecloneResult> {
+        let mut leaf = self.wait_for_exclusive_access(context)?;
+        let retired = staged.install(leaf.as_ref().map_err(Clone::clone)?, context);
+        *leaf = self.reopen_leaf();
+        *self.base_cache_sizer.lock() = BaseCacheSizer::default();
+        drop(leaf);
+        retired?.delete()
+    }
+
+    /// Holds back new requests, and waits for the running ones. One that is only waiting for a hub
+    /// soon gets a retryable error.
+    fn wait_for_exclusive_access(
+        &self,
+        context: &Context,
+    ) -> ApiResult<RwLockWriteGuard<'_, ApiResult<Leaf>>> {
+        const INTERRUPT_DELAY: Duration = Duration::from_secs(1);
+        const MAX_LOCK_TIMEOUT: Duration = Duration::from_secs(10);
+        if let Some(guard) = self.leaf.try_write_for(INTERRUPT_DELAY) {
+            return Ok(guard);
+        }
+        if let Ok(leaf) = &*self.leaf.read() {
+            leaf.interrupt_waits();
+        }
+        let timeout = context
+            .get_timeout()
+            .clamp(INTERRUPT_DELAY, MAX_LOCK_TIMEOUT);
+        let resume_waits = |leaf: &ApiResult<Leaf>| {
+            if let Ok(leaf) = leaf {
+                leaf.resume_waits();
+            }
+        };
+        let Some(guard) = self.leaf.try_write_for(timeout) else {
+            resume_waits(&self.leaf.read());
+            let message = "another command is still using the old store";
+            return Err(
+                ApiError::new(ErrorCode::Timeout, message).with_hint("run the command again")
+            );
+        };
+        resume_waits(&guard);
+        Ok(guard)
+    }
+
     /// Sets `record` if the daemon is to acknowledge the outcome for the client.
     fn run_request(
         &self,
@@ -99,7 +158,8 @@ impl RequestHandler {
                  (version {version})"
             )));
         }
-        let leaf = self.leaf.as_ref().map_err(|cause| {
+        let leaf_guard = self.leaf.read();
+        let leaf = leaf_guard.as_ref().map_err(|cause| {
             let message = format!("the daemon cannot open the leaf again yet: {cause}");
             ApiError::new(ErrorCode::Unavailable, message).with_hint("run the command again")
         })?;
@@ -112,6 +172,13 @@ impl RequestHandler {
         if request.operation == STATUS_OPERATION {
             call.check_token()?;
             return Ok(encode_status());
+        }
+        if request.operation == RECLONE_OPERATION {
+            call.check_token()?;
+            let (_, context) = call.describe_caller(true)?;
+            let staged = StagedStore::download(leaf, &context)?;
+            drop(leaf_guard);
+            return Ok(encode_result(&self.replace_store(staged, &context)?));
         }
         self.base_cache_sizer
             .lock()
@@ -149,15 +216,7 @@ impl OperationVisitor for OperationCall<'_> {
         if operation.get_access() != Access::Query || self.request.token_hash.is_some() {
             self.check_token()?;
         }
-        let Some(tree) = self.request.tree.as_ref().filter(|path| path.is_absolute()) else {
-            let message = "`tree` must be the absolute path of a working tree";
-            return Err(ApiError::new(ErrorCode::Usage, message));
-        };
-        let needs_write = operation.get_access() != Access::Query;
-        let access = AccessChecker::new(self.connection.clone(), needs_write)?;
-        let tree_root = access.resolve_directory(tree)?;
-        self.check_leaf(&tree_root)?;
-        let context = self.build_context(&tree_root, access)?;
+        let (tree_root, context) = self.describe_caller(operation.get_access() != Access::Query)?;
         if operation.keeps_record() {
             let record = OperationRecord::locate(&operation, &tree_root, &context);
             if self.request.keep_record {
@@ -175,6 +234,20 @@ impl OperationVisitor for OperationCall<'_> {
 }
 
 impl OperationCall<'_> {
+    /// Returns the request's working tree and its context.
+    fn describe_caller(&self, needs_write: bool) -> ApiResult<(PathBuf, Context)> {
+        let Some(tree) = self.request.tree.as_ref().filter(|path| path.is_absolute()) else {
+            let message = "`tree` must be the absolute path of a working tree";
+            return Err(ApiError::new(ErrorCode::Usage, message));
+        };
+
+        let access = AccessChecker::new(self.connection.clone(), needs_write)?;
+        let tree_root = access.resolve_directory(tree)?;
+        self.check_leaf(&tree_root)?;
+        let context = self.build_context(&tree_root, access)?;
+        Ok((tree_root, context))
+    }
+
     /// Fails unless `tree_root` is a working tree of this daemon's leaf.
     fn check_leaf(&self, tree_root: &Path) -> ApiResult<()> {
         let identify = |path: &Path| path.metadata().map(FileIdentity::from).with_path(path);

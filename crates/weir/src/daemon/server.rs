@@ -1,7 +1,6 @@
 //! The daemon: it owns the leaf, and serves each connection on a thread of its own.
 
 use std::os::unix::net::{UnixListener, UnixStream};
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use std::{fs, io};
@@ -52,7 +51,8 @@ pub(crate) fn run_daemon(location: &Location, lock: LeafLock, context: &Context)
     let _ = super::print_running(std::process::id(), context);
     loop {
         let handler = Arc::new(RequestHandler {
-            leaf,
+            leaf: leaf.into(),
+            daemon_context: weir_lib::Context::clone(context),
             base_cache_sizer: Default::default(),
             ownership: ownership.clone(),
             stop_sender: stop_sender.clone(),
@@ -79,19 +79,10 @@ pub(crate) fn run_daemon(location: &Location, lock: LeafLock, context: &Context)
                         connection.abort();
                     }
                 }
-                leaf = reopen_leaf(&ownership.lock, context);
+                leaf = handler.reopen_leaf();
             }
         }
     }
-}
-
-fn reopen_leaf(lock: &LeafLock, context: &Context) -> ApiResult<Leaf> {
-    // Thread pools panic if the process may not start a thread.
-    catch_unwind(AssertUnwindSafe(|| {
-        Leaf::open(lock, Connectivity::Daemon, context)
-    }))
-    .unwrap_or_else(|_| Err(ApiError::new(ErrorCode::Internal, "opening it panicked")))
-    .inspect_err(|error| tracing::warn!(%error, "cannot open the leaf"))
 }
 
 #[derive(Debug, PartialEq)]
@@ -126,9 +117,10 @@ impl Server {
             let _ = poll(&mut descriptors, Some(&poll_timeout));
             let [is_client_waiting, is_stop_requested] =
                 descriptors.map(|entry| !entry.revents().is_empty());
-            let must_reopen = match &handler.leaf {
-                Ok(leaf) => leaf.node.get_stop_reason().is_some(),
-                Err(_) => start_time.elapsed() >= REOPEN_INTERVAL,
+            let must_reopen = match handler.leaf.try_read().as_deref() {
+                None => false,
+                Some(Ok(leaf)) => leaf.node.get_stop_reason().is_some(),
+                Some(Err(_)) => start_time.elapsed() >= REOPEN_INTERVAL,
             };
             handler.ownership.exit_if_replaced();
             if is_stop_requested {
@@ -177,7 +169,8 @@ impl Server {
     }
 
     fn release_unused_memory(&mut self, handler: &RequestHandler) {
-        let Ok(leaf) = &handler.leaf else {
+        let leaf_guard = handler.leaf.try_read();
+        let Some(Ok(leaf)) = leaf_guard.as_deref() else {
             return;
         };
         leaf.trees.release_deleted();
@@ -201,19 +194,22 @@ impl Server {
         for connection in self.connections.iter().filter_map(Weak::upgrade) {
             connection.close_when_idle();
         }
-        let Ok(leaf) = &handler.leaf else {
-            return true;
-        };
-        leaf.interrupt_waits();
+
         let deadline = Instant::now() + DRAIN_TIMEOUT;
         while !self.connections.is_empty() {
+            // A reclone may replace the leaf meanwhile.
+            if let Some(Ok(leaf)) = handler.leaf.try_read().as_deref() {
+                leaf.interrupt_waits();
+            }
             if Instant::now() >= deadline {
                 return false;
             }
             std::thread::sleep(DRAIN_POLL_INTERVAL);
             self.send_heartbeats();
         }
-        leaf.close();
+        if let Ok(leaf) = &*handler.leaf.read() {
+            leaf.close();
+        }
         true
     }
 }

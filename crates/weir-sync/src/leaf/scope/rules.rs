@@ -5,9 +5,9 @@ use weir_format::{FormatError, Id};
 use weir_store::StoreError;
 
 use crate::replica::Replica;
+use crate::scope_metadata::{METADATA_KEY, read_scope_rules};
 use crate::{BranchRule, Scope, SyncError};
 
-const METADATA_KEY: &str = "scope";
 /// How many widenings by revision alone are remembered. Forgetting one removes nothing from the store: it only
 /// keeps a later, deeper widening from applying to it.
 const MAX_REVISION_RULE_COUNT: usize = 32;
@@ -48,9 +48,7 @@ impl Rules {
         replica: &mut Replica,
         configured: Option<Scope>,
     ) -> Result<Option<Self>, StoreError> {
-        if let Some(note) = replica.store.get_metadata(METADATA_KEY) {
-            let rules: Vec<Scope> = serde_json::from_slice(&note)
-                .map_err(|error| FormatError::malformed("scope note", error))?;
+        if let Some(rules) = read_scope_rules(&replica.store)? {
             return Ok(Some(Self(rules)));
         }
         let Some(scope) = configured.filter(|_| replica.storage.staged.is_empty()) else {

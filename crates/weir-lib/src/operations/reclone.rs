@@ -1,0 +1,307 @@
+//! `reclone`. It is no [`super::Operation`], since its last step needs the leaf to itself.
+//!
+//! The new store is downloaded as a leaf of its own, while the old one stays in use. One atomic
+//! exchange of their directories then replaces it, so a crash leaves one or the other, whole.
+
+use std::collections::BTreeSet;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use serde::{Deserialize, Serialize};
+use weir_format::{Id, Kind, Origin, Record, Reference, parse_records};
+use weir_history::RecordSink;
+use weir_node::{
+    ClientConfig, Connectivity, LEAF_CONFIG_FILE, LEAF_STORE_DIRECTORY, LeafHandle, ScopeConfig,
+};
+use weir_os::files::{allow_absence, create_directory, sync_directory};
+use weir_sync::{Request, list_branch_records, read_branch_record, read_scope_rules};
+use weir_worktree::TreeRegistry;
+
+use super::unlanded::UnlandedSet;
+use crate::location::LeafLock;
+use crate::{ApiError, ApiResult, Context, ErrorCode, Leaf, PathContext, Session};
+
+/// The name in the socket API.
+pub const RECLONE_OPERATION: &str = "reclone";
+/// The leaf that downloads the new store. After a timeout, the next reclone continues with it.
+const STAGING_DIRECTORY: &str = "reclone";
+/// Its name from just before the exchange. Whichever store it holds after a crash is not needed.
+const RETIRED_DIRECTORY: &str = "reclone-retired";
+/// How many commits of each working tree's own branch are kept, beyond the scope.
+const MAX_TASK_COMMIT_COUNT: usize = 256;
+
+/// The result of a reclone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecloneResult {
+    /// How much less disk space the new store uses than the old one, or 0.
+    pub freed_bytes: u64,
+    /// The disk space of the new store.
+    pub store_bytes: u64,
+    /// Its visible manifests.
+    pub visible_count: u64,
+}
+
+/// A new store for a leaf, which is not in use yet.
+pub struct StagedStore {
+    leaf: Leaf,
+    _lock: LeafLock,
+}
+
+impl StagedStore {
+    /// Downloads the scope of `old_leaf`, and what its working trees need. Other operations may run
+    /// meanwhile.
+    pub fn download(old_leaf: &Leaf, context: &Context) -> ApiResult<Self> {
+        old_leaf.wait_until_recovered(context)?;
+        let directory = old_leaf.directory.join(STAGING_DIRECTORY);
+        create_directory(&directory, 0o700).with_path(&directory)?;
+        let Some(lock) = LeafLock::try_acquire(&directory)? else {
+            return Err(
+                ApiError::new(ErrorCode::Unavailable, "another reclone is running")
+                    .with_hint("run the command again"),
+            );
+        };
+        remove_directory(&old_leaf.directory.join(RETIRED_DIRECTORY))?;
+        let result = open_new_leaf(old_leaf, &lock, context).and_then(|leaf| {
+            catch_up(&leaf, old_leaf, context).inspect_err(|_| leaf.close())?;
+            Ok(leaf)
+        });
+        if result.as_ref().is_err_and(|error| !error.retryable) {
+            remove_directory(&directory)?;
+        }
+        Ok(StagedStore {
+            leaf: result?,
+            _lock: lock,
+        })
+    }
+
+    /// Fetches what has changed since the download, and replaces the store of `old_leaf`, which no
+    /// operation may be using. Whatever the result, `old_leaf` is closed afterwards.
+    pub fn install(self, old_leaf: &Leaf, context: &Context) -> ApiResult<RetiredStore> {
+        let result = catch_up(&self.leaf, old_leaf, context);
+        self.leaf.close();
+        old_leaf.close();
+        result?;
+        save_learned_hubs(old_leaf)?;
+        let leaf_directory = &old_leaf.directory;
+        let directory = leaf_directory.join(RETIRED_DIRECTORY);
+        fs::rename(&self.leaf.directory, &directory).with_path(&directory)?;
+        sync_directory(leaf_directory).with_path(leaf_directory)?;
+        let [old_path, new_path] =
+            [leaf_directory, &directory].map(|parent| parent.join(LEAF_STORE_DIRECTORY));
+        let old_bytes = measure_disk_usage(&old_path).with_path(&old_path)?;
+        let store_bytes = measure_disk_usage(&new_path).with_path(&new_path)?;
+        renameat_with(CWD, &new_path, CWD, &old_path, RenameFlags::EXCHANGE)
+            .map_err(io::Error::from)
+            .with_path(&old_path)?;
+        for parent in [leaf_directory, &directory] {
+            sync_directory(parent).with_path(parent)?;
+        }
+        let result = RecloneResult {
+            freed_bytes: old_bytes.saturating_sub(store_bytes),
+            store_bytes,
+            visible_count: self.leaf.node.store().get_visible_count(),
+        };
+        Ok(RetiredStore { directory, result })
+    }
+}
+
+/// A store that has been replaced. The leaf can be opened again before it is deleted.
+pub struct RetiredStore {
+    directory: PathBuf,
+    result: RecloneResult,
+}
+
+impl RetiredStore {
+    /// Deletes the store, which finishes the reclone.
+    pub fn delete(self) -> ApiResult<RecloneResult> {
+        remove_directory(&self.directory).map_err(|error| {
+            error.with_context("the store is replaced, but the old one remains")
+        })?;
+        Ok(self.result)
+    }
+}
+
+fn open_new_leaf(old_leaf: &Leaf, lock: &LeafLock, context: &Context) -> ApiResult<Leaf> {
+    let mut config = old_leaf.node.get_config();
+    let mut context = context.clone();
+    // The token may be one that is not to be stored.
+    context.environment.token = Some(std::mem::take(&mut config.token));
+    // Another hub may be behind what the leaf has shown.
+    config.preferred_hub = old_leaf.node.get_status()?.hub.or(config.preferred_hub);
+    let rules = read_scope_rules(old_leaf.node.store())?.unwrap_or_default();
+    config.scope = match rules.into_iter().next() {
+        Some(rule) => ScopeConfig {
+            branches: rule.branches,
+            depth: rule.depth,
+            rev: rule.revisions.first().copied(),
+        },
+        None => ScopeConfig::default(),
+    };
+    LeafHandle::create(lock.get_leaf_directory(), &config)?;
+    Leaf::open(lock, Connectivity::Client, &context)
+}
+
+/// Returns once `new_leaf` durably holds all that must survive `old_leaf`. Commits pass through the
+/// hubs, so the new outbox starts empty.
+fn catch_up(new_leaf: &Leaf, old_leaf: &Leaf, context: &Context) -> ApiResult<()> {
+    let retained = RetainedSet::collect(old_leaf, context)?;
+    old_leaf.push(context).map_err(|error| {
+        error.with_context("the old store is kept until its commits are on the hubs")
+    })?;
+    let old_store = old_leaf.node.store();
+    for rule in read_scope_rules(old_store)?.into_iter().flatten().skip(1) {
+        new_leaf.widen_scope(rule, context)?;
+    }
+    pull_until_current(new_leaf, old_leaf, context)?;
+    for (_, id) in retained.manifests {
+        new_leaf.wait_until_visible(id, context)?;
+    }
+    let sink = Session::new(new_leaf, &new_leaf.directory).sink;
+    let mut references = retained.merged_contents;
+    while let Some(reference) = references.pop() {
+        if new_leaf.node.store().read_artifact(reference)?.is_none() || reference.kind != Kind::Blob
+        {
+            let Some(artifact) = old_store.read_artifact(reference)? else {
+                continue;
+            };
+            references.extend(artifact.references());
+            sink.write_record(Record::from_artifact(&artifact))?;
+        }
+    }
+    sink.flush()?;
+    new_leaf.wait_until_durable(new_leaf.node.begin_request(Request::Flush))
+}
+
+/// Pulls, and fails unless `new_leaf` has then reached the tips and the vector of `old_leaf`.
+fn pull_until_current(new_leaf: &Leaf, old_leaf: &Leaf, context: &Context) -> ApiResult<()> {
+    let old_records = list_branch_records(old_leaf.node.store())?;
+    let old_vector = old_leaf.node.store().get_vector();
+    new_leaf.pull(context, || Ok(()))?;
+    let store = new_leaf.node.store();
+    let mut is_current = old_vector
+        .iter()
+        .all(|(origin, sequence)| store.get_durable_sequence(origin) >= sequence);
+    for old in old_records {
+        if new_leaf.is_followed(&old.branch)? {
+            is_current &= read_branch_record(store, &old.branch)?
+                .is_some_and(|new| new.position >= old.position);
+        }
+    }
+    if is_current {
+        return Ok(());
+    }
+    let message = "the hub is behind this leaf, so the old store is kept";
+    Err(ApiError::new(ErrorCode::Unavailable, message).with_hint("run the command again"))
+}
+
+/// What the new store must hold, whatever its scope.
+#[derive(Default)]
+struct RetainedSet {
+    /// The manifests with their ordinals in the old store, so that parents come first.
+    manifests: BTreeSet<(u64, Id)>,
+    /// The results of pending merges, which `restore` reads.
+    merged_contents: Vec<Reference>,
+}
+
+impl RetainedSet {
+    fn collect(leaf: &Leaf, context: &Context) -> ApiResult<Self> {
+        let mut retained = RetainedSet::default();
+        let mut ids = list_unpushed_manifests(leaf)?;
+        let mut roots = TreeRegistry::new(&leaf.directory).list_roots()?;
+        roots.extend(leaf.directory.parent().map(Path::to_owned));
+        for root in &roots {
+            let session = Session::new(leaf, root);
+            let state = session.get_tree_state(context)?;
+            if let Some(id) = state.id {
+                ids.push(id);
+                if !leaf.is_protected(&state.branch, context)? {
+                    ids.extend(list_task_commits(leaf, id, &state.branch)?);
+                }
+            }
+            if let Some(merge) = state.merge {
+                retained.merged_contents.extend(merge.list_contents());
+                ids.extend(merge.parents);
+            }
+            for set in [
+                UnlandedSet::of_tree(&session),
+                UnlandedSet::of_imports(&session),
+            ] {
+                ids.extend(set.list()?.into_iter().map(|commit| commit.id));
+            }
+        }
+        for id in ids {
+            if let Some(info) = leaf.node.store().get_manifest_info(id)? {
+                retained.manifests.insert((info.ordinal, id));
+            }
+        }
+        Ok(retained)
+    }
+}
+
+/// Returns the manifests of the latest writes, as many as are unacknowledged.
+fn list_unpushed_manifests(leaf: &Leaf) -> ApiResult<Vec<Id>> {
+    let store = leaf.node.store();
+    let write_count = leaf.node.get_status()?.unacknowledged_count;
+    let last_sequence = store.get_durable_sequence(Origin::OUTBOX);
+    let mut ids = Vec::new();
+    for sequence in last_sequence.saturating_sub(write_count) + 1..=last_sequence {
+        if let Some(batch) = store.read_batch(Origin::OUTBOX, sequence)? {
+            let records = parse_records(batch.body)?.into_iter();
+            ids.extend(
+                records
+                    .filter(|record| record.kind == Kind::Manifest)
+                    .map(|record| record.id),
+            );
+        }
+    }
+    Ok(ids)
+}
+
+/// Returns the nearest ancestors of `head_id` on `branch`, and their parents.
+fn list_task_commits(leaf: &Leaf, head_id: Id, branch: &str) -> ApiResult<Vec<Id>> {
+    let mut ids = vec![head_id];
+    for index in 0..MAX_TASK_COMMIT_COUNT {
+        let Some(&id) = ids.get(index) else {
+            break;
+        };
+        if let Some(mut info) = leaf.node.store().get_manifest_info(id)?
+            && info.branch == branch
+        {
+            info.parents.retain(|parent| !ids.contains(parent));
+            ids.extend(info.parents);
+        }
+    }
+    Ok(ids)
+}
+
+/// The old store holds the hubs that the leaf has learned, and the configured ones may all be gone.
+fn save_learned_hubs(leaf: &Leaf) -> ApiResult<()> {
+    let path = leaf.directory.join(LEAF_CONFIG_FILE);
+    let config = ClientConfig::load(&path)?;
+    let hubs = leaf.node.get_config().hubs;
+    if config.hubs != hubs {
+        ClientConfig { hubs, ..config }.save(&path)?;
+    }
+    Ok(())
+}
+
+fn remove_directory(path: &Path) -> ApiResult<()> {
+    allow_absence(fs::remove_dir_all(path)).with_path(path)?;
+    Ok(())
+}
+
+fn measure_disk_usage(directory: &Path) -> io::Result<u64> {
+    const BLOCK_BYTES: u64 = 512;
+    let mut byte_count = 0;
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        let metadata = entry.metadata()?;
+        byte_count += metadata.blocks() * BLOCK_BYTES;
+        if metadata.is_dir() {
+            byte_count += measure_disk_usage(&entry.path())?;
+        }
+    }
+    Ok(byte_count)
+}

@@ -1,0 +1,196 @@
+//! Replacing a leaf's store, and resuming downloads.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use serde_json::json;
+
+use crate::support::hubs::generate_bytes;
+use crate::support::proxy::Proxy;
+use crate::support::socket::SocketClient;
+use crate::support::{
+    Agent, Cluster, CommandExt, build_command, collect_field, get_string, wait_until,
+};
+
+const SCOPE: [&str; 4] = ["--depth", "1", "--branch", "main"];
+
+fn commit_file(agent: &Agent, path: &str, content: impl AsRef<[u8]>) -> String {
+    agent.write_file(path, content);
+    get_string(&agent.run_json(&["commit", "-m", path]), "id")
+}
+
+#[test]
+fn reclone_frees_old_content_and_keeps_the_scope_edits_and_unpushed_commits() {
+    let cluster = Cluster::start(2);
+    let writer = cluster.clone_agent("writer", &[]);
+    writer.write_file("file", "base");
+    writer.commit_and_push("Start");
+    for has_daemon in [true, false] {
+        let name = format!("agent-{has_daemon}");
+        let agent = cluster.clone_agent(&name, &SCOPE);
+        agent.run_json(&["scope", "widen", "--branch", "release-*", "--depth", "3"]);
+        if !has_daemon {
+            agent.run_json(&["daemon", "stop"]);
+        }
+        writer.run_json(&["checkout", "--new-branch", &format!("draft-{name}")]);
+        for index in 0..6 {
+            writer.write_file(
+                "large",
+                generate_bytes(&format!("{name}-{index}"), 3_000_000),
+            );
+            agent.run_json(&["checkout", &writer.commit_and_push("Replace")]);
+        }
+        agent.run_json(&["pull"]);
+        agent.run_json(&["worktree", "add", &format!("../{name}-linked")]);
+        let linked = Agent::new(cluster.get_root().join(format!("{name}-linked")), "linked");
+        let unlanded_id = commit_file(&linked, &name, "linked");
+        linked.run_json(&["checkout", "main"]);
+        agent.run_json(&["checkout", "main", "--new-branch", &name]);
+        let ids = ["first", "second"].map(|content| commit_file(&agent, "task", content));
+        agent.write_file("file", "edited");
+        let before = agent.run_json(&["status"]);
+
+        let result = agent.run_json(&["reclone"]);
+        assert!(
+            result["freed_bytes"].as_u64() > Some(12_000_000),
+            "{result}"
+        );
+        let after = agent.run_json(&["status"]);
+        for field in ["id", "branch", "changes", "scope"] {
+            assert_eq!(after[field], before[field]);
+        }
+        assert_eq!(
+            after["connection"]["daemon_pid"],
+            before["connection"]["daemon_pid"]
+        );
+        let log = collect_field(&agent.run_json(&["log"])["manifests"], "id");
+        assert_eq!([&log[1], &log[0]], ids.each_ref());
+        agent.run_json(&["verify"]);
+        assert_eq!(
+            linked.run_json(&["push"])["landings"][0]["source"],
+            unlanded_id
+        );
+        let id = agent.commit_and_push("Edit");
+        writer.run_json(&["wait", &id]);
+        assert_eq!(writer.run(&["cat", &id, "file"]).expect_success(), "edited");
+    }
+}
+
+#[test]
+fn merge_in_progress_is_restored_and_finished_after_a_reclone() {
+    let cluster = Cluster::start(2);
+    let writer = cluster.clone_agent("writer", &[]);
+    let write_files = |agent: &Agent, clean: &str, conflicted: &str| {
+        agent.write_file("clean", clean.replace(' ', "\n"));
+        agent.write_file("conflicted", conflicted);
+        agent.commit_and_push(conflicted)
+    };
+    write_files(&writer, "1 2 3 4 5 ", "base\n");
+    let agent = cluster.clone_agent("agent", &SCOPE);
+    agent.run_json(&["checkout", "--new-branch", "task"]);
+    write_files(&agent, "a 2 3 4 5 ", "ours\n");
+    write_files(&writer, "1 2 3 4 e ", "theirs\n");
+    agent.try_json(&["land"]).expect_error(3, "merge_conflict");
+    writer.write_file("later", "content");
+    writer.commit_and_push("Move the tip");
+
+    agent.run_json(&["reclone"]);
+    agent.write_file("clean", "mistake");
+    agent.run_json(&["restore", "clean"]);
+    agent.write_file("conflicted", "both\n");
+    assert_eq!(agent.run_json(&["commit", "--push"])["landed"], true);
+    writer.run_json(&["reclone"]);
+    writer.run_json(&["pull"]);
+    writer.run_json(&["checkout", "main"]);
+    assert_eq!(writer.read_file("clean"), "a\n2\n3\n4\ne\n");
+    assert_eq!(writer.read_file("conflicted"), "both\n");
+}
+
+#[test]
+fn commits_on_an_open_connection_all_survive_concurrent_reclones() {
+    let cluster = Cluster::start(2);
+    let writer = cluster.clone_agent("writer", &[]);
+    writer.write_file("file", "base");
+    writer.commit_and_push("Start");
+    let agent = cluster.clone_agent("agent", &SCOPE);
+    let is_done = AtomicBool::new(false);
+    let ids = std::thread::scope(|scope| {
+        let commits = scope.spawn(|| {
+            let mut client = SocketClient::connect(&agent);
+            let mut ids = Vec::new();
+            while ids.len() < 200 && !is_done.load(Ordering::Relaxed) {
+                agent.write_file("file", ids.len().to_string());
+                let parameters = json!({ "message": "Count", "branch": "task" });
+                let result = client.run_operation(&agent.directory, "commit", parameters);
+                ids.insert(0, get_string(&result, "id"));
+            }
+            ids
+        });
+        for _ in 0..3 {
+            agent.run_json(&["reclone"]);
+        }
+        is_done.store(true, Ordering::Relaxed);
+        commits.join().unwrap()
+    });
+    writer.run_json(&["wait", &ids[0]]);
+    for leaf in [&agent, &writer] {
+        let log = collect_field(&leaf.run_json(&["log", &ids[0]])["manifests"], "id");
+        assert_eq!(log[..ids.len()], ids);
+    }
+}
+
+#[test]
+fn reclone_without_hubs_changes_nothing_and_succeeds_later() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    cluster.stop();
+    let id = commit_file(&agent, "file", "content");
+    agent
+        .try_json(&["reclone", "--timeout", "0.3"])
+        .expect_error(4, "outcome_unknown");
+    assert_eq!(agent.run_json(&["status"])["unacknowledged_count"], 1);
+    cluster.restart();
+    agent.run_json(&["reclone"]);
+    assert_eq!(agent.run(&["cat", &id, "file"]).expect_success(), "content");
+}
+
+#[test]
+fn clone_that_times_out_keeps_its_download_for_the_same_command() {
+    let cluster = Cluster::start(2);
+    let writer = cluster.clone_agent("writer", &[]);
+    for index in 0..400 {
+        writer.write_file(
+            index.to_string(),
+            generate_bytes(&index.to_string(), 50_000),
+        );
+    }
+    writer.commit_and_push("Start");
+    let mut config = cluster.load_client_config();
+    config.hubs.truncate(1);
+    let proxy = Proxy::start(&config.hubs[0].address);
+    config.hubs[0].address.clone_from(&proxy.address);
+    let config_path = cluster.get_root().join("slow.toml");
+    config.save(&config_path).unwrap();
+    // No single attempt can receive the 20 MB.
+    proxy.set_rate(5_000_000);
+    for (name, options) in [("full", &[][..]), ("scoped", &SCOPE)] {
+        let agent = Agent::new(cluster.get_root().join(name), name);
+        let run_clone = |options: &[&str]| {
+            build_command(["--json", "--timeout", "3", "clone"])
+                .args(options)
+                .args([&config_path, &agent.directory])
+                .run()
+        };
+        assert_eq!(
+            run_clone(options).expect_error(4, "timeout")["resumable"],
+            true
+        );
+        run_clone(&["--depth", "2"]).expect_error(1, "already_exists");
+        wait_until("the clone is complete", || {
+            run_clone(options).exit_status == Some(0)
+        });
+        assert_eq!(
+            std::fs::read(agent.directory.join("399")).unwrap(),
+            generate_bytes("399", 50_000)
+        );
+    }
+}
