@@ -117,7 +117,10 @@ pub(crate) fn find_entry_blocker(
     let holders = reports.list_holders(position);
     let has_voting_holder = voters.values().any(|voter| holders.contains(voter));
     // A learner is elected only with every voter's vote.
-    if !has_voting_holder && reports.count_lost(voters, membership) > 0 {
+    if !has_voting_holder
+        && reports.count_lost(voters, membership) > 0
+        && reports.are_voters_current(voters, position)
+    {
         return Blocker::LostEntries;
     }
     Blocker::AwaitedHubs(holders)

@@ -40,7 +40,7 @@ pub struct Consensus {
     has_new_reports: bool,
     unanswered_probes: Vec<(String, Probe)>,
     blocker: Option<Blocker>,
-    /// The last poll at which `blocker` was not [`Blocker::LostEntries`].
+    /// The last time at which the reports gave no sign of a lost majority.
     intact_time: Time,
     tick_time: Time,
     probe_time: Time,
@@ -187,9 +187,9 @@ impl Consensus {
         self.answer_probes(host);
         if std::mem::take(&mut self.has_new_reports) || is_tick {
             result = self.evaluate_reports(host);
-        }
-        if self.blocker != Some(Blocker::LostEntries) {
-            self.intact_time = now;
+            if !self.suspects_loss() {
+                self.intact_time = now;
+            }
         }
         if let Some(replica) = &mut self.replica {
             if is_tick {
@@ -284,30 +284,38 @@ impl Consensus {
     /// Describes the group and this hub's part in it.
     pub fn get_status(&self) -> ConsensusStatus {
         let mut status = match &self.replica {
-            Some(replica) => replica.get_status(&self.environment, &self.reports),
+            Some(replica) => replica.get_status(&self.environment),
             None => ConsensusStatus::default(),
         };
         status.known_epoch = status.epoch.max(self.joiner.get_known_epoch());
         status.flush_error = self.writer.get_error().map(str::to_owned);
-        if !status.has_reached_bound && status.leader.is_none() {
-            match &self.blocker {
-                Some(Blocker::AwaitedHubs(names)) => {
-                    status.awaited_hubs = names.iter().cloned().collect()
-                }
-                // Under load a stored tip can be ahead of the reports until the leader's barrier arrives.
-                Some(Blocker::LostEntries) => {
-                    let timeout = self.environment.options.tuning.get_contact_timeout();
-                    status.needs_rebuild |= self.environment.now >= self.intact_time + timeout;
-                }
-                None => {}
-            }
+        if let (None, Some(Blocker::AwaitedHubs(names))) = (&status.leader, &self.blocker) {
+            status.awaited_hubs = names.iter().cloned().collect();
         }
-        // The hubs abandon a group that has committed nothing by themselves.
-        if let Some(replica) = &self.replica {
-            status.needs_rebuild &= replica.node.summarize_log().is_established
-                || self.reports.list_logs().any(|log| log.is_established);
-        }
+        // Observations of different times can suggest a loss, so a later report from every peer must confirm it.
+        let Environment {
+            options,
+            membership,
+            ..
+        } = &self.environment;
+        let min_probe_time = self.intact_time + options.tuning.get_contact_timeout();
+        let is_confirmed = |peer: &String| {
+            *peer == options.name
+                || self
+                    .reports
+                    .get(peer)
+                    .is_some_and(|report| report.probe_time > min_probe_time)
+        };
+        status.needs_rebuild = self.suspects_loss() && membership.list_peers().all(is_confirmed);
         status
+    }
+
+    fn suspects_loss(&self) -> bool {
+        self.get_leader().is_none()
+            && (self.blocker == Some(Blocker::LostEntries)
+                || self.replica.as_ref().is_some_and(|replica| {
+                    replica.has_lost_majority(&self.environment, &self.reports)
+                }))
     }
 
     fn get_state(&self) -> Option<&ReplicatedState> {
@@ -497,6 +505,10 @@ impl Consensus {
                     .as_mut()
                     .expect("only a hub with a log needs a bound");
                 replica.node.adopt_bound(bound);
+                if replica.node.get_bound() == BoundState::Reached {
+                    self.blocker = None;
+                    return;
+                }
                 let voters = &replica.node.get_state().configuration.voters;
                 find_entry_blocker(
                     bound.position,

@@ -63,6 +63,16 @@ impl Reports {
             .filter_map(|report| report.log.as_ref())
     }
 
+    /// Whether every reported log that reaches `position` still lists all of `voters`.
+    pub(crate) fn are_voters_current(&self, voters: &Nodes, position: LogPosition) -> bool {
+        let mut logs = self.list_logs().filter(|log| log.last_position >= position);
+        logs.all(|log| {
+            voters
+                .keys()
+                .all(|id| log.required_reporters.contains_key(id))
+        })
+    }
+
     /// Returns how many of `voters` are lost or revoked.
     pub(crate) fn count_lost(&self, voters: &Nodes, membership: &Membership) -> usize {
         let lost_voters = voters

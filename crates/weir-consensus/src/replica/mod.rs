@@ -487,11 +487,15 @@ impl Replica {
         }
     }
 
-    pub(crate) fn get_status(
-        &self,
-        environment: &Environment,
-        reports: &Reports,
-    ) -> ConsensusStatus {
+    /// Whether so many voters are lost that no leader can be elected, as far as this hub's configuration is current.
+    pub(crate) fn has_lost_majority(&self, environment: &Environment, reports: &Reports) -> bool {
+        let voters = &self.node.get_state().configuration.voters;
+        reports.is_majority_lost(voters, &environment.membership)
+            && reports.are_voters_current(voters, self.node.get_last_position())
+            && !two_voters::can_replace_alone(&self.node)
+    }
+
+    pub(crate) fn get_status(&self, environment: &Environment) -> ConsensusStatus {
         let summary = self.node.summarize_log();
         let configuration = &self.node.get_state().configuration;
         let role = if self.node.get_bound() == BoundState::Unknown {
@@ -504,8 +508,6 @@ impl Replica {
             Role::Learner
         };
         let leader = self.get_leader(environment);
-        let has_lost_majority =
-            reports.is_majority_lost(&configuration.voters, &environment.membership);
         ConsensusStatus {
             epoch: summary.epoch,
             term: summary.term,
@@ -524,9 +526,6 @@ impl Replica {
             commit_index: self.node.raw.raft.raft_log.committed,
             last_index: summary.last_position.index,
             has_reached_bound: self.is_bound_durable,
-            needs_rebuild: leader.is_none()
-                && has_lost_majority
-                && !two_voters::can_replace_alone(&self.node),
             ..ConsensusStatus::default()
         }
     }
