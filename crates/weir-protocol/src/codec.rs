@@ -7,7 +7,8 @@ use weir_format::{Batch, FormatError, Id, Origin, Reference, VersionVector};
 
 use crate::{
     AdminChange, BatchHash, BatchIdentity, BranchMessage, Condition, DeltaFetch, Digest, ErrorCode,
-    Hello, Listing, ListingQuery, Message, NodeState, PeerState, Progress, SyncError, Welcome,
+    Hello, Listing, ListingQuery, ManifestPatch, Message, NodeState, PeerState, Progress,
+    SyncError, Welcome,
 };
 
 /// The size of the length that precedes each frame body.
@@ -68,7 +69,8 @@ impl Message {
         match self {
             Self::Batch(Batch { body: records, .. })
             | Self::Push { records, .. }
-            | Self::Artifacts { records, .. } => Some(records),
+            | Self::Artifacts { records, .. }
+            | Self::PatchedArtifacts { records, .. } => Some(records),
             _ => None,
         }
     }
@@ -280,6 +282,15 @@ impl Message {
                 write_varint(output, *request_id);
                 fetch.write_to(output);
             }
+            Self::PatchedArtifacts {
+                request_id,
+                patches,
+                ..
+            } => {
+                output.push(42);
+                write_varint(output, *request_id);
+                write_list(output, patches, |output, patch| patch.write_to(output));
+            }
             Self::RequestHubRecords => output.push(39),
             Self::HubRecords(records) => {
                 output.push(40);
@@ -444,6 +455,11 @@ impl Message {
             41 => Self::FetchDeltas {
                 request_id: read_request_id(reader)?,
                 fetch: DeltaFetch::read_from(reader)?,
+            },
+            42 => Self::PatchedArtifacts {
+                request_id: read_request_id(reader)?,
+                patches: read_list(reader, ManifestPatch::read_from)?,
+                records: read_rest(reader),
             },
             tag => {
                 return Err(

@@ -7,6 +7,7 @@ mod delta_fetch;
 mod error;
 mod handshake;
 mod listing;
+mod manifest_patch;
 mod message;
 mod ordering;
 
@@ -23,6 +24,7 @@ pub use delta_fetch::{DeltaFetch, DeltaTarget};
 pub use error::{ErrorCode, SyncError};
 pub use handshake::{Capabilities, Hello, PROTOCOL_VERSION, Welcome, explain_refusal};
 pub use listing::{BranchRule, Listing, ListingQuery, find_depth};
+pub use manifest_patch::ManifestPatch;
 pub use message::{
     BatchHash, BatchIdentity, Condition, Digest, Message, NodeState, PeerState, Progress,
 };

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use weir_format::{Batch, Id, Origin, Record, Reference, VersionVector};
 
 use crate::{
-    AdminChange, BranchMessage, Capabilities, DeltaFetch, Hello, Listing, ListingQuery, SyncError,
-    Welcome,
+    AdminChange, BranchMessage, Capabilities, DeltaFetch, Hello, Listing, ListingQuery,
+    ManifestPatch, SyncError, Welcome,
 };
 
 /// One message. Cloning is cheap for those that carry records.
@@ -127,6 +127,12 @@ pub enum Message {
     /// From a scoped leaf: like [`Message::Fetch`], but the records of the reply may be deltas, may include
     /// their bases, and have not been checked against their hashes.
     FetchDeltas { request_id: u64, fetch: DeltaFetch },
+    /// Answers a [`Message::FetchDeltas`] for a manifest, if some manifests of the reply are patches.
+    PatchedArtifacts {
+        request_id: u64,
+        patches: Vec<ManifestPatch>,
+        records: Bytes,
+    },
     /// From a client: asks which of at most 64 artifacts the hub lacks.
     FindAbsent {
         request_id: u64,

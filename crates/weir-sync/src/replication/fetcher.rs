@@ -4,7 +4,8 @@ use std::collections::HashSet;
 
 use bytes::Bytes;
 use weir_format::limits::{MAX_DECODED_BATCH_BYTES, MAX_FETCH_REFERENCE_COUNT};
-use weir_format::{FormatError, Kind, Record, Reference, encode_records};
+use weir_format::{Artifact, FormatError, Kind, Record, Reference, encode_records};
+use weir_protocol::ManifestPatch;
 use weir_store::{Store, StoreError, VerifiedRecords};
 
 use crate::job::Output;
@@ -66,16 +67,34 @@ fn find_last_ordinal(store: &Store, references: &[Reference]) -> Result<u64, Sto
     Ok(last_ordinal)
 }
 
+fn apply_patch(store: &Store, patch: &ManifestPatch) -> Result<VerifiedRecords, StoreError> {
+    let mut bases = Vec::new();
+    for &id in &patch.bases {
+        let Some(Artifact::Manifest(base)) = store.read_artifact(Reference::manifest(id))? else {
+            return Err(StoreError::MissingBase(id));
+        };
+        bases.push(base);
+    }
+    store.verify_records(&[Record::from_artifact(&Artifact::Manifest(
+        patch.apply(&bases)?,
+    ))])
+}
+
 /// Verifies a reply. Only requested artifacts count, so a client with a read token cannot write through it.
 pub(super) fn verify_reply(
     store: &Store,
     request: &FetchRequest,
+    patches: &[ManifestPatch],
     body: Bytes,
 ) -> Result<VerifiedRecords, StoreError> {
     let records = store.verify_body(body)?;
     // Only a hub is asked for deltas.
     if request.allows_deltas {
-        return Ok(records);
+        let mut parts = vec![records];
+        for patch in patches {
+            parts.push(apply_patch(store, patch)?);
+        }
+        return Ok(VerifiedRecords::concatenate(parts));
     }
     let requested: HashSet<&Reference> = request.references.iter().collect();
     let is_unexpected =

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_format::Batch;
+use weir_protocol::ManifestPatch;
 use weir_store::{StoreError, VerifiedRecords};
 
 use self::artifact_repair::ArtifactRepair;
@@ -181,7 +182,16 @@ impl Replication {
                 request_id,
                 searched_count,
                 records,
-            } => self.receive_artifacts(replica, id, request_id, searched_count, records),
+            } => {
+                self.receive_artifacts(replica, id, request_id, searched_count, Vec::new(), records)
+            }
+            Message::PatchedArtifacts {
+                request_id,
+                patches,
+                records,
+            } if replica.is_scoped() && !is_client => {
+                self.receive_artifacts(replica, id, request_id, 1, patches, records)
+            }
             Message::FetchBatches(ranges) => batch_repair::serve_batch_fetch(replica, id, ranges),
             Message::Ping { payload } => replica.send(id, &Message::Pong { payload }),
             Message::Pong { payload } if !is_client => {
@@ -251,6 +261,7 @@ impl Replication {
         id: ConnectionId,
         request_id: u64,
         searched_count: u64,
+        patches: Vec<ManifestPatch>,
         body: Bytes,
     ) {
         let connection = replica.connections.get_mut(&id);
@@ -260,7 +271,7 @@ impl Replication {
             return replica.refuse_message(id);
         };
         let reference_count = request.references.len();
-        if body.is_empty() {
+        if body.is_empty() && patches.is_empty() {
             return self.finish_fetch(
                 replica,
                 id,
@@ -272,7 +283,7 @@ impl Replication {
         let searched_count = (searched_count as usize).max(1).min(reference_count);
         replica.spawn_job(move |store| Output::FetchVerified {
             connection: id,
-            result: fetcher::verify_reply(store, &request, body),
+            result: fetcher::verify_reply(store, &request, &patches, body),
             request,
             searched_count,
         });

@@ -161,6 +161,16 @@ fn list_examples() -> Vec<Message> {
                 )]),
             },
         },
+        Message::PatchedArtifacts {
+            request_id,
+            patches: vec![weir_protocol::ManifestPatch {
+                id: blob.id,
+                bases: vec![blob.id],
+                length: 300,
+                delta: Bytes::from_static(b"delta"),
+            }],
+            records: encode_records([&blob]),
+        },
     ]
 }
 

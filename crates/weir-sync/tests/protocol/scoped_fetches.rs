@@ -211,3 +211,36 @@ fn a_manifest_that_no_hub_has_costs_the_other_hubs_a_few_requests_a_minute() {
     let sent_bytes = cluster.count_traffic("scoped", "hub-b");
     assert!((1..2000).contains(&sent_bytes), "{sent_bytes}");
 }
+
+#[test]
+fn a_full_manifest_arrives_as_a_patch_on_the_chain_that_it_replaces() {
+    let file_count = 1000;
+    let (mut cluster, tree) = start_with_tree(2, file_count);
+    let paths: Vec<_> = (0..file_count)
+        .map(|index| format!("file-{index}"))
+        .collect();
+    let entries = paths
+        .iter()
+        .zip(&tree.contents)
+        .skip(1)
+        .map(|(path, content)| Entry {
+            path: path.as_bytes(),
+            file: Some(FileState {
+                mode: Mode::File,
+                content: weir_format::Reference::blob(Id::compute(Kind::Blob, content)),
+            }),
+        });
+    let header = ManifestHeader {
+        parents: Vec::from_iter(tree.head),
+        branch: "task".to_owned(),
+        ..Default::default()
+    };
+    let record = Record::from_artifact(&Artifact::Manifest(
+        Manifest::build(&header, entries).unwrap(),
+    ));
+    cluster
+        .push_to_hub("hub-a", std::slice::from_ref(&record))
+        .unwrap();
+    wait_for_manifest(&mut cluster, record.id);
+    assert!(cluster.count_traffic("hub", "scoped") < record.payload.len() / 30);
+}

@@ -8,6 +8,7 @@ use std::collections::HashSet;
 use weir_format::delta::compose_deltas;
 use weir_format::limits::{MAX_BASELINE_CHAIN_LENGTH, MAX_DECODED_BATCH_BYTES};
 use weir_format::{Encoding, Id, Kind, Manifest, Record, Reference};
+use weir_protocol::ManifestPatch;
 use weir_store::{Store, StoreError};
 
 use super::cache::SharedCache;
@@ -15,6 +16,8 @@ use super::cache::SharedCache;
 /// A leaf that follows a branch fetches each of its baselines of more entries than this. So one that is
 /// older than what the leaf shows is sent only on request.
 const MAX_SKIPPED_BASELINE_ENTRY_COUNT: usize = 256;
+/// A smaller manifest costs less to send than its bases cost the leaf to read.
+const MIN_PATCHED_BYTES: usize = 16 << 10;
 /// Only damage makes a stored chain longer.
 const MAX_CHAIN_LENGTH: usize = 16;
 /// The content that the records of one reply may decode to, which bounds the leaf's time to verify it.
@@ -26,6 +29,8 @@ pub(super) struct Caches {
     manifests: SharedCache<Id, VisibleManifest>,
     /// By blob and base.
     deltas: SharedCache<(Id, Id), Record>,
+    /// By manifest and bases.
+    patches: SharedCache<(Id, Vec<Id>), ManifestPatch>,
 }
 
 impl Default for Caches {
@@ -33,6 +38,7 @@ impl Default for Caches {
         Self {
             manifests: SharedCache::new(64 << 20),
             deltas: SharedCache::new(32 << 20),
+            patches: SharedCache::new(8 << 20),
         }
     }
 }
@@ -51,7 +57,8 @@ pub(super) struct ReplyEncoder<'a> {
     /// The manifests that the leaf has, each before its baseline.
     known: Vec<VisibleManifest>,
     pub records: Vec<Record>,
-    /// The greatest ordinal of the manifests among `records`.
+    pub patches: Vec<ManifestPatch>,
+    /// The greatest ordinal of the manifests in the reply.
     pub last_ordinal: u64,
     added: HashSet<Reference>,
     remaining_bytes: usize,
@@ -93,6 +100,7 @@ impl<'a> ReplyEncoder<'a> {
             caches,
             known: Vec::new(),
             records: Vec::new(),
+            patches: Vec::new(),
             last_ordinal: 0,
             added: HashSet::new(),
             remaining_bytes: budget_bytes,
@@ -157,15 +165,10 @@ impl<'a> ReplyEncoder<'a> {
             .map(|file| file.content.id)
     }
 
-    /// Adds `records` unless the reply is full, and returns whether it did. The first always fit.
-    fn add_records(&mut self, mut records: Vec<Record>) -> bool {
-        records.retain(|record| !self.added.contains(&record.reference()));
-        let encoded_bytes: usize = records.iter().map(Record::get_encoded_length).sum();
-        let content_bytes: usize = records
-            .iter()
-            .map(|record| record.content_length as usize)
-            .sum();
-        if !self.records.is_empty()
+    /// Returns whether an addition fits the reply, and counts it if so. The first always fits.
+    fn reserve_space(&mut self, encoded_bytes: usize, content_bytes: usize) -> bool {
+        let is_first = self.records.is_empty() && self.patches.is_empty();
+        if !is_first
             && (encoded_bytes > self.remaining_bytes
                 || content_bytes > self.remaining_content_bytes)
         {
@@ -173,6 +176,20 @@ impl<'a> ReplyEncoder<'a> {
         }
         self.remaining_bytes = self.remaining_bytes.saturating_sub(encoded_bytes);
         self.remaining_content_bytes = self.remaining_content_bytes.saturating_sub(content_bytes);
+        true
+    }
+
+    /// Adds `records` unless the reply is full, and returns whether it did.
+    fn add_records(&mut self, mut records: Vec<Record>) -> bool {
+        records.retain(|record| !self.added.contains(&record.reference()));
+        let encoded_bytes: usize = records.iter().map(Record::get_encoded_length).sum();
+        let content_bytes: usize = records
+            .iter()
+            .map(|record| record.content_length as usize)
+            .sum();
+        if !self.reserve_space(encoded_bytes, content_bytes) {
+            return false;
+        }
         self.added.extend(records.iter().map(Record::reference));
         self.records.extend(records);
         true
@@ -181,6 +198,50 @@ impl<'a> ReplyEncoder<'a> {
     fn add_manifest_record(&mut self, link: &VisibleManifest) -> bool {
         self.last_ordinal = self.last_ordinal.max(link.ordinal);
         self.add_records(vec![link.record.clone()])
+    }
+
+    /// Returns `link` as a patch on the known manifests that it replaces, if that halves its size.
+    fn encode_patch(&self, link: &VisibleManifest) -> Option<ManifestPatch> {
+        if link.record.payload.len() < MIN_PATCHED_BYTES {
+            return None;
+        }
+        // The leaf must read each base, so one that is much larger than `link` is not worth it.
+        let is_replaced = |known: &&Manifest| {
+            Some(known.id()) != link.manifest.header().baseline
+                && known.entry_count() <= 2 * link.manifest.entry_count()
+        };
+        let known = self.known.iter().map(|known| &known.manifest);
+        let bases: Vec<_> = known
+            .filter(is_replaced)
+            .take(ManifestPatch::MAX_BASE_COUNT)
+            .cloned()
+            .collect();
+        if bases.iter().map(Manifest::entry_count).sum::<usize>() < link.manifest.entry_count() / 2
+        {
+            return None;
+        }
+        let key = (link.manifest.id(), bases.iter().map(Manifest::id).collect());
+        let patch = self.caches.patches.get(&key).unwrap_or_else(|| {
+            let patch = ManifestPatch::new(&link.manifest, &bases);
+            self.caches
+                .patches
+                .insert(key, patch.clone(), patch.delta.len());
+            patch
+        });
+        (patch.delta.len() <= link.record.payload.len() / 2).then_some(patch)
+    }
+
+    /// Adds `link` in its smaller form. Returns false if the reply is full.
+    fn add_link(&mut self, link: &VisibleManifest) -> bool {
+        let Some(patch) = self.encode_patch(link) else {
+            return self.add_manifest_record(link);
+        };
+        if !self.reserve_space(patch.delta.len(), patch.length) {
+            return false;
+        }
+        self.last_ordinal = self.last_ordinal.max(link.ordinal);
+        self.patches.push(patch);
+        true
     }
 
     /// Adds the manifest `id`, and what fits of the baselines and blobs that the known manifests lack.
@@ -201,7 +262,7 @@ impl<'a> ReplyEncoder<'a> {
         let chain: Vec<_> = [target]
             .into_iter()
             .chain(baselines)
-            .take_while(|link| self.add_manifest_record(link))
+            .take_while(|link| self.add_link(link))
             .collect();
         for entry in chain.iter().flat_map(|link| link.manifest.entries()) {
             if let Some(file) = entry.file

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use weir_format::{Id, encode_records};
-use weir_protocol::{DeltaFetch, DeltaTarget};
+use weir_protocol::{DeltaFetch, DeltaTarget, ManifestPatch};
 use weir_store::{Store, StoreError};
 
 use self::cache::SharedCache;
@@ -27,12 +27,20 @@ pub(super) struct DeltaServer {
 #[derive(Clone)]
 struct Reply {
     records: Bytes,
+    patches: Vec<ManifestPatch>,
     searched_count: u64,
     last_ordinal: u64,
 }
 
 impl Reply {
     fn to_message(&self, request_id: u64) -> Message {
+        if !self.patches.is_empty() {
+            return Message::PatchedArtifacts {
+                request_id,
+                patches: self.patches.clone(),
+                records: self.records.clone(),
+            };
+        }
         Message::Artifacts {
             request_id,
             searched_count: self.searched_count,
@@ -112,14 +120,19 @@ impl DeltaServer {
         }
         let reply = Reply {
             records: encode_records(&encoder.records),
+            patches: encoder.patches,
             searched_count,
             last_ordinal: encoder.last_ordinal,
         };
         if let DeltaTarget::Manifest(id) = fetch.target
-            && !reply.records.is_empty()
+            && reply.last_ordinal > 0
         {
-            self.replies
-                .insert((id, fetch.known), reply.clone(), reply.records.len());
+            let patch_bytes: usize = reply.patches.iter().map(|patch| patch.delta.len()).sum();
+            self.replies.insert(
+                (id, fetch.known),
+                reply.clone(),
+                reply.records.len() + patch_bytes,
+            );
         }
         Ok(reply)
     }
