@@ -103,3 +103,22 @@ command still waits for everything, since nothing would push the rest.
 - For the same reason `blob put` sends content that the leaf already holds.
 - The argument parser answered `weir add .` with "a similar subcommand exists: 'land'", which an agent might obey. git's
   command names now get their real equivalents.
+
+## One record in place of three
+
+The sections above grew three mechanisms: a record of the starting point, a record of the commit's time, and the rule for
+`commit --push`. Failing disks and a reading of the code found a fault at each joint.
+
+| Fault | Cause | Now |
+|---|---|---|
+| A `revert` on a full disk, repeated, made two reverts and two heads (225 trials of a sweep of failing calls) | The time was deleted on an error, though the manifest might have left | The time is in the operation's record, which stays. The error has the manifest's `id` |
+| Renaming a field would have made an interrupted `revert HEAD` a new command | The key hashed `Debug` output | It hashes the socket API's JSON, without unset parameters, so a new option changes no key |
+| After `close --push` timed out and `weir push` finished it, the next `close` exited 0 and closed nothing | Only the same command removed the record | The caller marks a record whose push timed out, and `push` removes those |
+
+The last has a variant that no record decides: the daemon finishes the push by itself, the branch gains a head, and the
+same `close` comes again. Closing the new head may discard work that the caller has not seen, and exit status 0 would be
+untrue. It now fails once, and names both. An expiry time was the alternative, and would be wrong on one side of it.
+
+A socket client would leak records if it had to delete them, and its second `revert` would silently do nothing. So the
+daemon deletes them unless asked not to. I first had it do so after the reply; a next request on a new connection could
+then have found the record, so it does so before. A repeated `commit --push` is still recognized without a record.
