@@ -50,7 +50,7 @@ impl GitRepository<'_> {
         self.interact(arguments, |mut stdin, mut stdout| {
             std::thread::scope(|scope| {
                 // A failed write means that git exited, which its status reports.
-                scope.spawn(move || stdin.write_all(input));
+                std::thread::Builder::new().spawn_scoped(scope, move || stdin.write_all(input))?;
                 let result = read(&mut stdout);
                 drop(stdout);
                 result
@@ -105,7 +105,9 @@ impl GitRepository<'_> {
         };
         let mut message = Vec::new();
         let result = std::thread::scope(|scope| {
-            scope.spawn(|| stderr.read_to_end(&mut message));
+            // If no thread starts, all three pipes are closed, so that git ends.
+            let message = &mut message;
+            std::thread::Builder::new().spawn_scoped(scope, move || stderr.read_to_end(message))?;
             exchange(
                 BufWriter::with_capacity(PIPE_BUFFER_BYTES, stdin),
                 BufReader::with_capacity(PIPE_BUFFER_BYTES, stdout),

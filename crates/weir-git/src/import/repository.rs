@@ -159,7 +159,8 @@ impl RepositoryImporter<'_> {
         }
         let repository = &self.repository;
         let (stream, trees) = std::thread::scope(|scope| {
-            let trees = scope.spawn(|| IrregularTrees::find(repository, &tree_revisions));
+            let trees = std::thread::Builder::new()
+                .spawn_scoped(scope, || IrregularTrees::find(repository, &tree_revisions))?;
             let source = StreamSource::Repository {
                 existing: &graph.existing,
                 lfs_store: &self.lfs_store,
@@ -169,13 +170,13 @@ impl RepositoryImporter<'_> {
                 &[revision_lines, exclusion_lines].concat(),
                 |output| Parser::new(self.bridge, output, self.sink, source).parse_stream(),
             );
-            (
+            Ok::<_, GitError>((
                 stream,
                 trees
                     .join()
                     .unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
-            )
-        });
+            ))
+        })?;
         let mut stream = stream?;
         let trees = trees?;
         for commit in &mut stream.commits {
