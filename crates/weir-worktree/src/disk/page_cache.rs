@@ -16,6 +16,9 @@ use super::{Disk, FileSystem};
 const FIEMAP_REQUEST: u32 = 0xc020_660b;
 const FIEMAP_FLAG_SYNC: u32 = 1;
 
+/// The same on all architectures. The `libc` crate lacks it.
+const SYS_CACHESTAT: libc::c_long = 451;
+
 /// The header of `struct fiemap`.
 #[repr(C)]
 #[derive(Default)]
@@ -41,6 +44,29 @@ pub(crate) fn write_back_pages(file: BorrowedFd<'_>) -> io::Result<()> {
         return Err(io::Error::last_os_error());
     }
     Ok(())
+}
+
+/// Starts the writeback of `file`, and does not wait for it. The next fsync reports any failure.
+pub(crate) fn start_writeback(file: BorrowedFd<'_>) {
+    // SAFETY: `file` is open, and the other arguments are integers.
+    unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
+}
+
+/// Returns whether the page of `file` at `offset` is known to be cached. Linux does not tell before 6.5.
+pub(crate) fn is_page_cached(file: BorrowedFd<'_>, offset: u64) -> bool {
+    let range = [offset, 1];
+    let mut page_counts = [0_u64; 5];
+    // SAFETY: `file` is open, and the arrays have the layouts of `struct cachestat_range` and `struct cachestat`.
+    let status = unsafe {
+        libc::syscall(
+            SYS_CACHESTAT,
+            file.as_raw_fd(),
+            &raw const range,
+            &raw mut page_counts,
+            0,
+        )
+    };
+    status == 0 && page_counts[0] > 0
 }
 
 /// Drops the clean pages of `file` that no process has mapped, so that the next read shows what the device holds.

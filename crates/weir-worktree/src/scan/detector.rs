@@ -15,6 +15,9 @@ pub(crate) trait ChangeDetector: Any + Send + Sync {
     /// Makes the next scan examine everything at and below `path`.
     fn mark_dirty(&mut self, path: &[u8]);
 
+    /// Takes note of the changes so far. A command that writes many files calls this in between.
+    fn drain_events(&mut self);
+
     /// Returns whether [`Self::refresh`] has anything to do.
     fn get_backlog(&self) -> Backlog;
 
@@ -41,6 +44,8 @@ impl ChangeDetector for FullScan {
     }
 
     fn mark_dirty(&mut self, _path: &[u8]) {}
+
+    fn drain_events(&mut self) {}
 
     fn get_backlog(&self) -> Backlog {
         Backlog::Unsupported

@@ -60,6 +60,13 @@ impl ChangeDetector for Watcher {
         self.dirty.insert(path);
     }
 
+    /// An overflow of the queue would cost a scan of the whole tree, and a new watch for each file.
+    fn drain_events(&mut self) {
+        if let Some(watches) = &mut self.watches {
+            watches.read_events(&mut self.dirty);
+        }
+    }
+
     fn get_backlog(&self) -> Backlog {
         match &self.watches {
             None => Backlog::Unsupported,

@@ -1,6 +1,7 @@
 //! A tree beside the processes that use it, and beside its copies.
 
 use std::fs::{self, File};
+use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 
 use memmap2::Mmap;
@@ -8,7 +9,8 @@ use weir_format::Mode;
 
 use super::faults::FAULTS;
 use super::fixture::{Fixture, make_files};
-use crate::disk::FileSystem;
+use crate::disk::{FileSystem, evict_pages};
+use crate::open_tree::OpenTree;
 use crate::state_directory::STATE_DIRECTORY;
 
 #[test]
@@ -98,4 +100,22 @@ fn a_commit_does_not_change_a_copy_made_with_hard_links() {
     fixture.reopen();
     assert_eq!(fixture.get_state(), state);
     assert_eq!(fixture.get_status_lines(), [""; 0]);
+}
+
+#[test]
+fn files_whose_pages_are_not_cached_are_overwritten_at_any_length() {
+    // The fixture's own directory is in memory, where no page can be evicted.
+    let directory = tempfile::tempdir().unwrap();
+    let mut fixture = Fixture::new(false);
+    fixture.root = directory.path().to_owned();
+    OpenTree::create(&fixture.root, "main").unwrap();
+    fixture.reopen();
+    for (byte, length) in ('a'..).zip([100, 200, 50, 4096, 5000, 4097, 9000, 8192, 0]) {
+        let files = make_files(&[("a", &byte.to_string().repeat(length))]);
+        let id = fixture.store_files(None, &files);
+        fixture.checkout(id).unwrap();
+        assert_eq!(fixture.read_disk(), files);
+        fixture.flush();
+        evict_pages(File::open(fixture.get_path("a")).unwrap().as_fd()).unwrap();
+    }
 }

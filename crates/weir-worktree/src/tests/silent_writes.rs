@@ -251,6 +251,26 @@ fn reading_more_files_than_the_queue_holds_loses_no_watch_and_no_write() {
 }
 
 #[test]
+fn a_checkout_with_more_events_than_the_queue_holds_loses_no_watch() {
+    let paths: Vec<String> = (0..8000)
+        .map(|index| format!("{}/{index}", index / 500))
+        .collect();
+    let mut fixture = Fixture::new(true);
+    let [old_id, new_id] = ["old", "new"].map(|text| {
+        let files = paths.iter().map(|path| (path.as_str(), text));
+        fixture.store_files(
+            None,
+            &make_files(&Vec::from_iter(files.chain([("unchanged", "")]))),
+        )
+    });
+    fixture.checkout(old_id).unwrap();
+    watch_files(&mut fixture, 0);
+    fixture.checkout(new_id).unwrap();
+    assert_eq!(fixture.get_status_lines(), NO_CHANGES);
+    assert_eq!(fixture.count_unwatched_files(), paths.len());
+}
+
+#[test]
 fn a_writer_that_opens_a_file_during_a_probe_succeeds_and_the_process_survives() {
     let fixture = Fixture::with_files(false, &[("a", "old")]);
     let (path, deadline) = (

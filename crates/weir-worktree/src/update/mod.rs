@@ -23,6 +23,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use weir_format::{FileState, Id, Manifest, Record};
 use weir_history::{Change, History};
 
@@ -127,7 +128,6 @@ pub(crate) fn apply_update(
         context.check_is_shared(step.path)?;
     }
     let disk = Arc::clone(&tree.disk);
-    let writer = Writer::new(context, &disk);
     let (plan, prefetched) = context.measure("plan", || -> Result<_> {
         let plan = create_planner(tree, &history)?.plan_update(&steps)?;
         // A forced update also deletes what conflicts with its steps.
@@ -136,7 +136,7 @@ pub(crate) fn apply_update(
         }
         let mut prefetched = Vec::new();
         if plan.actions.len() <= MAX_SMALL_UPDATE_FILE_COUNT {
-            prefetched = writer.prefetch_content(&plan)?;
+            prefetched = Writer::new(context, &disk).prefetch_content(&plan)?;
         }
         Ok((plan, prefetched))
     })?;
@@ -165,6 +165,9 @@ pub(crate) fn apply_update(
 
     let outcomes = context
         .measure("files", || {
+            let detector = Mutex::new(&mut *tree.detector);
+            let drain_events = || detector.lock().drain_events();
+            let writer = Writer::new(context, &disk).with_event_drain(&drain_events);
             write_files(&writer, &mut tree.journal, &plan, &prefetched)
         })
         .map_err(|error| undo_failed_update(tree, plain_context, error))?;

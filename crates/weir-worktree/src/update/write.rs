@@ -1,5 +1,6 @@
 //! Carries out a plan: deletes files, removes emptied directories, and writes files.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::os::fd::{AsFd, BorrowedFd};
@@ -16,13 +17,17 @@ use weir_os::files::close_file;
 use super::plan::{Action, PathState, Plan};
 use crate::caller::Umask;
 use crate::disk::{
-    DirectoryCursor, Disk, FileStat, Fingerprint, list_subtree, try_take_write_lease,
+    DirectoryCursor, Disk, FileStat, Fingerprint, is_page_cached, list_subtree,
+    try_take_write_lease,
 };
 use crate::error::IoContext;
 use crate::system::System;
 use crate::{Context, Error, Result};
 
 const FILES_PER_THREAD: usize = 8;
+/// A file causes up to five events, and the queue holds 16,384.
+const FILES_PER_EVENT_DRAIN: usize = 2048;
+const PAGE_BYTES: usize = 4096;
 const MAX_PREFETCH_BYTES: usize = 32 << 20;
 
 /// What an action left on disk. A fingerprint is one that proves the content.
@@ -51,6 +56,7 @@ pub(crate) struct Writer<'a> {
     disk: &'a Disk,
     system: &'a dyn System,
     umask: Umask,
+    drain_events: &'a (dyn Fn() + Sync),
 }
 
 impl<'a> Writer<'a> {
@@ -61,6 +67,21 @@ impl<'a> Writer<'a> {
             disk,
             system: disk.system,
             umask,
+            drain_events: &|| {},
+        }
+    }
+
+    /// Has `drain_events` called before the writer's own inotify events can fill a queue of the default size.
+    pub(crate) fn with_event_drain(self, drain_events: &'a (dyn Fn() + Sync)) -> Self {
+        Self {
+            drain_events,
+            ..self
+        }
+    }
+
+    fn drain_events_if_due(&self, action_index: usize) {
+        if (action_index + 1).is_multiple_of(FILES_PER_EVENT_DRAIN) {
+            (self.drain_events)();
         }
     }
 
@@ -84,17 +105,19 @@ impl<'a> Writer<'a> {
         plan: &Plan<'_>,
         prefetched: &[Option<Bytes>],
     ) -> Result<Vec<Outcome>> {
-        let deletions: Vec<&Action<'_>> = plan
+        let deletions: Vec<(usize, &Action<'_>)> = plan
             .actions
             .iter()
             .filter(|action| action.new.is_none())
+            .enumerate()
             .collect();
         self.disk
-            .map_with_cursors(&deletions, FILES_PER_THREAD, |cursor, action| match cursor
-                .find(split_path(&action.path).0)?
-            {
-                Some(directory) => self.unlink_found_file(directory, action),
-                None => Ok(()),
+            .map_with_cursors(&deletions, FILES_PER_THREAD, |cursor, &(index, action)| {
+                self.drain_events_if_due(index);
+                match cursor.find(split_path(&action.path).0)? {
+                    Some(directory) => self.unlink_found_file(directory, action),
+                    None => Ok(()),
+                }
             })?;
         self.remove_directories(plan)?;
 
@@ -105,6 +128,7 @@ impl<'a> Writer<'a> {
             FILES_PER_THREAD,
             |cursor, &(index, action)| {
                 report_progress();
+                self.drain_events_if_due(index);
                 self.write_file(cursor, action, prefetched.get(index).cloned().flatten())
             },
         )
@@ -223,10 +247,18 @@ impl<'a> Writer<'a> {
             .stat(output.as_fd())
             .in_operation("stat", path)?;
         check_unmodified(path, planned, &current)?;
+        // The kernel reads a page from the device before it overwrites a part of it, so such a page is written whole.
+        let last_page_offset = (content.len() / PAGE_BYTES * PAGE_BYTES) as u64;
+        let mut bytes = Cow::Borrowed(content);
+        if last_page_offset < planned.size && !is_page_cached(output.as_fd(), last_page_offset) {
+            bytes
+                .to_mut()
+                .resize(content.len().next_multiple_of(PAGE_BYTES), 0);
+        }
         self.system
-            .write_content(&output, content, 0)
+            .write_content(&output, &bytes, 0)
             .in_operation("write", path)?;
-        if planned.size > content.len() as u64 {
+        if planned.size.max(bytes.len() as u64) > content.len() as u64 {
             self.system
                 .set_length(&output, content.len() as u64)
                 .in_operation("truncate", path)?;

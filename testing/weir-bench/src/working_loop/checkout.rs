@@ -2,15 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
+use weir_format::{Artifact, Kind, Record};
+use weir_os::threads::map_on_threads;
 
 use super::report::Report;
 use crate::process::{LocalCluster, Weir, confine_to_cores, get_text};
+use crate::statistics::to_milliseconds;
+use crate::usage::get_process_cpu_time;
 use crate::workload::{Change, FileKey, SourceTree, make_random};
 
 /// The daemon has watched the files of a new tree by then.
@@ -85,6 +89,7 @@ pub fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> Result<R
             let result = benchmark.run_round(weir);
             weir.run(&benchmark.root, &["daemon", "stop"])?;
             result?;
+            benchmark.measure_roofline(&directory.join("roofline"))?;
         }
     }
     Ok(benchmark.report)
@@ -170,6 +175,47 @@ impl Benchmark<'_> {
         ensure!(
             weir.run(&self.root, &["status"])?["changes"] == serde_json::json!([]),
             "the tree is not clean"
+        );
+        Ok(())
+    }
+
+    /// Only decompresses, hashes and overwrites as many files as a checkout changes, below `root`.
+    fn measure_roofline(&mut self, root: &Path) -> Result<()> {
+        let overlays = self.commits.iter().map(|(_, overlay)| overlay);
+        let overlay = overlays
+            .filter(|overlay| !overlay.is_empty())
+            .min_by_key(|overlay| overlay.len());
+        let mut files = Vec::new();
+        for (&key, content) in overlay.context("there is no change")? {
+            let old_content = self.tree.generate_content(key);
+            let artifact = Artifact::parse(
+                Kind::Blob,
+                content.as_ref().unwrap_or(&old_content).clone().into(),
+            )?;
+            Change([(key, Some(old_content))].into()).apply(&self.tree, root)?;
+            files.push((
+                root.join(self.tree.get_path(key)),
+                Record::from_artifact(&artifact),
+            ));
+        }
+        files.sort_by(|left, right| left.0.cmp(&right.0));
+        rustix::fs::syncfs(File::open(root)?)?;
+        let overwrite_file = |(path, record): &(PathBuf, Record)| -> Result<()> {
+            let artifact = record.decode(&[])?;
+            let file = File::options().write(true).open(path)?;
+            file.write_all_at(artifact.content(), 0)?;
+            if file.metadata()?.len() > artifact.content().len() as u64 {
+                file.set_len(artifact.content().len() as u64)?;
+            }
+            Ok(())
+        };
+        let start_cpu_time = get_process_cpu_time();
+        self.report.measure("roofline", || {
+            map_on_threads(&files, self.options.core_count, overwrite_file)
+        })?;
+        self.report.add_sample(
+            "roofline, CPU",
+            to_milliseconds(get_process_cpu_time() - start_cpu_time),
         );
         Ok(())
     }
