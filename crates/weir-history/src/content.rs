@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 
 use bytes::Bytes;
-use weir_format::limits::MAX_BLOB_BYTES;
+use weir_format::limits::{MAX_BLOB_BYTES, MAX_DELTA_CHAIN_LENGTH};
 use weir_format::{Artifact, Id, Kind, Record, Reference};
 
 use crate::{FileSplitter, History, HistoryError, RecordSink, Result};
@@ -58,6 +58,46 @@ impl History {
             .read_artifact(Reference::blob(id))?
             .content()
             .clone())
+    }
+
+    /// As [`History::read_blob`], for a caller that has a copy of the blob `base_id`. If `id` is stored as deltas on
+    /// that, nothing is decompressed. `read_base` is called only then, and what it returns need not be right.
+    pub fn read_blob_with_base(
+        &self,
+        id: Id,
+        base_id: Id,
+        read_base: impl FnOnce() -> Option<Bytes>,
+    ) -> Result<Bytes> {
+        match self.apply_stored_deltas(id, base_id, read_base) {
+            Some(content) => Ok(content),
+            // This also reports and records whatever damage or I/O error ended the attempt.
+            None => self.read_blob(id),
+        }
+    }
+
+    fn apply_stored_deltas(
+        &self,
+        id: Id,
+        base_id: Id,
+        read_base: impl FnOnce() -> Option<Bytes>,
+    ) -> Option<Bytes> {
+        let read_delta = |id| self.repository().read_blob_delta(id).ok()?;
+        let target = read_delta(id).filter(|record| record.id == id)?;
+        let mut deltas = Vec::new();
+        let mut next_id = target.base()?;
+        while next_id != base_id {
+            if deltas.len() == MAX_DELTA_CHAIN_LENGTH {
+                return None;
+            }
+            let delta = read_delta(next_id)?;
+            next_id = delta.base()?;
+            deltas.push(delta);
+        }
+        let mut content = read_base()?;
+        for delta in deltas.iter().rev() {
+            content = delta.decode_unverified(&content).ok()?;
+        }
+        Some(target.decode(&content).ok()?.content().clone())
     }
 
     /// Streams the blob or chunk list `content`, in bounded memory.
@@ -176,5 +216,67 @@ fn ignore_unreadable<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
         Err(HistoryError::Missing(_) | HistoryError::Damaged(_)) => Ok(None),
         result => result.map(Some),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::{GraphNode, Repository};
+
+    /// Has deltas, and no content.
+    struct DeltaRepository(Vec<Record>);
+
+    impl Repository for DeltaRepository {
+        fn read_artifact(&self, reference: Reference) -> Result<Artifact> {
+            Err(HistoryError::Missing(reference))
+        }
+
+        fn read_blob_delta(&self, id: Id) -> Result<Option<Record>> {
+            Ok(self.0.iter().find(|record| record.id == id).cloned())
+        }
+
+        fn contains_artifact(&self, _reference: Reference) -> Result<bool> {
+            Ok(false)
+        }
+
+        fn get_graph_node(&self, _id: Id) -> Result<Option<GraphNode>> {
+            Ok(None)
+        }
+    }
+
+    #[test]
+    fn a_blob_is_built_on_the_callers_copy_only_if_that_gives_the_right_hash() {
+        let versions = [1, 2, 3].map(|count| {
+            let text = (0..500 + count).map(|line| format!("line {line}\n"));
+            Artifact::parse(Kind::Blob, String::from_iter(text).into()).unwrap()
+        });
+        let ids = versions.each_ref().map(|version| version.reference().id);
+        let deltas = [1, 2].map(|index| {
+            Record::from_artifact_with_base(
+                &versions[index],
+                ids[index - 1],
+                versions[index - 1].content(),
+            )
+        });
+        let history = History::new(Arc::new(DeltaRepository(deltas.into())));
+        let read_version = |index: usize, base_index: usize, copy_index: usize| {
+            history.read_blob_with_base(ids[index], ids[base_index], || {
+                Some(versions[copy_index].content().clone())
+            })
+        };
+        assert_eq!(read_version(2, 0, 0).unwrap(), versions[2].content());
+        assert_eq!(read_version(2, 1, 1).unwrap(), versions[2].content());
+        // A wrong copy, and a base that is no ancestor, lead to an ordinary read.
+        assert!(matches!(
+            read_version(2, 1, 0),
+            Err(HistoryError::Missing(_))
+        ));
+        assert!(matches!(
+            read_version(1, 2, 2),
+            Err(HistoryError::Missing(_))
+        ));
     }
 }

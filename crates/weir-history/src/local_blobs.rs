@@ -25,6 +25,10 @@ impl Repository for LocalBlobRepository {
         Ok(record.decode(base.as_ref().map_or(&[], |base| base.content()))?)
     }
 
+    fn read_blob_delta(&self, id: Id) -> Result<Option<Record>> {
+        self.repository.read_blob_delta(id)
+    }
+
     fn contains_artifact(&self, reference: Reference) -> Result<bool> {
         Ok(
             self.records.contains_key(&reference)

@@ -22,6 +22,11 @@ pub trait Repository: Send + Sync {
     /// Returns the hash-checked artifact, or fails with `Missing` or `Damaged`.
     fn read_artifact(&self, reference: Reference) -> Result<Artifact>;
 
+    /// Returns the unverified record of the blob `id`, if it is stored as a delta and the repository tells.
+    fn read_blob_delta(&self, _id: Id) -> Result<Option<Record>> {
+        Ok(None)
+    }
+
     /// Returns whether the artifact is durable here, without reading it.
     fn contains_artifact(&self, reference: Reference) -> Result<bool>;
 

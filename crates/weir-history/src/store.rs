@@ -14,6 +14,11 @@ impl Repository for Store {
         Store::read_artifact(self, reference)?.ok_or(HistoryError::Missing(reference))
     }
 
+    fn read_blob_delta(&self, id: Id) -> Result<Option<Record>> {
+        let record = self.load_record(Reference::blob(id))?;
+        Ok(record.filter(|record| record.base().is_some()))
+    }
+
     fn contains_artifact(&self, reference: Reference) -> Result<bool> {
         // Damaged content counts as absent, so that writing it again repairs it.
         if self.get_presence(reference)? != Presence::Durable {

@@ -7,7 +7,9 @@ use weir_format::validate_path;
 
 use crate::disk::list_subtree;
 use crate::open_tree::OpenTree;
-use crate::scan::{Candidate, Exception, Scanner, Scope, find_ignored_moves, list_masked_paths};
+use crate::scan::{
+    Candidate, Exception, IgnoredMoves, Scanner, Scope, find_ignored_moves, list_masked_paths,
+};
 use crate::{Context, Result, WarningKind};
 
 /// Returns the candidates in `scope`, in path order. `allowed` is as [`crate::CommitRequest::allowed_paths`].
@@ -48,9 +50,10 @@ pub(crate) fn find_candidates(
     candidates
         .retain(|candidate| !masked.contains(&candidate.path) || allowed.contains(&candidate.path));
 
-    let mut additions = list_moved_files(scanner, context, &candidates, scope, allowed)?;
-    additions.extend(list_allowed_files(scanner, allowed)?);
+    let moves = find_ignored_moves(scanner, &candidates)?;
+    let mut additions = list_allowed_files(scanner, allowed)?;
     additions.extend(list_written_files(tree, scope)?);
+    add_moved_files(&mut additions, moves, context, scope, allowed);
     additions.extend(list_replaced_ancestors(tree, scope)?);
     for file in &additions {
         context.check_is_shared(&file.path)?;
@@ -98,24 +101,27 @@ pub(crate) fn is_excluded(tree: &mut OpenTree, context: Context<'_>, path: &[u8]
     }
 }
 
-fn list_moved_files(
-    scanner: Scanner<'_>,
+fn add_moved_files(
+    additions: &mut Vec<Candidate>,
+    moves: IgnoredMoves,
     context: Context<'_>,
-    candidates: &[Candidate],
     scope: &Scope,
     allowed: &Scope,
-) -> Result<Vec<Candidate>> {
-    let moves = find_ignored_moves(scanner, candidates)?;
-    let mut files = moves.unchanged_files;
-    files.retain(|file| scope.contains(&file.path));
+) {
+    let added_paths: BTreeSet<Vec<u8>> = additions.iter().map(|file| file.path.clone()).collect();
+    additions.extend(
+        moves
+            .unchanged_files
+            .into_iter()
+            .filter(|file| scope.contains(&file.path)),
+    );
     for file in moves.edited_files {
         if allowed.contains(&file.path) {
-            files.push(file);
-        } else if scope.contains(&file.path) {
+            additions.push(file);
+        } else if scope.contains(&file.path) && !added_paths.contains(&file.path) {
             context.warn(WarningKind::IgnoredAfterMove, &file.path);
         }
     }
-    Ok(files)
 }
 
 /// Returns the files that `allowed` names, and all those in a directory that it names and that is itself ignored.

@@ -27,7 +27,7 @@ pub(crate) use self::exceptions::{Exception, IgnoreExceptions};
 use self::ignore::{IgnoreFileVersion, IgnoreMatcher};
 pub(crate) use self::ignore::{is_ignore_file_name, may_ignore_less, read_ignore_file};
 pub(crate) use self::masks::list_masked_paths;
-pub(crate) use self::moves::find_ignored_moves;
+pub(crate) use self::moves::{IgnoredMoves, find_ignored_moves};
 pub(crate) use self::scope::Scope;
 use self::watch_registry::WatchRegistry;
 use self::watcher::UnwatchedFiles;

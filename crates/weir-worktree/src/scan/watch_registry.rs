@@ -46,11 +46,10 @@ impl WatchRegistry {
         if self.failure.get().is_some() {
             return;
         }
-        // No answer depends on an event for a write. It only tells the background thread of an edit, so one is enough.
         let flags = WatchFlags::CREATE
             | WatchFlags::DELETE
             | WatchFlags::MOVE
-            | WatchFlags::CLOSE_WRITE
+            | WatchFlags::MODIFY
             | WatchFlags::ATTRIB
             | WatchFlags::ONLYDIR;
         let result = match self.system.read_file_system(directory) {

@@ -203,3 +203,35 @@ fn an_edit_that_looks_like_damage_is_kept() {
     println!("{kept_count} edits kept, of which {unconfirmed_count} need confirmation");
     assert!(kept_count - unconfirmed_count >= 30 && unconfirmed_count >= 30);
 }
+
+#[test]
+fn damage_with_a_later_timestamp_is_not_committed() {
+    let mut refused_count = 0;
+    for seed in 0..get_seed_count(300) {
+        let (mut simulation, command) = Simulation::prepare(seed);
+        simulation.track_writes(|fixture| drop(command.run(fixture)));
+        let (_, written_files, expected_status) = simulation.observe();
+        simulation.has_touched_files = true;
+        simulation.cut_power(&mut ChaCha8Rng::seed_from_u64(seed));
+        let (state, files, status) = simulation.observe();
+        let unconfirmed_paths = simulation
+            .fixture
+            .list_warnings(WarningKind::PossiblyDamaged);
+        let tracked_files = simulation.fixture.read_manifest_files(state.id);
+        for path in list_different_paths(&files, &written_files) {
+            // A lost `restore --from` leaves the tracked file, which is no change to commit.
+            let is_unchanged =
+                state.merge.is_none() && files.get(&path) == tracked_files.get(&path);
+            let name = path.escape_ascii().to_string();
+            assert!(
+                is_unchanged || unconfirmed_paths.contains(&name),
+                "seed {seed}, {name}: {status:?}, {expected_status:?}"
+            );
+        }
+        if !unconfirmed_paths.is_empty() {
+            assert!(simulation.fixture.commit(&[]).is_err(), "seed {seed}");
+            refused_count += 1;
+        }
+    }
+    assert!(refused_count >= 30);
+}

@@ -1,7 +1,6 @@
 //! No edit is missed, by the scan or by the watcher.
 
-use std::fs::{self, File, Permissions};
-use std::os::unix::fs::PermissionsExt;
+use std::fs::{self, File};
 
 use super::faults::FAULTS;
 use super::fixture::{Fixture, make_files};
@@ -60,7 +59,7 @@ fn an_overflow_of_the_event_queue_loses_no_change() {
     let files = ["a", "b"].map(|path| File::open(fixture.get_path(path)).unwrap());
     for index in 0..=queue_limit.trim().parse::<usize>().unwrap().min(1 << 20) {
         files[index % 2]
-            .set_permissions(Permissions::from_mode(0o644))
+            .set_modified(std::time::SystemTime::now())
             .unwrap();
     }
     fixture.write("directory/c", "new");

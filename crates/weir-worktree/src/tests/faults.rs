@@ -1,7 +1,7 @@
 //! Fault injection. The state is per thread: a simulated tree is small enough to be processed on the test's thread.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::os::fd::BorrowedFd;
@@ -45,8 +45,8 @@ pub(crate) struct Faults {
     pub has_writeback_error: bool,
     /// The next write of a file's content fails after this many bytes.
     pub short_write_length: Option<usize>,
-    /// The inode number and the ctime of each change whose timestamps did not reach the disk.
-    pub hidden_changes: BTreeSet<(u64, Timestamp)>,
+    /// The inode number and the ctime of each simulated change, with the mtime and ctime that it reads as.
+    pub hidden_changes: BTreeMap<(u64, Timestamp), [Timestamp; 2]>,
     pub file_system_sync_count: usize,
     /// How many more directories and files can be watched.
     pub remaining_watch_count: Option<usize>,
@@ -93,10 +93,12 @@ fn is_simulating() -> bool {
 }
 
 fn adjust_timestamps(mut stat: FileStat) -> FileStat {
-    if FAULTS.with_borrow(|faults| faults.hidden_changes.contains(&(stat.inode, stat.changed))) {
-        // The fingerprint must still differ from that of any other hidden change.
-        stat.changed /= 2;
-        stat.modified = stat.changed;
+    let key = (stat.inode, stat.changed);
+    if let Some([modified, changed]) =
+        FAULTS.with_borrow(|faults| faults.hidden_changes.get(&key).copied())
+    {
+        stat.modified = modified;
+        stat.changed = changed;
     }
     if let Some(tick) = FAULTS.with_borrow(|faults| faults.tick_nanoseconds) {
         stat.modified -= stat.modified % tick;

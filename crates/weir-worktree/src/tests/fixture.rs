@@ -16,7 +16,7 @@ use weir_format::{Entry, FileState, Id, Mode};
 use weir_history::{History, MemoryRepository, RecordSink};
 
 use super::faults::{FAULTS, Faults, SimulatedSystem};
-use crate::disk::FileStat;
+use crate::disk::{FileStat, Timestamp};
 use crate::flush::{FlushJob, FlushPriority};
 use crate::open_tree::OpenTree;
 use crate::scan::watcher::Watcher;
@@ -188,10 +188,27 @@ impl Fixture {
 
     /// Makes the current timestamps of the file or directory `path` read as long ago.
     pub(crate) fn hide_last_change(&self, path: &[u8]) {
-        if let Ok(stat) = rustix::fs::lstat(self.get_path(path)).map(FileStat::from) {
-            FAULTS
-                .with_borrow_mut(|faults| faults.hidden_changes.insert((stat.inode, stat.changed)));
+        if let Some(stat) = self.read_stat(path) {
+            // The fingerprint must still differ from that of any other hidden change.
+            self.simulate_timestamps(path, [stat.changed / 2; 2]);
         }
+    }
+
+    /// Makes `path` read as having this mtime and ctime, until it changes again.
+    pub(crate) fn simulate_timestamps(&self, path: &[u8], timestamps: [Timestamp; 2]) {
+        if let Ok(stat) = rustix::fs::lstat(self.get_path(path)).map(FileStat::from) {
+            FAULTS.with_borrow_mut(|faults| {
+                faults
+                    .hidden_changes
+                    .insert((stat.inode, stat.changed), timestamps)
+            });
+        }
+    }
+
+    /// Returns the metadata of `path` as the tree sees it.
+    pub(crate) fn read_stat(&self, path: &[u8]) -> Option<FileStat> {
+        let path = if path.is_empty() { b"." } else { path };
+        self.tree.disk.create_cursor().stat(path).unwrap()
     }
 
     /// Returns the status as lines such as `modified a/b`.

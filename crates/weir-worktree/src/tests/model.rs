@@ -1,6 +1,6 @@
 //! Compares every command, in random sequences, with a model that reads whole trees into maps.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -19,6 +19,8 @@ struct Model {
     state: TreeState,
     tracked: Files,
     disk: Files,
+    /// The directories of tracked files at which anything exists.
+    existing_paths: BTreeSet<Vec<u8>>,
     /// The files that the tree includes or excludes in spite of the rules. `check_exceptions` checks that set.
     exceptions: BTreeMap<Vec<u8>, Exception>,
 }
@@ -35,9 +37,16 @@ impl Model {
             })
             .map(|(path, (_, exception))| (path.clone(), exception))
             .collect();
+        let tracked = fixture.read_manifest_files(state.id);
+        let directories = tracked.keys().flat_map(|path| iterate_ancestors(path));
+        let existing_paths = directories
+            .filter(|path| fixture.read_stat(path).is_some())
+            .map(<[u8]>::to_vec)
+            .collect();
         Self {
+            existing_paths,
             exceptions,
-            tracked: fixture.read_manifest_files(state.id),
+            tracked,
             disk,
             state,
         }
@@ -80,18 +89,91 @@ impl Model {
         files
     }
 
-    /// Whether the ignored `path` may count as the new path of a deleted file, with the same content if `is_unchanged`.
-    fn may_be_moved(&self, path: &[u8], is_unchanged: bool) -> bool {
-        let mut deleted_files = self
-            .tracked
-            .iter()
-            .filter(|(other, _)| !self.disk.contains_key(*other));
-        !self.get_committable_files().contains_key(path)
-            && self.disk.contains_key(path)
-            && deleted_files.any(|(other, (_, content))| {
-                split_path(other).1 == split_path(path).1
-                    && (!is_unchanged || self.disk[path].1 == *content)
-            })
+    /// Returns the ignored files that are deleted files at a new path: those with the same content, and the others.
+    fn find_moved_files(&self, is_selected: impl Fn(&[u8]) -> bool) -> (Files, Files) {
+        let files = self.get_committable_files();
+        let is_new = |directory: &[u8]| {
+            !self
+                .tracked
+                .keys()
+                .any(|path| path != directory && is_within(path, directory))
+        };
+        let is_directory_absent = |path: &[u8]| {
+            iterate_ancestors(path)
+                .next_back()
+                .is_some_and(|directory| !self.existing_paths.contains(directory))
+        };
+        let mut deleted_files = self.tracked.clone();
+        deleted_files.retain(|path, _| {
+            is_selected(path)
+                && !self.disk.contains_key(path)
+                && (self.is_ignored(path) || is_directory_absent(path))
+        });
+        let is_all_searched = deleted_files.keys().any(|path| self.is_ignored(path));
+        let mut moved_files = (Files::new(), Files::new());
+        for (path, content) in self.disk.iter().filter(|&(path, _)| {
+            is_selected(path) && self.is_ignored(path) && !self.tracked.contains_key(path)
+        }) {
+            let new_directory = iterate_ancestors(path).find(|directory| is_new(directory));
+            let has_added_sibling = |directory| {
+                self.disk.keys().any(|other| {
+                    is_selected(other) && is_within(other, directory) && !self.is_ignored(other)
+                })
+            };
+            if !is_all_searched && !new_directory.is_some_and(has_added_sibling) {
+                continue;
+            }
+            // Below an ignored directory, the path from that directory's name on must be the same.
+            let ignored_directory = iterate_ancestors(path)
+                .find(|directory| is_new(directory) && self.is_ignored(directory));
+            let suffix = &path[split_path(ignored_directory.unwrap_or(path)).0.len()..];
+            let has_suffix =
+                |other: &Vec<u8>| other == suffix || other.ends_with(&[b"/", suffix].concat());
+            if !deleted_files.keys().any(has_suffix) {
+                continue;
+            }
+            let sources = || {
+                deleted_files
+                    .iter()
+                    .filter(|(other, _)| split_path(other).1 == split_path(path).1)
+            };
+            let has_moved_directory =
+                new_directory.is_some() && sources().any(|(other, _)| is_directory_absent(other));
+            let is_unchanged = sources().any(|(_, other)| other.1 == content.1);
+            if is_unchanged
+                && (has_moved_directory || sources().any(|(other, _)| self.is_ignored(other)))
+            {
+                moved_files.0.insert(path.clone(), content.clone());
+            } else if has_moved_directory && !files.contains_key(path) {
+                moved_files.1.insert(path.clone(), content.clone());
+            }
+        }
+        moved_files
+    }
+
+    /// The conflicts whose files still have markers, or are as the merge left them.
+    fn list_unresolved_paths(&self, fixture: &Fixture) -> Vec<Vec<u8>> {
+        let Some(merge) = &self.state.merge else {
+            return Vec::new();
+        };
+        let mut merged_files = self.tracked.clone();
+        for (path, file) in merge.paths.iter().zip(merge.files.as_ref().unwrap()) {
+            merged_files.remove(path);
+            merged_files.extend(file.map(|file| (path.clone(), fixture.read_content(file))));
+        }
+        let is_unedited = |path: &[u8]| self.disk.get(path) == merged_files.get(path);
+        let unresolved = merge.conflicts.iter().filter(|conflict| {
+            let path = &conflict.path;
+            !merge.resolved_paths.contains(path)
+                && if conflict.kind.has_markers() {
+                    self.disk.get(path).is_some_and(|(mode, content)| {
+                        *mode != Mode::Symlink && content.contains(&b'>')
+                    })
+                } else {
+                    is_unedited(path) && is_unedited(&[path, &b"~conflict"[..]].concat())
+                }
+        });
+        unresolved.map(|conflict| conflict.path.clone()).collect()
     }
 
     /// A command exposes no ignored file that it leaves alone, and excludes only such files.
@@ -126,7 +208,8 @@ impl Model {
     }
 
     fn get_status_lines(&self) -> Vec<String> {
-        let files = self.get_committable_files();
+        let mut files = self.get_committable_files();
+        files.extend(self.find_moved_files(|_| true).0);
         let describe = |path: Vec<u8>| {
             let kind = match (self.tracked.contains_key(&path), files.contains_key(&path)) {
                 (false, _) => "added",
@@ -198,6 +281,7 @@ impl Model {
             self.tracked.contains_key(path) || self.get_merged_paths().contains(path)
         };
         match command {
+            Command::Commit { .. } if !self.list_unresolved_paths(fixture).is_empty() => None,
             Command::Commit { paths } => self.predict_commit(paths).map(|_| self.disk.clone()),
             Command::Checkout { id, force: true } => {
                 let mut disk = self.disk.clone();
@@ -272,7 +356,14 @@ impl Model {
 
     /// Returns the committed tree, or `None` if the commit must be refused.
     fn predict_commit(&self, paths: &[Vec<u8>]) -> Option<Files> {
-        let files = self.get_committable_files();
+        let mut files = self.get_committable_files();
+        let (moved_files, edited_files) = self.find_moved_files(|file_path| {
+            paths.is_empty() || paths.iter().any(|path| is_within(file_path, path))
+        });
+        if !edited_files.is_empty() {
+            return None;
+        }
+        files.extend(moved_files);
         if paths.is_empty() {
             return (files != self.tracked || self.state.merge.is_some()).then_some(files);
         }
@@ -301,16 +392,12 @@ fn check_command(fixture: &mut Fixture, command: &Command, description: &str) ->
     let result = command.run(fixture);
     let state = fixture.get_state();
     if let Err(error) = &result {
-        let is_marked =
-            |path| model.disk[path].0 != Mode::Symlink && model.disk[path].1.contains(&b'>');
         let is_expected = match error {
             Error::UnresolvedConflicts(conflicts) => conflicts
                 .iter()
-                .all(|conflict| !conflict.kind.has_markers() || is_marked(&conflict.path)),
+                .map(|conflict| &conflict.path)
+                .eq(&model.list_unresolved_paths(fixture)),
             Error::History(HistoryError::AmbiguousRevert(_)) => expected_disk.is_none(),
-            Error::IgnoredAfterMove(paths) => {
-                paths.iter().all(|path| model.may_be_moved(path, false))
-            }
             Error::Io { .. } | Error::History(_) | Error::Format(_) => false,
             _ => expected_disk.is_none(),
         };
@@ -325,8 +412,7 @@ fn check_command(fixture: &mut Fixture, command: &Command, description: &str) ->
     model.check_exceptions(&Model::read(fixture), command, description);
     match command {
         Command::Commit { paths } => {
-            let mut committed = fixture.read_manifest_files(state.id);
-            committed.retain(|path, _| !model.may_be_moved(path, true));
+            let committed = fixture.read_manifest_files(state.id);
             assert_same_files(
                 &committed,
                 &model.predict_commit(paths).unwrap(),
@@ -365,12 +451,7 @@ fn random_commands_match_the_model() {
                 9 => fixture.flush(),
                 10..13 => {
                     let model = Model::read(&mut fixture);
-                    let mut lines = fixture.get_status_lines();
-                    lines.retain(|line| {
-                        !line
-                            .strip_prefix("added ")
-                            .is_some_and(|path| model.may_be_moved(path.as_bytes(), true))
-                    });
+                    let lines = fixture.get_status_lines();
                     assert_eq!(lines, model.get_status_lines(), "seed {seed}, step {step}");
                 }
                 _ => {

@@ -34,6 +34,8 @@ pub(crate) struct Simulation {
     agent_replaced_paths: BTreeSet<Vec<u8>>,
     /// The directories whose entries the agent changed since the last command. They keep their timestamps.
     pub edited_directories: BTreeSet<Vec<u8>>,
+    /// Whether damaged files can have timestamps that are later than their update.
+    pub has_touched_files: bool,
     /// The files with conflict markers that merges have written.
     conflict_ids: BTreeSet<Id>,
 }
@@ -47,6 +49,7 @@ impl Simulation {
             replaced_paths: BTreeSet::new(),
             agent_replaced_paths: BTreeSet::new(),
             edited_directories: BTreeSet::new(),
+            has_touched_files: false,
             conflict_ids: BTreeSet::new(),
         };
         simulation.mark_journals_synced();
@@ -88,6 +91,10 @@ impl Simulation {
         }
         let old_inodes = self.read_inodes();
         edit.apply(&self.fixture);
+        // Damage to a file that was edited in the very tick of its commit is ambiguous, and so not repaired.
+        let read_clock = || self.fixture.tree.state_directory.read_clock().unwrap();
+        let edit_time = read_clock();
+        while read_clock() == edit_time {}
         self.agent_replaced_paths
             .extend(self.list_replacements(&old_inodes));
         // No flush covers an uncommitted change, so a file that the agent replaced stays at risk when it is committed.
@@ -243,6 +250,10 @@ impl Simulation {
             {
                 continue;
             }
+            let written_stat = self
+                .fixture
+                .read_stat(path)
+                .filter(|stat| !stat.is_directory());
             match random.random_range(0..4) {
                 0 if self.replaced_paths.contains(path)
                     || self.agent_replaced_paths.contains(path) =>
@@ -256,7 +267,15 @@ impl Simulation {
                     }
                 }
             }
-            self.fixture.hide_last_change(path);
+            match written_stat {
+                // The file was touched after it was written.
+                _ if self.has_touched_files && random.random_bool(0.5) => {}
+                // The inode reached the disk without the data.
+                Some(stat) if random.random_bool(0.6) => self
+                    .fixture
+                    .simulate_timestamps(path, [stat.modified, stat.changed]),
+                _ => self.fixture.hide_last_change(path),
+            }
         }
         for path in self.unsynced_versions.keys() {
             for directory in iterate_ancestors(path).chain([&b""[..]]) {

@@ -281,6 +281,16 @@ impl<'a> Recovery<'a> {
         for action in &assessment.plan.actions {
             let paths = planner.list_conflicting_paths(&assessment.plan, action)?;
             if !paths.is_empty() {
+                if assessment
+                    .damaged_paths
+                    .binary_search(&&*action.path)
+                    .is_ok()
+                {
+                    assessment
+                        .findings
+                        .ambiguous_files
+                        .push((action.path.to_vec(), None));
+                }
                 obstructed_paths.push(action.path.clone());
                 assessment.conflicting_paths.extend(paths);
             }

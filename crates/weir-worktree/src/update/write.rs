@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
@@ -25,8 +26,9 @@ use crate::system::System;
 use crate::{Context, Error, Result};
 
 const FILES_PER_THREAD: usize = 8;
-/// A file causes up to five events, and the queue holds 16,384.
-const FILES_PER_EVENT_DRAIN: usize = 2048;
+/// A file causes up to five events, and the queue holds 16,384. While one thread drains it, each of 15 others can
+/// write this many files.
+const FILES_PER_EVENT_DRAIN: usize = 128;
 const PAGE_BYTES: usize = 4096;
 const MAX_PREFETCH_BYTES: usize = 32 << 20;
 
@@ -208,34 +210,58 @@ impl<'a> Writer<'a> {
         {
             return Ok(Outcome::Done(fingerprint));
         }
+        if let PathState::File { stat, .. } = action.found
+            && action.is_in_place()
+        {
+            return self.overwrite_file(cursor, action, &stat, blob);
+        }
         if blob.is_none() {
             blob = self.read_blob(action)?;
         }
-        match (action.found, &blob) {
-            (PathState::File { stat, .. }, Some(blob)) if action.is_in_place() => {
-                self.overwrite_file(cursor, &action.path, &stat, blob)
+        self.replace_file(cursor, action, blob)
+    }
+
+    /// Returns the content that `action` writes over `file`. Reading the old version from the page cache is cheaper
+    /// than decompressing the start of its delta chain.
+    fn read_blob_over(&self, action: &Action<'_>, file: &File, size: u64) -> Result<Bytes> {
+        let [old, new] =
+            [action.old, action.new].map(|file| file.expect("the action modifies a file").content);
+        let read_base = || {
+            if !is_page_cached(file.as_fd(), 0) {
+                return None;
             }
-            _ => self.replace_file(cursor, action, blob),
-        }
+            let mut content = vec![0; size as usize];
+            file.read_exact_at(&mut content, 0).ok()?;
+            Some(content.into())
+        };
+        self.context
+            .history
+            .read_blob_with_base(new.id, old.id, read_base)
+            .map_err(|error| Error::from_content(&action.path, error))
     }
 
     /// `O_TRUNC` is not used: on ext4 it frees the blocks and makes `close` start a writeback.
     fn overwrite_file(
         &self,
         cursor: &mut DirectoryCursor<'_>,
-        path: &[u8],
+        action: &Action<'_>,
         planned: &FileStat,
-        content: &[u8],
+        blob: Option<Bytes>,
     ) -> Result<Outcome> {
+        let path: &[u8] = &action.path;
         let (prefix, name) = split_path(path);
         let directory = cursor.create(prefix, self.umask)?;
-        let flags =
-            OFlags::WRONLY | OFlags::NONBLOCK | OFlags::NOFOLLOW | OFlags::NOCTTY | OFlags::CLOEXEC;
+        let flags = OFlags::RDWR
+            | OFlags::NOATIME
+            | OFlags::NONBLOCK
+            | OFlags::NOFOLLOW
+            | OFlags::NOCTTY
+            | OFlags::CLOEXEC;
         let output = match rustix::fs::openat(directory, name, flags, 0.into()) {
             Err(Errno::NOENT | Errno::LOOP | Errno::ISDIR | Errno::NXIO) => {
                 return Err(Error::ConcurrentModification(path.to_vec()));
             }
-            Err(Errno::AGAIN | Errno::TXTBSY) => return Ok(Outcome::InUse),
+            Err(Errno::AGAIN | Errno::TXTBSY | Errno::ACCESS) => return Ok(Outcome::InUse),
             result => File::from(result.in_operation("open", path)?),
         };
         // A kernel that grants no lease does not tell who else has the file open.
@@ -247,6 +273,10 @@ impl<'a> Writer<'a> {
             .stat(output.as_fd())
             .in_operation("stat", path)?;
         check_unmodified(path, planned, &current)?;
+        let content = &*match blob {
+            Some(blob) => blob,
+            None => self.read_blob_over(action, &output, planned.size)?,
+        };
         // The kernel reads a page from the device before it overwrites a part of it, so such a page is written whole.
         let last_page_offset = (content.len() / PAGE_BYTES * PAGE_BYTES) as u64;
         let mut bytes = Cow::Borrowed(content);

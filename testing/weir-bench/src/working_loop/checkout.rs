@@ -129,8 +129,9 @@ impl Benchmark<'_> {
         Ok(())
     }
 
-    /// Checks out each commit but the current one, which is the last.
+    /// Checks out each commit in order, as an agent does that follows a branch.
     fn run_round(&mut self, weir: &Weir) -> Result<()> {
+        weir.run(&self.root, &["checkout", &self.commits[0].0])?;
         if self.options.cold {
             self.evict_pages()?;
         }
@@ -140,7 +141,6 @@ impl Benchmark<'_> {
         weir.run(&self.root, &["diff", "HEAD", "HEAD"])?;
         std::thread::sleep(WARM_UP_TIME);
         let build = weir.0.file_name().unwrap_or_default().display();
-        self.commits.reverse();
         for (id, _) in &self.commits[1..] {
             let before = read_counters(&self.root, &pid)?;
             let reply = self.report.measure(&format!("{build}, command"), || {
@@ -181,12 +181,8 @@ impl Benchmark<'_> {
 
     /// Only decompresses, hashes and overwrites as many files as a checkout changes, below `root`.
     fn measure_roofline(&mut self, root: &Path) -> Result<()> {
-        let overlays = self.commits.iter().map(|(_, overlay)| overlay);
-        let overlay = overlays
-            .filter(|overlay| !overlay.is_empty())
-            .min_by_key(|overlay| overlay.len());
         let mut files = Vec::new();
-        for (&key, content) in overlay.context("there is no change")? {
+        for (&key, content) in &self.commits[1].1 {
             let old_content = self.tree.generate_content(key);
             let artifact = Artifact::parse(
                 Kind::Blob,
@@ -221,12 +217,7 @@ impl Benchmark<'_> {
     }
 
     fn iterate_changed_keys(&self) -> impl Iterator<Item = FileKey> {
-        let overlays = self.commits.iter().map(|(_, overlay)| overlay);
-        overlays
-            .max_by_key(|overlay| overlay.len())
-            .into_iter()
-            .flat_map(BTreeMap::keys)
-            .copied()
+        self.commits[self.options.checkout_count].1.keys().copied()
     }
 
     fn evict_pages(&self) -> Result<()> {
