@@ -6,10 +6,10 @@ use weir_format::{
 };
 use weir_protocol::{
     AdminChange, BatchHash, BatchIdentity, BranchMessage, BranchRecord, BranchRequest,
-    BranchResponse, BranchRule, BranchState, Capabilities, Condition, Digest, ErrorCode,
-    FRAME_HEADER_BYTES, Hello, HubAddress, LandingConflict, LandingOutcome, LandingRequest,
-    Listing, ListingQuery, Message, NodeState, OrderingMessage, PeerState, Progress, RefusalReason,
-    SyncError, TipPosition, Welcome, parse_frame_header,
+    BranchResponse, BranchRule, BranchState, Capabilities, Condition, DeltaFetch, DeltaTarget,
+    Digest, ErrorCode, FRAME_HEADER_BYTES, Hello, HubAddress, LandingConflict, LandingOutcome,
+    LandingRequest, Listing, ListingQuery, Message, NodeState, OrderingMessage, PeerState,
+    Progress, RefusalReason, SyncError, TipPosition, Welcome, parse_frame_header,
 };
 
 use crate::format::create_records;
@@ -99,6 +99,13 @@ pub(crate) fn create_message_seeds() -> Vec<Vec<u8>> {
         Message::Fetch {
             request_id: 1,
             references: vec![Reference::manifest(id)],
+        },
+        Message::FetchDeltas {
+            request_id: 1,
+            fetch: DeltaFetch {
+                known: vec![id],
+                target: DeltaTarget::Files(vec![(Reference::blob(id), b"a/b".to_vec())]),
+            },
         },
         Message::Digest(Digest {
             vector_hash: 1,

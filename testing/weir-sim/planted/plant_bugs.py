@@ -1,24 +1,25 @@
 #!/usr/bin/env python3
-"""Plants the bugs of bugs.toml in a copy of the workspace, and runs the simulator on each.
+"""Plants the bugs of bugs.toml in a copy of the workspace, and checks that each is caught.
 
 All bugs are in one build, and an environment variable enables one. Exits with status 1 unless each
-makes a seed fail that passes without it.
+makes a seed or a test fail that passes without it.
 """
 
 import argparse
+import json
 import os
 import re
 import subprocess
 import sys
 import time
 import tomllib
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 WORKSPACE = Path(__file__).resolve().parents[3]
 COPY_DIRECTORY = WORKSPACE / "target" / "planted"
 BUG_VARIABLE = "WEIR_PLANTED_BUG"
-DEFAULT_SEED_COUNT = 1000
+SEED_COUNT = 2000
 
 
 @dataclass(frozen=True)
@@ -26,10 +27,10 @@ class Bug:
     """One table of bugs.toml, whose header describes the fields."""
 
     name: str
-    checks: list[str]
     edits: list[dict[str, str]]
+    checks: list[str] = field(default_factory=list)
     profile: str = "all"
-    seed_count: int = DEFAULT_SEED_COUNT
+    test: str = ""
 
 
 def read_sources() -> dict[Path, bytes]:
@@ -61,8 +62,8 @@ def plant_bug(sources: dict[Path, bytes], bug: Bug) -> None:
         sources[path] = sources[path][: match.start()] + new_text + sources[path][match.end() :]
 
 
-def build_simulator(sources: dict[Path, bytes]) -> None:
-    """Makes the copy equal to `sources`, and builds it. Unchanged files are not compiled again."""
+def update_copy(sources: dict[Path, bytes]) -> None:
+    """Makes the copy equal to `sources`, without touching unchanged files."""
     for name in ["crates", "testing"]:
         for path in sorted((COPY_DIRECTORY / name).rglob("*"), reverse=True):
             if path.is_file() and path.relative_to(COPY_DIRECTORY) not in sources:
@@ -74,40 +75,54 @@ def build_simulator(sources: dict[Path, bytes]) -> None:
         if not path.exists() or path.read_bytes() != content:
             path.parent.mkdir(parents=True, exist_ok=True)
             path.write_bytes(content)
-    command = ["cargo", "build", "--quiet", "--release", "--package=weir-sim"]
-    command += ["--target-dir=target", "--config=profile.release.lto='off'"]
-    command += ["--config=profile.release.codegen-units=16"]
+
+
+def build_executable(options: list[str]) -> Path:
+    """Builds the one executable of the copy that `options` select, and returns its path."""
+    command = ["cargo", "build", "--quiet", "--release", "--target-dir=target", *options]
+    command += ["--config=profile.release.lto='off'", "--config=profile.release.codegen-units=16"]
+    command += ["--message-format=json-render-diagnostics"]
     build = subprocess.run(command, cwd=COPY_DIRECTORY, capture_output=True, text=True, check=False)
     if build.returncode != 0:
         sys.exit(f"the build failed:\n{build.stderr}")
+    messages = map(json.loads, build.stdout.splitlines())
+    return next(Path(message["executable"]) for message in messages if message.get("executable"))
 
 
-def run_simulator(bug_name: str, options: list[str]) -> str:
-    """Runs seeds with one bug or, if `bug_name` is empty, with none. Returns the output."""
-    run = subprocess.run(
-        [COPY_DIRECTORY / "target/release/weir-sim", "run", *options],
-        env=os.environ | {BUG_VARIABLE: bug_name},
-        capture_output=True,
-        text=True,
-        check=False,
-    )
+def run_with_bug(bug_name: str, command: list[str | Path]) -> subprocess.CompletedProcess[str]:
+    """Runs `command` with one bug or, if `bug_name` is empty, with none."""
+    environment = os.environ | {BUG_VARIABLE: bug_name}
+    return subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
+
+
+def is_caught_by_test(tests: Path, bug: Bug) -> bool:
+    """Prints and returns whether `bug.test` fails because of `bug`."""
+    statuses = [run_with_bug(name, [tests, bug.test]).returncode for name in ["", bug.name]]
+    is_caught = statuses[0] == 0 and statuses[1] != 0
+    print(f"{bug.name}:\n    {bug.test if is_caught else 'NOT CAUGHT'}", flush=True)
+    return is_caught
+
+
+def run_seeds(simulator: Path, bug_name: str, options: list[str]) -> str:
+    """Returns the simulator's output."""
+    run = run_with_bug(bug_name, [simulator, "run", *options])
     if run.returncode not in (0, 1):
         sys.exit(f"the simulator exited with status {run.returncode}:\n{run.stderr}")
     return run.stdout
 
 
-def is_bug_caught(bug: Bug, first_seed: int, should_run_all: bool) -> bool:
+def is_caught_by_seed(simulator: Path, bug: Bug, first_seed: int, should_run_all: bool) -> bool:
     """Prints and returns whether one of `bug.checks` fails because of `bug`."""
     start_time = time.monotonic()
     profile = f"--profile={bug.profile}"
-    options = [profile, f"--first-seed={first_seed}", f"--count={bug.seed_count}"]
+    options = [profile, f"--first-seed={first_seed}", f"--count={SEED_COUNT}"]
     if not should_run_all:
         options += [f"--stop-at={check.lower()}" for check in bug.checks]
-    output = run_simulator(bug.name, options)
+    output = run_seeds(simulator, bug.name, options)
     evidence = None
     for failure in re.finditer(r"^replay (\d+).*?: at .*?: (\w+): .{0,100}", output, re.MULTILINE):
         seed_options = [profile, f"--first-seed={failure[1]}", "--count=1"]
-        if failure[2] in bug.checks and ", 0 violations" in run_simulator("", seed_options):
+        if failure[2] in bug.checks and ", 0 violations" in run_seeds(simulator, "", seed_options):
             evidence = failure[0]
             break
     summary = f"{output.splitlines()[-1]}, {time.monotonic() - start_time:.0f} s"
@@ -121,7 +136,6 @@ def main() -> int:
     bugs = [Bug(name, **table) for name, table in tables.items()]
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bug", action="append", choices=list(tables), help="default: all")
-    parser.add_argument("--skip-rare", action="store_true", help="skip bugs with a seed_count")
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--all-seeds", action="store_true", help="go on after a violation")
     parser.add_argument("--check", action="store_true", help="only check that each bug applies")
@@ -132,14 +146,19 @@ def main() -> int:
         plant_bug(sources, bug)
     if arguments.check:
         return 0
-    build_simulator(sources)
-    missed_names = [
-        bug.name
-        for bug in bugs
-        if bug.name in (arguments.bug or tables)
-        and not (arguments.skip_rare and bug.seed_count > DEFAULT_SEED_COUNT)
-        and not is_bug_caught(bug, arguments.first_seed, arguments.all_seeds)
-    ]
+    update_copy(sources)
+    simulator = build_executable(["--package=weir-sim"])
+    tests = build_executable(["--package=weir-sim", "--package=weir-sync", "--test=protocol"])
+    missed_names = []
+    for bug in bugs:
+        if arguments.bug and bug.name not in arguments.bug:
+            continue
+        if bug.test:
+            is_caught = is_caught_by_test(tests, bug)
+        else:
+            is_caught = is_caught_by_seed(simulator, bug, arguments.first_seed, arguments.all_seeds)
+        if not is_caught:
+            missed_names.append(bug.name)
     print(f"not caught: {', '.join(missed_names) or 'none'}")
     return 1 if missed_names else 0
 

@@ -406,3 +406,33 @@ fn a_read_error_on_a_deferred_head_does_not_cut_its_history_short() {
         assert_eq!(list_visible(&cluster), line.into_iter().collect());
     }
 }
+
+#[test]
+fn an_ancestor_that_a_hub_lacked_is_requested_again_by_a_widening() {
+    let mut cluster = Cluster::start(3);
+    start_scoped_leaf(&mut cluster, &make_scope(&["main"], Some(3), &[]));
+    pull(&mut cluster);
+    cluster.partition("hub-c", &["hub-a", "hub-b"]);
+    let line = push_line(&mut cluster, "topic", None, None, 3);
+    // The leaf gets the head, and then reaches only a hub that lacks the head's parent.
+    let request_id = cluster.begin_request("scoped", Request::WaitUntilVisible { id: line[2] });
+    let head = weir_format::Reference::manifest(line[2]);
+    cluster.wait_until(|cluster| {
+        cluster.get_store("scoped").get_presence(head) != Ok(weir_store::Presence::Absent)
+    });
+    cluster.partition("scoped", &["hub-a", "hub-b"]);
+    cluster
+        .network
+        .give_input("scoped", weir_sync::Input::CancelRequest { request_id });
+    cluster.run_for(seconds(10.0));
+    assert_eq!(list_visible(&cluster), BTreeSet::new());
+
+    cluster.network.blocked.clear();
+    cluster.wait_until_visible("scoped", line[2]);
+    let scope = make_scope(&["topic"], Some(3), &[]);
+    assert_eq!(
+        cluster.request("scoped", Request::WidenScope { scope }),
+        Ok(Response::Done)
+    );
+    assert_eq!(list_visible(&cluster), line.into_iter().collect());
+}
