@@ -38,7 +38,7 @@ async fn send_until_closed(mut client: WireClient, frames: &[Bytes]) -> NodeErro
                     Message::Welcome { .. }
                         | Message::Progress(_)
                         | Message::HubChanges(_)
-                        | Message::Branch(_)
+                        | Message::Branch(weir_protocol::BranchMessage::Records(_))
                 ),
                 "{message:?}"
             ),
