@@ -63,6 +63,13 @@ impl Connection {
         }
     }
 
+    pub(crate) async fn confirm_main_tip(&self) -> Result<Option<Id>> {
+        let mut records = self.confirm_tips().await?.into_iter();
+        Ok(records
+            .find(|record| record.branch == "main")
+            .and_then(|record| record.get_tip()))
+    }
+
     /// Returns those of the manifests `ids` that the hub has, as far as they fit one reply.
     pub(crate) async fn fetch_manifests(&self, ids: &[Id]) -> Result<Vec<Record>> {
         let references = ids.iter().copied().map(Reference::manifest).collect();

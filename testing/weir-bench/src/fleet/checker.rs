@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use weir_format::{Artifact, Id, Manifest};
 use weir_history::Tree;
@@ -26,6 +26,15 @@ pub(super) fn check_records(
     records: &[MachineRecord],
 ) -> Result<Vec<String>> {
     let (root, landings) = tokio::runtime::Runtime::new()?.block_on(fetch_mainline(config))?;
+    replay_mainline(tree, &root, landings, records)
+}
+
+fn replay_mainline(
+    tree: &TaskTree,
+    root: &Manifest,
+    landings: Vec<(Manifest, Manifest)>,
+    records: &[MachineRecord],
+) -> Result<Vec<String>> {
     let mut checkouts: HashMap<Id, Vec<_>> = HashMap::new();
     let mut conflicts: HashMap<Id, Vec<_>> = HashMap::new();
     let mut acknowledged = HashMap::new();
@@ -43,7 +52,13 @@ pub(super) fn check_records(
     }
 
     let mut violations = Vec::new();
-    let mut model = Model::new(tree, &root)?;
+    let mut model = Model::new(tree, root)?;
+    let first_file = &model.files[&0];
+    ensure!(
+        model.tree.find_file(first_file.path.as_bytes()) == Some(first_file.get_state())
+            && root.entry_count() == model.files.len(),
+        "main does not start with the tree of these --files and --tree-seed"
+    );
     let mut landings = landings.into_iter();
     let mut tip = root.id();
     loop {
@@ -102,7 +117,7 @@ pub(super) fn check_records(
     Ok(violations)
 }
 
-/// Returns the root of `main`, and each later tip with its source, oldest first.
+/// Returns the commit of the initial tree, and each later tip with its source, oldest first.
 async fn fetch_mainline(config: &ClientConfig) -> Result<(Manifest, Vec<(Manifest, Manifest)>)> {
     let mut connection = Err(anyhow::anyhow!("the configuration has no hub"));
     for hub in &config.hubs {
@@ -120,11 +135,7 @@ async fn fetch_mainline(config: &ClientConfig) -> Result<(Manifest, Vec<(Manifes
         Some(Ok(Artifact::Manifest(manifest))) => Ok(manifest),
         result => Err(anyhow::anyhow!("the fetch of {id} returned {result:?}")),
     };
-    let records = connection.confirm_tips().await?;
-    let tip = records
-        .iter()
-        .find(|record| record.branch == "main")
-        .and_then(|record| record.get_tip());
+    let tip = connection.confirm_main_tip().await?;
     let mut manifest = fetch(tip.context("main has no tip")?).await?;
     let mut landings = Vec::new();
     while let [previous, source] = manifest.header().parents[..] {
@@ -239,5 +250,99 @@ impl<'a> Model<'a> {
                 let mut regions = self.region_numbers.range((*key, 0)..=(*key, usize::MAX));
                 has_moved(key) || regions.any(|(_, number)| Some(number) > base_number)
             })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_format::{Entry, ManifestHeader};
+
+    use super::*;
+    use crate::fleet::record::Checkout;
+    use crate::fleet::task::Edit;
+
+    fn build_manifest(baseline: Option<Id>, message: String, files: &[File]) -> Manifest {
+        let header = ManifestHeader {
+            baseline,
+            branch: "main".to_owned(),
+            message,
+            ..ManifestHeader::default()
+        };
+        let entries = files.iter().map(|file| Entry {
+            path: file.path.as_bytes(),
+            file: Some(file.get_state()),
+        });
+        Manifest::build(&header, entries).unwrap()
+    }
+
+    #[test]
+    fn each_kind_of_wrong_answer_is_a_violation() {
+        let tree = TaskTree::new(1, 200).unwrap();
+        let files = Vec::from_iter(tree.list_initial_keys().map(|key| tree.generate_file(key)));
+        let root = build_manifest(None, String::new(), &files);
+        let make_task = |seed| {
+            let edit = Edit {
+                key: 0,
+                region_index: 1,
+                seed,
+            };
+            let task = Task {
+                base: root.id(),
+                edits: vec![edit],
+                other_change: None,
+            };
+            let source = build_manifest(None, serde_json::to_string(&task).unwrap(), &[]);
+            (
+                task,
+                source,
+                files[0].replace_region(1, &edit.generate_text()),
+            )
+        };
+        let land = |tip: &Manifest, file: &File| {
+            build_manifest(Some(tip.id()), String::new(), std::slice::from_ref(file))
+        };
+        let (task, source, file) = make_task(1);
+        let (rival_task, rival_source, rival_file) = make_task(2);
+        let landing = land(&root, &file);
+        let make_record = |read_file: &File, conflict_tip: &Manifest| {
+            let mut record = MachineRecord::default();
+            record.landings.push((source.id(), landing.id()));
+            record
+                .conflicts
+                .push((rival_task.clone(), conflict_tip.id()));
+            record.checkouts.push(Checkout {
+                task: task.clone(),
+                files: vec![(0, Some(hash_file(read_file)))],
+            });
+            record
+        };
+        let check = |landings: &[(&Manifest, &Manifest)], record| {
+            let landings = landings
+                .iter()
+                .map(|&(landing, source)| (landing.clone(), source.clone()));
+            replay_mainline(&tree, &root, landings.collect(), &[record])
+                .unwrap()
+                .join("\n")
+        };
+        let mainline = [(&landing, &source)];
+        assert_eq!(check(&mainline, make_record(&file, &landing)), "");
+        assert!(
+            check(&mainline, make_record(&files[0], &landing)).contains("is wrong in a checkout")
+        );
+        assert!(check(&mainline, make_record(&file, &root)).contains("had a false conflict"));
+        assert!(check(&[], make_record(&file, &landing)).contains("is not in main"));
+        let wrong_landing = land(&root, &rival_file);
+        assert!(
+            check(&[(&wrong_landing, &source)], MachineRecord::default())
+                .contains("has a wrong tree")
+        );
+        let overwrite = land(&landing, &rival_file);
+        assert!(
+            check(
+                &[mainline[0], (&overwrite, &rival_source)],
+                MachineRecord::default()
+            )
+            .contains("ignored a conflict")
+        );
     }
 }

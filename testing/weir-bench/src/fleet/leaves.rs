@@ -11,6 +11,7 @@ use weir_node::ClientConfig;
 
 use super::TreeOptions;
 use crate::process::Weir;
+use crate::statistics::to_milliseconds;
 
 const STATE_FILE_NAME: &str = "leaves.json";
 const SETUP_TIMEOUT_SECONDS: &str = "3000";
@@ -39,6 +40,7 @@ pub(super) struct Leaves {
     pub(super) options: LeafOptions,
     directory: PathBuf,
     hubs: Vec<String>,
+    pub(super) clone_durations_ms: Vec<f64>,
 }
 
 impl Leaves {
@@ -50,6 +52,7 @@ impl Leaves {
         fs::create_dir_all(directory)?;
         let leaves = Self {
             options,
+            clone_durations_ms: Vec::new(),
             directory: directory.canonicalize()?,
             hubs: ClientConfig::load(client_config)?
                 .hubs
@@ -72,7 +75,7 @@ impl Leaves {
     }
 
     /// Clones the leaves, adds the further working trees, and leaves the daemons running.
-    pub(super) fn create(&self, client_config: &Path) -> Result<()> {
+    pub(super) fn create(&mut self, client_config: &Path) -> Result<()> {
         let weir = Weir::find()?;
         let config = client_config.canonicalize()?.to_string_lossy().into_owned();
         let run = |directory: &Path, arguments: &[&str]| {
@@ -82,18 +85,21 @@ impl Leaves {
             )
             .map(drop)
         };
-        (0..self.count_leaves())
+        self.clone_durations_ms = (0..self.count_leaves())
             .into_par_iter()
-            .try_for_each(|index| {
+            .map(|index| {
                 let root = self.get_root(index).to_string_lossy().into_owned();
                 let hub = &self.hubs[self.get_hub_index(self.options.machine_index, index)];
+                let start_time = std::time::Instant::now();
                 run(
                     &self.directory,
                     &[
                         "clone", &config, &root, "--branch", "main", "--depth", "1", "--hub", hub,
                     ],
-                )
-            })?;
+                )?;
+                Ok(to_milliseconds(start_time.elapsed()))
+            })
+            .collect::<Result<_>>()?;
         (self.count_leaves()..self.options.agents)
             .into_par_iter()
             .try_for_each(|index| {

@@ -114,6 +114,9 @@ pub(super) fn run_machine(
         recorder: &recorder,
         pool: AgentPool::new(agents.collect()),
     };
+    for &duration_ms in &leaves.clone_durations_ms {
+        recorder.add_sample("clone_ms", recorder.start_time, duration_ms);
+    }
     let start_bytes = leaves.measure_leaf_bytes();
     machine.run(&listener, peers, addresses.len())?;
     for (start, end) in start_bytes.into_iter().zip(leaves.measure_leaf_bytes()) {

@@ -5,6 +5,7 @@
 
 mod agent;
 mod checker;
+mod history;
 mod leaves;
 mod machine;
 mod pool;
@@ -25,6 +26,7 @@ use self::machine::{LoadOptions, run_machine};
 use self::record::{Clock, MachineRecord, Recorder, build_report};
 use crate::landing_throughput::push_initial_tree;
 use crate::process::{LocalCluster, Weir};
+use crate::store_scale::hubs::link_store;
 use crate::workload::tasks::TaskTree;
 
 /// Selects the tree. Every step must use the same values.
@@ -55,12 +57,22 @@ pub enum Command {
         /// The number of hubs
         #[arg(long, default_value_t = 12)]
         hubs: usize,
+        /// Start the hubs on links to this store of `build-history`, which must be on the same file system
+        #[arg(long)]
+        history: Option<PathBuf>,
         #[command(flatten)]
         leaves: LeafOptions,
         #[command(flatten)]
         load: LoadOptions,
     },
-    /// Step 1, once: push the initial tree to an empty cluster
+    /// For an aged repository, before a hub first starts: fill its data directory with history
+    BuildHistory {
+        directory: PathBuf,
+        /// There are four blobs for each, and for each ten one landed and four abandoned branches
+        #[arg(long, default_value_t = 10_000_000)]
+        manifests: u64,
+    },
+    /// Step 1, once: make the initial tree the tip of main
     PushTree {
         client_config: PathBuf,
         #[command(flatten)]
@@ -109,9 +121,14 @@ pub fn run(command: Command) -> Result<()> {
         Command::Local {
             directory,
             hubs,
+            history,
             leaves,
             load,
-        } => run_locally(&directory, hubs, leaves, load),
+        } => run_locally(&directory, hubs, history.as_deref(), leaves, load),
+        Command::BuildHistory {
+            directory,
+            manifests,
+        } => print_json(&history::build_history(&directory, manifests)?),
         Command::PushTree {
             client_config,
             tree,
@@ -150,6 +167,7 @@ pub fn run(command: Command) -> Result<()> {
 fn run_locally(
     directory: &Path,
     hub_count: usize,
+    history: Option<&Path>,
     options: LeafOptions,
     mut load: LoadOptions,
 ) -> Result<()> {
@@ -157,10 +175,18 @@ fn run_locally(
         .prefix("weir-bench-")
         .tempdir_in(directory)?;
     let cluster_directory = directory.path().join("cluster");
+    if let Some(history) = history {
+        for number in 1..=hub_count {
+            link_store(
+                history,
+                &cluster_directory.join(format!("hub-{number}.data")),
+            )?;
+        }
+    }
     let cluster = LocalCluster::start(&Weir::find()?, &cluster_directory, hub_count)?;
     let config = cluster.get_client_config();
     push_tree(&config, options.tree)?;
-    let leaves = Leaves::new(&config, directory.path(), options)?;
+    let mut leaves = Leaves::new(&config, directory.path(), options)?;
     let pid_files = Vec::from_iter(
         (1..=hub_count).map(|number| cluster_directory.join(format!("hub-{number}.pid"))),
     );

@@ -135,7 +135,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
-/// Makes the initial files of `tree` the first tip of `main`.
+/// Makes the initial files of `tree` the tip of `main`.
 pub(crate) async fn push_initial_tree(config: &ClientConfig, tree: TaskTree) -> Result<()> {
     land_initial_tree(
         config,
@@ -152,7 +152,10 @@ async fn land_initial_tree(
     config: &ClientConfig,
     generator: &TaskGenerator,
 ) -> Result<(Model, BranchRecord)> {
-    let (model, records) = generator.create_initial_tree()?;
+    let connection = Connection::open(config, &config.hubs[0]).await?;
+    // A new leader first gives `main` the head that the hubs' stores may already have.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let (model, records) = generator.create_initial_tree(connection.confirm_main_tip().await?)?;
     let (mut client, _) = WireClient::connect(config, &config.hubs[0], "setup", Lane::Bulk).await?;
     for part in records.chunks(1000) {
         client.push(part, true).await?;

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use parking_lot::RwLock;
 use rand::Rng;
 use rayon::prelude::*;
-use weir_format::{Artifact, Entry, Id, ManifestHeader, Record};
+use weir_format::{Artifact, Entry, Id, Manifest, ManifestHeader, Record};
 use weir_history::{Change, Tree};
 
 use super::model::{Model, Operation};
@@ -25,8 +25,8 @@ pub(super) struct TaskGenerator {
 }
 
 impl TaskGenerator {
-    /// Returns the model of the root commit, and its records.
-    pub(super) fn create_initial_tree(&self) -> Result<(Model, Vec<Record>)> {
+    /// Returns the model of the commit that replaces the files of `parent` with the initial ones, and its records.
+    pub(super) fn create_initial_tree(&self, parent: Option<Id>) -> Result<(Model, Vec<Record>)> {
         let (files, mut records): (BTreeMap<_, _>, Vec<_>) = self
             .tree
             .list_initial_keys()
@@ -41,7 +41,16 @@ impl TaskGenerator {
             path: file.path.as_bytes(),
             file: Some(file.get_state()),
         });
-        let tree = commit(&Tree::default(), "main", entries, &mut records)?;
+        let header = ManifestHeader {
+            parents: Vec::from_iter(parent),
+            branch: "main".to_owned(),
+            ..ManifestHeader::default()
+        };
+        let manifest = Manifest::build(&header, entries)?;
+        let tree = Tree::default()
+            .derive_tree(&manifest)
+            .expect("it has no baseline");
+        records.push(Record::from_artifact(&Artifact::Manifest(manifest)));
         Ok((Model { files, tree }, records))
     }
 

@@ -188,6 +188,34 @@ impl Generator {
 }
 
 pub fn build_store(directory: &Path, manifest_count: u64) -> Result<Value> {
+    let mut generator = Generator::new(manifest_count)?;
+    let generate_batch = move |first_index| {
+        let (mut records, mut manifests) = (Vec::new(), Vec::new());
+        for index in first_index..manifest_count.min(first_index + MANIFESTS_PER_BATCH) {
+            let start = records.len();
+            for blob_index in index * BLOBS_PER_MANIFEST..(index + 1) * BLOBS_PER_MANIFEST {
+                records.push(Record::from_content(
+                    Kind::Blob,
+                    make_blob_content(blob_index),
+                )?);
+            }
+            manifests.push(generator.create_manifest(index, &records[start..])?);
+        }
+        Ok((records, manifests))
+    };
+    write_history(
+        directory,
+        (0..manifest_count)
+            .step_by(MANIFESTS_PER_BATCH as usize)
+            .map(generate_batch),
+    )
+}
+
+/// Fills the empty store in `directory` with `batches`, each of new blobs and manifests.
+pub fn write_history(
+    directory: &Path,
+    batches: impl Iterator<Item = Result<(Vec<Record>, Vec<Manifest>)>> + Send + 'static,
+) -> Result<Value> {
     let (mut writer, recovery) = open_store(directory, StoreOptions::for_hub())?;
     ensure!(
         recovery.is_new,
@@ -197,23 +225,16 @@ pub fn build_store(directory: &Path, manifest_count: u64) -> Result<Value> {
     let store = writer.store().clone();
     let (artifact_sender, artifact_batches) =
         mpsc::sync_channel::<(Vec<Record>, Vec<Manifest>)>(1024);
-    let generator = std::thread::spawn(move || -> Result<()> {
-        let mut generator = Generator::new(manifest_count)?;
-        for first_index in (0..manifest_count).step_by(MANIFESTS_PER_BATCH as usize) {
-            let (mut records, mut manifests) = (Vec::new(), Vec::new());
-            for index in first_index..manifest_count.min(first_index + MANIFESTS_PER_BATCH) {
-                let start = records.len();
-                for blob_index in index * BLOBS_PER_MANIFEST..(index + 1) * BLOBS_PER_MANIFEST {
-                    records.push(Record::from_content(
-                        Kind::Blob,
-                        make_blob_content(blob_index),
-                    )?);
-                }
-                manifests.push(generator.create_manifest(index, &records[start..])?);
-            }
-            artifact_sender.send((records, manifests))?;
+    let generator = std::thread::spawn(move || -> Result<(u64, u64)> {
+        let mut manifest_count = 0;
+        let mut blob_count = 0;
+        for batch in batches {
+            let (blobs, manifests) = batch?;
+            manifest_count += manifests.len() as u64;
+            blob_count += blobs.len() as u64;
+            artifact_sender.send((blobs, manifests))?;
         }
-        Ok(())
+        Ok((manifest_count, blob_count))
     });
     let (sender, batches) = mpsc::sync_channel(1024);
     let verifier = std::thread::spawn(move || -> Result<()> {
@@ -228,14 +249,14 @@ pub fn build_store(directory: &Path, manifest_count: u64) -> Result<Value> {
         Ok(())
     });
     let (_, mut report) = run_pipeline(&mut writer, batches)?;
-    [generator, verifier]
-        .into_iter()
-        .try_for_each(|thread| thread.join().map_err(|_| anyhow!("a thread panicked"))?)?;
+    verifier
+        .join()
+        .map_err(|_| anyhow!("the verifier panicked"))??;
+    let expected_counts = generator
+        .join()
+        .map_err(|_| anyhow!("the generator panicked"))??;
     let status = writer.store().get_status();
-    ensure!(
-        (status.visible_count, status.blob_count)
-            == (manifest_count, manifest_count * BLOBS_PER_MANIFEST)
-    );
+    ensure!((status.visible_count, status.blob_count) == expected_counts);
     report["store"] = json!({
         "head_count": status.head_count,
         "log_bytes": status.log_bytes,

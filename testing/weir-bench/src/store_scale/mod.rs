@@ -1,8 +1,8 @@
 //! Benchmarks of one store, without a network. docs/performance/scale.md has the commands and the results.
 
 mod feed;
-mod history;
-mod hubs;
+pub(crate) mod history;
+pub(crate) mod hubs;
 mod pipeline;
 mod queries;
 mod writes;
