@@ -14,11 +14,19 @@ use weir_format::Id;
 use crate::Result;
 use crate::process::GitRepository;
 
-/// In the git directory. Each line is `MANIFEST_ID GIT_ID`.
+/// In the git directory. Each line is `MANIFEST_ID GIT_ID`, and then [`NO_SUBMODULES_SUFFIX`] if that applies.
 const FILE_NAME: &str = "weir-commits";
+const NO_SUBMODULES_SUFFIX: &str = " -";
+
+/// What a manifest was exported as.
+pub(crate) struct ExportedCommit {
+    pub git_id: String,
+    /// If true, the export of a child need not search the history for inherited submodules.
+    pub lacks_submodules: bool,
+}
 
 /// Returns the recorded git ids. git may have pruned some of those commits since.
-pub(crate) fn read_id_map(repository: &GitRepository<'_>) -> Result<HashMap<Id, String>> {
+pub(crate) fn read_id_map(repository: &GitRepository<'_>) -> Result<HashMap<Id, ExportedCommit>> {
     let content = match fs::read(find_file(repository)?) {
         Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
         result => result?,
@@ -27,17 +35,34 @@ pub(crate) fn read_id_map(repository: &GitRepository<'_>) -> Result<HashMap<Id, 
         .lines()
         .filter_map(|line| line.to_str().ok()?.split_once(' '));
     Ok(entries
-        .filter_map(|(id, git_id)| Some((id.parse().ok()?, git_id.to_owned())))
+        .filter_map(|(id, fields)| {
+            let git_id = fields.trim_end_matches(NO_SUBMODULES_SUFFIX).to_owned();
+            let lacks_submodules = git_id.len() < fields.len();
+            Some((
+                id.parse().ok()?,
+                ExportedCommit {
+                    git_id,
+                    lacks_submodules,
+                },
+            ))
+        })
         .collect())
 }
 
 /// Records `entries`, each a manifest id and its git id.
-pub(crate) fn append_to_id_map<'a>(
+pub(crate) fn append_to_id_map(
     repository: &GitRepository<'_>,
-    entries: impl Iterator<Item = (Id, &'a str)>,
+    entries: impl Iterator<Item = (Id, ExportedCommit)>,
 ) -> Result<()> {
     let lines: String = entries
-        .map(|(id, git_id)| format!("{id} {git_id}\n"))
+        .map(|(id, commit)| {
+            let suffix = if commit.lacks_submodules {
+                NO_SUBMODULES_SUFFIX
+            } else {
+                ""
+            };
+            format!("{id} {}{suffix}\n", commit.git_id)
+        })
         .collect();
     let mut file = File::options()
         .create(true)

@@ -19,6 +19,16 @@ pub(crate) struct SubmoduleCache {
 }
 
 impl SubmoduleCache {
+    pub(crate) fn new(ids_without_submodules: &[Id]) -> Self {
+        Self {
+            submodules: ids_without_submodules
+                .iter()
+                .map(|&id| (id, Rc::default()))
+                .collect(),
+            ..Self::default()
+        }
+    }
+
     pub(crate) fn load_submodules(&mut self, history: &History, id: Id) -> Result<Rc<Submodules>> {
         // A manifest is on the stack a second time, with its parents, while those are loaded.
         let mut stack: Vec<(Id, Option<Vec<Id>>)> = vec![(id, None)];

@@ -16,6 +16,8 @@ pub(super) struct ExportPlan {
     pub new_commits: Vec<(Id, Vec<Id>)>,
     /// The git id of each other commit that a ref or a new commit names.
     pub existing_git_ids: HashMap<Id, String>,
+    /// Those of them that are known to have no submodules.
+    pub ids_without_submodules: Vec<Id>,
 }
 
 impl ExportPlan {

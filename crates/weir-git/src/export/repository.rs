@@ -13,8 +13,8 @@ use super::plan::ExportPlan;
 use super::update_refs::GitRefs;
 use super::writer::{StreamWriter, WrittenCommit};
 use super::{ExportReport, ExportedRef, refs};
-use crate::commit::{CommitText, ID_EXTENSION, get_tree_id, list_git_parents};
-use crate::id_map::{append_to_id_map, read_id_map};
+use crate::commit::{CommitText, ID_EXTENSION, get_tree_id, is_git_id, list_git_parents};
+use crate::id_map::{ExportedCommit, append_to_id_map, read_id_map};
 use crate::lfs::LfsStore;
 use crate::process::GitRepository;
 use crate::trees::{TREES_EXTENSION, restore_tree};
@@ -83,9 +83,15 @@ impl Bridge<'_> {
         )?);
         append_to_id_map(
             &repository,
-            commits
-                .iter()
-                .map(|commit| (commit.id, &*git_ids[&commit.id])),
+            commits.iter().map(|commit| {
+                (
+                    commit.id,
+                    ExportedCommit {
+                        git_id: git_ids[&commit.id].clone(),
+                        lacks_submodules: commit.lacks_submodules,
+                    },
+                )
+            }),
         )?;
         git_refs.update(self, &mut refs, &git_ids, &mut warnings)?;
         Ok(ExportReport {
@@ -137,23 +143,43 @@ impl Bridge<'_> {
         refs: &[ExportedRef],
     ) -> Result<ExportPlan> {
         let exported_ids = read_id_map(repository)?;
+        let build_plan = |is_present: &dyn Fn(&[u8]) -> bool| -> Result<ExportPlan> {
+            let mut plan = ExportPlan::build(self.history, refs, |manifest| {
+                let exported_id = exported_ids
+                    .get(&manifest.id())
+                    .map(|commit| commit.git_id.as_bytes());
+                let original_id = manifest
+                    .header()
+                    .extensions
+                    .get(ID_EXTENSION)
+                    .map(Vec::as_slice);
+                let git_id = exported_id
+                    .into_iter()
+                    .chain(original_id)
+                    .find(|git_id| is_present(git_id))?;
+                Some(git_id.to_str_lossy().into())
+            })?;
+            let lacks_submodules = |id: &&Id| {
+                exported_ids
+                    .get(id)
+                    .is_some_and(|commit| commit.lacks_submodules)
+            };
+            plan.ids_without_submodules = plan
+                .existing_git_ids
+                .keys()
+                .filter(lacks_submodules)
+                .copied()
+                .collect();
+            Ok(plan)
+        };
+        // Usually every commit with a git id is present, which git can confirm without listing its history.
+        let plan = build_plan(&is_git_id)?;
+        if are_reachable(repository, plan.existing_git_ids.values())? {
+            return Ok(plan);
+        }
         let listing = repository.run(&["rev-list", "--all"], b"")?;
         let reachable_ids: HashSet<&[u8]> = ByteSlice::lines(&listing[..]).collect();
-        ExportPlan::build(self.history, refs, |manifest| {
-            let original_id = manifest
-                .header()
-                .extensions
-                .get(ID_EXTENSION)
-                .map(Vec::as_slice);
-            let mut candidates = exported_ids
-                .get(&manifest.id())
-                .map(String::as_bytes)
-                .into_iter()
-                .chain(original_id);
-            candidates
-                .find(|git_id| reachable_ids.contains(git_id))
-                .map(|git_id| git_id.to_str_lossy().into())
-        })
+        build_plan(&|git_id| reachable_ids.contains(git_id))
     }
 
     /// Adds the git id of each of `commits` to `git_ids`, and returns a warning for each that is not its original
@@ -235,4 +261,20 @@ impl Bridge<'_> {
         })?;
         Ok(warnings)
     }
+}
+
+fn are_reachable<'a>(
+    repository: &GitRepository<'_>,
+    git_ids: impl Iterator<Item = &'a String>,
+) -> Result<bool> {
+    let lines: String = git_ids.map(|git_id| format!("{git_id}\n")).collect();
+    let types = repository.run(
+        &["cat-file", "--batch-check=%(objecttype)"],
+        lines.as_bytes(),
+    )?;
+    if ByteSlice::lines(&types[..]).any(|line| line != b"commit") {
+        return Ok(false);
+    }
+    let arguments = ["rev-list", "--max-count=1", "--stdin", "--not", "--all"];
+    Ok(repository.run(&arguments, lines.as_bytes())?.is_empty())
 }

@@ -140,8 +140,8 @@ impl<'a> GitRefs<'a> {
     }
 
     fn find_origin(&self, bridge: &Bridge<'_>, git_id: &str) -> Result<CommitOrigin> {
-        for (id, exported_git_id) in read_id_map(self.repository)? {
-            if exported_git_id == git_id && bridge.is_visible(id)? {
+        for (id, exported) in read_id_map(self.repository)? {
+            if exported.git_id == git_id && bridge.is_visible(id)? {
                 return Ok(CommitOrigin::Exported);
             }
         }

@@ -24,6 +24,7 @@ const TEMPORARY_REF: &str = "refs/weir/export";
 pub(super) struct WrittenCommit {
     pub id: Id,
     pub mark: usize,
+    pub lacks_submodules: bool,
     /// What the stream cannot say about it.
     pub loss: Option<Warning>,
 }
@@ -57,7 +58,7 @@ impl<'a> StreamWriter<'a> {
             pointer_marks: HashMap::new(),
             lfs_store,
             attributes: GitAttributes::default(),
-            submodules: SubmoduleCache::default(),
+            submodules: SubmoduleCache::new(&plan.ids_without_submodules),
             warnings: BTreeSet::new(),
         }
     }
@@ -142,7 +143,16 @@ impl<'a> StreamWriter<'a> {
             && !header.extensions.contains_key(TREES_EXTENSION)
             && read_lfs_changes(header).is_empty();
         let loss = (!is_exact).then(|| describe_loss(id, header, &text));
-        Ok(WrittenCommit { id, mark, loss })
+        let lacks_submodules = self
+            .submodules
+            .load_submodules(self.bridge.history, id)?
+            .is_empty();
+        Ok(WrittenCommit {
+            id,
+            mark,
+            lacks_submodules,
+            loss,
+        })
     }
 
     /// Writes the blobs that the manifest `id` adds to `parent`, and returns the file commands of its commit.

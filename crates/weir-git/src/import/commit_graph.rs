@@ -7,7 +7,7 @@ use weir_history::HistoryError;
 
 use crate::commit::{CommitText, get_tree_id, list_git_parents, list_parent_ids};
 use crate::existing::ExistingCommits;
-use crate::id_map::read_id_map;
+use crate::id_map::{ExportedCommit, read_id_map};
 use crate::process::GitRepository;
 use crate::{Bridge, GitError, Result};
 
@@ -48,7 +48,7 @@ impl CommitGraph {
         )?;
         let mut existing =
             ExistingCommits::load_matching(bridge, commits.values().map(|commit| &commit.text))?;
-        for (id, git_id) in read_id_map(repository)? {
+        for (id, ExportedCommit { git_id, .. }) in read_id_map(repository)? {
             if let Some(commit) = commits.get(&git_id) {
                 existing.insert_exported(id, &git_id, &commit.text);
             }
