@@ -49,6 +49,8 @@ minutes the comparison then reached July 2013, at least 7,429 merges: no clean t
 | Replay with records, the second merge included | 66 ms | 281 ms | 161 |
 | Replay, where no merge ever has a record | 580 ms | 2,352 ms | 184 |
 
+The 184 stayed with the recursive merge off, and with every edit computed exactly, and no path reached the limit. I have not found the cause. The benchmark resolves conflicts by the lowest id, so its histories diverge.
+
 ## Repetitive text
 
 With a unique line between two agents' blocks, replay is as good as the true base. Without one, it gave more wrong results than git. Of 57,600 merges:

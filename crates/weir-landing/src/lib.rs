@@ -16,6 +16,7 @@ mod leader;
 mod mainline;
 mod prepared;
 mod queue;
+mod reverted;
 mod sequencer;
 mod tip;
 mod view;

@@ -32,6 +32,8 @@ pub(crate) struct Divergence {
     pub(crate) commits: Vec<ManifestInfo>,
     /// The merge bases, sorted. Unrelated histories have none.
     pub(crate) bases: Vec<Id>,
+    /// The first mainline commit that contains each of `bases`.
+    pub(crate) base_landings: Vec<Id>,
 }
 
 /// The first mainline commit that contains a manifest. Its `number` is one more than its first parent's.
@@ -209,7 +211,13 @@ impl MainlineIndex {
             }
             bases = context.history.find_independent_heads(&bases)?;
         }
-        Ok(Some(Relation::Diverged(Divergence { commits, bases })))
+        let labels = HashMap::from_iter(common_ancestors);
+        let base_landings = bases.iter().map(|base| labels[base].id).collect();
+        Ok(Some(Relation::Diverged(Divergence {
+            commits,
+            bases,
+            base_landings,
+        })))
     }
 
     /// Labels every ancestor of at least `generation`. Returns false if `effort` runs out.

@@ -14,6 +14,7 @@ use crate::job::Context;
 use crate::landing::{Landing, SlowWork, list_checked_changes};
 use crate::mainline::{Divergence, MainlineIndex, Relation};
 use crate::prepared::SourceTree;
+use crate::reverted::refuse_reverted_work;
 use crate::view::MeteredView;
 
 /// After this many jobs whose results were outdated, the sequencer looks for renames itself, so that the landing ends.
@@ -88,7 +89,7 @@ impl Tip {
         context: &Context,
         branch: &str,
         landing: &mut Landing,
-        Divergence { commits, bases }: &Divergence,
+        divergence @ Divergence { commits, bases, .. }: &Divergence,
         run: &mut Run,
     ) -> Result<Progress, LandingError> {
         if bases.is_empty() {
@@ -105,6 +106,15 @@ impl Tip {
             let source = context.history.load_tree(landing.source)?;
             return Ok(self.advance(source, &chain, commits));
         }
+        let history = context.history.with_repository(run.view.clone());
+        refuse_reverted_work(
+            context,
+            &history,
+            &self.tree,
+            branch,
+            divergence,
+            &mut landing.cache,
+        )?;
         let Some((source, merge)) = self.merge(context, landing, bases, run)? else {
             if let Some(prepared) = &landing.prepared_merge {
                 let paths = prepared.list_contended_paths(&self.tree);

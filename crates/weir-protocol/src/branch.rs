@@ -70,6 +70,8 @@ pub enum RefusalReason {
     ClosingManifest = 2,
     /// The result is invalid, or changes a path that neither the source nor a rename explains.
     InvalidResult = 3,
+    /// The source continues work that has landed, and of which the tip has no change.
+    RevertedWork = 4,
 }
 
 /// The final answer to a [`LandingRequest`].
@@ -259,6 +261,7 @@ impl LandingOutcome {
                     1 => RefusalReason::UnrelatedHistories,
                     2 => RefusalReason::ClosingManifest,
                     3 => RefusalReason::InvalidResult,
+                    4 => RefusalReason::RevertedWork,
                     tag => return Err(make_tag_error("refusal reason", tag)),
                 };
                 Ok(Self::Refused {

@@ -107,7 +107,7 @@ fn searches_agree_with_a_brute_force_walk() {
             let first_tip = tips
                 .iter()
                 .find(|&&tip| graph.list_ancestors(tip).contains(&source));
-            let Relation::Diverged(Divergence { commits, bases }) = &relation else {
+            let Relation::Diverged(Divergence { commits, bases, .. }) = &relation else {
                 assert_eq!(
                     Some(relation),
                     first_tip.copied().map(Relation::Landed),

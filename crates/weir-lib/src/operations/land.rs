@@ -245,6 +245,7 @@ pub fn build_refusal_error(reason: RefusalReason, message: String) -> ApiError {
         RefusalReason::UnknownBranch => ApiError::new(ErrorCode::NotFound, message).with_hint("`weir branch list` and `weir heads --open` list the branches; a branch starts with `weir commit --branch NAME --push`"),
         RefusalReason::UnrelatedHistories => ApiError::new(ErrorCode::InvalidState, message).with_hint("if joining them is intended, run `weir merge BRANCH` first"),
         RefusalReason::ClosingManifest => ApiError::new(ErrorCode::InvalidState, message).with_hint("to land the closed work, run `weir checkout HEAD~1` first"),
+        RefusalReason::RevertedWork => ApiError::new(ErrorCode::InvalidState, message).with_hint("to land without the reverted work instead, run `weir merge BRANCH` first"),
         RefusalReason::InvalidResult => ApiError::new(ErrorCode::InvalidState, message).with_hint("run `weir merge BRANCH`, check the result, and land that"),
     }
 }

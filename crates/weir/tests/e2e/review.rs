@@ -101,3 +101,36 @@ fn cherry_pick_takes_only_the_changes_of_one_commit_or_landing() {
         .try_json(&["cherry-pick", &fix_id])
         .expect_error(1, "nothing_to_commit");
 }
+
+#[test]
+fn a_fix_of_a_reverted_task_lands_only_with_the_task() {
+    let cluster = Cluster::start(2);
+    let (agent, _) = start_repository(&cluster);
+    let task_id = start_task(&agent, "feature");
+    let landing_id = get_string(&agent.run_json(&["land"]), "id");
+    agent.run_json(&["revert", &landing_id, "-m", "It broke the build", "--push"]);
+
+    agent.run_json(&["checkout", &landing_id, "--new-branch", "unrelated"]);
+    agent.write_file("unrelated", "");
+    agent.commit_and_push("Another task that started before the revert");
+    agent.run_json(&["land"]);
+
+    agent.run_json(&["checkout", &task_id]);
+    agent.write_file("feature", "1\n2\nfixed\n");
+    agent.commit_and_push("Fix the feature");
+    let outcome = agent.run(&["land"]);
+    let commands = outcome
+        .stderr
+        .split_once("to restore it, run `")
+        .expect(&outcome.stderr)
+        .1;
+    assert_eq!(list_paths(&agent, "main"), ["base", "unrelated"]);
+    for command in commands.split_once('`').unwrap().0.split(" && ") {
+        agent.run_json(&Vec::from_iter(command.split(' ').skip(1)));
+    }
+    agent.run_json(&["land"]);
+    assert_eq!(
+        agent.run_json(&["cat", "main", "feature"])["content"],
+        "1\n2\nfixed\n"
+    );
+}
