@@ -74,3 +74,9 @@ its text, and took 11 to 29 s: 10,000 generated commits had the same text, which
 | A full import after a shallow one added nothing | Import everything again; put the older history on a side branch; fail | Fail. The first makes a history that can never land on the tip. I built the second: it has every commit, but `log` and merge bases still lack them, with exit status 0 |
 | An export failed for good after a fork or a reused name | Always force; never move; force only what an export wrote | The last, with a backup ref. Always forcing would rewind a team's own `main` while its import waits to land |
 | `ignore = all`, `core.ignorecase` and grafts changed what git read or wrote | Replace the subprocesses with gitoxide; override each setting | Override them. gitoxide would also mean writing packs, and irregular trees need their raw bytes in any case. It does supply ref-name rules, path rules and unquoting |
+
+## Exporting one commit of many
+
+Each export still listed the destination's whole history, to learn which commits it had. It now assumes that every commit with a git id is there, has git confirm the few at the boundary, and lists everything only if
+that fails. One commit on 100,000, in a debug build on an overloaded machine, three alternating runs: 1.62 to 1.82 s before, and 0.16 to 0.25 s after. The id map also marks commits without submodules, so that their
+children need no walk to the last import; I did not measure that part. The map is still read whole. An import still reads every commit object: 10 s for no new commit, in the same setting.

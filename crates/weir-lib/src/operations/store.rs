@@ -9,6 +9,7 @@ use weir_format::{FormatError, Id, Reference, parse_records};
 use weir_history::{GraphNode, RecordSink, Repository};
 use weir_store::{Head, HeadQuery, ManifestInfo};
 
+use super::branch::refresh_branch;
 use super::{Access, Operation};
 use crate::{ApiResult, Context, Session};
 
@@ -60,6 +61,16 @@ pub struct StoreResult {
     pub branch_records: Vec<Vec<u8>>,
 }
 
+/// Fetches the newest known tip of each branch that the leaf follows, as naming the branch does.
+fn refresh_tips(session: &Session, context: &Context) -> ApiResult<()> {
+    for record in session.leaf.list_known_records(None, context)? {
+        if record.is_protected() && session.leaf.is_followed(&record.branch)? {
+            refresh_branch(&record.branch, session, context)?;
+        }
+    }
+    Ok(())
+}
+
 impl Operation for StoreRequest {
     const NAME: &str = "store";
     type Output = StoreResult;
@@ -107,6 +118,7 @@ impl Operation for StoreRequest {
                 result.timeline = timeline.into_iter().map(SerializedInfo).collect();
             }
             Self::ListBranchRecords => {
+                refresh_tips(session, context)?;
                 for record in weir_sync::list_branch_records(store)? {
                     let mut bytes = Vec::new();
                     record.write_to(&mut bytes);

@@ -147,3 +147,20 @@ fn shallow_leaf_exports_only_after_it_has_the_whole_history() {
         100
     );
 }
+
+#[test]
+fn an_export_right_after_a_landing_has_it() {
+    let cluster = Cluster::start(3);
+    let agent = cluster.clone_agent("agent", &[]);
+    let directory = cluster.get_root().join("exported");
+    agent.write_file("file", "base");
+    agent.commit_and_push("base");
+    for name in ["first", "second", "third", "fourth", "fifth"] {
+        agent.run_json(&["checkout", "main", "--new-branch", name]);
+        agent.write_file("file", name);
+        agent.commit_and_push(name);
+        agent.run_json(&["land", "--no-checkout"]);
+        agent.run_json(&["git", "export", directory.to_str().unwrap()]);
+        assert_eq!(run_git(&directory, &["show", "main:file"], b""), name);
+    }
+}
