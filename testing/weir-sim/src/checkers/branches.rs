@@ -126,6 +126,9 @@ impl BranchChecker {
                     RefusalReason::UnrelatedHistories => {
                         tip.is_none_or(|tip| cluster.model.find_merge_bases(tip, source).is_empty())
                     }
+                    RefusalReason::RevertedWork => {
+                        continues_undone_landing(&cluster.model, source, branch)
+                    }
                     _ => false,
                 };
                 require!(
@@ -267,4 +270,42 @@ fn check_succession(model: &Model, earlier: &BranchRecord, later: &BranchRecord)
         "{later:?} does not descend from {earlier:?}"
     );
     Ok(())
+}
+
+/// Whether a manifest on `branch` brought in an ancestor of `source`, and a later one has the earlier file at each
+/// path that it changed.
+fn continues_undone_landing(model: &Model, source: Id, branch: &str) -> bool {
+    let source_ancestors = model.list_ancestors(source);
+    for tip in model.list_manifests() {
+        if model.get_manifest(tip).header().branch != branch {
+            continue;
+        }
+        for landing in model.list_first_parents(tip) {
+            let parent = model
+                .get_manifest(landing)
+                .header()
+                .parents
+                .first()
+                .copied();
+            let old_tree = parent
+                .map(|id| model.get_tree(id).clone())
+                .unwrap_or_default();
+            let new_tree = model.get_tree(landing);
+            let is_undone = old_tree != *new_tree
+                && old_tree.keys().chain(new_tree.keys()).all(|path| {
+                    [new_tree.get(path), model.get_tree(tip).get(path)]
+                        .contains(&old_tree.get(path))
+                });
+            if !is_undone {
+                continue;
+            }
+            let earlier_ids = parent
+                .map(|id| model.list_ancestors(id))
+                .unwrap_or_default();
+            if !(&model.list_ancestors(landing) - &earlier_ids).is_disjoint(&source_ancestors) {
+                return true;
+            }
+        }
+    }
+    false
 }
