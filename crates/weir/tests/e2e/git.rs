@@ -164,3 +164,27 @@ fn an_export_right_after_a_landing_has_it() {
         assert_eq!(run_git(&directory, &["show", "main:file"], b""), name);
     }
 }
+
+#[test]
+fn a_scoped_leaf_imports_a_new_commit_beside_a_tag_outside_its_scope() {
+    let cluster = Cluster::start(2);
+    let directory = cluster.get_root().join("original");
+    let format_commit = |number: usize, parent: &str| {
+        format!(
+            "commit refs/heads/main\ncommitter A <a> {number} +0000\ndata 0\n{parent}M 644 inline file\ndata 3\n{number:03}\n"
+        )
+    };
+    let stream: String = (1..=300).map(|number| format_commit(number, "")).collect();
+    create_repository(&directory, stream.as_bytes());
+    run_git(&directory, &["tag", "old", "main~290"], b"");
+    let arguments = ["git", "import", directory.to_str().unwrap(), "--push"];
+    cluster.clone_agent("author", &[]).run_json(&arguments);
+
+    let agent = cluster.clone_agent("agent", &["--depth", "1", "--branch", "main"]);
+    let stream = format_commit(301, "from refs/heads/main^0\n");
+    run_git(&directory, &["fast-import", "--quiet"], stream.as_bytes());
+    let report = agent.run_json(&arguments);
+    assert_eq!(report["imported_count"], 1);
+    assert_eq!(report["warnings"][0]["name"], "refs/tags/old");
+    assert_eq!(agent.run_json(&["cat", "main", "file"])["content"], "301");
+}
