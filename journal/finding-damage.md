@@ -53,5 +53,11 @@ After the hubs were restored from a backup, `weir push` exited 0 from its memory
 | **Ask for the last artifact of the latest writes** | Chosen. A backup lacks a suffix of them, so the leaf goes back until a page of up to 16 is present |
 
 It runs once for each connection, beside the first push, and a lagging hub costs only the writes that it lacks. Asking about the one latest write is not enough, and
-the recorded prefix must not advance meanwhile: a new write that the restored hubs acknowledge would otherwise hide the older ones. It can still miss an absent write
-that precedes a whole page of present ones. The price is that `weir push` needs a hub even when it has nothing to send.
+the recorded prefix must not advance meanwhile: a new write that the restored hubs acknowledge would otherwise hide the older ones. The price is that `weir push` needs a hub
+even when it has nothing to send.
+
+"A backup lacks a suffix" was wrong. Another leaf may have pushed the same blobs since the restore, and a backup can hold small writes without an earlier bulk one. A whole
+page of present writes then hid an absent one, and `weir push` succeeded. The consensus epoch would reveal a restore, but only once a group has been rebuilt. So the rejected
+vector came back, as a bound on the audit and not as its verdict: every 32 acknowledged writes the leaf records its hub's vector with the end of the acknowledged prefix, which
+says which writes the vector covers. The audit may stop only within that prefix, and only if the new hub's vector includes the recorded one. Otherwise it checks every write.
+A reconnection after 1,000 writes costs under 2 KB, where their references alone are 33 KB. A hub that lags behind the recorded vector costs one full audit, and no wrong answer.

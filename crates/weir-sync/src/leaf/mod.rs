@@ -8,6 +8,7 @@ mod loss_recovery;
 mod metadata;
 mod outbox;
 mod outbox_audit;
+mod outbox_coverage;
 mod pulls;
 mod relay;
 mod scope;
@@ -186,6 +187,13 @@ impl Leaf {
             } => self
                 .outbox
                 .handle_absent(&mut self.replica, request_id, &references),
+            Message::Position {
+                request_id: outbox_coverage::COVERAGE_REQUEST_ID,
+                vector,
+            } => self
+                .outbox
+                .coverage
+                .handle_position(&mut self.replica, id, vector),
             Message::Position { request_id, vector } => {
                 self.pulls.handle_position(request_id, vector)
             }

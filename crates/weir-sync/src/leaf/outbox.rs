@@ -13,6 +13,7 @@ use weir_store::{StoreError, VerifiedRecords};
 use super::bulk_writes::BulkWrites;
 use super::metadata::AcknowledgedWrites;
 use super::outbox_audit::{AuditPage, OutboxAudit};
+use super::outbox_coverage::OutboxCoverage;
 use crate::inbound::check_push_size;
 use crate::job::Output;
 use crate::replica::{Replica, compute_backoff};
@@ -41,6 +42,7 @@ pub(super) struct Outbox {
     bulk_writes: BulkWrites,
     /// Until it ends, the acknowledgements from before the current connection are not trusted.
     audit: Option<OutboxAudit>,
+    pub coverage: OutboxCoverage,
     waiters: Vec<Waiter>,
     /// The latest acknowledged manifests, with their hubs.
     recent_manifests: VecDeque<(Id, [String; 2])>,
@@ -124,6 +126,7 @@ impl Outbox {
             replica,
             Vec::from_iter(outbox.recorded_sequence + 1..=last_sequence),
         );
+        outbox.coverage = OutboxCoverage::load(replica, outbox.recorded_sequence);
         outbox.restart_audit(replica);
         outbox
     }
@@ -210,6 +213,7 @@ impl Outbox {
     /// Makes every unacknowledged write due to be sent to the next hub, and the others due to be audited there.
     pub(super) fn reset_hub(&mut self, replica: &Replica) {
         self.restart_audit(replica);
+        self.coverage.reset_hub();
         for lane in &mut self.lanes {
             lane.unsent
                 .extend(std::mem::take(&mut lane.sent).into_keys());
@@ -378,12 +382,19 @@ impl Outbox {
 
     /// Sends what is due to a serving hub, which has one of `connections` for each lane.
     pub(super) fn send(&mut self, replica: &mut Replica, connections: [Option<ConnectionId>; 2]) {
+        if self.audit.is_none()
+            && let Some(connection) = connections[Lane::Small as usize]
+        {
+            self.coverage
+                .request_renewal(replica, connection, self.recorded_sequence);
+        }
         if self.writes.is_empty() && self.waiters.is_empty() {
             return;
         }
         if let Some(audit) = &mut self.audit
             && let Some(connection) = connections[Lane::Small as usize]
         {
+            self.coverage.request_confirmation(replica, connection);
             audit.advance(replica, connection);
         }
         self.requeue_retries(replica.now);
@@ -564,8 +575,10 @@ impl Outbox {
         request_id: u64,
         references: &[Reference],
     ) {
+        let covered_sequence = self.coverage.get_confirmed_sequence();
         let audit = self.audit.as_mut();
-        let Some(sequences) = audit.and_then(|audit| audit.handle_answer(request_id, references))
+        let Some(sequences) =
+            audit.and_then(|audit| audit.handle_answer(request_id, references, covered_sequence))
         else {
             return;
         };

@@ -1,7 +1,7 @@
 //! Finds the acknowledged writes that the hubs no longer hold, as after their restore from a backup.
 //!
-//! Hubs can lose a write only while the leaf is disconnected, and a backup lacks the latest ones. So on each connection
-//! the leaf asks for the last artifact of its latest writes, and goes on backwards until a whole page is present.
+//! Hubs can lose a write only while the leaf is disconnected. So on each connection the leaf asks for the last artifact
+//! of its latest writes, and goes on backwards until a whole page is present and the hub's vector covers the rest.
 
 use std::collections::BTreeSet;
 
@@ -119,11 +119,13 @@ impl OutboxAudit {
         }
     }
 
-    /// Takes the hub's answer. If that ends the audit, returns the writes to push again, in order.
+    /// Takes the hub's answer. If that ends the audit, returns the writes to push again, in order. The hub's
+    /// vector covers the writes up to `covered_sequence`.
     pub(super) fn handle_answer(
         &mut self,
         request_id: u64,
         absent: &[Reference],
+        covered_sequence: u64,
     ) -> Option<Vec<u64>> {
         let page = match &self.stage {
             Stage::Asking { page, .. } if page.request_id == request_id => page,
@@ -135,11 +137,13 @@ impl OutboxAudit {
             .rfind(|(_, reference)| reference.is_none_or(|reference| absent.contains(&reference)));
         if let Some(&(sequence, _)) = first_absent_write {
             self.first_absent_sequence = Some(sequence);
-            self.next_sequence = page.first_sequence - 1;
-            if !self.list_next_page().is_empty() {
-                self.stage = Stage::Idle;
-                return None;
-            }
+        }
+        self.next_sequence = page.first_sequence - 1;
+        let may_lack_earlier =
+            first_absent_write.is_some() || self.next_sequence > covered_sequence;
+        if may_lack_earlier && !self.list_next_page().is_empty() {
+            self.stage = Stage::Idle;
+            return None;
         }
         let first_sequence = self.first_absent_sequence.unwrap_or(self.last_sequence + 1);
         Some(

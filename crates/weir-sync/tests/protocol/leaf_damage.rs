@@ -71,6 +71,59 @@ fn a_push_after_the_hubs_lost_their_disks_is_answered_once_they_hold_every_write
     }
 }
 
+/// A scoped leaf compares no digests, so only its outbox can supply the hubs.
+fn start_scoped_leaf(cluster: &mut Cluster, name: &str) {
+    let scope = Scope {
+        branches: vec!["main".to_owned()],
+        ..Scope::default()
+    };
+    cluster.start_leaf_with(name, "hub-a", |options| options.scope = Some(scope));
+}
+
+fn push_blobs(cluster: &mut Cluster, leaf: &str, write_count: u64) {
+    for seed in 0..write_count {
+        cluster.write(leaf, &[make_blob(1000 + seed, 100)]);
+    }
+    cluster.push(leaf);
+    cluster.run_for(seconds(1.0));
+}
+
+#[test]
+fn a_lost_write_is_pushed_again_although_the_hubs_hold_every_later_one() {
+    for later_write_count in [20, 100] {
+        let mut cluster = Cluster::start(2);
+        start_scoped_leaf(&mut cluster, "leaf");
+        let id = cluster.commit("leaf", "task", &[]);
+        push_blobs(&mut cluster, "leaf", later_write_count);
+        cluster.network.kill("leaf");
+        for hub in HUBS {
+            cluster.replace_machine(hub);
+        }
+        for hub in HUBS {
+            cluster.start_hub(hub);
+        }
+        start_scoped_leaf(&mut cluster, "other");
+        push_blobs(&mut cluster, "other", later_write_count);
+        start_scoped_leaf(&mut cluster, "leaf");
+        cluster.push("leaf");
+        assert!(HUBS.iter().all(|hub| cluster.is_visible(hub, id)));
+    }
+}
+
+#[test]
+fn the_traffic_of_a_reconnection_does_not_grow_with_the_outbox() {
+    let mut cluster = Cluster::start(2);
+    start_scoped_leaf(&mut cluster, "leaf");
+    push_blobs(&mut cluster, "leaf", 1000);
+    cluster.network.kill("leaf");
+    start_scoped_leaf(&mut cluster, "leaf");
+    cluster.run_for(seconds(1.0));
+    let earlier_bytes = cluster.count_traffic("leaf", "hub");
+    cluster.push("leaf");
+    // The reference of each audited write takes 33 bytes.
+    assert!(cluster.count_traffic("leaf", "hub") - earlier_bytes < 2000);
+}
+
 #[test]
 fn a_reconnection_pushes_nothing_again_that_the_hub_holds() {
     let mut cluster = Cluster::start(2);
