@@ -107,6 +107,32 @@ fn an_interrupted_restore_is_not_served_and_continues_from_an_updated_backup() {
 }
 
 #[test]
+fn a_restore_by_root_gives_every_file_to_the_user_of_the_hub() {
+    if !rustix::process::geteuid().is_root() {
+        eprintln!("skipped, since this user is not root");
+        return;
+    }
+    let cluster = Cluster::start(2);
+    cluster.push_check_in("hub-1", "saved");
+    run_in_root(&cluster, CREATE_BACKUP).expect_success();
+    // The user is the owner of the data directory, or else that of the configuration.
+    for (directory, setup, expected_owner) in [
+        ("owned", "mkdir owned && chown 4001:4002 owned", "4001:4002"),
+        ("new", "chown 4003:4004 cluster/hub-1.toml", "4003:4004"),
+    ] {
+        run_script(&cluster, setup).expect_success();
+        let command_line = format!("{RESTORE_BACKUP} --data-directory {directory}");
+        assert_eq!(
+            run_in_root(&cluster, &command_line).expect_json()["visible_count"],
+            1
+        );
+        let script = format!("find {directory} -printf '%U:%G\\n' | sort -u");
+        let owners = String::from_utf8(run_script(&cluster, &script).stdout).unwrap();
+        assert_eq!(owners.trim(), expected_owner);
+    }
+}
+
+#[test]
 fn cluster_up_restarts_a_hub_that_dies_after_its_start() {
     let cluster = Cluster::start(2);
     cluster.signal_hub("hub-1", Signal::STOP);
