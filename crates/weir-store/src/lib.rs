@@ -1,7 +1,7 @@
 //! The artifact log, index and closure gate of a weir node. docs/storage.md describes the design and the files.
 //!
 //! A [`Store`] reads from any thread. The one [`StoreWriter`] stages [`VerifiedRecords`] in memory, and hands out
-//! the jobs that do its I/O. The crate has no clock or randomness of its own, starts threads only to verify large
+//! the jobs that do its I/O. The crate has no clock or randomness of its own, starts threads only for large
 //! inputs, and reaches files only through [`disk::Disk`], so the simulator runs it unchanged.
 //!
 //! ```

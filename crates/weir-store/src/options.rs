@@ -20,6 +20,13 @@ pub struct StoreOptions {
     pub verification_thread_count: usize,
     /// The decoded bytes that justify each of those threads.
     pub verification_thread_bytes: usize,
+    /// The most threads on which one verification or scan waits for the disk. It is 1 where the page cache is
+    /// expected to hold what is read.
+    pub read_thread_count: usize,
+    /// The largest stored manifest or chunk list whose references the writer looks up itself. A job scans a larger one.
+    pub max_inline_scan_bytes: u32,
+    /// The largest stored manifest that the writer reads itself, to publish it after it was deferred.
+    pub max_inline_load_bytes: u32,
     /// References that the gate checks in one [`crate::StoreWriter::promote`] call.
     pub promotion_step_size: usize,
     /// Log bytes that one scrub job checks.
@@ -39,6 +46,9 @@ impl StoreOptions {
             base_cache_bytes: 64 << 20,
             verification_thread_count: get_core_count().min(MAX_VERIFICATION_THREAD_COUNT),
             verification_thread_bytes: 2 << 20,
+            read_thread_count: 32,
+            max_inline_scan_bytes: 4 << 10,
+            max_inline_load_bytes: 64 << 10,
             promotion_step_size: 4096,
             scrub_step_bytes: 4 << 20,
             min_omitted_bytes: 4 << 10,
@@ -52,6 +62,9 @@ impl StoreOptions {
             max_prewritten_bytes: 4 << 20,
             batch_cache_bytes: 256 << 10,
             base_cache_bytes: 6 << 20,
+            read_thread_count: 1,
+            max_inline_scan_bytes: u32::MAX,
+            max_inline_load_bytes: u32::MAX,
             scrub_step_bytes: 1 << 20,
             ..Self::for_hub()
         }
@@ -68,6 +81,9 @@ impl StoreOptions {
             // Threads would make the order of disk operations, and so a seed's run, vary.
             verification_thread_count: 1,
             verification_thread_bytes: 2 << 20,
+            read_thread_count: 1,
+            max_inline_scan_bytes: 192,
+            max_inline_load_bytes: 256,
             promotion_step_size: 16,
             scrub_step_bytes: 8 << 10,
             min_omitted_bytes: 64,

@@ -80,8 +80,12 @@ impl ParsedFrame {
 
     /// Whether it is a batch whose delta bases may be in the batches just before it.
     pub fn is_delta_batch(&self) -> bool {
-        matches!(self.message, Ok(Message::Batch(_)))
-            && self.list_records().any(|record| record.base().is_some())
+        matches!(self.message, Ok(Message::Batch(_))) && self.has_deltas()
+    }
+
+    /// Whether its verification may read delta bases from the log.
+    pub fn has_deltas(&self) -> bool {
+        self.list_records().any(|record| record.base().is_some())
     }
 
     fn list_records(&self) -> impl Iterator<Item = &Record> {

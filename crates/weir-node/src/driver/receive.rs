@@ -264,7 +264,13 @@ impl<R: AsyncRead + Unpin> Receiver<'_, R> {
             body_bytes,
             decoded_bytes,
         } = group;
-        if body_bytes <= MAX_INLINE_FRAME_BYTES && decoded_bytes <= MAX_INLINE_DECODED_BYTES {
+        // Other connections share this thread, and must not wait for the disk (I13).
+        let may_block =
+            self.driver.store().expects_cold_reads() && frames.iter().any(ParsedFrame::has_deltas);
+        if !may_block
+            && body_bytes <= MAX_INLINE_FRAME_BYTES
+            && decoded_bytes <= MAX_INLINE_DECODED_BYTES
+        {
             return Ok(Inbound::verify_frames(self.driver.store(), frames));
         }
         let store = self.driver.store().clone();
@@ -324,9 +330,8 @@ mod tests {
     }
 
     /// Returns a description of each frame that the state machine gets from `bytes`. Nothing is ever staged.
-    async fn describe_received_frames(bytes: &[u8]) -> Vec<String> {
-        let (writer, _) =
-            StoreWriter::open(Arc::new(MemoryDisk::new(0)), StoreOptions::for_leaf()).unwrap();
+    async fn describe_received_frames(bytes: &[u8], options: StoreOptions) -> Vec<String> {
+        let (writer, _) = StoreWriter::open(Arc::new(MemoryDisk::new(0)), options).unwrap();
         let (event_sender, mut events) = mpsc::unbounded_channel();
         let driver = DriverHandle::new(writer.store().clone(), Default::default(), event_sender);
         let (mut sender, stream) = tokio::io::duplex(bytes.len());
@@ -353,7 +358,9 @@ mod tests {
     {
         for blob_bytes in [1_000, 300_000] {
             let frames = encode_chain(20, blob_bytes);
-            let descriptions = describe_received_frames(&frames[..frames.len() - 1]).await;
+            let descriptions =
+                describe_received_frames(&frames[..frames.len() - 1], StoreOptions::for_leaf())
+                    .await;
             assert_eq!(descriptions.len(), 20);
             for (sequence, description) in descriptions.iter().enumerate().skip(1) {
                 assert!(
@@ -368,9 +375,27 @@ mod tests {
         }
     }
 
+    #[test]
+    fn only_a_hub_verifies_a_small_delta_off_the_thread_of_its_connection() {
+        for (options, expected) in [
+            (StoreOptions::for_hub(), true),
+            (StoreOptions::for_leaf(), false),
+        ] {
+            let (sender, started_threads) = std::sync::mpsc::channel();
+            let runtime = tokio::runtime::Builder::new_current_thread()
+                .enable_time()
+                .on_thread_start(move || sender.send(()).unwrap())
+                .build()
+                .unwrap();
+            runtime.block_on(describe_received_frames(&encode_chain(1, 100_000), options));
+            assert_eq!(started_threads.try_recv().is_ok(), expected);
+        }
+    }
+
     #[tokio::test]
     async fn a_group_ends_at_its_decoded_size() {
-        let descriptions = describe_received_frames(&encode_chain(20, 1 << 20)).await;
+        let descriptions =
+            describe_received_frames(&encode_chain(20, 1 << 20), StoreOptions::for_leaf()).await;
         // The first batch has two blobs.
         let expected_index = MAX_GROUP_DECODED_BYTES >> 20;
         let actual_index = descriptions

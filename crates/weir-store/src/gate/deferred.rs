@@ -75,6 +75,20 @@ impl Deferred {
         std::mem::take(&mut self.watched)
     }
 
+    /// Returns the needed references that the scan has not reached.
+    pub(super) fn list_unscanned(
+        &self,
+        references: &References,
+        lookup: &impl Lookup,
+    ) -> Vec<Reference> {
+        let (count, stride) = (references.get_count(), references.get_scan_stride());
+        (self.scanned_count as usize..count)
+            .filter_map(|position| {
+                references.get_needed(position * stride % count, self.reference.id, lookup)
+            })
+            .collect()
+    }
+
     /// Scans up to `lookup_limit` references, appends to `watched`, and returns how many it scanned.
     pub(super) fn advance_scan(
         &mut self,

@@ -8,6 +8,7 @@
 mod deferred;
 mod references;
 mod report;
+mod scan_jobs;
 mod snapshot;
 #[cfg(test)]
 mod tests;
@@ -22,6 +23,8 @@ use weir_format::{Id, Kind, Manifest, Reference};
 pub use self::deferred::{Arrival, Deferred};
 pub use self::references::References;
 pub use self::report::{Missing, MissingPage, MissingResolver};
+use self::scan_jobs::ScanQueue;
+pub(crate) use self::scan_jobs::{ScanJob, ScanResult};
 pub use self::snapshot::GateSnapshot;
 use self::watchers::Watchers;
 
@@ -50,6 +53,11 @@ pub trait Lookup {
     /// Whether `manifest` may close without `parent`, which is beyond a scoped leaf's horizon.
     /// An exemption must be durable, and is never withdrawn.
     fn is_parent_exempt(&self, manifest: Id, parent: Id) -> bool;
+
+    /// Whether the artifact is so large that a job must load it, and scan what remains of its references.
+    fn needs_scan_job(&self, _reference: Reference, _is_scan_complete: bool) -> bool {
+        false
+    }
 }
 
 #[derive(Debug)]
@@ -59,6 +67,8 @@ enum Task {
         sequence: u64,
         references: Option<References>,
     },
+    /// Applies the result of a job.
+    FinishScan(Box<ScanResult>),
     /// Tells the remaining watchers that `reference` is closed.
     Notify {
         reference: Reference,
@@ -82,6 +92,8 @@ pub struct Gate {
     tasks: Vec<Task>,
     retained_reference_count: usize,
     unreadable_sequences: BTreeSet<u64>,
+    /// Its members watch nothing, so a restored snapshot scans them again.
+    scan_queue: ScanQueue,
 }
 
 /// The state of one call of [`Gate::promote`].
@@ -128,6 +140,7 @@ impl Gate {
             return;
         };
         let deferred = Arc::make_mut(self.deferred.get_mut(&sequence).expect("the maps agree"));
+        self.scan_queue.remove(sequence);
         for watched in deferred.reset_scan() {
             self.watchers.remove(watched, sequence);
         }
@@ -159,6 +172,28 @@ impl Gate {
         !self.arrivals.is_empty() || !self.tasks.is_empty()
     }
 
+    /// Whether a scan waits for a job or for its result.
+    pub(crate) fn has_scan_jobs(&self) -> bool {
+        !self.scan_queue.is_empty()
+    }
+
+    /// Returns a job that is due. Pass its result to [`Gate::queue_scan_result`].
+    pub(crate) fn poll_scan_job(&mut self) -> Option<ScanJob> {
+        let (sequence, number) = self.scan_queue.start_job()?;
+        let deferred = Deferred::clone(&self.deferred[&sequence]);
+        Some(ScanJob { number, deferred })
+    }
+
+    /// Makes `result` the first work of the next [`Gate::promote`].
+    pub(crate) fn queue_scan_result(&mut self, result: ScanResult) {
+        self.arrivals.push_front(Task::FinishScan(Box::new(result)));
+    }
+
+    /// Makes the running jobs due again, for a caller that cannot wait for them. Their results will be ignored.
+    pub(crate) fn requeue_scan_jobs(&mut self) {
+        self.scan_queue.requeue_running();
+    }
+
     /// Does queued work and returns the artifacts that closed, each after all its references.
     ///
     /// One unit of `work_budget` is about one index lookup. A call exceeds it by at most the
@@ -180,6 +215,7 @@ impl Gate {
                         references.as_ref().map_or(0, References::get_count);
                     self.scan(lookup, sequence, references, &mut step);
                 }
+                Task::FinishScan(result) => self.finish_scan(lookup, *result, &mut step),
                 Task::Notify {
                     reference,
                     mut sequences,
@@ -299,6 +335,14 @@ impl Gate {
         let Some(deferred) = self.deferred.get_mut(&sequence).map(Arc::make_mut) else {
             return;
         };
+        if lookup.needs_scan_job(deferred.reference, deferred.is_scan_complete) {
+            if deferred.watched.is_empty() {
+                self.scan_queue.insert(sequence);
+            }
+            return;
+        }
+        // A later copy of the artifact can have another size.
+        self.scan_queue.remove(sequence);
         if deferred.can_scan() {
             let references = references.or_else(|| {
                 let references = lookup.load_references(deferred.reference)?;
@@ -313,10 +357,7 @@ impl Gate {
                 return;
             };
             self.unreadable_sequences.remove(&sequence);
-            let is_complete = |reference: Reference| {
-                (reference.kind == Kind::Blob || !self.sequences.contains_key(&reference))
-                    && lookup.is_durable(reference)
-            };
+            let is_complete = |reference| is_closed(&self.sequences, lookup, reference);
             let old_watched_count = deferred.watched.len();
             // A scan is suspended only if it can keep its references, or each step would load them.
             let can_suspend = self.retained_reference_count < MAX_RETAINED_REFERENCE_COUNT;
@@ -339,12 +380,53 @@ impl Gate {
         }
         if deferred.watched.is_empty() {
             let reference = deferred.reference;
-            self.deferred.remove(&sequence);
-            self.sequences.remove(&reference);
-            self.unreadable_sequences.remove(&sequence);
-            self.queue_notification(reference);
-            step.closed.push(reference);
-            step.work_budget = step.work_budget.saturating_sub(CLOSURE_WORK);
+            self.close_artifact(sequence, reference, step);
         }
     }
+
+    fn finish_scan(&mut self, lookup: &impl Lookup, result: ScanResult, step: &mut Step) {
+        let mut deferred = result.deferred;
+        let sequence = deferred.sequence;
+        if !self.scan_queue.finish_job(sequence, result.job_number) {
+            return;
+        }
+        if !result.is_readable {
+            self.unreadable_sequences.insert(sequence);
+            return;
+        }
+        self.unreadable_sequences.remove(&sequence);
+        // What has closed since the job looked it up will notify no watcher.
+        step.work_budget = step.work_budget.saturating_sub(deferred.watched.len());
+        deferred
+            .watched
+            .retain(|&reference| !is_closed(&self.sequences, lookup, reference));
+        for &watched in &deferred.watched {
+            self.watchers.insert(watched, sequence);
+        }
+        if deferred.watched.is_empty() {
+            if deferred.is_scan_complete {
+                return self.close_artifact(sequence, deferred.reference, step);
+            }
+            self.scan_queue.insert(sequence);
+        }
+        self.deferred.insert(sequence, Arc::new(deferred));
+    }
+
+    fn close_artifact(&mut self, sequence: u64, reference: Reference, step: &mut Step) {
+        self.deferred.remove(&sequence);
+        self.sequences.remove(&reference);
+        self.unreadable_sequences.remove(&sequence);
+        self.queue_notification(reference);
+        step.closed.push(reference);
+        step.work_budget = step.work_budget.saturating_sub(CLOSURE_WORK);
+    }
+}
+
+fn is_closed(
+    deferred_sequences: &BTreeMap<Reference, u64>,
+    lookup: &impl Lookup,
+    reference: Reference,
+) -> bool {
+    (reference.kind == Kind::Blob || !deferred_sequences.contains_key(&reference))
+        && lookup.is_durable(reference)
 }

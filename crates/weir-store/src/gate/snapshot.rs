@@ -42,7 +42,7 @@ impl Gate {
     pub fn snapshot(&self) -> GateSnapshot {
         let pending_notifications = self.tasks.iter().filter_map(|task| match task {
             Task::Notify { reference, .. } => Some(*reference),
-            Task::Scan { .. } => None,
+            Task::Scan { .. } | Task::FinishScan(_) => None,
         });
         GateSnapshot {
             last_sequence: self.last_sequence,

@@ -137,6 +137,11 @@ impl Store {
             .collect()
     }
 
+    /// Whether the log may be far larger than the page cache, so that reading a delta base may wait for the disk.
+    pub fn expects_cold_reads(&self) -> bool {
+        self.shared.options.read_thread_count > 1
+    }
+
     /// Returns the counters.
     pub fn get_status(&self) -> StoreStatus {
         let damaged_count = self.shared.damaged.read().len() as u64;

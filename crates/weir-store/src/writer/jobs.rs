@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::scrub::{ScrubPosition, scrub_step};
 use crate::checkpoint::Checkpoint;
 use crate::disk::{Access, DiskFile};
-use crate::gate::GateSnapshot;
+use crate::gate::{GateSnapshot, ScanJob, ScanResult};
 use crate::index::{Layers, Memtable, Run, RunError, write_run};
 use crate::log::{Part, PrewriteJob, sync_summary_file};
 use crate::{Store, StoreError};
@@ -30,6 +30,7 @@ pub(super) enum Task {
         input_numbers: Vec<u64>,
     },
     Prewrite(PrewriteJob),
+    Scan(ScanJob),
     Scrub(ScrubPosition),
     /// Removes runs and segments that nothing refers to. Unlinking a large file or freeing a memtable takes long.
     Remove {
@@ -64,6 +65,7 @@ pub(super) enum Outcome {
         result: Result<Run, StoreError>,
     },
     Prewrite(PrewriteJob, Result<(), StoreError>),
+    Scan(Box<ScanResult>),
     Scrub(Result<ScrubPosition, StoreError>),
     Remove(Result<(), StoreError>),
 }
@@ -85,6 +87,9 @@ impl BackgroundJob {
                 let result = job.run();
                 Outcome::Prewrite(job, result)
             }
+            Task::Scan(job) => Outcome::Scan(Box::new(
+                job.run(store, store.shared.options.read_thread_count),
+            )),
             Task::Scrub(position) => Outcome::Scrub(scrub_step(store, position)),
             Task::Remove {
                 runs,

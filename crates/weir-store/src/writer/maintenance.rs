@@ -1,10 +1,12 @@
 //! Decides which background job is due, and applies its result.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use super::jobs::{BackgroundJob, CheckpointTask, JobResult, Outcome, Task};
 use super::scrub::ScrubPosition;
 use crate::checkpoint::Checkpoint;
+use crate::gate::ScanResult;
 use crate::index::{Layers, Memtable, Run, Table};
 use crate::log::Tail;
 use crate::{Store, StoreError};
@@ -17,6 +19,8 @@ const RETRY_FLUSH_COUNT: u32 = 64;
 const MAX_REPLACED_BYTES: u64 = 64 << 20;
 /// The summary bytes that count as one index entry toward a checkpoint, so that large manifests bound a replay too.
 const SUMMARY_BYTES_PER_ENTRY: u64 = 256;
+/// A scan starts a checkpoint if its lookups are this fraction of a checkpoint's entries, so no restart repeats them.
+const LARGE_SCAN_DIVISOR: usize = 16;
 /// A retired head is an insertion and a deletion, which scans pass over until their runs merge. Past this many
 /// entries, about a millisecond of scanning, all runs are merged.
 const MAX_RETIRED_HEAD_ENTRY_COUNT: usize = 1 << 18;
@@ -43,6 +47,7 @@ pub(super) struct Maintenance {
     /// Memtables that are in runs now. The next removal job frees them.
     removable_memtables: Vec<Arc<Memtable>>,
     removable_segments: Vec<u32>,
+    scan_results: VecDeque<ScanResult>,
     is_prewriting: bool,
     is_scrub_requested: bool,
     /// `None` while a step runs.
@@ -74,6 +79,7 @@ impl Maintenance {
             removable_runs: Vec::new(),
             removable_memtables: Vec::new(),
             removable_segments: Vec::new(),
+            scan_results: VecDeque::new(),
             is_prewriting: false,
             is_scrub_requested: false,
             scrub_position: Some(ScrubPosition::Log(state.checkpoint_state.scrub_cursor)),
@@ -95,6 +101,19 @@ impl Maintenance {
         self.retry_delay_flush_count = 0;
     }
 
+    pub(super) fn has_scan_result(&self) -> bool {
+        !self.scan_results.is_empty()
+    }
+
+    /// Returns the oldest result of a scan, which the caller applies before it polls for a job.
+    pub(super) fn pop_scan_result(&mut self, store: &Store) -> Option<ScanResult> {
+        let result = self.scan_results.pop_front()?;
+        if result.lookup_count >= store.shared.options.checkpoint_entry_count / LARGE_SCAN_DIVISOR {
+            self.is_checkpoint_requested = true;
+        }
+        Some(result)
+    }
+
     /// `tail` is `None` during recovery, which pre-writes nothing.
     pub(super) fn poll_job(
         &mut self,
@@ -102,8 +121,10 @@ impl Maintenance {
         tail: Option<&mut Tail>,
     ) -> Option<BackgroundJob> {
         store.check_failure().ok()?;
-        let task = self
-            .poll_removal()
+        let scan_job = store.shared.gate.lock().poll_scan_job();
+        let task = scan_job
+            .map(Task::Scan)
+            .or_else(|| self.poll_removal())
             .or_else(|| self.poll_scrub())
             .or_else(|| {
                 if self.retry_delay_flush_count > 0 {
@@ -145,6 +166,10 @@ impl Maintenance {
                     self.removable_segments
                         .extend(tail.and_then(|tail| tail.add_spare(&job)))
                 })
+            }
+            Outcome::Scan(result) => {
+                self.scan_results.push_back(*result);
+                Ok(())
             }
             Outcome::Scrub(result) => self.finish_scrub(store, result),
             Outcome::Remove(result) => result,

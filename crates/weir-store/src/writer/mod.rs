@@ -303,9 +303,15 @@ impl StoreWriter {
         Ok(published)
     }
 
-    /// Whether [`StoreWriter::promote`] has work left.
+    /// Whether the gate has work left, for [`StoreWriter::promote`] or for a job.
     pub fn has_promotion_work(&self) -> bool {
-        self.store.check_failure().is_ok() && self.store.shared.gate.lock().has_work()
+        self.can_promote() || (!self.has_failed() && self.store.shared.gate.lock().has_scan_jobs())
+    }
+
+    /// Whether [`StoreWriter::promote`] has work that waits for no job.
+    pub fn can_promote(&self) -> bool {
+        !self.has_failed()
+            && (self.maintenance.has_scan_result() || self.store.shared.gate.lock().has_work())
     }
 
     /// Whether a transient read error has stopped a promotion. [`StoreWriter::request_scrub_step`] retries it.
@@ -331,11 +337,13 @@ impl StoreWriter {
 
     /// Runs one bounded step of a large promotion.
     pub fn promote(&mut self) -> Result<Published, StoreError> {
-        let visible = visibility::promote(
-            &self.store,
-            self.store.shared.options.promotion_step_size,
-            &[],
-        )?;
+        let step_size = self.store.shared.options.promotion_step_size;
+        let mut visible = Vec::new();
+        // Few jobs run at once, and applying a result takes at most one watch window of lookups.
+        while let Some(result) = self.maintenance.pop_scan_result(&self.store) {
+            visible.extend(visibility::promote_scanned(&self.store, 1, result)?);
+        }
+        visible.extend(visibility::promote(&self.store, step_size, &[])?);
         let durable_position = self
             .store
             .shared
@@ -357,16 +365,15 @@ impl StoreWriter {
         while let Some(job) = self.begin_flush() {
             total.extend(self.finish_flush(job.run())?);
         }
-        loop {
-            total.extend(self.promote()?);
-            if !self.has_promotion_work() {
-                return Ok(total);
-            }
-        }
+        total.extend(self.promote()?);
+        total
+            .visible
+            .extend(visibility::promote_until_idle(&self.store)?);
+        Ok(total)
     }
 
-    /// Returns a checkpoint, merge, pre-write or scrub job that is due. Call it until `None` after every
-    /// `finish_flush`, `finish_job` and `request_*`. Jobs may run concurrently with each other and with a flush.
+    /// Returns a scan, checkpoint, merge, pre-write or scrub job that is due. Call it until `None` after every
+    /// `finish_flush`, `promote`, `finish_job` and `request_*`. Jobs may run beside each other and a flush.
     pub fn poll_job(&mut self) -> Option<BackgroundJob> {
         self.maintenance.poll_job(&self.store, Some(&mut self.tail))
     }

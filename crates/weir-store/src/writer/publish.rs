@@ -194,6 +194,12 @@ impl Publisher<'_> {
             gate.add_blob(record.reference.id);
             return Ok(());
         };
+        if record.extent.length > self.store.shared.options.max_inline_scan_bytes
+            && record.reference.kind != Kind::Admin
+        {
+            gate.add(record.reference, arrival.clone(), None);
+            return Ok(());
+        }
         let references = match self
             .artifacts
             .remove(&record.reference)

@@ -248,9 +248,7 @@ fn join_streams(store: &Store) -> Result<(), StoreError> {
 }
 
 fn promote_all(store: &Store) -> Result<(), StoreError> {
-    while store.shared.gate.lock().has_work() {
-        visibility::promote(store, 1 << 16, &[])?;
-    }
+    visibility::promote_until_idle(store)?;
     // Opening without it could hide a manifest that was visible (P3).
     store.find_stalled_promotion().map_or(Ok(()), |reference| {
         Err(make_recovery_error(io::Error::other(format!(

@@ -1,11 +1,11 @@
 //! The writer's own reads of the index.
 
 use parking_lot::RwLockReadGuard;
-use weir_format::{Id, Manifest, Reference};
+use weir_format::{Id, Kind, Manifest, Reference};
 
 use crate::gate::{Lookup, References};
 use crate::index::Table;
-use crate::schema::{ScopeKey, make_reference_key};
+use crate::schema::{ArtifactLocation, ScopeKey, make_reference_key};
 use crate::store::State;
 use crate::{Store, StoreError};
 
@@ -64,6 +64,21 @@ impl Lookup for IndexView<'_> {
 
     fn load_manifest(&self, id: Id) -> Option<Manifest> {
         self.store.load_manifest(id)
+    }
+
+    fn needs_scan_job(&self, reference: Reference, is_scan_complete: bool) -> bool {
+        let options = &self.store.shared.options;
+        let max_bytes = if !is_scan_complete {
+            options.max_inline_scan_bytes
+        } else if reference.kind == Kind::Manifest {
+            options.max_inline_load_bytes
+        } else {
+            return false;
+        };
+        matches!(
+            self.get(Table::Artifacts, &make_reference_key(reference)),
+            Ok(Some(value)) if ArtifactLocation::decode(value).extent.length > max_bytes
+        )
     }
 
     fn is_parent_exempt(&self, manifest: Id, parent: Id) -> bool {

@@ -4,6 +4,7 @@ use foldhash::HashMap;
 use weir_format::{Id, Kind, Manifest, ManifestHeader, Reference};
 
 use super::view::IndexView;
+use crate::gate::ScanResult;
 use crate::index::{Key, Table, Value};
 use crate::schema::{
     ScopeKey, decode_manifest_info, decode_numbers, encode_head_value, encode_manifest_info,
@@ -57,6 +58,35 @@ pub(super) fn promote(
     }
     store.check_failure()?;
     Ok(visible)
+}
+
+/// Like [`promote`], starting with the `result` of a job.
+pub(super) fn promote_scanned(
+    store: &Store,
+    work_budget: usize,
+    mut result: ScanResult,
+) -> Result<Vec<Id>, StoreError> {
+    let manifest = result.manifest.take();
+    store.shared.gate.lock().queue_scan_result(result);
+    promote(store, work_budget, manifest.as_slice())
+}
+
+/// Does all the gate's work and its jobs on the calling thread, and returns the manifests that became visible.
+pub(super) fn promote_until_idle(store: &Store) -> Result<Vec<Id>, StoreError> {
+    let (gate, options) = (&store.shared.gate, &store.shared.options);
+    gate.lock().requeue_scan_jobs();
+    let mut visible = Vec::new();
+    loop {
+        store.check_failure()?;
+        while gate.lock().has_work() {
+            visible.extend(promote(store, options.promotion_step_size, &[])?);
+        }
+        let Some(job) = gate.lock().poll_scan_job() else {
+            return Ok(visible);
+        };
+        let result = job.run(store, options.read_thread_count);
+        visible.extend(promote_scanned(store, options.promotion_step_size, result)?);
+    }
 }
 
 /// Makes one manifest visible, atomically. Returns false if a manifest that it needs is not visible.

@@ -1,6 +1,7 @@
 //! Tests of the store through its public interface.
 
 mod bad_pages;
+mod cold_reads;
 mod crash;
 mod damage;
 mod deltas;

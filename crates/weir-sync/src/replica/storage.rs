@@ -293,7 +293,12 @@ impl Storage {
     /// Ends a poll, and returns whether the next one has a frame to publish or manifests to promote.
     pub(super) fn finish_poll(&mut self) -> bool {
         self.is_publication_due = self.unpublished_frame.is_some();
-        self.is_publication_due || !self.is_gate_idle()
+        self.is_publication_due || self.is_promotion_due()
+    }
+
+    /// A step on a failed store reports the failure.
+    fn is_promotion_due(&self) -> bool {
+        self.writer.can_promote() || self.writer.has_failed()
     }
 
     pub(super) fn publish_frame(&mut self) -> Result<Option<Published>, StoreError> {
@@ -308,7 +313,7 @@ impl Storage {
 
     /// Runs one bounded step of a large promotion, if there is one.
     pub(super) fn promote(&mut self) -> Result<Option<Published>, StoreError> {
-        if self.failure.is_some() || self.is_gate_idle() {
+        if self.failure.is_some() || !self.is_promotion_due() {
             return Ok(None);
         }
         self.may_have_jobs = true;

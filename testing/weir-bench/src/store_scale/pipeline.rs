@@ -95,7 +95,7 @@ pub fn run_pipeline(
             }
             (_, error) => is_exhausted = matches!(error, Some(Err(RecvTimeoutError::Disconnected))),
         }
-        while writer.has_promotion_work() {
+        while writer.can_promote() {
             writer.promote()?;
         }
         writer
