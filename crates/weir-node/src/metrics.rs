@@ -202,6 +202,16 @@ impl Snapshot {
                 "Artifacts that await repair",
                 store.damaged_count,
             ),
+            (
+                "log_position",
+                "Durable entries of the log",
+                store.durable_position,
+            ),
+            (
+                "scrub_position",
+                "Entries of the log that the scrub's current pass has checked",
+                store.scrub_position,
+            ),
             ("log_bytes", "Size of the log", store.log_bytes),
             ("index_bytes", "Size of the index", store.index_bytes),
         ] {

@@ -52,3 +52,13 @@ pub(crate) fn write_format(disk: &dyn Disk) -> Result<(), StoreError> {
         .and_then(|_| disk.sync_directory());
     result.map_err(|error| StoreError::from_io("create the store", &error))
 }
+
+/// Fails unless `disk` holds a store of this format.
+pub fn require_store(disk: &dyn Disk) -> Result<(), StoreError> {
+    if !check_format(disk)? {
+        return Err(StoreError::UnsupportedFormat {
+            reason: "the directory holds no store".to_owned(),
+        });
+    }
+    Ok(())
+}

@@ -40,7 +40,7 @@ mod verify_log;
 mod writer;
 
 pub use error::StoreError;
-pub use format_file::{INCOMPLETE_RESTORE_NAME, check_restore_finished};
+pub use format_file::{INCOMPLETE_RESTORE_NAME, check_restore_finished, require_store};
 pub use gate::Arrival;
 pub use log::{FlushJob, FlushResult};
 pub use options::StoreOptions;
@@ -51,4 +51,4 @@ pub use types::{
 };
 pub use verify::{UnverifiedRecords, VerifiedRecords};
 pub use verify_log::{VerifyReport, verify_log};
-pub use writer::{BackgroundJob, DurableFrame, JobResult, StoreWriter};
+pub use writer::{BackgroundJob, DurableFrame, JobResult, StoreWriter, request_scrub_pass};

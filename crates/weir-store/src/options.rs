@@ -1,5 +1,7 @@
 //! The sizes that differ between hubs, leaves and tests. None of them changes an answer or the stored format.
 
+use std::time::Duration;
+
 use weir_format::limits::MAX_VERIFICATION_THREAD_COUNT;
 use weir_os::threads::get_core_count;
 
@@ -31,6 +33,9 @@ pub struct StoreOptions {
     pub promotion_step_size: usize,
     /// Log bytes that one scrub job checks.
     pub scrub_step_bytes: u32,
+    /// The time in which the scrub reads as many bytes as the store holds. While the log grows at a constant rate,
+    /// however high, a pass takes at most twice this.
+    pub scrub_pass_duration: Duration,
     /// The smallest blob that a leaf does not store again when its own write comes back in its feed.
     pub min_omitted_bytes: usize,
 }
@@ -51,6 +56,7 @@ impl StoreOptions {
             max_inline_load_bytes: 64 << 10,
             promotion_step_size: 4096,
             scrub_step_bytes: 4 << 20,
+            scrub_pass_duration: Duration::from_secs(3 * 24 * 3600),
             min_omitted_bytes: 4 << 10,
         }
     }
@@ -66,6 +72,7 @@ impl StoreOptions {
             max_inline_scan_bytes: u32::MAX,
             max_inline_load_bytes: u32::MAX,
             scrub_step_bytes: 1 << 20,
+            scrub_pass_duration: Duration::MAX,
             ..Self::for_hub()
         }
     }
@@ -86,6 +93,7 @@ impl StoreOptions {
             max_inline_load_bytes: 256,
             promotion_step_size: 16,
             scrub_step_bytes: 8 << 10,
+            scrub_pass_duration: Duration::from_secs(60),
             min_omitted_bytes: 64,
         }
     }

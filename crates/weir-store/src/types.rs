@@ -132,6 +132,8 @@ pub struct StoreStatus {
     pub index_run_count: u64,
     /// Complete passes of the scrub over the log.
     pub scrub_pass_count: u64,
+    /// The log position up to which the current pass has checked.
+    pub scrub_position: LogPosition,
     /// Whether the last flush found the disk full.
     pub is_disk_full: bool,
     /// Why the store must be reopened, if it must.

@@ -10,7 +10,7 @@ use crate::chain::reconstruct_artifact;
 use crate::checkpoint::VisibleTotals;
 use crate::damage_report::{DamagedFrame, write_report};
 use crate::disk::Disk;
-use crate::format_file::check_format;
+use crate::format_file::require_store;
 use crate::log::{Entry, Extent, LogCursor, LogScanner, Part, RecordSummary, Segments};
 use crate::store::{SETTLED_LOSS_METADATA_KEY, decode_ranges};
 use crate::{LogPosition, ScopeRecord, StoreError};
@@ -43,11 +43,7 @@ impl VerifyReport {
 /// Rehashes every artifact and recomputes the closure from the log alone. It writes nothing, and may run while the
 /// store is open. It needs about 170 bytes of memory for each artifact.
 pub fn verify_log(disk: &dyn Disk) -> Result<VerifyReport, StoreError> {
-    if !check_format(disk)? {
-        return Err(StoreError::UnsupportedFormat {
-            reason: "the directory holds no store".to_owned(),
-        });
-    }
+    require_store(disk)?;
     let segments = Segments::new(disk);
     let mut verifier = LogVerifier::default();
     let mut scanner = LogScanner::new(&segments, LogCursor::START);

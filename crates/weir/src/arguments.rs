@@ -73,6 +73,12 @@ pub(crate) enum Command {
     Clone(CloneArguments),
     #[command(flatten)]
     Leaf(LeafCommand),
+    /// Make a store's node check its log and index against the disk now, and repair any damage
+    Scrub {
+        /// Scrub this data directory of a hub or leaf instead of the current leaf
+        #[arg(long, value_name = "DIR")]
+        data_directory: Option<PathBuf>,
+    },
     /// Rehash every artifact and recompute the closure from the log, without the indexes
     Verify {
         /// Verify this data directory of a hub or leaf instead of the current leaf

@@ -56,6 +56,9 @@ fn run_command(command: Command, context: &Context) -> ApiResult<u8> {
         Command::Leaf(command) => commands::run_leaf_command(command, context),
         Command::Clone(arguments) => commands::clone::run_clone(arguments, context).map(|()| 0),
         Command::Daemon(command) => daemon::run_command(command, context).map(|()| 0),
+        Command::Scrub { data_directory } => {
+            commands::verify::run_scrub(data_directory.as_deref(), context).map(|()| 0)
+        }
         Command::Verify { data_directory } => {
             commands::verify::run_verify(data_directory.as_deref(), context).map(|()| 0)
         }

@@ -162,6 +162,7 @@ impl Store {
             index_bytes: layers.runs.iter().map(|run| run.get_size()).sum(),
             index_run_count: layers.runs.len() as u64,
             scrub_pass_count: checkpoint_state.scrub_pass_count,
+            scrub_position: checkpoint_state.scrub_cursor.position,
             is_disk_full: self.shared.is_disk_full.load(Ordering::Relaxed),
             failure: self.shared.failure.get().cloned(),
         }

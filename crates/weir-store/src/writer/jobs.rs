@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use super::scrub::{ScrubPosition, scrub_step};
+use super::scrub::{ScrubPosition, ScrubProgress, scrub_step};
 use crate::checkpoint::Checkpoint;
 use crate::disk::{Access, DiskFile};
 use crate::gate::{GateSnapshot, ScanJob, ScanResult};
@@ -66,7 +66,7 @@ pub(super) enum Outcome {
     },
     Prewrite(PrewriteJob, Result<(), StoreError>),
     Scan(Box<ScanResult>),
-    Scrub(Result<ScrubPosition, StoreError>),
+    Scrub(Result<ScrubProgress, StoreError>),
     Remove(Result<(), StoreError>),
 }
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use super::jobs::{BackgroundJob, CheckpointTask, JobResult, Outcome, Task};
-use super::scrub::ScrubPosition;
+use super::scrub_schedule::ScrubSchedule;
 use crate::checkpoint::Checkpoint;
 use crate::gate::ScanResult;
 use crate::index::{Layers, Memtable, Run, Table};
@@ -49,9 +49,7 @@ pub(super) struct Maintenance {
     removable_segments: Vec<u32>,
     scan_results: VecDeque<ScanResult>,
     is_prewriting: bool,
-    is_scrub_requested: bool,
-    /// `None` while a step runs.
-    scrub_position: Option<ScrubPosition>,
+    scrub: ScrubSchedule,
     retry_delay_flush_count: u32,
 }
 
@@ -81,8 +79,7 @@ impl Maintenance {
             removable_segments: Vec::new(),
             scan_results: VecDeque::new(),
             is_prewriting: false,
-            is_scrub_requested: false,
-            scrub_position: Some(ScrubPosition::Log(state.checkpoint_state.scrub_cursor)),
+            scrub: ScrubSchedule::new(&state.checkpoint_state),
             retry_delay_flush_count: 0,
         }
     }
@@ -96,8 +93,8 @@ impl Maintenance {
         self.retry_delay_flush_count = 0;
     }
 
-    pub(super) fn request_scrub_step(&mut self) {
-        self.is_scrub_requested = true;
+    pub(super) fn request_scrub_steps(&mut self, step_count: u64) {
+        self.scrub.set_due_steps(step_count);
         self.retry_delay_flush_count = 0;
     }
 
@@ -125,7 +122,7 @@ impl Maintenance {
         let task = scan_job
             .map(Task::Scan)
             .or_else(|| self.poll_removal())
-            .or_else(|| self.poll_scrub())
+            .or_else(|| self.scrub.begin_step().map(Task::Scrub))
             .or_else(|| {
                 if self.retry_delay_flush_count > 0 {
                     return None;
@@ -171,7 +168,9 @@ impl Maintenance {
                 self.scan_results.push_back(*result);
                 Ok(())
             }
-            Outcome::Scrub(result) => self.finish_scrub(store, result),
+            Outcome::Scrub(result) => self
+                .scrub
+                .finish_step(&mut store.shared.state.write().checkpoint_state, result),
             Outcome::Remove(result) => result,
         };
         if result.is_err() {
@@ -232,6 +231,7 @@ impl Maintenance {
         let damage_count = store.shared.damaged.read().len();
         self.checkpoint_damage_count = self.checkpoint_damage_count.min(damage_count);
         let is_due = self.is_checkpoint_requested
+            || self.scrub.needs_checkpoint()
             // Only a checkpoint tells the next process of damage, and a leaf's process may last for one command.
             || damage_count > 2 * self.checkpoint_damage_count
             || self.count_due_checkpoints(store) > 0
@@ -245,6 +245,7 @@ impl Maintenance {
             return None;
         }
         self.is_checkpoint_requested = false;
+        self.scrub.record_checkpoint();
         self.checkpoint_damage_count = damage_count;
         self.running_checkpoint = Some(std::mem::take(&mut self.replaced_runs));
         let gate_snapshot = store.shared.gate.lock().snapshot();
@@ -352,32 +353,5 @@ impl Maintenance {
         let job = (!self.is_prewriting).then(|| tail.poll_prewrite_job())??;
         self.is_prewriting = true;
         Some(Task::Prewrite(job))
-    }
-
-    fn poll_scrub(&mut self) -> Option<Task> {
-        if !self.is_scrub_requested {
-            return None;
-        }
-        let position = self.scrub_position.take()?;
-        self.is_scrub_requested = false;
-        Some(Task::Scrub(position))
-    }
-
-    fn finish_scrub(
-        &mut self,
-        store: &Store,
-        result: Result<ScrubPosition, StoreError>,
-    ) -> Result<(), StoreError> {
-        let checkpoint_state = &mut store.shared.state.write().checkpoint_state;
-        let position = result
-            .clone()
-            .unwrap_or(ScrubPosition::Log(checkpoint_state.scrub_cursor));
-        if let ScrubPosition::Log(cursor) = position {
-            checkpoint_state.scrub_cursor = cursor;
-        }
-        checkpoint_state.scrub_pass_count +=
-            u64::from(result.is_ok() && position == ScrubPosition::START);
-        self.scrub_position = Some(position);
-        result.map(drop)
     }
 }

@@ -6,6 +6,7 @@ mod publish;
 mod recovery;
 mod replacement;
 mod scrub;
+mod scrub_schedule;
 mod upgrade;
 mod view;
 mod visibility;
@@ -13,6 +14,7 @@ mod visibility;
 use std::collections::hash_map::Entry as MapEntry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashSet;
@@ -24,6 +26,7 @@ use weir_format::{
 
 pub use self::jobs::{BackgroundJob, JobResult};
 use self::maintenance::Maintenance;
+pub use self::scrub::request_scrub_pass;
 use crate::log::{BatchSummary, Entry, Frame, Tail};
 use crate::{
     Arrival, FlushJob, FlushResult, LogPosition, Presence, Published, ScopeRecord, Store,
@@ -384,9 +387,20 @@ impl StoreWriter {
             .finish_job(&self.store, Some(&mut self.tail), result)
     }
 
-    /// Makes one step of the scrub due, and retries what has failed. The caller's timer sets the rate.
+    /// Makes one step of the scrub due, and retries what has failed.
     pub fn request_scrub_step(&mut self) {
-        self.maintenance.request_scrub_step();
+        self.request_scrub_steps(Duration::ZERO);
+    }
+
+    /// Like [`StoreWriter::request_scrub_step`], with the steps that the store's size needs if this is called once
+    /// per `interval`.
+    pub fn request_scrub_steps(&mut self, interval: Duration) {
+        let (status, options) = (self.store.get_status(), &self.store.shared.options);
+        let pass_step_count =
+            (status.log_bytes + status.index_bytes) as f64 / f64::from(options.scrub_step_bytes);
+        let step_count = pass_step_count * interval.div_duration_f64(options.scrub_pass_duration);
+        self.maintenance
+            .request_scrub_steps((step_count.ceil() as u64).max(1));
         self.store.shared.gate.lock().retry_unreadable();
     }
 

@@ -7,9 +7,12 @@ use weir_format::Reference;
 
 use super::jobs::sync_summary;
 use crate::damage_report::take_report;
+use crate::disk::Disk;
 use crate::index::IndexDamage;
 use crate::log::{Entry, Frame, LogCursor, LogScanner, Part, is_media_error};
 use crate::{Store, StoreError};
+
+const REQUEST_NAME: &str = "scrub-request";
 
 /// Where the next step starts. A pass covers the log, then the runs in order of their numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,18 +25,48 @@ impl ScrubPosition {
     pub(super) const START: Self = Self::Log(LogCursor::START);
 }
 
-/// Checks about `scrub_step_bytes` from `position`, and returns where the next step starts.
+/// The result of a step.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum ScrubProgress {
+    Advanced(ScrubPosition),
+    /// It found the file of [`request_scrub_pass`].
+    PassRequested,
+}
+
+/// Leaves a file on `disk`, for which the store's node, at its next scrub step, starts a whole pass at the disk's rate.
+pub fn request_scrub_pass(disk: &dyn Disk) -> Result<(), StoreError> {
+    disk.create(REQUEST_NAME)
+        .and_then(|_| disk.sync_directory())
+        .map_err(|error| StoreError::from_io("write the scrub request", &error))
+}
+
+/// Removes the file of [`request_scrub_pass`], and returns whether it existed.
+fn take_request(disk: &dyn Disk) -> io::Result<bool> {
+    match disk.get_size(REQUEST_NAME) {
+        Ok(_) => disk.remove(REQUEST_NAME).map(|()| true),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        Err(error) => Err(error),
+    }
+}
+
+/// Checks about `scrub_step_bytes` from `position`.
 pub(super) fn scrub_step(
     store: &Store,
     position: ScrubPosition,
-) -> Result<ScrubPosition, StoreError> {
+) -> Result<ScrubProgress, StoreError> {
     scrub_reported_frames(store)?;
-    match position {
+    if take_request(&*store.shared.segments.disk)
+        .map_err(|error| StoreError::from_io("read the scrub request", &error))?
+    {
+        return Ok(ScrubProgress::PassRequested);
+    }
+    let next_position = match position {
         ScrubPosition::Log(cursor) => {
             scrub_log(store, cursor, store.shared.options.scrub_step_bytes)
         }
         ScrubPosition::Index { run_number, offset } => scrub_index(store, run_number, offset),
-    }
+    };
+    next_position.map(ScrubProgress::Advanced)
 }
 
 /// Checks the frames that a verification has reported, wherever the pass is.

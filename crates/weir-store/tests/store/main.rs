@@ -12,5 +12,6 @@ mod model;
 mod own_writes;
 mod queries;
 mod scope;
+mod scrub_rate;
 mod support;
 mod upgrade;

@@ -354,13 +354,13 @@ impl Storage {
         Ok(())
     }
 
-    /// Requests a step of the scrub if `interval` has passed, and returns whether it has.
+    /// Requests the next steps of the scrub if `interval` has passed, and returns whether it has.
     pub(super) fn advance_scrub(&mut self, now: Time, interval: Duration) -> bool {
         if now < self.next_scrub_time {
             return false;
         }
         self.next_scrub_time = now + interval;
-        self.writer.request_scrub_step();
+        self.writer.request_scrub_steps(interval);
         self.may_have_jobs = true;
         true
     }

@@ -1,4 +1,4 @@
-//! `verify`.
+//! `verify` and `scrub`.
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -18,16 +18,7 @@ const LISTED_VIOLATION_COUNT: usize = 20;
 
 /// Runs `verify`. It reads only the log, so it needs no lock and works on a store that does not open.
 pub(crate) fn run_verify(data_directory: Option<&Path>, context: &Context) -> ApiResult<()> {
-    let directory = match data_directory {
-        Some(directory) => context.resolve_path(directory),
-        None => Location::find(&context.environment.working_directory)?.leaf_directory,
-    };
-    let candidates = [
-        directory.join(LEAF_DIRECTORY).join(LEAF_STORE_DIRECTORY),
-        directory.join(LEAF_STORE_DIRECTORY),
-        directory,
-    ];
-    let store_directory = find_directory(&candidates)?;
+    let store_directory = &find_store_directory(data_directory, context)?;
     let disk = FileDisk::open_read_only(store_directory).with_path(store_directory)?;
     weir_store::check_restore_finished(&disk)?;
     let report = weir_store::verify_log(&disk)?;
@@ -72,15 +63,37 @@ pub(crate) fn run_verify(data_directory: Option<&Path>, context: &Context) -> Ap
     })
 }
 
-/// Returns the first of `candidates` that is a directory.
-fn find_directory(candidates: &[PathBuf; 3]) -> ApiResult<&Path> {
-    for candidate in candidates {
+/// Runs `scrub`. It only leaves a request, so it returns before the pass starts.
+pub(crate) fn run_scrub(data_directory: Option<&Path>, context: &Context) -> ApiResult<()> {
+    let directory = find_store_directory(data_directory, context)?;
+    let read_only_disk = FileDisk::open_read_only(&directory).with_path(&directory)?;
+    weir_store::check_restore_finished(&read_only_disk)?;
+    // Opening a directory for writing closes it to other users.
+    weir_store::require_store(&read_only_disk)?;
+    weir_store::request_scrub_pass(&FileDisk::open(&directory).with_path(&directory)?)?;
+    context.print_result(&json!({ "requested": true }), || {
+        "Requested a pass of the scrub, which the store's node runs in the background.".to_owned()
+    })
+}
+
+/// Returns the store of `data_directory`, or else of the current leaf.
+fn find_store_directory(data_directory: Option<&Path>, context: &Context) -> ApiResult<PathBuf> {
+    let directory = match data_directory {
+        Some(directory) => context.resolve_path(directory),
+        None => Location::find(&context.environment.working_directory)?.leaf_directory,
+    };
+    let candidates = [
+        directory.join(LEAF_DIRECTORY).join(LEAF_STORE_DIRECTORY),
+        directory.join(LEAF_STORE_DIRECTORY),
+        directory,
+    ];
+    for candidate in &candidates {
         match candidate.metadata() {
             Err(error)
                 if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {}
             result => {
                 if result.with_path(candidate)?.is_dir() {
-                    return Ok(candidate);
+                    return Ok(candidate.clone());
                 }
             }
         }

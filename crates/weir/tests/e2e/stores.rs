@@ -174,6 +174,23 @@ fn a_running_hub_repairs_the_damage_that_verify_reports() {
 }
 
 #[test]
+fn a_hub_takes_a_scrub_request_and_a_directory_without_a_store_gets_none() {
+    let cluster = Cluster::start(2);
+    cluster.signal_hub("hub-1", Signal::STOP);
+    run_in_root(&cluster, "scrub --data-directory cluster/hub-1.data").expect_success();
+    let request_path = cluster
+        .get_hub("hub-1")
+        .data_directory
+        .join("scrub-request");
+    assert!(request_path.exists());
+    cluster.signal_hub("hub-1", Signal::CONT);
+    crate::support::wait_until("the hub has taken the request", || !request_path.exists());
+    let outcome = run_in_root(&cluster, "scrub --data-directory cluster");
+    assert!(get_string(&outcome.parse_json()["error"], "message").contains("holds no store"));
+    assert!(!cluster.get_root().join("cluster/scrub-request").exists());
+}
+
+#[test]
 fn a_leaf_that_lost_a_frame_lists_its_whole_history_or_fails() {
     let cluster = Cluster::start(2);
     let agent = cluster.clone_agent("agent", &["--no-daemon"]);
