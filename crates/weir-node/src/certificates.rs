@@ -26,12 +26,14 @@ pub(crate) const HUB_IDENTITY_SUFFIX: &str = ".hub.weir.internal";
 /// A certificate and its private key, both as PEM text.
 #[derive(Clone)]
 pub struct CertifiedKey {
+    /// The certificate.
     pub certificate: String,
+    /// Its private key.
     pub private_key: String,
 }
 
 /// Generates a self-signed certificate authority whose subject names `repository`.
-pub fn generate_authority(repository: &str) -> Result<CertifiedKey, NodeError> {
+pub(crate) fn generate_authority(repository: &str) -> Result<CertifiedKey, NodeError> {
     let generate = || -> Result<CertifiedKey, rcgen::Error> {
         let key = KeyPair::generate_for(KEY_ALGORITHM)?;
         let mut parameters = CertificateParams::default();
@@ -49,7 +51,7 @@ pub fn generate_authority(repository: &str) -> Result<CertifiedKey, NodeError> {
 }
 
 /// Generates a key for `hub` and a certificate that is valid for both ends of a TLS connection.
-pub fn issue_hub_certificate(
+pub(crate) fn issue_hub_certificate(
     authority: &CertifiedKey,
     hub: &HubAddress,
     extra_names: &[String],

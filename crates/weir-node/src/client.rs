@@ -19,7 +19,9 @@ use crate::tls::{ClientStream, WIRE_PROTOCOL, build_client_config, connect_to_hu
 /// A connection to one hub. The two halves may move to different tasks. The hub closes a connection that
 /// has sent nothing for 30 seconds.
 pub struct WireClient {
+    /// The sending half.
     pub sender: WireSender,
+    /// The receiving half.
     pub receiver: WireReceiver,
 }
 

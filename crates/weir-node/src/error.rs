@@ -9,6 +9,10 @@ use weir_sync::SyncError;
 
 /// A failure to configure, start or operate a node.
 #[derive(Debug, thiserror::Error)]
+#[allow(
+    missing_docs,
+    reason = "the name or description of each variant covers its fields"
+)]
 pub enum NodeError {
     /// A configuration file is malformed or inconsistent.
     #[error("invalid configuration file {}: {reason}", path.display())]

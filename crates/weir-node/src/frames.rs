@@ -32,7 +32,7 @@ pub(crate) struct FrameReader<R> {
 }
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
-    pub fn new(stream: R) -> Self {
+    pub(crate) fn new(stream: R) -> Self {
         Self {
             stream,
             header: [0; FRAME_HEADER_BYTES],
@@ -42,7 +42,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     }
 
     /// Returns the body length of the current frame.
-    pub async fn read_header(&mut self, max_body_bytes: usize) -> Result<usize, FrameError> {
+    pub(crate) async fn read_header(&mut self, max_body_bytes: usize) -> Result<usize, FrameError> {
         while self.header_length < FRAME_HEADER_BYTES {
             self.header_length += require_data(
                 self.stream
@@ -54,12 +54,12 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     }
 
     /// Returns how much of the current body has arrived.
-    pub fn count_body_bytes(&self) -> usize {
+    pub(crate) fn count_body_bytes(&self) -> usize {
         self.body.len()
     }
 
     /// Reads once, and returns the body if it now has the `body_length` that `read_header` returned.
-    pub async fn read_body_part(&mut self, body_length: usize) -> io::Result<Option<Bytes>> {
+    pub(crate) async fn read_body_part(&mut self, body_length: usize) -> io::Result<Option<Bytes>> {
         let remaining_length = body_length - self.body.len();
         if remaining_length > 0 {
             if self.body.len() == self.body.capacity() {

@@ -52,6 +52,10 @@ pub enum Endpoint {
 
 /// An event for a state machine.
 #[derive(Debug)]
+#[allow(
+    missing_docs,
+    reason = "the name or description of each variant covers its fields"
+)]
 pub enum Input {
     /// An [`Action::Connect`] succeeded.
     Connected { connection: ConnectionId },
@@ -88,6 +92,10 @@ pub enum Input {
 
 /// Something that the driver must do.
 #[derive(Debug)]
+#[allow(
+    missing_docs,
+    reason = "the name or description of each variant covers its fields"
+)]
 pub enum Action {
     /// Connect, then send [`Input::Connected`] or [`Input::Disconnected`]. The state machine times the attempt.
     Connect {
@@ -135,6 +143,10 @@ pub enum StopCause {
 
 /// The severity of an [`Action::Log`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(
+    missing_docs,
+    reason = "the name or description of each variant covers its fields"
+)]
 pub enum LogLevel {
     Info,
     Warning,
@@ -142,6 +154,10 @@ pub enum LogLevel {
 
 /// A request from the node's own process.
 #[derive(Debug)]
+#[allow(
+    missing_docs,
+    reason = "the name or description of each variant covers its fields"
+)]
 pub enum Request {
     /// Hub: store `records` durably on two hubs (P1), and with `require_visible` make their manifests visible on
     /// both. `sender` is a token's name. Replies [`Response::Acknowledged`].
@@ -187,6 +203,10 @@ pub enum Request {
 
 /// The successful outcome of a [`Request`].
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(
+    missing_docs,
+    reason = "the name or description of each variant covers its fields"
+)]
 pub enum Response {
     Done,
     /// The two hubs that hold the push, or a leaf's latest push. Empty if the leaf has never pushed.

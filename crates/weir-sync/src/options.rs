@@ -11,7 +11,9 @@ use crate::{HubAddress, Token};
 /// The configuration of a [`crate::Hub`].
 #[derive(Clone, Debug)]
 pub struct HubOptions {
+    /// The repository id of the cluster.
     pub repository: String,
+    /// The node's name.
     pub name: String,
     /// The configured hubs, this one included. Admin records change the list.
     pub hubs: Vec<HubAddress>,
@@ -25,15 +27,18 @@ pub struct HubOptions {
     pub seed: u64,
     /// The wall clock at the start, as in [`crate::Input::WallClock`].
     pub unix_time: u64,
+    /// Timeouts and windows.
     pub tuning: Tuning,
 }
 
 /// The configuration of a [`crate::Leaf`].
 #[derive(Clone, Debug)]
 pub struct LeafOptions {
+    /// The repository id of the cluster.
     pub repository: String,
     /// A label for status output on hubs.
     pub name: String,
+    /// The secret with which the leaf authenticates.
     pub token: String,
     /// The configured hubs. A list that was learned from a hub replaces it. If empty, the leaf stays offline.
     pub hubs: Vec<HubAddress>,
@@ -47,6 +52,7 @@ pub struct LeafOptions {
     pub seed: u64,
     /// The wall clock at the start, as in [`crate::Input::WallClock`].
     pub unix_time: u64,
+    /// Timeouts and windows.
     pub tuning: Tuning,
 }
 

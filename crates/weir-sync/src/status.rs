@@ -14,7 +14,9 @@ use crate::{Membership, NodeState, Scope};
 /// The state of a hub or a leaf. The store reports its own counters.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
+    /// The node's name.
     pub name: String,
+    /// What the node can do at present.
     pub state: NodeState,
     /// How long the node has been in `state`.
     pub state_age_seconds: f64,
@@ -28,6 +30,7 @@ pub struct Status {
     pub hub: Option<String>,
     /// Whether a leaf's feed comes from a relay.
     pub uses_relay: bool,
+    /// What a scoped leaf holds.
     pub scope: Option<Scope>,
     /// Connected clients.
     pub client_count: u64,
@@ -41,13 +44,16 @@ pub struct Status {
     pub digest_alarm: bool,
     /// A hub's part in the group that orders landings.
     pub consensus: Option<ConsensusStatus>,
+    /// Totals since the start of the process.
     pub counters: Counters,
 }
 
 /// A hub's view of one peer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PeerStatus {
+    /// The node's name.
     pub name: String,
+    /// `HOST:PORT`.
     pub address: String,
     /// Whether the peer is connected and has been heard within the failover timeout.
     pub connected: bool,
@@ -62,7 +68,9 @@ pub struct PeerStatus {
 /// Totals since the start of the process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {
+    /// Pushes that two hubs hold.
     pub acknowledged_push_count: u64,
+    /// Pushes that were refused.
     pub rejected_push_count: u64,
     /// The sum of the times from the start of a push to its acknowledgement.
     pub acknowledgement_microseconds: u64,
@@ -71,24 +79,35 @@ pub struct Counters {
     pub acknowledgement_histogram: [u64; 16],
     /// The landings that this hub's clients requested, by outcome.
     pub successful_landing_count: u64,
+    /// Landings that conflicted with the tip.
     pub conflicted_landing_count: u64,
+    /// Landings that were invalid.
     pub refused_landing_count: u64,
     /// The sum of the times from the request of each of those landings to its outcome.
     pub landing_microseconds: u64,
     /// Those landings by latency, in the buckets of `acknowledgement_histogram`.
     pub landing_histogram: [u64; 16],
+    /// Connections that this node ended with an error.
     pub refused_connection_count: u64,
+    /// Batches from other nodes, duplicates included.
     pub received_batch_count: u64,
+    /// Received batches that were already stored or queued.
     pub duplicate_batch_count: u64,
+    /// Batches to peers and subscribers.
     pub sent_batch_count: u64,
+    /// Bytes of wire frames sent.
     pub sent_bytes: u64,
+    /// Bytes of wire frames received.
     pub received_bytes: u64,
+    /// Group commits.
     pub flush_count: u64,
     /// References that this node requested by id.
     pub requested_reference_count: u64,
+    /// Artifacts that replies to fetches supplied.
     pub fetched_artifact_count: u64,
     /// Damaged artifacts that were replaced with a good copy.
     pub repaired_artifact_count: u64,
+    /// Times that a leaf lost or left its hub or relay.
     pub failover_count: u64,
 }
 
@@ -120,6 +139,7 @@ fn add_to_histogram(histogram: &mut [u64], latency: Duration) {
 /// The requests that a node has made for what one deferred artifact lacks (I8).
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FetchAttempts {
+    /// The attempts that asked at least one node.
     pub attempt_count: u32,
     /// The nodes that the latest attempt asked.
     pub asked: Arc<[String]>,

@@ -12,7 +12,7 @@ use crate::certificates::HUB_IDENTITY_SUFFIX;
 use crate::error::NodeError;
 
 /// Splits `HOST:PORT` or `[IPV6]:PORT`. The returned host has no brackets.
-pub fn parse_address(address: &str) -> Result<(&str, u16), NodeError> {
+pub(crate) fn parse_address(address: &str) -> Result<(&str, u16), NodeError> {
     let build_error =
         |reason| NodeError::InvalidArgument(format!("invalid address {address:?}: {reason}"));
     let (host, port) = address

@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 use weir_format::Id;
 use weir_sync::{HubAddress, Scope, Token};
 
-pub use address::{keep_known_addresses, parse_address, validate_hubs};
+pub(crate) use address::parse_address;
+pub use address::{keep_known_addresses, validate_hubs};
 pub use file::update_configured_hubs;
 
 use crate::certificates::{CertifiedKey, parse_hub_name};

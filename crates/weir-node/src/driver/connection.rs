@@ -30,7 +30,7 @@ pub(super) struct ConnectionHandle {
 
 impl ConnectionHandle {
     /// Queues `frames`, and returns whether the queue is within its limit.
-    pub fn enqueue_frames(&self, frames: Bytes) -> bool {
+    pub(crate) fn enqueue_frames(&self, frames: Bytes) -> bool {
         let queued_bytes = self.queued_bytes.fetch_add(frames.len(), Ordering::Relaxed);
         // If the task has ended, its `Input::Disconnected` is already queued.
         let _ = self.frames.send(frames);
@@ -50,7 +50,7 @@ pub(super) struct Connection {
 
 impl Connection {
     /// `is_client` means that the other side connected to this node without a hub's certificate.
-    pub fn new(
+    pub(crate) fn new(
         driver: DriverHandle,
         id: ConnectionId,
         is_client: bool,
@@ -76,11 +76,11 @@ impl Connection {
         )
     }
 
-    pub async fn wait_until_closed(&mut self) {
+    pub(crate) async fn wait_until_closed(&mut self) {
         let _ = (&mut self.close_signal).await;
     }
 
-    pub fn report_disconnection(&self, reason: impl ToString) {
+    pub(crate) fn report_disconnection(&self, reason: impl ToString) {
         self.driver.send_input(Input::Disconnected {
             connection: self.id,
             reason: reason.to_string(),
@@ -88,7 +88,7 @@ impl Connection {
     }
 
     /// Moves frames in both directions until either side closes the connection.
-    pub async fn run(self, stream: impl AsyncRead + AsyncWrite) {
+    pub(crate) async fn run(self, stream: impl AsyncRead + AsyncWrite) {
         let Self {
             driver,
             id,
@@ -123,7 +123,7 @@ impl Connection {
 
 impl DriverHandle {
     /// Hands an accepted `stream` to the state machine, and returns when the connection has ended.
-    pub async fn serve_connection(
+    pub(crate) async fn serve_connection(
         &self,
         stream: impl AsyncRead + AsyncWrite,
         certified_hub: Option<String>,

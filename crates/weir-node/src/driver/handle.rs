@@ -59,27 +59,27 @@ impl DriverHandle {
         }))
     }
 
-    pub fn store(&self) -> &Store {
+    pub(crate) fn store(&self) -> &Store {
         &self.0.store
     }
 
-    pub fn shared(&self) -> &SharedState {
+    pub(crate) fn shared(&self) -> &SharedState {
         &self.0.shared
     }
 
-    pub fn metrics(&self) -> &StageMetrics {
+    pub(crate) fn metrics(&self) -> &StageMetrics {
         &self.0.metrics
     }
 
-    pub fn subscribe_visible_count(&self) -> watch::Receiver<u64> {
+    pub(crate) fn subscribe_visible_count(&self) -> watch::Receiver<u64> {
         self.0.visible_count.subscribe()
     }
 
-    pub fn get_learned_hubs(&self) -> Option<Vec<HubAddress>> {
+    pub(crate) fn get_learned_hubs(&self) -> Option<Vec<HubAddress>> {
         self.0.learned_hubs.lock().clone()
     }
 
-    pub async fn get_status(&self) -> Result<Status, NodeError> {
+    pub(crate) async fn get_status(&self) -> Result<Status, NodeError> {
         let (sender, receiver) = oneshot::channel();
         self.send_event(Event::GetStatus(Box::new(|status| {
             drop(sender.send(status))
@@ -88,7 +88,7 @@ impl DriverHandle {
     }
 
     /// Returns after the state machine has applied everything that was sent to it before.
-    pub fn get_status_blocking(&self) -> Result<Status, NodeError> {
+    pub(crate) fn get_status_blocking(&self) -> Result<Status, NodeError> {
         let (sender, receiver) = sync_channel(1);
         self.send_event(Event::GetStatus(Box::new(move |status| {
             drop(sender.send(status))
@@ -97,7 +97,7 @@ impl DriverHandle {
     }
 
     /// Runs `request` for at most `timeout`. Dropping the future cancels it.
-    pub async fn run_request(
+    pub(crate) async fn run_request(
         &self,
         request: Request,
         timeout: Duration,
@@ -114,21 +114,21 @@ impl DriverHandle {
     }
 
     /// Starts `request`, for a thread that waits by blocking.
-    pub fn begin_request(&self, request: Request) -> PendingRequest {
+    pub(crate) fn begin_request(&self, request: Request) -> PendingRequest {
         let (sender, receiver) = sync_channel(1);
         let guard = self.send_request(request, Box::new(move |result| drop(sender.send(result))));
         PendingRequest { guard, receiver }
     }
 
-    pub fn request_stop(&self) {
+    pub(crate) fn request_stop(&self) {
         self.send_event(Event::Stop(StopReason::Requested));
     }
 
-    pub fn get_stop_reason(&self) -> Option<StopReason> {
+    pub(crate) fn get_stop_reason(&self) -> Option<StopReason> {
         self.0.stop_reason.borrow().clone()
     }
 
-    pub async fn wait_until_stopped(&self) -> StopReason {
+    pub(crate) async fn wait_until_stopped(&self) -> StopReason {
         let mut receiver = self.0.stop_reason.subscribe();
         let reason = receiver
             .wait_for(Option::is_some)
@@ -182,7 +182,7 @@ impl DriverHandle {
     }
 
     /// Says which thread is blocked, if one is. It does not wait for the state machine.
-    pub fn describe_stall(&self) -> Option<String> {
+    pub(crate) fn describe_stall(&self) -> Option<String> {
         [
             (&self.0.flush_timer, "a write to its log"),
             (&self.0.machine_timer, "a step of its state machine"),

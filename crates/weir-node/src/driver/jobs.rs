@@ -21,7 +21,7 @@ pub(super) struct JobRunner {
 }
 
 impl JobRunner {
-    pub fn start(handle: DriverHandle, is_hub: bool) -> Result<Self, NodeError> {
+    pub(crate) fn start(handle: DriverHandle, is_hub: bool) -> Result<Self, NodeError> {
         let store_flushes = start_flush_thread("weir-flush", handle.clone(), |handle, job| {
             handle.flush_timer().begin_step(Instant::now());
             run_job(handle, job, Stage::Flush);
@@ -41,7 +41,7 @@ impl JobRunner {
         })
     }
 
-    pub fn start_job(&mut self, job: Job) {
+    pub(crate) fn start_job(&mut self, job: Job) {
         self.running_count += 1;
         let flushes = match job.kind() {
             JobKind::StoreFlush => &self.store_flushes,
@@ -57,11 +57,11 @@ impl JobRunner {
             .expect("a flush thread runs until its sender is dropped");
     }
 
-    pub fn count_finished_job(&mut self) {
+    pub(crate) fn count_finished_job(&mut self) {
         self.running_count -= 1;
     }
 
-    pub fn is_idle(&self) -> bool {
+    pub(crate) fn is_idle(&self) -> bool {
         self.running_count == 0
     }
 }

@@ -30,7 +30,9 @@ pub(super) async fn write_positions(path: PathBuf, mut positions: watch::Receive
         let result =
             tokio::task::spawn_blocking(move || write_private_file(&path, &position)).await;
         let error = result.ok().and_then(Result::err);
-        if let Some(error) = error.as_ref().filter(|_| !is_failing) {
+        if let Some(error) = &error
+            && !is_failing
+        {
             tracing::error!(%error, "cannot record the position; only peers could notice a rollback");
         }
         is_failing = error.is_some();

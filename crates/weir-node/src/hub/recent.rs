@@ -15,6 +15,7 @@ const SAMPLE_COUNT: usize = 6;
 /// The pushes or landings that a hub answered in about the last minute.
 #[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct RecentRequests {
+    /// Acknowledged pushes a second.
     pub per_second: f64,
     /// The upper bound of the histogram bucket that holds the median. `None` without requests.
     pub p50_seconds: Option<f64>,
@@ -27,7 +28,7 @@ pub(super) struct CounterHistory(Mutex<VecDeque<(Instant, Counters)>>);
 
 impl CounterHistory {
     /// Samples the counters until the driver stops.
-    pub async fn record_samples(&self, driver: &DriverHandle) {
+    pub(crate) async fn record_samples(&self, driver: &DriverHandle) {
         while let Ok(status) = driver.get_status().await {
             self.add_sample(status.counters);
             tokio::time::sleep(SAMPLE_INTERVAL).await;
@@ -43,7 +44,7 @@ impl CounterHistory {
     }
 
     /// Summarizes the change from the oldest sample to `current`.
-    pub fn summarize(
+    pub(crate) fn summarize(
         &self,
         current: &Counters,
         get_histogram: fn(&Counters) -> [u64; 16],

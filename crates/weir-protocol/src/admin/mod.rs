@@ -173,6 +173,7 @@ impl Membership {
         self.check_token(hash_token(secret), unix_time)
     }
 
+    /// Returns the token with `hash`, if it is valid at `unix_time` seconds.
     pub fn check_token(&self, hash: Id, unix_time: u64) -> Result<&Token, SyncError> {
         let message = match self.tokens.get(&hash) {
             None => "the token is not known to this cluster".to_owned(),

@@ -26,7 +26,7 @@ pub(super) fn get_peer_origin(name: &str, lane: Lane) -> Origin {
 }
 
 impl Fixture {
-    pub fn new() -> Self {
+    pub(crate) fn new() -> Self {
         let replica = create_hub_replica();
         let mut peers = Peers::new(replica.now);
         peers.apply_membership(&replica, &create_membership());
@@ -34,7 +34,7 @@ impl Fixture {
     }
 
     /// Connects the small lane of a serving peer that holds `durable`.
-    pub fn connect_peer(
+    pub(crate) fn connect_peer(
         &mut self,
         name: &str,
         durable: &[(Origin, u64)],

@@ -61,13 +61,13 @@ impl Probe {
 
 impl LagMonitor {
     /// Forgets a probe that was sent on the previous connection of the peer `name`.
-    pub fn cancel_probe(&mut self, name: &str) {
+    pub(crate) fn cancel_probe(&mut self, name: &str) {
         if let Some(lag) = self.by_peer.get_mut(name) {
             lag.probe = None;
         }
     }
 
-    pub fn handle_position(&mut self, name: &str, vector: VersionVector) {
+    pub(crate) fn handle_position(&mut self, name: &str, vector: VersionVector) {
         if let Some(PeerLag {
             probe: Some(probe), ..
         }) = self.by_peer.get_mut(name)
@@ -76,7 +76,7 @@ impl LagMonitor {
         }
     }
 
-    pub fn tick(&mut self, replica: &mut Replica, peers: &Peers) {
+    pub(crate) fn tick(&mut self, replica: &mut Replica, peers: &Peers) {
         self.by_peer.retain(|name, _| peers.get(name).is_some());
         let (mut peer_count, mut late_count, mut has_better_peer) = (0, 0, false);
         for (name, peer) in peers.iter() {

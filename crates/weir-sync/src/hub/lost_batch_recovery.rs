@@ -97,16 +97,16 @@ fn read_page(
 }
 
 impl LostBatchRecovery {
-    pub fn request_listing(&mut self) {
+    pub(crate) fn request_listing(&mut self) {
         (self.is_listing_requested, self.next_pass_time) = (true, Time::ZERO);
     }
 
     /// Whether every listed artifact is appended or skipped.
-    pub fn is_idle(&self) -> bool {
+    pub(crate) fn is_idle(&self) -> bool {
         !self.is_listing_requested && self.listing_time.is_none()
     }
 
-    pub fn load(replica: &Replica) -> Self {
+    pub(crate) fn load(replica: &Replica) -> Self {
         let note = replica.store.get_metadata(METADATA_KEY).unwrap_or_default();
         let mut reader = Reader::new(&note);
         let noted: BTreeSet<_> =

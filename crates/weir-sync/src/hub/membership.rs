@@ -29,7 +29,7 @@ enum Drain {
 }
 
 impl Administration {
-    pub fn new(public_key: [u8; 32], configured: Membership) -> Self {
+    pub(crate) fn new(public_key: [u8; 32], configured: Membership) -> Self {
         Self {
             public_key,
             membership: Arc::new(configured),
@@ -39,21 +39,21 @@ impl Administration {
         }
     }
 
-    pub fn verify_record(&self, content: &[u8]) -> Result<AdminChange, SyncError> {
+    pub(crate) fn verify_record(&self, content: &[u8]) -> Result<AdminChange, SyncError> {
         AdminChange::verify(content, &self.public_key)
             .map_err(|error| SyncError::new(ErrorCode::PermissionDenied, error))
     }
 
-    pub fn get_unreadable_id(&self) -> Option<Id> {
+    pub(crate) fn get_unreadable_id(&self) -> Option<Id> {
         self.unreadable_ids.first().copied()
     }
 
     /// Returns the records that could not be read, to be applied again.
-    pub fn take_unreadable_ids(&mut self) -> Vec<Id> {
+    pub(crate) fn take_unreadable_ids(&mut self) -> Vec<Id> {
         std::mem::take(&mut self.unreadable_ids)
     }
 
-    pub fn apply_records(&mut self, replica: &mut Replica, ids: &[Id]) {
+    pub(crate) fn apply_records(&mut self, replica: &mut Replica, ids: &[Id]) {
         for &id in ids {
             let Ok(Some(artifact)) = replica.store.read_artifact(Reference {
                 id,
@@ -69,7 +69,7 @@ impl Administration {
     }
 
     /// Applies the signed record `content`, in memory.
-    pub fn apply_record(&mut self, content: &[u8]) -> Result<(), SyncError> {
+    pub(crate) fn apply_record(&mut self, content: &[u8]) -> Result<(), SyncError> {
         let change = self.verify_record(content)?;
         if matches!(
             change,
@@ -81,11 +81,11 @@ impl Administration {
         Ok(())
     }
 
-    pub fn list_hub_records(&self) -> Vec<Bytes> {
+    pub(crate) fn list_hub_records(&self) -> Vec<Bytes> {
         self.hub_records.iter().cloned().collect()
     }
 
-    pub fn send_hub_changes(&self, replica: &mut Replica, id: ConnectionId) {
+    pub(crate) fn send_hub_changes(&self, replica: &mut Replica, id: ConnectionId) {
         let changes = self.membership.list_hub_changes();
         if !changes.is_empty() {
             replica.send(id, &Message::HubChanges(changes));
@@ -93,7 +93,11 @@ impl Administration {
     }
 
     /// Returns the state of this hub if it has been removed.
-    pub fn update_removal_state(&mut self, replica: &Replica, peers: &Peers) -> Option<NodeState> {
+    pub(crate) fn update_removal_state(
+        &mut self,
+        replica: &Replica,
+        peers: &Peers,
+    ) -> Option<NodeState> {
         if self.membership.is_member(&replica.name) {
             self.drain = Drain::NotRemoved;
             return None;

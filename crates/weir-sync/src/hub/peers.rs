@@ -76,43 +76,43 @@ impl Peer {
         }
     }
 
-    pub fn is_member(&self) -> bool {
+    pub(crate) fn is_member(&self) -> bool {
         self.membership == PeerMembership::Member
     }
 
     /// Whether this hub accepts the peer's certificate.
-    pub fn may_connect(&self) -> bool {
+    pub(crate) fn may_connect(&self) -> bool {
         self.membership != PeerMembership::Revoked
     }
 
     /// Returns the established connection of `lane`.
-    pub fn get_connection(&self, replica: &Replica, lane: Lane) -> Option<ConnectionId> {
+    pub(crate) fn get_connection(&self, replica: &Replica, lane: Lane) -> Option<ConnectionId> {
         self.connections[lane].filter(|&id| replica.is_established(id))
     }
 
     /// Returns all that the peer has reported as durable since it last recovered.
-    pub fn get_announced(&self) -> VersionVector {
+    pub(crate) fn get_announced(&self) -> VersionVector {
         self.remembered.iter().chain(self.durable.iter()).collect()
     }
 
     /// Whether the peer cannot have heard from this process before its current connection.
-    pub fn is_first_connection(&self) -> bool {
+    pub(crate) fn is_first_connection(&self) -> bool {
         self.synchronize_count <= 1
     }
 
-    pub fn is_writer_of(&self, origin: Origin) -> bool {
+    pub(crate) fn is_writer_of(&self, origin: Origin) -> bool {
         self.origins
             .is_some_and(|origins| origins.contains(&origin))
     }
 
     /// Whether the peer has sent its state and was heard within the failover timeout.
-    pub fn is_responsive(&self, replica: &Replica) -> bool {
+    pub(crate) fn is_responsive(&self, replica: &Replica) -> bool {
         self.state.is_some()
             && self.connections[Lane::Small].is_some_and(|id| replica.is_responsive(id))
     }
 
     /// Whether the peer's confirmations count towards an acknowledgement.
-    pub fn can_confirm(&self) -> bool {
+    pub(crate) fn can_confirm(&self) -> bool {
         self.is_member() && matches!(self.state, Some(NodeState::Serving | NodeState::Isolated))
     }
 
@@ -139,35 +139,35 @@ pub(super) struct Peers {
 }
 
 impl Peers {
-    pub fn new(now: Time) -> Self {
+    pub(crate) fn new(now: Time) -> Self {
         Self {
             by_name: BTreeMap::new(),
             last_absence_time: now,
         }
     }
 
-    pub fn get(&self, name: &str) -> Option<&Peer> {
+    pub(crate) fn get(&self, name: &str) -> Option<&Peer> {
         self.by_name.get(name)
     }
 
     /// Returns the peers in order of name.
-    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (&Arc<str>, &Peer)> + Clone {
+    pub(crate) fn iter(&self) -> impl DoubleEndedIterator<Item = (&Arc<str>, &Peer)> + Clone {
         self.by_name.iter()
     }
 
-    pub fn values(&self) -> impl Iterator<Item = &Peer> {
+    pub(crate) fn values(&self) -> impl Iterator<Item = &Peer> {
         self.by_name.values()
     }
 
-    pub fn list_members(&self) -> impl Iterator<Item = &Peer> {
+    pub(crate) fn list_members(&self) -> impl Iterator<Item = &Peer> {
         self.values().filter(|peer| peer.is_member())
     }
 
-    pub fn can_confirm(&self, name: &str) -> bool {
+    pub(crate) fn can_confirm(&self, name: &str) -> bool {
         self.get(name).is_some_and(Peer::can_confirm)
     }
 
-    pub fn apply_membership(&mut self, replica: &Replica, membership: &Membership) {
+    pub(crate) fn apply_membership(&mut self, replica: &Replica, membership: &Membership) {
         for hub in membership
             .list_peers()
             .filter(|hub| *hub.name != *replica.name)
@@ -190,25 +190,25 @@ impl Peers {
     }
 
     /// Takes what the peer `name` had announced to an earlier process of this hub.
-    pub fn restore_announced(&mut self, name: &str, vector: VersionVector) {
+    pub(crate) fn restore_announced(&mut self, name: &str, vector: VersionVector) {
         if let Some(peer) = self.by_name.get_mut(name) {
             peer.remembered = vector;
         }
     }
 
-    pub fn mark_self_introduced(&mut self, name: &str) {
+    pub(crate) fn mark_self_introduced(&mut self, name: &str) {
         if let Some(peer) = self.by_name.get_mut(name) {
             peer.is_self_introduced = true;
         }
     }
 
-    pub fn are_all_unreachable(&self, replica: &Replica) -> bool {
+    pub(crate) fn are_all_unreachable(&self, replica: &Replica) -> bool {
         self.list_members()
             .all(|peer| replica.get_age(peer.last_heard_time) >= STALE_MEMBERSHIP_TIMEOUT)
     }
 
     /// Forgets the revoked hubs that are disconnected or have drained.
-    pub fn remove_revoked(&mut self, replica: &mut Replica) {
+    pub(crate) fn remove_revoked(&mut self, replica: &mut Replica) {
         let is_finished = |peer: &mut Peer| {
             !peer.may_connect()
                 && (peer.is_self_introduced
@@ -226,7 +226,7 @@ impl Peers {
 
     /// Connects to the peers whose names sort after this hub's. The others connect to it, and are
     /// dialed only if they do not.
-    pub fn dial(&mut self, replica: &mut Replica, is_draining: bool) {
+    pub(crate) fn dial(&mut self, replica: &mut Replica, is_draining: bool) {
         for (name, peer) in &mut self.by_name {
             let is_dialer = replica.name < *name;
             // A draining peer is included, because it may not have heard of its removal.
@@ -251,7 +251,7 @@ impl Peers {
     }
 
     /// Starts to use a connection whose handshake has just completed.
-    pub fn attach_connection(&mut self, replica: &mut Replica, id: ConnectionId) {
+    pub(crate) fn attach_connection(&mut self, replica: &mut Replica, id: ConnectionId) {
         let connection = &replica.connections[&id];
         let lane = connection.lane;
         let peer = self
@@ -287,7 +287,7 @@ impl Peers {
     }
 
     /// Returns whether the closed connection was a peer's.
-    pub fn handle_closed(
+    pub(crate) fn handle_closed(
         &mut self,
         replica: &mut Replica,
         id: ConnectionId,
@@ -316,7 +316,12 @@ impl Peers {
         true
     }
 
-    pub fn handle_synchronize(&mut self, replica: &mut Replica, name: &str, state: &PeerState) {
+    pub(crate) fn handle_synchronize(
+        &mut self,
+        replica: &mut Replica,
+        name: &str,
+        state: &PeerState,
+    ) {
         let Some(peer) = self.by_name.get_mut(name) else {
             return;
         };
@@ -329,7 +334,7 @@ impl Peers {
         }
     }
 
-    pub fn handle_progress(
+    pub(crate) fn handle_progress(
         &mut self,
         replica: &mut Replica,
         id: ConnectionId,
@@ -365,7 +370,11 @@ impl Peers {
 
     /// Tells the peers whose feeds are waiting for `batches` that they are durable here: their writers,
     /// and everyone for this hub's own. The heartbeat tells the rest.
-    pub fn announce_durable_batches(&mut self, replica: &mut Replica, batches: &[(Origin, u64)]) {
+    pub(crate) fn announce_durable_batches(
+        &mut self,
+        replica: &mut Replica,
+        batches: &[(Origin, u64)],
+    ) {
         let origins: BTreeSet<Origin> = batches.iter().map(|&(origin, _)| origin).collect();
         for origin in origins {
             self.update_feed_limit(replica, origin);
@@ -376,7 +385,7 @@ impl Peers {
         }
     }
 
-    pub fn send_announcements(&mut self, replica: &mut Replica) {
+    pub(crate) fn send_announcements(&mut self, replica: &mut Replica) {
         for peer in self.by_name.values_mut() {
             if std::mem::take(&mut peer.needs_announcement)
                 && let Some(id) = peer.get_connection(replica, Lane::Small)
@@ -386,25 +395,25 @@ impl Peers {
         }
     }
 
-    pub fn record_absences(&mut self, replica: &Replica) {
+    pub(crate) fn record_absences(&mut self, replica: &Replica) {
         if !self.list_members().all(|peer| peer.is_responsive(replica)) {
             self.last_absence_time = replica.now;
         }
     }
 
     /// Whether every member has had time to supply what this hub has been requesting since `start_time`.
-    pub fn has_asked_every_member(&self, replica: &Replica, start_time: Time) -> bool {
+    pub(crate) fn has_asked_every_member(&self, replica: &Replica, start_time: Time) -> bool {
         replica.get_age(start_time.max(self.last_absence_time)) >= replica.tuning.max_fetch_interval
     }
 
     /// Returns how many batches connected peers hold that this hub lacks.
-    pub fn count_backlog(&self, replica: &Replica) -> u64 {
+    pub(crate) fn count_backlog(&self, replica: &Replica) -> u64 {
         let connected = self.values().filter(|peer| peer.state.is_some());
         let highest: VersionVector = connected.flat_map(|peer| peer.durable.iter()).collect();
         highest.count_batches_ahead_of(&replica.storage.durable)
     }
 
-    pub fn list_statuses(&self, replica: &Replica, now: Time) -> Vec<PeerStatus> {
+    pub(crate) fn list_statuses(&self, replica: &Replica, now: Time) -> Vec<PeerStatus> {
         let get_status = |peer: &Peer| PeerStatus {
             name: peer.address.name.clone(),
             address: peer.address.address.clone(),

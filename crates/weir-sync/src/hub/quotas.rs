@@ -36,7 +36,7 @@ fn find_exceeded_tokens(store: &Store, max_deferred_count: usize) -> BTreeSet<St
 }
 
 impl Quotas {
-    pub fn check_sender(&self, replica: &Replica, sender: &str) -> Result<(), SyncError> {
+    pub(crate) fn check_sender(&self, replica: &Replica, sender: &str) -> Result<(), SyncError> {
         let token = get_token_name(sender);
         if !self.exceeded_tokens.contains(token) {
             return Ok(());
@@ -48,7 +48,7 @@ impl Quotas {
         Err(SyncError::new(ErrorCode::QuotaExceeded, message))
     }
 
-    pub fn begin_count(&mut self, replica: &mut Replica) {
+    pub(crate) fn begin_count(&mut self, replica: &mut Replica) {
         let limit = replica.tuning.max_deferred_count_per_token;
         if replica.store.get_status().deferred_count <= limit as u64 {
             self.exceeded_tokens.clear();
@@ -60,7 +60,7 @@ impl Quotas {
         }
     }
 
-    pub fn finish_count(&mut self, exceeded_tokens: BTreeSet<String>) {
+    pub(crate) fn finish_count(&mut self, exceeded_tokens: BTreeSet<String>) {
         assert!(self.is_counting, "a count finished that had not begun");
         self.is_counting = false;
         self.exceeded_tokens = exceeded_tokens;

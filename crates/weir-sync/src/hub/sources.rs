@@ -53,7 +53,7 @@ struct Candidate {
 }
 
 impl Sources {
-    pub fn request_update(&mut self) {
+    pub(crate) fn request_update(&mut self) {
         self.needs_update = true;
     }
 
@@ -92,9 +92,10 @@ impl Sources {
                 let is_useful = is_writer
                     || peer.can_confirm()
                     || sequence > replica.storage.staged.get(origin);
-                let connection = peer
-                    .get_connection(replica, origin.lane())
-                    .filter(|_| is_useful)?;
+                if !is_useful {
+                    return None;
+                }
+                let connection = peer.get_connection(replica, origin.lane())?;
                 Some(Candidate {
                     connection,
                     is_writer,

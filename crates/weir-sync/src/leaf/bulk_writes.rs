@@ -31,7 +31,7 @@ pub(super) struct BulkWrites {
 }
 
 impl BulkWrites {
-    pub fn add_recovered(&mut self, sequence: u64) {
+    pub(crate) fn add_recovered(&mut self, sequence: u64) {
         self.recovered.insert(sequence);
     }
 
@@ -39,7 +39,7 @@ impl BulkWrites {
     ///
     /// A write that needs a bulk write does. Overtaking it would leave a manifest deferred on every node, and its
     /// push unanswered, for as long as the bulk transfer takes.
-    pub fn admit_write(
+    pub(crate) fn admit_write(
         &mut self,
         now: Time,
         sequence: u64,
@@ -105,7 +105,7 @@ impl BulkWrites {
     }
 
     /// Returns the write of `unsent` to send next. It follows all that it depends on.
-    pub fn choose_write(&self, unsent: &BTreeSet<u64>) -> Option<u64> {
+    pub(crate) fn choose_write(&self, unsent: &BTreeSet<u64>) -> Option<u64> {
         if !self.is_oldest_next
             && let Some(&sequence) = self.expedited.intersection(unsent).next()
         {
@@ -115,11 +115,11 @@ impl BulkWrites {
     }
 
     /// Notes that the result of [`BulkWrites::choose_write`] was sent.
-    pub fn record_send(&mut self) {
+    pub(crate) fn record_send(&mut self) {
         self.is_oldest_next = !self.is_oldest_next;
     }
 
-    pub fn remove_write(&mut self, sequence: u64) {
+    pub(crate) fn remove_write(&mut self, sequence: u64) {
         self.recovered.remove(&sequence);
         self.expedited.remove(&sequence);
         if self.writes.remove(&sequence).is_some() && self.writes.is_empty() {

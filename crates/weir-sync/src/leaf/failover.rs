@@ -108,7 +108,7 @@ pub fn load_membership(store: &Store, configured: &[HubAddress]) -> Membership {
 }
 
 impl HubLinks {
-    pub fn new(replica: &mut Replica, options: &LeafOptions) -> Self {
+    pub(crate) fn new(replica: &mut Replica, options: &LeafOptions) -> Self {
         let mut links = Self {
             membership: load_membership(&replica.store, &options.hubs),
             is_offline: options.hubs.is_empty(),
@@ -140,18 +140,18 @@ impl HubLinks {
             .sort_by_key(|hub| self.preferred_hub.as_ref() != Some(&hub.name));
     }
 
-    pub fn get_current_name(&self) -> Option<&str> {
+    pub(crate) fn get_current_name(&self) -> Option<&str> {
         self.current.as_ref().map(|link| link.hub.name.as_str())
     }
 
     /// Returns the current hub's connection of each lane. The bulk one may not be established yet.
-    pub fn get_connections(&self) -> [Option<ConnectionId>; 2] {
+    pub(crate) fn get_connections(&self) -> [Option<ConnectionId>; 2] {
         self.current
             .as_ref()
             .map_or([None; 2], |link| link.connections)
     }
 
-    pub fn is_serving(&self) -> bool {
+    pub(crate) fn is_serving(&self) -> bool {
         self.current
             .as_ref()
             .is_some_and(|link| link.state == Some(NodeState::Serving))
@@ -159,7 +159,7 @@ impl HubLinks {
 
     /// Returns the connection on which to ask what the hub has. A hub that has lost its peers may be stale, so it
     /// is asked only after every other has been tried.
-    pub fn get_readable_connection(&self) -> Option<ConnectionId> {
+    pub(crate) fn get_readable_connection(&self) -> Option<ConnectionId> {
         if !self.is_serving() && self.failure_count + 1 < self.order.len() {
             return None;
         }
@@ -167,18 +167,18 @@ impl HubLinks {
     }
 
     /// Whether the leaf has tried every hub, and has found none that is serving.
-    pub fn is_cut_off(&self) -> bool {
+    pub(crate) fn is_cut_off(&self) -> bool {
         !self.is_serving() && self.failure_count >= self.order.len()
     }
 
-    pub fn set_state(&mut self, id: ConnectionId, state: NodeState, is_lagging: bool) {
+    pub(crate) fn set_state(&mut self, id: ConnectionId, state: NodeState, is_lagging: bool) {
         let mut links = self.current.iter_mut().chain(&mut self.candidates);
         if let Some(link) = links.find(|link| link.get_small_connection() == Some(id)) {
             (link.state, link.is_lagging) = (Some(state), is_lagging);
         }
     }
 
-    pub fn describe_problem(&self) -> Option<String> {
+    pub(crate) fn describe_problem(&self) -> Option<String> {
         match &self.current {
             Some(Link {
                 state: Some(NodeState::Serving),

@@ -31,11 +31,11 @@ struct LaneCache {
 }
 
 impl BatchCache {
-    pub fn get(&self, origin: Origin, sequence: u64) -> Option<&(LogPosition, Batch)> {
+    pub(crate) fn get(&self, origin: Origin, sequence: u64) -> Option<&(LogPosition, Batch)> {
         self.lanes[origin.lane()].entries.get(&(origin, sequence))
     }
 
-    pub fn insert(
+    pub(crate) fn insert(
         &mut self,
         now: Time,
         position: LogPosition,
@@ -57,7 +57,7 @@ impl BatchCache {
         assert!(previous.is_none(), "batch {key:?} was appended twice");
     }
 
-    pub fn free_idle_bulk_lane(&mut self, now: Time) {
+    pub(crate) fn free_idle_bulk_lane(&mut self, now: Time) {
         if now >= self.lanes[Lane::Bulk].last_insert_time + BULK_RETENTION {
             self.lanes[Lane::Bulk] = LaneCache::default();
         }

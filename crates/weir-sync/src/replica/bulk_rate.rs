@@ -58,7 +58,7 @@ pub(super) struct BulkRate {
 }
 
 impl BulkRate {
-    pub fn new(now: Time, target_delay: Duration, min_rate: f64) -> Self {
+    pub(crate) fn new(now: Time, target_delay: Duration, min_rate: f64) -> Self {
         Self {
             target_delay,
             min_rate,
@@ -75,7 +75,7 @@ impl BulkRate {
         }
     }
 
-    pub fn get_bytes_per_second(&self, now: Time) -> f64 {
+    pub(crate) fn get_bytes_per_second(&self, now: Time) -> f64 {
         let is_overdue =
             self.is_probe_pending && now - self.last_probe_time > self.get_overdue_round_trip();
         if is_overdue {
@@ -85,12 +85,12 @@ impl BulkRate {
         }
     }
 
-    pub fn record_send(&mut self, byte_count: usize) {
+    pub(crate) fn record_send(&mut self, byte_count: usize) {
         self.measurement.1 += byte_count;
     }
 
     /// Returns whether to send a probe now. Its answer must bring `now` back to [`BulkRate::finish_probe`].
-    pub fn begin_probe(&mut self, now: Time) -> bool {
+    pub(crate) fn begin_probe(&mut self, now: Time) -> bool {
         let interval = if self.is_probe_pending {
             PROBE_TIMEOUT
         } else {
@@ -108,7 +108,12 @@ impl BulkRate {
 
     /// Adjusts the rate to the first answer to the latest probe, and returns false for any other answer.
     /// `is_rate_limited` says whether data has been waiting without a pause since the previous adjustment.
-    pub fn finish_probe(&mut self, now: Time, probe_time: Time, is_rate_limited: bool) -> bool {
+    pub(crate) fn finish_probe(
+        &mut self,
+        now: Time,
+        probe_time: Time,
+        is_rate_limited: bool,
+    ) -> bool {
         let is_latest = probe_time.as_micros() == self.last_probe_time.as_micros();
         if !is_latest || !std::mem::take(&mut self.is_probe_pending) {
             return false;

@@ -95,7 +95,7 @@ impl BulkSender {
         }
     }
 
-    pub fn for_leaf(now: Time, tuning: &Tuning) -> Self {
+    pub(crate) fn for_leaf(now: Time, tuning: &Tuning) -> Self {
         Self {
             rate: BulkRate::new(now, LEAF_TARGET_DELAY, tuning.min_bulk_rate),
             ..Self::for_hub(now, tuning)
@@ -103,7 +103,7 @@ impl BulkSender {
     }
 
     /// Returns the bytes of the frames for `id` that have not been started.
-    pub fn count_queued_bytes(&self, id: ConnectionId) -> usize {
+    pub(crate) fn count_queued_bytes(&self, id: ConnectionId) -> usize {
         let mut queues = self.classes.iter().flat_map(|class| &class.queues);
         queues
             .find(|queue| queue.id == id)
@@ -190,7 +190,7 @@ impl BulkSender {
         })
     }
 
-    pub fn finish_probe(&mut self, now: Time, payload: u64) {
+    pub(crate) fn finish_probe(&mut self, now: Time, payload: u64) {
         if self
             .rate
             .finish_probe(now, Duration::from_micros(payload), !self.has_been_idle)

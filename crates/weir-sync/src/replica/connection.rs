@@ -37,7 +37,7 @@ pub(crate) enum Role {
 }
 
 impl Role {
-    pub fn is_established(&self) -> bool {
+    pub(crate) fn is_established(&self) -> bool {
         !matches!(
             self,
             Self::Accepted { .. } | Self::Dialing | Self::UnknownHub
@@ -76,7 +76,7 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub fn new(now: Time, role: Role) -> Self {
+    pub(crate) fn new(now: Time, role: Role) -> Self {
         Self {
             role,
             name: Arc::default(),
@@ -99,7 +99,7 @@ impl Connection {
     }
 
     /// Whether this is a client's first connection: each client has one in the small lane.
-    pub fn is_small_client(&self) -> bool {
+    pub(crate) fn is_small_client(&self) -> bool {
         self.lane == Lane::Small && matches!(self.role, Role::Client { .. })
     }
 

@@ -20,7 +20,7 @@ use crate::{
 };
 
 impl Replica {
-    pub fn connect(&mut self, endpoint: Endpoint, lane: Lane) -> ConnectionId {
+    pub(crate) fn connect(&mut self, endpoint: Endpoint, lane: Lane) -> ConnectionId {
         let id = ConnectionId::Outbound(self.allocate_number());
         let name = match &endpoint {
             Endpoint::Hub(hub) => hub.name.as_str().into(),
@@ -37,7 +37,7 @@ impl Replica {
         id
     }
 
-    pub fn send_hello(&mut self, id: ConnectionId, token: Option<String>) {
+    pub(crate) fn send_hello(&mut self, id: ConnectionId, token: Option<String>) {
         let Some(lane) = self.connections.get(&id).map(|connection| connection.lane) else {
             return;
         };
@@ -49,7 +49,7 @@ impl Replica {
     }
 
     /// Checks that `hello` opens an accepted connection to this repository. Returns the name in its certificate.
-    pub fn check_hello(
+    pub(crate) fn check_hello(
         &self,
         id: ConnectionId,
         hello: &Hello,
@@ -73,7 +73,13 @@ impl Replica {
     }
 
     /// Completes the handshake of an accepted connection.
-    pub fn send_welcome(&mut self, id: ConnectionId, role: Role, name: Arc<str>, hello: &Hello) {
+    pub(crate) fn send_welcome(
+        &mut self,
+        id: ConnectionId,
+        role: Role,
+        name: Arc<str>,
+        hello: &Hello,
+    ) {
         let Some(connection) = self.connections.get_mut(&id) else {
             return;
         };
@@ -94,7 +100,12 @@ impl Replica {
     }
 
     /// Completes the handshake of a connection that this node made. Returns false if there is none in progress.
-    pub fn accept_welcome(&mut self, id: ConnectionId, role: Role, welcome: &Welcome) -> bool {
+    pub(crate) fn accept_welcome(
+        &mut self,
+        id: ConnectionId,
+        role: Role,
+        welcome: &Welcome,
+    ) -> bool {
         match self.connections.get_mut(&id) {
             Some(connection) if connection.role == Role::Dialing => {
                 connection.role = role;
@@ -106,7 +117,7 @@ impl Replica {
     }
 
     /// Whether the connection is open, and the other side understands `message`.
-    pub fn can_send(&self, id: ConnectionId, message: &Message) -> bool {
+    pub(crate) fn can_send(&self, id: ConnectionId, message: &Message) -> bool {
         self.connections.get(&id).is_some_and(|connection| {
             connection
                 .capabilities
@@ -115,7 +126,7 @@ impl Replica {
     }
 
     /// Sends `message`, unless the connection has been closed or lacks the capability.
-    pub fn send(&mut self, id: ConnectionId, message: &Message) {
+    pub(crate) fn send(&mut self, id: ConnectionId, message: &Message) {
         if !self.can_send(id, message) {
             return;
         }
@@ -130,7 +141,7 @@ impl Replica {
     }
 
     /// Sends encoded messages.
-    pub fn send_frames(&mut self, id: ConnectionId, frames: Bytes) {
+    pub(crate) fn send_frames(&mut self, id: ConnectionId, frames: Bytes) {
         match self.bulk_sender.get_partial_frame(id) {
             Some(parts) => parts.push_back(frames),
             None => self.write_frames(id, frames),
@@ -149,7 +160,7 @@ impl Replica {
         });
     }
 
-    pub fn send_progress(&mut self, id: ConnectionId) {
+    pub(crate) fn send_progress(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id) else {
             return;
         };
@@ -176,7 +187,7 @@ impl Replica {
     }
 
     /// Tells the other side why the connection ends, and closes it.
-    pub fn refuse(&mut self, id: ConnectionId, error: SyncError) {
+    pub(crate) fn refuse(&mut self, id: ConnectionId, error: SyncError) {
         let Some(connection) = self.connections.get(&id) else {
             return;
         };
@@ -195,20 +206,20 @@ impl Replica {
     }
 
     /// Refuses a connection for sending a message that its role does not allow.
-    pub fn refuse_message(&mut self, id: ConnectionId) {
+    pub(crate) fn refuse_message(&mut self, id: ConnectionId) {
         let message =
             "the sender's role on this connection does not allow the message that it sent";
         self.refuse(id, SyncError::new(ErrorCode::PermissionDenied, message));
     }
 
-    pub fn close(&mut self, id: ConnectionId, reason: SyncError) {
+    pub(crate) fn close(&mut self, id: ConnectionId, reason: SyncError) {
         if self.connections.contains_key(&id) {
             self.push_action(Action::Close { connection: id });
             self.remove_connection(id, reason);
         }
     }
 
-    pub fn remove_connection(&mut self, id: ConnectionId, reason: SyncError) {
+    pub(crate) fn remove_connection(&mut self, id: ConnectionId, reason: SyncError) {
         if let Some(connection) = self.connections.remove(&id) {
             tracing::debug!(name = ?connection.name, lane = ?connection.lane, ?reason, "a connection ended");
             self.mesh.remove_subscription(id);
@@ -218,7 +229,7 @@ impl Replica {
         }
     }
 
-    pub fn list_connections(&self, predicate: impl Fn(&Role) -> bool) -> Vec<ConnectionId> {
+    pub(crate) fn list_connections(&self, predicate: impl Fn(&Role) -> bool) -> Vec<ConnectionId> {
         self.connections
             .iter()
             .filter(|(_, connection)| predicate(&connection.role))
@@ -226,14 +237,14 @@ impl Replica {
             .collect()
     }
 
-    pub fn is_established(&self, id: ConnectionId) -> bool {
+    pub(crate) fn is_established(&self, id: ConnectionId) -> bool {
         self.connections
             .get(&id)
             .is_some_and(|connection| connection.role.is_established())
     }
 
     /// Whether the connection is established and was heard within the failover timeout.
-    pub fn is_responsive(&self, id: ConnectionId) -> bool {
+    pub(crate) fn is_responsive(&self, id: ConnectionId) -> bool {
         self.connections.get(&id).is_some_and(|connection| {
             connection.role.is_established()
                 && self.get_age(connection.last_receive_time) < self.tuning.failover_timeout
@@ -241,7 +252,7 @@ impl Replica {
     }
 
     /// Notes that the other side is alive. Returns whether the connection exists.
-    pub fn record_activity(&mut self, id: ConnectionId) -> bool {
+    pub(crate) fn record_activity(&mut self, id: ConnectionId) -> bool {
         self.connections
             .get_mut(&id)
             .map(|connection| connection.last_receive_time = self.now)
@@ -249,7 +260,7 @@ impl Replica {
     }
 
     /// Notes that records are arriving.
-    pub fn record_data(&mut self, id: ConnectionId) {
+    pub(crate) fn record_data(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id) else {
             return;
         };
@@ -260,7 +271,7 @@ impl Replica {
     }
 
     /// Counts a request that will be answered later. Returns false, and closes the connection, if it has too many.
-    pub fn begin_reply(&mut self, id: ConnectionId) -> bool {
+    pub(crate) fn begin_reply(&mut self, id: ConnectionId) -> bool {
         let Some(connection) = self.connections.get_mut(&id) else {
             return false;
         };
@@ -273,19 +284,19 @@ impl Replica {
         self.connections.contains_key(&id)
     }
 
-    pub fn cancel_reply(&mut self, id: ConnectionId) {
+    pub(crate) fn cancel_reply(&mut self, id: ConnectionId) {
         self.connections
             .entry(id)
             .and_modify(|connection| connection.pending_reply_count -= 1);
     }
 
-    pub fn finish_reply(&mut self, id: ConnectionId, message: &Message) {
+    pub(crate) fn finish_reply(&mut self, id: ConnectionId, message: &Message) {
         self.cancel_reply(id);
         self.send(id, message);
     }
 
     /// Requests as many of `references` as fit one message. Returns whether the connection took the request.
-    pub fn fetch(
+    pub(crate) fn fetch(
         &mut self,
         id: ConnectionId,
         mut references: Vec<Reference>,
@@ -304,7 +315,7 @@ impl Replica {
     }
 
     /// Like [`Self::fetch`], for a scoped leaf that names what it has.
-    pub fn fetch_deltas(
+    pub(crate) fn fetch_deltas(
         &mut self,
         id: ConnectionId,
         fetch: DeltaFetch,
@@ -343,7 +354,7 @@ impl Replica {
     }
 
     /// Counts `byte_count` bytes of batches as consumed, and returns the credit once it is worth a message.
-    pub fn consume_bytes(&mut self, id: ConnectionId, byte_count: usize) {
+    pub(crate) fn consume_bytes(&mut self, id: ConnectionId, byte_count: usize) {
         if let Some(connection) = self.connections.get_mut(&id)
             && connection.consume_bytes(self.now, byte_count, &self.tuning)
         {
@@ -351,28 +362,28 @@ impl Replica {
         }
     }
 
-    pub fn subscribe_to_feed(&mut self, id: ConnectionId, vector: &VersionVector) {
+    pub(crate) fn subscribe_to_feed(&mut self, id: ConnectionId, vector: &VersionVector) {
         if let Some(connection) = self.connections.get_mut(&id) {
             connection.is_following = true;
             self.feed.add_lane(id, connection.lane, vector);
         }
     }
 
-    pub fn unsubscribe_from_feed(&mut self, id: ConnectionId) {
+    pub(crate) fn unsubscribe_from_feed(&mut self, id: ConnectionId) {
         self.connections
             .entry(id)
             .and_modify(|connection| connection.is_following = false);
         self.feed.remove_subscription(id);
     }
 
-    pub fn get_publisher(&mut self, id: ConnectionId) -> &mut Publisher {
+    pub(crate) fn get_publisher(&mut self, id: ConnectionId) -> &mut Publisher {
         match self.connections.get(&id) {
             Some(connection) if connection.role == Role::Peer => &mut self.mesh,
             _ => &mut self.feed,
         }
     }
 
-    pub fn return_credit(&mut self, id: ConnectionId, consumed_bytes: u64) {
+    pub(crate) fn return_credit(&mut self, id: ConnectionId, consumed_bytes: u64) {
         let Some(connection) = self.connections.get_mut(&id) else {
             return;
         };
@@ -418,7 +429,7 @@ impl Replica {
         self.send_batches(id, &batches, encoded);
     }
 
-    pub fn finish_read(
+    pub(crate) fn finish_read(
         &mut self,
         id: ConnectionId,
         mut batches: Vec<Batch>,
@@ -436,7 +447,7 @@ impl Replica {
         }
     }
 
-    pub fn send_batches(
+    pub(crate) fn send_batches(
         &mut self,
         id: ConnectionId,
         batches: &[Batch],

@@ -123,7 +123,7 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    pub fn new(
+    pub(crate) fn new(
         now: Time,
         name: &str,
         repository: String,
@@ -164,7 +164,7 @@ impl Replica {
     }
 
     /// Sets the time. If this process was paused, the pause does not count as silence of the other nodes.
-    pub fn advance_time(&mut self, now: Time) {
+    pub(crate) fn advance_time(&mut self, now: Time) {
         let expected_time = self.next_tick_time.max(self.now) + PAUSE_THRESHOLD;
         if now > expected_time {
             let pause = now - self.now;
@@ -176,7 +176,7 @@ impl Replica {
     }
 
     /// Starts a poll, and returns whether the periodic work is due. If so, the replica's own share has run.
-    pub fn begin_poll(&mut self, now: Time) -> bool {
+    pub(crate) fn begin_poll(&mut self, now: Time) -> bool {
         self.advance_time(now);
         self.wake_time = Time::MAX;
         if self.storage.is_publication_due {
@@ -203,13 +203,13 @@ impl Replica {
     }
 
     /// Starts the flush and sends the batches that are due.
-    pub fn begin_output(&mut self, is_flush_urgent: bool) {
+    pub(crate) fn begin_output(&mut self, is_flush_urgent: bool) {
         self.start_storage_jobs(is_flush_urgent);
         self.publish_batches();
     }
 
     /// Ends a poll.
-    pub fn take_actions(&mut self, actions: &mut Vec<Action>) {
+    pub(crate) fn take_actions(&mut self, actions: &mut Vec<Action>) {
         self.send_bulk_data();
         if !self.events.is_empty() {
             self.wake_at(self.now);
@@ -218,29 +218,29 @@ impl Replica {
     }
 
     /// Returns the time of the next poll. A node with nothing to do may postpone its periodic work by `tick_delay`.
-    pub fn get_next_timeout(&self, tick_delay: Duration) -> Time {
+    pub(crate) fn get_next_timeout(&self, tick_delay: Duration) -> Time {
         self.wake_time.min(self.next_tick_time + tick_delay)
     }
 
-    pub fn wake_at(&mut self, time: Time) {
+    pub(crate) fn wake_at(&mut self, time: Time) {
         self.wake_time = self.wake_time.min(time);
     }
 
-    pub fn get_age(&self, time: Time) -> Duration {
+    pub(crate) fn get_age(&self, time: Time) -> Duration {
         self.now.saturating_sub(time)
     }
 
-    pub fn get_state(&self) -> NodeState {
+    pub(crate) fn get_state(&self) -> NodeState {
         self.state
     }
 
     /// Returns how long the node has been in its state.
-    pub fn get_state_age(&self) -> Duration {
+    pub(crate) fn get_state_age(&self) -> Duration {
         self.get_age(self.state_time)
     }
 
     /// Changes the state and tells every peer and client. A storage fault overrides a state in which the node works.
-    pub fn set_state(&mut self, state: NodeState) {
+    pub(crate) fn set_state(&mut self, state: NodeState) {
         let state = match (self.storage.get_fault(), state) {
             // Queries are refused only in this state, so no fault may end it (I9).
             (_, NodeState::Recovering) | (None, _) => state,
@@ -257,34 +257,34 @@ impl Replica {
     }
 
     /// Makes this the replica of a hub, with new origins (I6).
-    pub fn assume_hub_role(&mut self) {
+    pub(crate) fn assume_hub_role(&mut self) {
         self.role =
             NodeRole::Hub(Lane::ALL.map(|lane| Origin::from_random(self.random.random(), lane)));
 
         self.bulk_sender = BulkSender::for_hub(self.now, &self.tuning);
     }
 
-    pub fn is_hub(&self) -> bool {
+    pub(crate) fn is_hub(&self) -> bool {
         matches!(self.role, NodeRole::Hub(_))
     }
 
-    pub fn is_scoped(&self) -> bool {
+    pub(crate) fn is_scoped(&self) -> bool {
         self.role == NodeRole::ScopedLeaf
     }
 
     /// Returns the streams that this hub writes.
-    pub fn get_origins(&self) -> PerLane<Origin> {
+    pub(crate) fn get_origins(&self) -> PerLane<Origin> {
         let NodeRole::Hub(origins) = self.role else {
             panic!("a leaf writes no stream");
         };
         origins
     }
 
-    pub fn get_lag(&self) -> Lag {
+    pub(crate) fn get_lag(&self) -> Lag {
         self.lag
     }
 
-    pub fn set_lag(&mut self, lag: Lag) {
+    pub(crate) fn set_lag(&mut self, lag: Lag) {
         let previous = std::mem::replace(&mut self.lag, lag);
         if (previous == Lag::BehindPeers) != (lag == Lag::BehindPeers) {
             tracing::debug!(?lag, "telling the clients whether the hub is lagging");
@@ -294,22 +294,22 @@ impl Replica {
         }
     }
 
-    pub fn push_action(&mut self, action: Action) {
+    pub(crate) fn push_action(&mut self, action: Action) {
         self.actions.push(action);
     }
 
-    pub fn reply(&mut self, request_id: u64, result: Result<Response, SyncError>) {
+    pub(crate) fn reply(&mut self, request_id: u64, result: Result<Response, SyncError>) {
         self.actions.push(Action::Reply { request_id, result });
     }
 
-    pub fn log_info(&mut self, message: String) {
+    pub(crate) fn log_info(&mut self, message: String) {
         self.actions.push(Action::Log {
             level: LogLevel::Info,
             message,
         });
     }
 
-    pub fn log_warning(&mut self, message: String) {
+    pub(crate) fn log_warning(&mut self, message: String) {
         self.actions.push(Action::Log {
             level: LogLevel::Warning,
             message,
@@ -317,7 +317,7 @@ impl Replica {
     }
 
     /// Runs `work` on the store, off this thread.
-    pub fn spawn_job(&mut self, work: impl FnOnce(&Store) -> Output + Send + 'static) {
+    pub(crate) fn spawn_job(&mut self, work: impl FnOnce(&Store) -> Output + Send + 'static) {
         let store = self.store.clone();
         self.actions
             .push(Action::RunJob(Job::new(JobKind::Background, move || {
@@ -325,13 +325,13 @@ impl Replica {
             })));
     }
 
-    pub fn allocate_number(&mut self) -> u64 {
+    pub(crate) fn allocate_number(&mut self) -> u64 {
         self.last_number += 1;
         self.last_number
     }
 
     /// Replies to `request_id` once the manifest `id` is visible. Returns whether it has to wait.
-    pub fn wait_until_visible(&mut self, request_id: u64, id: Id) -> bool {
+    pub(crate) fn wait_until_visible(&mut self, request_id: u64, id: Id) -> bool {
         match self.store.is_visible(id) {
             Ok(false) => {
                 self.visibility_waiters
@@ -346,7 +346,7 @@ impl Replica {
         false
     }
 
-    pub fn cancel_visibility_wait(&mut self, request_id: u64) {
+    pub(crate) fn cancel_visibility_wait(&mut self, request_id: u64) {
         self.visibility_waiters.retain(|_, request_ids| {
             request_ids.retain(|&waiting_id| waiting_id != request_id);
             !request_ids.is_empty()
@@ -354,25 +354,29 @@ impl Replica {
     }
 
     /// Returns the manifests that requests are waiting for.
-    pub fn list_awaited_manifests(&self) -> impl ExactSizeIterator<Item = Id> + '_ {
+    pub(crate) fn list_awaited_manifests(&self) -> impl ExactSizeIterator<Item = Id> + '_ {
         self.visibility_waiters.keys().copied()
     }
 
     /// Answers every request that waits for the manifest `id`.
-    pub fn answer_visibility_waiters(&mut self, id: Id, result: &Result<Response, SyncError>) {
+    pub(crate) fn answer_visibility_waiters(
+        &mut self,
+        id: Id,
+        result: &Result<Response, SyncError>,
+    ) {
         for request_id in self.visibility_waiters.remove(&id).unwrap_or_default() {
             self.reply(request_id, result.clone());
         }
     }
 
     /// Whether bulk data arrived within the last `interval`.
-    pub fn has_recent_bulk_data(&self, interval: Duration) -> bool {
+    pub(crate) fn has_recent_bulk_data(&self, interval: Duration) -> bool {
         self.last_bulk_time
             .is_some_and(|time| self.get_age(time) < interval)
     }
 
     /// Returns the part of the status that does not depend on the role.
-    pub fn get_status(&self, now: Time) -> Status {
+    pub(crate) fn get_status(&self, now: Time) -> Status {
         let clients = self
             .connections
             .iter()
@@ -393,12 +397,12 @@ impl Replica {
     }
 
     /// Whether data of `lane` may be appended now.
-    pub fn can_append(&self, lane: Lane) -> bool {
+    pub(crate) fn can_append(&self, lane: Lane) -> bool {
         self.storage.can_append(lane, &self.tuning)
     }
 
     /// Like [`Self::append`], for records that the token `pushed_by` pushed.
-    pub fn append_pushed(
+    pub(crate) fn append_pushed(
         &mut self,
         origin: Origin,
         records: VerifiedRecords,
@@ -438,7 +442,7 @@ impl Replica {
     }
 
     /// Stages one log entry with `write`.
-    pub fn write_entry(
+    pub(crate) fn write_entry(
         &mut self,
         write: impl FnOnce(&mut StoreWriter) -> Result<LogPosition, StoreError>,
     ) -> Result<LogPosition, SyncError> {
@@ -447,7 +451,7 @@ impl Replica {
     }
 
     /// Stages `records` as the next batch of `origin`, and returns its sequence number.
-    pub fn append(
+    pub(crate) fn append(
         &mut self,
         origin: Origin,
         records: VerifiedRecords,
@@ -458,7 +462,7 @@ impl Replica {
 
     /// Stages a value of the store's metadata, and returns whether that succeeded. On a full disk it is
     /// staged once there is space, before anything else, since a marker of a loss must precede the catch-up.
-    pub fn set_metadata(&mut self, key: &str, value: impl Into<Bytes>) -> bool {
+    pub(crate) fn set_metadata(&mut self, key: &str, value: impl Into<Bytes>) -> bool {
         let result = self.storage.set_metadata(key, value.into());
         result
             .inspect_err(|error| self.stop_if_failed(error))
@@ -466,14 +470,14 @@ impl Replica {
     }
 
     /// Stops the node if `error` means that the store must be reopened.
-    pub fn stop_if_failed(&mut self, error: &StoreError) {
+    pub(crate) fn stop_if_failed(&mut self, error: &StoreError) {
         if matches!(error, StoreError::Failed { .. }) {
             self.stop(StopCause::StoreFailed, error.to_string());
         }
     }
 
     /// Ends all writing, and asks the driver to start the node again.
-    pub fn stop(&mut self, cause: StopCause, reason: String) {
+    pub(crate) fn stop(&mut self, cause: StopCause, reason: String) {
         if self.storage.failure.is_none() {
             self.storage.failure = Some(reason.clone());
             self.set_state(self.state);
@@ -484,7 +488,7 @@ impl Replica {
 
     /// Whether the artifact is not known to be stored intact. After an error it stays needed, so nothing that
     /// waits for it finishes without it.
-    pub fn needs_artifact(&self, reference: Reference) -> bool {
+    pub(crate) fn needs_artifact(&self, reference: Reference) -> bool {
         !matches!(
             self.store.get_presence(reference),
             Ok(Presence::Staged | Presence::Durable)
@@ -495,7 +499,7 @@ impl Replica {
     ///
     /// A hub appends new artifacts to its own stream, or they could outlive every stream that holds them. A repair
     /// stays local, because its artifact is already in a stream.
-    pub fn store_fetched(&mut self, id: ConnectionId, records: VerifiedRecords) -> bool {
+    pub(crate) fn store_fetched(&mut self, id: ConnectionId, records: VerifiedRecords) -> bool {
         let sender = self
             .connections
             .get(&id)
@@ -540,7 +544,7 @@ impl Replica {
     }
 
     /// Replies to `request_id` once everything staged is durable.
-    pub fn request_flush(&mut self, request_id: u64) {
+    pub(crate) fn request_flush(&mut self, request_id: u64) {
         self.storage.add_flush_waiter(request_id);
         self.answer_flush_waiters();
     }
@@ -572,7 +576,7 @@ impl Replica {
         }
     }
 
-    pub fn finish_flush(&mut self, result: FlushResult) {
+    pub(crate) fn finish_flush(&mut self, result: FlushResult) {
         self.publish(storage::Storage::publish_frame);
         let was_disk_full = self.storage.get_fault() == Some(NodeState::DiskFull);
         match self.storage.complete_flush(self.now, result) {
@@ -598,7 +602,7 @@ impl Replica {
         }
     }
 
-    pub fn finish_maintenance(&mut self, result: JobResult) {
+    pub(crate) fn finish_maintenance(&mut self, result: JobResult) {
         if let Err(error) = self.storage.finish_maintenance(result) {
             self.log_warning(format!("store maintenance failed: {error}"));
             self.stop_if_failed(&error);

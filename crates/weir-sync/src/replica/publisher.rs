@@ -112,37 +112,37 @@ impl Publisher {
     }
 
     /// Allows the batches of `origin` up to `sequence` to be sent.
-    pub fn raise_limit(&mut self, origin: Origin, sequence: u64) {
+    pub(crate) fn raise_limit(&mut self, origin: Origin, sequence: u64) {
         if self.limit.advance(origin, sequence) && !self.subscriptions.is_empty() {
             self.changed_origins.insert(origin);
         }
     }
 
-    pub fn has_subscriptions(&self) -> bool {
+    pub(crate) fn has_subscriptions(&self) -> bool {
         !self.subscriptions.is_empty()
     }
 
-    pub fn limit(&self) -> &VersionVector {
+    pub(crate) fn limit(&self) -> &VersionVector {
         &self.limit
     }
 
-    pub fn sent(&self) -> &VersionVector {
+    pub(crate) fn sent(&self) -> &VersionVector {
         &self.sent
     }
 
-    pub fn remove_subscription(&mut self, id: ConnectionId) {
+    pub(crate) fn remove_subscription(&mut self, id: ConnectionId) {
         self.subscriptions.remove(&id);
         self.uncached_ids.remove(&id);
     }
 
-    pub fn add_origin(&mut self, id: ConnectionId, origin: Origin, after: u64) {
+    pub(crate) fn add_origin(&mut self, id: ConnectionId, origin: Origin, after: u64) {
         let subscription = self.subscriptions.entry(id).or_default();
         subscription.sent.insert(origin, after);
         subscription.behind_origins.insert(origin);
         self.ready_ids.insert(id);
     }
 
-    pub fn remove_origin(&mut self, id: ConnectionId, origin: Origin) {
+    pub(crate) fn remove_origin(&mut self, id: ConnectionId, origin: Origin) {
         if let Some(subscription) = self.subscriptions.get_mut(&id) {
             subscription.sent.remove(&origin);
             subscription.behind_origins.remove(&origin);
@@ -150,7 +150,7 @@ impl Publisher {
     }
 
     /// Whether the subscriber `id` has or was sent the batch.
-    pub fn has_sent(&self, id: ConnectionId, origin: Origin, sequence: u64) -> bool {
+    pub(crate) fn has_sent(&self, id: ConnectionId, origin: Origin, sequence: u64) -> bool {
         self.subscriptions
             .get(&id)
             .is_some_and(|subscription| subscription.get_next_sequence(origin) > sequence)
@@ -161,7 +161,7 @@ impl Publisher {
         self.ready_ids.insert(id);
     }
 
-    pub fn set_interval(&mut self, id: ConnectionId, interval: Duration) {
+    pub(crate) fn set_interval(&mut self, id: ConnectionId, interval: Duration) {
         self.release_batches(id);
         self.subscriptions
             .entry(id)

@@ -29,7 +29,7 @@ pub(super) struct ArtifactRepair {
 
 impl ArtifactRepair {
     /// Ends the backoff.
-    pub fn restart(&mut self, now: Time) {
+    pub(crate) fn restart(&mut self, now: Time) {
         self.next_time = now;
         self.attempt_count = 0;
     }
@@ -39,7 +39,7 @@ impl ArtifactRepair {
     }
 
     /// Returns what to request now, and from how many nodes.
-    pub fn plan_request(
+    pub(crate) fn plan_request(
         &mut self,
         replica: &mut Replica,
         overdue_bases: Vec<Reference>,

@@ -113,7 +113,7 @@ impl BatchRepair {
     }
 
     /// Stages `records` as the new body of a lost batch.
-    pub fn replace_batch(
+    pub(crate) fn replace_batch(
         &mut self,
         replica: &mut Replica,
         origin: Origin,

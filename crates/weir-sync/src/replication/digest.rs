@@ -5,6 +5,7 @@
 //! then fetches their references.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use weir_format::limits::MAX_FETCH_REFERENCE_COUNT;
 use weir_format::{Id, Lane, Reference};
@@ -12,6 +13,9 @@ use weir_format::{Id, Lane, Reference};
 use crate::job::Output;
 use crate::replica::{FetchPurpose, Replica, Role};
 use crate::{Access, ConnectionId, Digest, Message, NodeState, Time};
+
+/// The pause after a reconciliation, in which digests that were computed before it may still arrive.
+const RECONCILIATION_PAUSE: Duration = Duration::from_millis(2500);
 
 #[derive(Default)]
 pub(crate) struct DigestChecker {
@@ -83,7 +87,7 @@ pub(super) fn serve_visible_list(replica: &mut Replica, connection: ConnectionId
 }
 
 impl DigestChecker {
-    pub fn has_alarm(&self, replica: &Replica) -> bool {
+    pub(crate) fn has_alarm(&self, replica: &Replica) -> bool {
         self.histories
             .iter()
             .any(|(&id, history)| history.is_alarm() && replica.is_established(id))
@@ -106,7 +110,7 @@ impl DigestChecker {
     }
 
     /// Sends a hub's digest to its peers and clients.
-    pub fn tick(&mut self, replica: &mut Replica) {
+    pub(crate) fn tick(&mut self, replica: &mut Replica) {
         if replica.now < self.next_send_time {
             return;
         }
@@ -124,7 +128,12 @@ impl DigestChecker {
         }
     }
 
-    pub fn handle_digest(&mut self, replica: &mut Replica, id: ConnectionId, remote: Digest) {
+    pub(crate) fn handle_digest(
+        &mut self,
+        replica: &mut Replica,
+        id: ConnectionId,
+        remote: Digest,
+    ) {
         let connection = &replica.connections[&id];
         if matches!(
             connection.role,
@@ -164,7 +173,7 @@ impl DigestChecker {
     }
 
     /// Fetches what this node lacks of one page, or asks for the next. Returns whether the list has ended.
-    pub fn handle_visible_list(
+    pub(crate) fn handle_visible_list(
         &mut self,
         replica: &mut Replica,
         id: ConnectionId,
@@ -192,8 +201,8 @@ impl DigestChecker {
             return false;
         }
         self.reconciliation = None;
-        // The digests of the current round were computed before this reconciliation.
-        self.next_reconciliation_time = replica.now + replica.tuning.digest_interval / 2;
+
+        self.next_reconciliation_time = replica.now + RECONCILIATION_PAUSE;
         true
     }
 }

@@ -473,12 +473,12 @@ impl MissingArtifactFetcher {
         let Some(connection) = replica.connections.get(&id) else {
             return;
         };
-        let sender_range = self
-            .sender_ranges
-            .get(&connection.name)
-            .filter(|_| connection.is_small_client());
+        let sender_end = match self.sender_ranges.get(&connection.name) {
+            Some(&(_, last)) if connection.is_small_client() => last,
+            _ => 0,
+        };
         if let Some(cursor) = sweep_cursor
-            && (has_progress || sender_range.is_some_and(|&(_, last)| cursor < last))
+            && (has_progress || cursor < sender_end)
         {
             self.sweep_page(replica, id, cursor);
         }

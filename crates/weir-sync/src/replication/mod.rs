@@ -39,7 +39,7 @@ pub(crate) struct Replication {
 }
 
 impl Replication {
-    pub fn handle_input(&mut self, replica: &mut Replica, now: Time, input: Input) {
+    pub(crate) fn handle_input(&mut self, replica: &mut Replica, now: Time, input: Input) {
         replica.advance_time(now);
         match input {
             Input::Connected { connection } => {
@@ -343,14 +343,14 @@ impl Replication {
     }
 
     /// Asks a node that has just connected for what is missing, without waiting for any backoff.
-    pub fn restart_missing_fetches(&mut self, replica: &mut Replica, id: ConnectionId) {
+    pub(crate) fn restart_missing_fetches(&mut self, replica: &mut Replica, id: ConnectionId) {
         self.artifact_repair.restart(replica.now);
         self.missing_artifacts.begin_sweep(replica, id);
     }
 
     /// Starts a poll, and returns whether the periodic work is due. If so, the share of the replica and of
     /// these components has run.
-    pub fn begin_poll(&mut self, replica: &mut Replica, now: Time) -> bool {
+    pub(crate) fn begin_poll(&mut self, replica: &mut Replica, now: Time) -> bool {
         let is_tick = replica.begin_poll(now);
         if is_tick {
             self.receiver.tick(replica);

@@ -242,14 +242,14 @@ impl Receiver {
     }
 
     /// Whether the next batch of `origin` has arrived and is waiting.
-    pub fn has_queued_batch(&self, replica: &Replica, origin: Origin) -> bool {
+    pub(crate) fn has_queued_batch(&self, replica: &Replica, origin: Origin) -> bool {
         let sequence = replica.storage.staged.get(origin) + 1;
         self.queues
             .get(&origin)
             .is_some_and(|queue| queue.contains_key(&sequence))
     }
 
-    pub fn count_queued_batches(&self) -> usize {
+    pub(crate) fn count_queued_batches(&self) -> usize {
         self.queues.values().map(BTreeMap::len).sum()
     }
 

@@ -6,7 +6,7 @@ use weir_sync::{NodeState, Request};
 
 use crate::support::*;
 
-/// Breaks the hub of two leaves, and checks that a handoff between them still takes under a second (T4).
+/// Breaks the hub of two leaves, and checks that a handoff between them still takes under a second.
 fn check_failover(break_hub: impl FnOnce(&mut Cluster)) -> Cluster {
     let mut cluster = Cluster::start(4);
     cluster.start_leaf("writer", "hub-a");

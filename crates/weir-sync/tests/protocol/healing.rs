@@ -130,7 +130,11 @@ fn a_long_list_of_missing_blobs_is_fetched_without_backoff() {
 
 /// Returns the references a second that one hub and one leaf request, and the bytes a second that a hub receives
 /// from its leaves.
-pub fn measure_request_traffic(manifest_count: u64, leaf_count: usize, tuning: Tuning) -> [f64; 3] {
+pub(crate) fn measure_request_traffic(
+    manifest_count: u64,
+    leaf_count: usize,
+    tuning: Tuning,
+) -> [f64; 3] {
     const DURATION_SECONDS: f64 = 40.0;
     let mut cluster = Cluster::start_with(3, tuning);
     for part in make_unresolvable_manifests(manifest_count).chunks(1000) {

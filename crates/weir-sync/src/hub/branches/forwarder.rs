@@ -15,6 +15,8 @@ use crate::replica::Replica;
 use crate::tips::TipTable;
 use crate::{ConnectionId, ErrorCode, Message, Response, SyncError, Time};
 
+/// How often the requests are checked for their timeouts.
+const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// The memory of all unanswered requests, past which further ones are refused as retryable.
 const MAX_PENDING_BYTES: usize = 32 << 20;
 /// The estimated size of a request without its message.
@@ -178,7 +180,7 @@ impl Forwarder {
     pub(super) fn poll(&mut self, replica: &mut Replica, consensus: &Consensus, mesh: &mut Mesh) {
         self.update_destination(replica, consensus, mesh);
         if replica.now >= self.next_expiry_time {
-            self.next_expiry_time = replica.now + replica.tuning.heartbeat_interval / 2;
+            self.next_expiry_time = replica.now + EXPIRY_CHECK_INTERVAL;
             self.fail_overdue_requests(replica, consensus, mesh);
         }
         let Some((leader, _)) = &self.destination else {

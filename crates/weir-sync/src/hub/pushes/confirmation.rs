@@ -112,7 +112,7 @@ impl Confirmations {
     }
 
     /// Sends `peer` the conditions of all pending pushes again.
-    pub fn restart_peer(&mut self, peer: &str) {
+    pub(crate) fn restart_peer(&mut self, peer: &str) {
         self.cursors.remove(peer);
     }
 
@@ -122,13 +122,13 @@ impl Confirmations {
         }
     }
 
-    pub fn handle_published(&mut self, replica: &mut Replica, published: &Published) {
+    pub(crate) fn handle_published(&mut self, replica: &mut Replica, published: &Published) {
         for key in self.conditions.wake(replica, published) {
             self.report_condition(replica, key);
         }
     }
 
-    pub fn finish_batch_hash(
+    pub(crate) fn finish_batch_hash(
         &mut self,
         replica: &mut Replica,
         origin: Origin,
@@ -157,7 +157,7 @@ impl Confirmations {
         }
     }
 
-    pub fn handle_confirm(
+    pub(crate) fn handle_confirm(
         &mut self,
         replica: &mut Replica,
         id: ConnectionId,
@@ -168,7 +168,7 @@ impl Confirmations {
         }
     }
 
-    pub fn handle_confirmed(
+    pub(crate) fn handle_confirmed(
         &mut self,
         replica: &mut Replica,
         peers: &Peers,
@@ -196,7 +196,7 @@ impl Confirmations {
 
     /// Sends each peer the answers to its conditions, and the conditions whose batches it has been sent.
     /// A slow peer is never asked about a push that faster ones have confirmed by then.
-    pub fn send_messages(&mut self, replica: &mut Replica, peers: &Peers) {
+    pub(crate) fn send_messages(&mut self, replica: &mut Replica, peers: &Peers) {
         for (id, numbers) in std::mem::take(&mut self.confirmed) {
             for part in numbers.chunks(MAX_CONFIRM_REFERENCE_COUNT) {
                 replica.send(id, &Message::Confirmed(part.into()));
@@ -252,7 +252,7 @@ impl Confirmations {
     }
 
     /// Checks the conditions of all pending pushes here again, after a state in which this hub could not confirm.
-    pub fn check_pending(&mut self, replica: &mut Replica) {
+    pub(crate) fn check_pending(&mut self, replica: &mut Replica) {
         for (number, condition) in self.list_conditions(Time::MAX) {
             self.check_condition(replica, (None, number), condition);
         }

@@ -68,7 +68,7 @@ pub(in crate::hub) struct PushLimits {
 
 impl PushLimits {
     /// Counts a push of `byte_count` bytes. A large one goes to the bulk lane whatever `lane` is.
-    pub fn register_push(
+    pub(crate) fn register_push(
         &mut self,
         replica: &Replica,
         caller: Caller,

@@ -108,18 +108,18 @@ fn append_records(
 }
 
 impl Pushes {
-    pub fn count_pending(&self) -> usize {
+    pub(crate) fn count_pending(&self) -> usize {
         self.awaiting_base.len()
             + self.queues.iter().map(VecDeque::len).sum::<usize>()
             + self.confirmations.count_pending()
     }
 
-    pub fn queue_push(&mut self, admitted: AdmittedPush, prepared: PreparedPush) {
+    pub(crate) fn queue_push(&mut self, admitted: AdmittedPush, prepared: PreparedPush) {
         self.queues[admitted.lane].push_back((admitted, prepared));
     }
 
     /// Keeps a push until the delta base `base` arrives, and then verifies it again.
-    pub fn wait_for_base(&mut self, admitted: AdmittedPush, push: WirePush, base: Id) {
+    pub(crate) fn wait_for_base(&mut self, admitted: AdmittedPush, push: WirePush, base: Id) {
         self.awaiting_base.push(PushAwaitingBase {
             admitted,
             push,
@@ -129,7 +129,7 @@ impl Pushes {
     }
 
     /// Appends the queued pushes, many to a batch.
-    pub fn append_queued(&mut self, replica: &mut Replica) {
+    pub(crate) fn append_queued(&mut self, replica: &mut Replica) {
         let store = replica.store.clone();
         for PushAwaitingBase { admitted, push, .. } in self
             .awaiting_base
@@ -194,13 +194,13 @@ impl Pushes {
         extracted
     }
 
-    pub fn remove_connection(&mut self, id: ConnectionId) {
+    pub(crate) fn remove_connection(&mut self, id: ConnectionId) {
         if self.limits.remove_connection(id) {
             self.extract_pushes(|admitted| admitted.caller.connection == Some(id));
         }
     }
 
-    pub fn cancel_local_push(&mut self, request_id: u64) {
+    pub(crate) fn cancel_local_push(&mut self, request_id: u64) {
         self.extract_pushes(|admitted| {
             admitted.caller
                 == Caller {
@@ -211,7 +211,7 @@ impl Pushes {
     }
 
     /// Rejects every push but recent admin records, because the hub can acknowledge none.
-    pub fn reject_all(&mut self, replica: &mut Replica, error: &SyncError) {
+    pub(crate) fn reject_all(&mut self, replica: &mut Replica, error: &SyncError) {
         let may_wait = |admitted: &AdmittedPush| {
             admitted.is_administrative && replica.get_age(admitted.start_time) < ADMIN_PUSH_TIMEOUT
         };
@@ -220,7 +220,7 @@ impl Pushes {
         }
     }
 
-    pub fn tick(&mut self, replica: &mut Replica) {
+    pub(crate) fn tick(&mut self, replica: &mut Replica) {
         self.request_bases(replica);
         self.confirmations.tick(replica);
     }

@@ -64,7 +64,7 @@ pub(super) struct RollbackDetector {
 }
 
 impl RollbackDetector {
-    pub fn new(replica: &Replica) -> Self {
+    pub(crate) fn new(replica: &Replica) -> Self {
         Self {
             start_vector: replica.storage.durable.clone(),
             first_remembered: BTreeMap::new(),
@@ -73,7 +73,12 @@ impl RollbackDetector {
 
     /// Whether `peer` shows that this very process was rolled back, as by a snapshot of its machine's
     /// memory. Going on would reuse sequence numbers (I6).
-    pub fn is_process_rolled_back(&self, replica: &Replica, name: &str, peer: &PeerState) -> bool {
+    pub(crate) fn is_process_rolled_back(
+        &self,
+        replica: &Replica,
+        name: &str,
+        peer: &PeerState,
+    ) -> bool {
         let sent = replica.mesh.sent();
         let lacking = peer.remembered.get_changes_since(&replica.storage.durable);
         replica
@@ -87,7 +92,7 @@ impl RollbackDetector {
     }
 
     /// Records what the peer `name` has `remembered`, and returns whether that reveals an old disk.
-    pub fn detect_disk_rollback(
+    pub(crate) fn detect_disk_rollback(
         &mut self,
         replica: &Replica,
         name: &Arc<str>,

@@ -61,7 +61,7 @@ fn send_target(replica: &mut Replica, id: ConnectionId, request_id: u64) {
 }
 
 impl Recovery {
-    pub fn new(replica: &Replica) -> Self {
+    pub(crate) fn new(replica: &Replica) -> Self {
         Self {
             phase: Phase::CatchingUp,
             start_time: replica.now,
@@ -81,7 +81,7 @@ impl Recovery {
         }
     }
 
-    pub fn has_loss(&self) -> bool {
+    pub(crate) fn has_loss(&self) -> bool {
         self.get_loss().is_some()
     }
 
@@ -99,7 +99,7 @@ impl Recovery {
     }
 
     /// Examines the position file and the store's recovery at the start.
-    pub fn check_local_state(
+    pub(crate) fn check_local_state(
         &mut self,
         replica: &mut Replica,
         peers: &mut Peers,
@@ -122,7 +122,7 @@ impl Recovery {
 
     /// Stops the hub if the `state` of the peer `name` shows that this process was rolled back, and
     /// returns whether it did.
-    pub fn stop_if_rolled_back(
+    pub(crate) fn stop_if_rolled_back(
         &mut self,
         replica: &mut Replica,
         peers: &Peers,
@@ -147,7 +147,7 @@ impl Recovery {
     }
 
     /// Stops the hub, because the peer `name` holds another batch under a number that this process used.
-    pub fn handle_batch_mismatch(
+    pub(crate) fn handle_batch_mismatch(
         &mut self,
         replica: &mut Replica,
         peers: &Peers,
@@ -186,7 +186,7 @@ impl Recovery {
     }
 
     /// Takes the target of the peer `name`, and compares what it remembers with this hub's disk.
-    pub fn handle_synchronize(
+    pub(crate) fn handle_synchronize(
         &mut self,
         replica: &mut Replica,
         name: &Arc<str>,
@@ -206,24 +206,24 @@ impl Recovery {
 
     /// Whether the hub depends on a peer's recovered artifacts too: after a loss, and until it has caught
     /// up with one peer.
-    pub fn needs_renewed_targets(&self) -> bool {
+    pub(crate) fn needs_renewed_targets(&self) -> bool {
         self.has_loss() || self.first_catch_up_time.is_none()
     }
 
     /// Asks every peer for a new target. The artifacts of a lost batch are in a stream of the hub that
     /// recovered them, possibly past that hub's target.
-    pub fn renew_targets(&mut self, replica: &mut Replica, peers: &Peers) {
+    pub(crate) fn renew_targets(&mut self, replica: &mut Replica, peers: &Peers) {
         for (name, peer) in peers.iter() {
             self.targets.request_renewal(replica, name, peer);
         }
     }
 
-    pub fn handle_target(&mut self, name: Arc<str>, request_id: u64, vector: VersionVector) {
+    pub(crate) fn handle_target(&mut self, name: Arc<str>, request_id: u64, vector: VersionVector) {
         let vector = self.needs_renewed_targets().then_some(vector);
         self.targets.finish_renewal(name, request_id, vector);
     }
 
-    pub fn handle_target_request(
+    pub(crate) fn handle_target_request(
         &mut self,
         replica: &mut Replica,
         id: ConnectionId,
@@ -236,7 +236,7 @@ impl Recovery {
         }
     }
 
-    pub fn tick(
+    pub(crate) fn tick(
         &mut self,
         replica: &mut Replica,
         peers: &Peers,
@@ -287,7 +287,7 @@ impl Recovery {
         is_draining || (peer.may_connect() && (self.has_loss() || is_early || is_alive))
     }
 
-    pub fn list_awaited_peers(&self, replica: &Replica, peers: &Peers) -> Vec<String> {
+    pub(crate) fn list_awaited_peers(&self, replica: &Replica, peers: &Peers) -> Vec<String> {
         let awaited = peers.iter().filter(|(name, peer)| {
             self.is_required(replica, peer) && !self.has_caught_up_with(replica, name)
         });
@@ -296,7 +296,12 @@ impl Recovery {
 
     /// Ends the recovery if nothing more is awaited, and the hub's other parts `are_ready`. Returns
     /// whether the hub has recovered.
-    pub fn try_finish(&mut self, replica: &mut Replica, peers: &Peers, are_ready: bool) -> bool {
+    pub(crate) fn try_finish(
+        &mut self,
+        replica: &mut Replica,
+        peers: &Peers,
+        are_ready: bool,
+    ) -> bool {
         if self.first_catch_up_time.is_none()
             && self
                 .targets
@@ -343,13 +348,18 @@ impl Recovery {
     }
 
     /// Records the position of a recovered hub: periodically, or at once if it `is_stopping`.
-    pub fn record_position(&mut self, replica: &mut Replica, peers: &Peers, is_stopping: bool) {
+    pub(crate) fn record_position(
+        &mut self,
+        replica: &mut Replica,
+        peers: &Peers,
+        is_stopping: bool,
+    ) {
         if self.phase == Phase::Complete && (is_stopping || self.recorder.is_due(replica.now)) {
             self.recorder.record(replica, peers);
         }
     }
 
-    pub fn describe_wait(&self, replica: &Replica, peers: &Peers) -> String {
+    pub(crate) fn describe_wait(&self, replica: &Replica, peers: &Peers) -> String {
         let names = self.list_awaited_peers(replica, peers).join(", ");
         let backlog = peers.count_backlog(replica);
         if replica.storage.get_fault() == Some(crate::NodeState::DiskFull) {

@@ -25,7 +25,7 @@ pub(super) struct RecordedPosition {
 }
 
 impl RecordedPosition {
-    pub fn capture(replica: &Replica, peers: &Peers) -> Self {
+    pub(crate) fn capture(replica: &Replica, peers: &Peers) -> Self {
         let vector = replica.storage.durable.clone();
         // A batch that only the peer held may be permanently lost after it has recovered from a loss.
         let peer_vectors = peers
@@ -39,7 +39,7 @@ impl RecordedPosition {
         }
     }
 
-    pub fn encode(&self) -> Bytes {
+    pub(crate) fn encode(&self) -> Bytes {
         let mut output = Vec::new();
         self.vector.write_to(&mut output);
         write_varint(&mut output, self.log_position);
@@ -51,7 +51,7 @@ impl RecordedPosition {
     }
 
     /// A file of 0.1.0 ends after the vector, and one of 0.2.0 after the log position.
-    pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
         let reader = &mut Reader::new(bytes);
         let mut position = Self {
             vector: VersionVector::read_from(reader)?,
@@ -78,11 +78,11 @@ pub(super) struct PositionRecorder {
 }
 
 impl PositionRecorder {
-    pub fn is_due(&self, now: Time) -> bool {
+    pub(crate) fn is_due(&self, now: Time) -> bool {
         now >= self.next_time
     }
 
-    pub fn record(&mut self, replica: &mut Replica, peers: &Peers) {
+    pub(crate) fn record(&mut self, replica: &mut Replica, peers: &Peers) {
         self.next_time = replica.now + RECORD_INTERVAL;
         let position = RecordedPosition::capture(replica, peers).encode();
         if position != self.recorded {

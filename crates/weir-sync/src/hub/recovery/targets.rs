@@ -20,7 +20,7 @@ pub(super) struct Targets {
 
 impl Targets {
     /// Takes the vector of a peer that has connected, unless an earlier one has been reached.
-    pub fn handle_synchronize(
+    pub(crate) fn handle_synchronize(
         &mut self,
         replica: &mut Replica,
         name: &Arc<str>,
@@ -35,7 +35,7 @@ impl Targets {
         }
     }
 
-    pub fn request_renewal(&mut self, replica: &mut Replica, name: &Arc<str>, peer: &Peer) {
+    pub(crate) fn request_renewal(&mut self, replica: &mut Replica, name: &Arc<str>, peer: &Peer) {
         let request_id = replica.allocate_number();
         if let Some(id) = peer.get_connection(replica, Lane::Small) {
             replica.send(id, &Message::RequestRecoveryTarget { request_id });
@@ -44,7 +44,7 @@ impl Targets {
     }
 
     /// Ends the renewal `request_id`, if it is the latest. Without a `vector`, the old target stays.
-    pub fn finish_renewal(
+    pub(crate) fn finish_renewal(
         &mut self,
         name: Arc<str>,
         request_id: u64,
@@ -58,15 +58,15 @@ impl Targets {
         }
     }
 
-    pub fn list_names(&self) -> impl Iterator<Item = &Arc<str>> {
+    pub(crate) fn list_names(&self) -> impl Iterator<Item = &Arc<str>> {
         self.vectors.keys()
     }
 
-    pub fn is_renewing(&self, name: &str) -> bool {
+    pub(crate) fn is_renewing(&self, name: &str) -> bool {
         self.renewals.contains_key(name)
     }
 
-    pub fn is_reached(&self, replica: &Replica, name: &str) -> bool {
+    pub(crate) fn is_reached(&self, replica: &Replica, name: &str) -> bool {
         self.vectors
             .get(name)
             .is_some_and(|target| replica.storage.durable.includes(target))

@@ -85,7 +85,7 @@ pub(super) fn write_record(replica: &mut Replica, record: ScopeRecord) -> bool {
 
 impl Closure {
     /// Resumes the fetches that the previous process left incomplete.
-    pub fn load(replica: &Replica) -> Self {
+    pub(crate) fn load(replica: &Replica) -> Self {
         let mut closure = Self {
             ancestor_limit: MIN_ANCESTOR_COUNT,
             ..Self::default()
@@ -107,11 +107,11 @@ impl Closure {
         closure
     }
 
-    pub fn add_target(&mut self, id: Id, target: Target) {
+    pub(crate) fn add_target(&mut self, id: Id, target: Target) {
         self.queue.push_back((id, target));
     }
 
-    pub fn abandon_target(&mut self, id: Id) {
+    pub(crate) fn abandon_target(&mut self, id: Id) {
         self.absent.remove(&id);
         self.handle_visible(id);
         self.retries.remove(&Reference::manifest(id));
@@ -119,16 +119,16 @@ impl Closure {
         self.depths.clear();
     }
 
-    pub fn handle_visible(&mut self, id: Id) {
+    pub(crate) fn handle_visible(&mut self, id: Id) {
         self.incomplete.remove(&id);
     }
 
-    pub fn list_incomplete(&self) -> impl Iterator<Item = Id> + '_ {
+    pub(crate) fn list_incomplete(&self) -> impl Iterator<Item = Id> + '_ {
         self.incomplete.keys().copied()
     }
 
     /// Drops the unexamined heads of an earlier listing, which may be stale.
-    pub fn remove_queued_heads(&mut self) {
+    pub(crate) fn remove_queued_heads(&mut self) {
         self.queue.extend(
             self.unreadable
                 .drain(..)
@@ -137,17 +137,17 @@ impl Closure {
         self.queue.retain(|(_, target)| !target.is_head);
     }
 
-    pub fn list_required(&self) -> impl Iterator<Item = Id> + '_ {
+    pub(crate) fn list_required(&self) -> impl Iterator<Item = Id> + '_ {
         self.list_incomplete().filter(|&id| self.is_required(id))
     }
 
     /// Whether pulls wait for `id`, and it is not visible yet.
-    pub fn is_required(&self, id: Id) -> bool {
+    pub(crate) fn is_required(&self, id: Id) -> bool {
         self.incomplete.get(&id) == Some(&true)
     }
 
     /// Whether more manifests may turn out to be needed.
-    pub fn is_planning(&self) -> bool {
+    pub(crate) fn is_planning(&self) -> bool {
         !self.queue.is_empty()
             || !self.unreadable.is_empty()
             || !self.prefetched.is_empty()
@@ -155,30 +155,30 @@ impl Closure {
             || self.ancestor_request_id.is_some()
     }
 
-    pub fn has_unexamined_targets(&self) -> bool {
+    pub(crate) fn has_unexamined_targets(&self) -> bool {
         !self.queue.is_empty()
     }
 
-    pub fn is_fetching(&self) -> bool {
+    pub(crate) fn is_fetching(&self) -> bool {
         self.requests.count() > 0
     }
 
-    pub fn count_requested(&self) -> usize {
+    pub(crate) fn count_requested(&self) -> usize {
         self.requests.count() + self.retries.len()
     }
 
     /// Makes everything that is needed due to be requested, from a new hub.
-    pub fn requeue_requests(&mut self) {
+    pub(crate) fn requeue_requests(&mut self) {
         self.requeue_fetches();
         self.ancestor_request_id = None;
     }
 
-    pub fn has_fetch_in_flight(&self) -> bool {
+    pub(crate) fn has_fetch_in_flight(&self) -> bool {
         self.requests.has_fetch_in_flight()
     }
 
     /// Returns the most times that one artifact has not been found.
-    pub fn get_max_miss_count(&self) -> u32 {
+    pub(crate) fn get_max_miss_count(&self) -> u32 {
         self.retries
             .values()
             .map(|&(count, _)| count)
@@ -187,7 +187,7 @@ impl Closure {
     }
 
     /// Makes the fetches due to be sent again, to another hub.
-    pub fn requeue_fetches(&mut self) {
+    pub(crate) fn requeue_fetches(&mut self) {
         self.requests.requeue_sent();
         for retry in self.retries.values_mut() {
             *retry = (0, Some(Time::ZERO));
@@ -214,7 +214,7 @@ impl Closure {
         }
     }
 
-    pub fn advance(
+    pub(crate) fn advance(
         &mut self,
         replica: &mut Replica,
         listing_connection: ConnectionId,
@@ -320,7 +320,12 @@ impl Closure {
         }
     }
 
-    pub fn handle_ancestors(&mut self, replica: &Replica, request_id: u64, mut listing: Listing) {
+    pub(crate) fn handle_ancestors(
+        &mut self,
+        replica: &Replica,
+        request_id: u64,
+        mut listing: Listing,
+    ) {
         if self
             .ancestor_request_id
             .take_if(|pending_id| *pending_id == request_id)
@@ -351,9 +356,13 @@ impl Closure {
     fn retry_absent(&mut self, replica: &mut Replica) {
         let mut due = Vec::new();
         for (&reference, (_, retry_time)) in &mut self.retries {
-            match retry_time.take_if(|time| *time <= replica.now) {
-                Some(_) => due.push(reference),
-                None => retry_time.iter().for_each(|&time| replica.wake_at(time)),
+            match *retry_time {
+                Some(time) if time <= replica.now => {
+                    *retry_time = None;
+                    due.push(reference);
+                }
+                Some(time) => replica.wake_at(time),
+                None => {}
             }
         }
         for reference @ Reference { id, kind } in due {
@@ -373,7 +382,7 @@ impl Closure {
     }
 
     /// Stores a reply, and returns the manifests that many requests have not found.
-    pub fn handle_fetched(&mut self, replica: &mut Replica, reply: FetchReply) -> Vec<Id> {
+    pub(crate) fn handle_fetched(&mut self, replica: &mut Replica, reply: FetchReply) -> Vec<Id> {
         let (mut searched_count, mut is_admitted) = (reply.searched_count, false);
         match reply.records {
             Some(records) if matches!(reply.purpose, FetchPurpose::Scope { .. }) => {

@@ -44,16 +44,19 @@ fn normalize_scope(mut scope: Scope, other_pattern_count: usize) -> Result<Scope
 
 impl Rules {
     /// Returns `None` for a full replica. A store that has followed a feed stays one, whatever is configured.
-    pub fn load(
+    pub(crate) fn load(
         replica: &mut Replica,
         configured: Option<Scope>,
     ) -> Result<Option<Self>, StoreError> {
         if let Some(rules) = read_scope_rules(&replica.store)? {
             return Ok(Some(Self(rules)));
         }
-        let Some(scope) = configured.filter(|_| replica.storage.staged.is_empty()) else {
+        let Some(scope) = configured else {
             return Ok(None);
         };
+        if !replica.storage.staged.is_empty() {
+            return Ok(None);
+        }
         let rules = Self(vec![normalize_scope(scope, 0)?]);
         rules.save(replica);
         Ok(Some(rules))
@@ -66,7 +69,7 @@ impl Rules {
         )
     }
 
-    pub fn add(&mut self, replica: &mut Replica, scope: Scope) -> Result<(), SyncError> {
+    pub(crate) fn add(&mut self, replica: &mut Replica, scope: Scope) -> Result<(), SyncError> {
         let rules = self.list_branch_rules();
         let mut scope = normalize_scope(scope, rules.len())?;
         let depth = get_depth(&scope);
@@ -83,9 +86,8 @@ impl Rules {
         self.0.push(scope);
         let revision_rules =
             || (1..self.0.len()).filter(|&index| self.0[index].branches.is_empty());
-        if let Some(oldest) = revision_rules()
-            .next()
-            .filter(|_| revision_rules().count() > MAX_REVISION_RULE_COUNT)
+        if let Some(oldest) = revision_rules().next()
+            && revision_rules().count() > MAX_REVISION_RULE_COUNT
         {
             self.0.remove(oldest);
         }
@@ -98,23 +100,22 @@ impl Rules {
     }
 
     /// Returns whether `id` is one of the revisions. It is removed from each widening, so that it fails only one request.
-    pub fn remove_absent_revision(&mut self, replica: &mut Replica, id: Id) -> bool {
+    pub(crate) fn remove_absent_revision(&mut self, replica: &mut Replica, id: Id) -> bool {
         let is_revision = self.0.iter().any(|scope| scope.revisions.contains(&id));
         if is_revision {
-            self.0
-                .iter_mut()
-                .skip(1)
-                .for_each(|scope| scope.revisions.retain(|&revision| revision != id));
+            for scope in self.0.iter_mut().skip(1) {
+                scope.revisions.retain(|&revision| revision != id);
+            }
             self.save(replica);
         }
         is_revision
     }
 
-    pub fn get_first_depth(&self) -> u32 {
+    pub(crate) fn get_first_depth(&self) -> u32 {
         self.0.first().map_or(1, get_depth)
     }
 
-    pub fn list_branch_rules(&self) -> Vec<BranchRule> {
+    pub(crate) fn list_branch_rules(&self) -> Vec<BranchRule> {
         let list_rules = |scope: &Scope| {
             let depth = get_depth(scope);
             scope
@@ -127,7 +128,7 @@ impl Rules {
     }
 
     /// Returns each revision with its depth, and whether it counts as a head: only that of a clone with no branch does.
-    pub fn list_revisions(&self) -> Vec<(Id, u32, bool)> {
+    pub(crate) fn list_revisions(&self) -> Vec<(Id, u32, bool)> {
         let list_revisions = |(index, scope): (usize, &Scope)| {
             let (depth, is_head) = (get_depth(scope), index == 0 && scope.branches.is_empty());
             scope
@@ -141,7 +142,7 @@ impl Rules {
 
     /// Returns one scope with all the branches and revisions, and the greatest depth of a rule that is not just a
     /// widening by revision, which merges make by themselves.
-    pub fn summarize(&self) -> Scope {
+    pub(crate) fn summarize(&self) -> Scope {
         let mut summary = Scope {
             depth: Some(1),
             ..Scope::default()

@@ -16,31 +16,31 @@ use weir_sync::{
     Message, NodeState, Request, Response, Status, SyncError, Token, Tuning, hash_token,
 };
 
-pub use self::network::Network;
+pub(crate) use self::network::Network;
 
-pub const REPOSITORY: &str = "repository";
-pub const WRITE_TOKEN: &str = "write secret";
-pub const READ_TOKEN: &str = "read secret";
+pub(crate) const REPOSITORY: &str = "repository";
+pub(crate) const WRITE_TOKEN: &str = "write secret";
+pub(crate) const READ_TOKEN: &str = "read secret";
 /// The socket of every raw client.
 const CLIENT_CONNECTION: ConnectionId = ConnectionId::Outbound(1);
 
-pub fn seconds(count: f64) -> Duration {
+pub(crate) fn seconds(count: f64) -> Duration {
     Duration::from_secs_f64(count)
 }
 
-pub fn get_admin_key() -> AdminKey {
+pub(crate) fn get_admin_key() -> AdminKey {
     AdminKey::from_seed(&[7; 32])
 }
 
 /// Returns an incompressible blob of `length` bytes.
-pub fn make_blob(seed: u64, length: usize) -> Record {
+pub(crate) fn make_blob(seed: u64, length: usize) -> Record {
     let mut content = vec![0; length];
     rand_chacha::ChaCha8Rng::seed_from_u64(seed).fill_bytes(&mut content);
     Record::from_content(Kind::Blob, content).unwrap()
 }
 
 /// Returns a blob that is a delta on `base`, which must be from [`make_blob`].
-pub fn make_delta(base: &Record, suffix: &str) -> Record {
+pub(crate) fn make_delta(base: &Record, suffix: &str) -> Record {
     let artifact = Artifact::parse(
         Kind::Blob,
         [&base.payload, suffix.as_bytes()].concat().into(),
@@ -52,7 +52,7 @@ pub fn make_delta(base: &Record, suffix: &str) -> Record {
 }
 
 /// Returns a manifest that has one file for each of `files`.
-pub fn make_manifest(
+pub(crate) fn make_manifest(
     branch: &str,
     parents: &[Id],
     baseline: Option<Id>,
@@ -80,7 +80,7 @@ pub fn make_manifest(
     ))
 }
 
-pub fn make_address(name: &str) -> HubAddress {
+pub(crate) fn make_address(name: &str) -> HubAddress {
     HubAddress {
         name: name.to_owned(),
         address: format!("{name}:1"),
@@ -88,18 +88,18 @@ pub fn make_address(name: &str) -> HubAddress {
 }
 
 /// Hubs named `hub-a`, `hub-b` and so on, with any number of leaves and raw clients.
-pub struct Cluster {
+pub(crate) struct Cluster {
     pub network: Network,
     pub hubs: Vec<HubAddress>,
     pub tuning: Tuning,
 }
 
 impl Cluster {
-    pub fn start(hub_count: u8) -> Self {
+    pub(crate) fn start(hub_count: u8) -> Self {
         Self::start_with(hub_count, Tuning::default())
     }
 
-    pub fn start_with(hub_count: u8, tuning: Tuning) -> Self {
+    pub(crate) fn start_with(hub_count: u8, tuning: Tuning) -> Self {
         let names: Vec<String> = (b'a'..b'a' + hub_count)
             .map(|letter| format!("hub-{}", letter as char))
             .collect();
@@ -124,7 +124,7 @@ impl Cluster {
         StoreWriter::open(Arc::new(self.network.add_node(name).disk.clone()), options).unwrap()
     }
 
-    pub fn start_hub(&mut self, name: &str) {
+    pub(crate) fn start_hub(&mut self, name: &str) {
         let (writer, report) = self.open_store(name);
         let tokens = [
             ("writer", WRITE_TOKEN, Access::Write),
@@ -154,7 +154,7 @@ impl Cluster {
     }
 
     /// Starts a leaf with options that `configure` has changed, and does not wait for it to connect.
-    pub fn start_leaf_with(
+    pub(crate) fn start_leaf_with(
         &mut self,
         name: &str,
         hub: &str,
@@ -177,25 +177,25 @@ impl Cluster {
         self.network.get_node(name).machine = Some(Box::new(leaf));
     }
 
-    pub fn start_leaf(&mut self, name: &str, hub: &str) {
+    pub(crate) fn start_leaf(&mut self, name: &str, hub: &str) {
         self.start_leaf_with(name, hub, |_| {});
         self.wait_for_state(name, NodeState::Serving);
     }
 
     /// Gives a stopped node an empty disk, as on a new machine.
-    pub fn replace_machine(&mut self, name: &str) {
+    pub(crate) fn replace_machine(&mut self, name: &str) {
         self.network.kill(name);
         self.network.nodes.remove(name);
         self.network.add_node(name);
     }
 
-    pub fn restart_with_empty_disk(&mut self, hub: &str) {
+    pub(crate) fn restart_with_empty_disk(&mut self, hub: &str) {
         self.replace_machine(hub);
         self.start_hub(hub);
     }
 
     /// Blocks both directions between `name` and each of `others`.
-    pub fn partition(&mut self, name: &str, others: &[&str]) {
+    pub(crate) fn partition(&mut self, name: &str, others: &[&str]) {
         for other in others {
             self.network.blocked.extend([
                 (name.to_owned(), other.to_string()),
@@ -205,7 +205,7 @@ impl Cluster {
     }
 
     /// Unblocks both directions between two nodes.
-    pub fn heal_link(&mut self, [first, second]: [&str; 2]) {
+    pub(crate) fn heal_link(&mut self, [first, second]: [&str; 2]) {
         for (sender, receiver) in [(first, second), (second, first)] {
             self.network
                 .blocked
@@ -213,7 +213,7 @@ impl Cluster {
         }
     }
 
-    pub fn run_for(&mut self, duration: Duration) {
+    pub(crate) fn run_for(&mut self, duration: Duration) {
         let deadline = self.network.now + duration;
         while self.network.now < deadline {
             self.network.step(deadline);
@@ -222,7 +222,7 @@ impl Cluster {
 
     /// Runs until `predicate` is true, and returns how long that took in virtual time.
     #[track_caller]
-    pub fn wait_until(&mut self, mut predicate: impl FnMut(&mut Self) -> bool) -> Duration {
+    pub(crate) fn wait_until(&mut self, mut predicate: impl FnMut(&mut Self) -> bool) -> Duration {
         let start_time = self.network.now;
         while !predicate(self) {
             assert!(
@@ -235,18 +235,18 @@ impl Cluster {
     }
 
     #[track_caller]
-    pub fn wait_for_state(&mut self, name: &str, state: NodeState) {
+    pub(crate) fn wait_for_state(&mut self, name: &str, state: NodeState) {
         self.wait_until(|cluster| cluster.get_status(name).state == state);
     }
 
     /// Runs until the first step at which `hub` answers queries.
     #[track_caller]
-    pub fn wait_until_recovered(&mut self, hub: &str) {
+    pub(crate) fn wait_until_recovered(&mut self, hub: &str) {
         self.wait_until(|cluster| cluster.get_status(hub).state != NodeState::Recovering);
     }
 
     #[track_caller]
-    pub fn wait_until_visible(&mut self, name: &str, id: Id) -> Duration {
+    pub(crate) fn wait_until_visible(&mut self, name: &str, id: Id) -> Duration {
         self.wait_until(|cluster| cluster.is_visible(name, id))
     }
 
@@ -257,27 +257,27 @@ impl Cluster {
             .expect("the node is running")
     }
 
-    pub fn get_status(&self, name: &str) -> Status {
+    pub(crate) fn get_status(&self, name: &str) -> Status {
         self.get_machine(name).get_status(self.network.now)
     }
 
-    pub fn get_store(&self, name: &str) -> Store {
+    pub(crate) fn get_store(&self, name: &str) -> Store {
         self.get_machine(name).store().clone()
     }
 
-    pub fn get_attempt_count(&self, name: &str, id: Id) -> u32 {
+    pub(crate) fn get_attempt_count(&self, name: &str, id: Id) -> u32 {
         self.get_machine(name)
             .shared()
             .get_attempts(Reference::manifest(id))
             .attempt_count
     }
 
-    pub fn is_visible(&self, name: &str, id: Id) -> bool {
+    pub(crate) fn is_visible(&self, name: &str, id: Id) -> bool {
         self.get_store(name).is_visible(id).unwrap()
     }
 
     /// Returns the bytes that were sent between the nodes whose names start with `sender` and `receiver`.
-    pub fn count_traffic(&self, sender: &str, receiver: &str) -> usize {
+    pub(crate) fn count_traffic(&self, sender: &str, receiver: &str) -> usize {
         let traffic = self.network.traffic.iter();
         traffic
             .filter(|((from, to), _)| from.starts_with(sender) && to.starts_with(receiver))
@@ -285,7 +285,7 @@ impl Cluster {
             .sum()
     }
 
-    pub fn begin_request(&mut self, name: &str, request: Request) -> u64 {
+    pub(crate) fn begin_request(&mut self, name: &str, request: Request) -> u64 {
         let request_id = self.network.allocate_number();
         self.network.give_input(
             name,
@@ -297,24 +297,28 @@ impl Cluster {
         request_id
     }
 
-    pub fn has_reply(&self, name: &str, request_id: u64) -> bool {
+    pub(crate) fn has_reply(&self, name: &str, request_id: u64) -> bool {
         self.network.nodes[name].replies.contains_key(&request_id)
     }
 
     #[track_caller]
-    pub fn wait_for_reply(&mut self, name: &str, request_id: u64) -> Result<Response, SyncError> {
+    pub(crate) fn wait_for_reply(
+        &mut self,
+        name: &str,
+        request_id: u64,
+    ) -> Result<Response, SyncError> {
         self.wait_until(|cluster| cluster.has_reply(name, request_id));
         self.network.nodes[name].replies[&request_id].clone()
     }
 
     #[track_caller]
-    pub fn request(&mut self, name: &str, request: Request) -> Result<Response, SyncError> {
+    pub(crate) fn request(&mut self, name: &str, request: Request) -> Result<Response, SyncError> {
         let request_id = self.begin_request(name, request);
         self.wait_for_reply(name, request_id)
     }
 
     /// Starts a push from a hub's own process, as the HTTP API does.
-    pub fn begin_hub_push(&mut self, hub: &str, records: &[Record]) -> u64 {
+    pub(crate) fn begin_hub_push(&mut self, hub: &str, records: &[Record]) -> u64 {
         let records = self.get_store(hub).verify_records(records).unwrap();
         self.begin_request(
             hub,
@@ -327,12 +331,16 @@ impl Cluster {
     }
 
     #[track_caller]
-    pub fn push_to_hub(&mut self, hub: &str, records: &[Record]) -> Result<Response, SyncError> {
+    pub(crate) fn push_to_hub(
+        &mut self,
+        hub: &str,
+        records: &[Record],
+    ) -> Result<Response, SyncError> {
         let request_id = self.begin_hub_push(hub, records);
         self.wait_for_reply(hub, request_id)
     }
 
-    pub fn write(&mut self, leaf: &str, records: &[Record]) {
+    pub(crate) fn write(&mut self, leaf: &str, records: &[Record]) {
         let records = self.get_store(leaf).verify_records(records).unwrap();
         assert_eq!(
             self.request(leaf, Request::Write { records }),
@@ -341,7 +349,7 @@ impl Cluster {
     }
 
     /// Writes a manifest with one new blob, and returns its id.
-    pub fn commit(&mut self, leaf: &str, branch: &str, parents: &[Id]) -> Id {
+    pub(crate) fn commit(&mut self, leaf: &str, branch: &str, parents: &[Id]) -> Id {
         let blob = make_blob(self.network.allocate_number(), 200);
         let manifest = make_manifest(branch, parents, None, &[blob.reference()]);
         self.write(leaf, &[blob, manifest.clone()]);
@@ -350,7 +358,7 @@ impl Cluster {
 
     /// Returns the hubs that acknowledged the leaf's outbox.
     #[track_caller]
-    pub fn push(&mut self, leaf: &str) -> Vec<String> {
+    pub(crate) fn push(&mut self, leaf: &str) -> Vec<String> {
         match self.request(leaf, Request::WaitUntilAcknowledged) {
             Ok(Response::Acknowledged { hubs }) => hubs,
             result => panic!("the push ended with {result:?}"),
@@ -358,7 +366,7 @@ impl Cluster {
     }
 
     /// Connects a raw client, and returns the hub's answer to `hello`.
-    pub fn connect_client_with(&mut self, name: &str, hub: &str, hello: Hello) -> Message {
+    pub(crate) fn connect_client_with(&mut self, name: &str, hub: &str, hello: Hello) -> Message {
         self.network.add_node(name).inbox.clear();
         self.network.kill(name);
         self.run_for(seconds(0.01));
@@ -368,22 +376,22 @@ impl Cluster {
         self.receive(name, Some)
     }
 
-    pub fn connect_client(&mut self, name: &str, hub: &str, token: &str) -> Message {
+    pub(crate) fn connect_client(&mut self, name: &str, hub: &str, token: &str) -> Message {
         self.connect_client_with(name, hub, make_hello(name, Some(token)))
     }
 
-    pub fn send_bytes(&mut self, client: &str, frames: bytes::Bytes) {
+    pub(crate) fn send_bytes(&mut self, client: &str, frames: bytes::Bytes) {
         self.network
             .send(&(client.to_owned(), CLIENT_CONNECTION), frames);
     }
 
-    pub fn send(&mut self, client: &str, message: &Message) {
+    pub(crate) fn send(&mut self, client: &str, message: &Message) {
         self.send_bytes(client, message.encode());
     }
 
     /// Returns the first result of `select` on a raw client's messages. It discards the messages before that one.
     #[track_caller]
-    pub fn receive<T>(&mut self, client: &str, select: impl Fn(Message) -> Option<T>) -> T {
+    pub(crate) fn receive<T>(&mut self, client: &str, select: impl Fn(Message) -> Option<T>) -> T {
         let mut selected = None;
         self.wait_until(|cluster| {
             let inbox = &mut cluster.network.get_node(client).inbox;
@@ -397,7 +405,7 @@ impl Cluster {
 
     /// Pushes from a raw client, and returns the hub's answer.
     #[track_caller]
-    pub fn push_from_client(
+    pub(crate) fn push_from_client(
         &mut self,
         client: &str,
         records: &[Record],
@@ -419,6 +427,6 @@ impl Cluster {
     }
 }
 
-pub fn make_hello(name: &str, token: Option<&str>) -> Hello {
+pub(crate) fn make_hello(name: &str, token: Option<&str>) -> Hello {
     Hello::new(REPOSITORY, name, Lane::Small, token)
 }

@@ -17,7 +17,7 @@ const JOB_TIME: Duration = Duration::from_micros(500);
 type Socket = (String, ConnectionId);
 
 /// A process. Without a state machine it is stopped, or is a raw client whose messages a test reads.
-pub struct Node {
+pub(crate) struct Node {
     pub machine: Option<Box<dyn StateMachine>>,
     pub disk: MemoryDisk,
     pub recorded_position: Option<Bytes>,
@@ -52,7 +52,7 @@ struct Pipe {
 }
 
 #[derive(Default)]
-pub struct Network {
+pub(crate) struct Network {
     pub now: Time,
     pub nodes: BTreeMap<String, Node>,
     /// The directions, as sender and receiver, in which nothing is delivered.
@@ -69,7 +69,7 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn add_node(&mut self, name: &str) -> &mut Node {
+    pub(crate) fn add_node(&mut self, name: &str) -> &mut Node {
         let disk = MemoryDisk::new(self.allocate_number());
         self.nodes.entry(name.to_owned()).or_insert_with(|| Node {
             machine: None,
@@ -89,17 +89,17 @@ impl Network {
         })
     }
 
-    pub fn get_node(&mut self, name: &str) -> &mut Node {
+    pub(crate) fn get_node(&mut self, name: &str) -> &mut Node {
         self.nodes.get_mut(name).expect("the node exists")
     }
 
-    pub fn allocate_number(&mut self) -> u64 {
+    pub(crate) fn allocate_number(&mut self) -> u64 {
         self.last_number += 1;
         self.last_number
     }
 
     /// Stops the process and drops its unsynced writes. Its connections are reset.
-    pub fn kill(&mut self, name: &str) {
+    pub(crate) fn kill(&mut self, name: &str) {
         let node = self.get_node(name);
         (node.machine, node.jobs, node.is_paused) = (None, Vec::new(), false);
         node.disk.lose_power();
@@ -113,7 +113,7 @@ impl Network {
     }
 
     /// Resets every connection of the nodes whose names start with `prefix`.
-    pub fn reset_connections(&mut self, prefix: &str) {
+    pub(crate) fn reset_connections(&mut self, prefix: &str) {
         let sockets: Vec<Socket> = self
             .peers
             .keys()
@@ -133,7 +133,7 @@ impl Network {
         }
     }
 
-    pub fn give_input(&mut self, name: &str, input: Input) {
+    pub(crate) fn give_input(&mut self, name: &str, input: Input) {
         let now = self.now;
         let node = self.get_node(name);
         node.needs_poll = true;
@@ -142,7 +142,7 @@ impl Network {
         }
     }
 
-    pub fn connect(&mut self, socket: Socket, target: &str, certified_hub: Option<String>) {
+    pub(crate) fn connect(&mut self, socket: Socket, target: &str, certified_hub: Option<String>) {
         let remote = (
             target.to_owned(),
             ConnectionId::Inbound(self.allocate_number()),
@@ -152,12 +152,12 @@ impl Network {
         self.transmit(&socket, Packet::Open { certified_hub });
     }
 
-    pub fn send(&mut self, socket: &Socket, frames: Bytes) {
+    pub(crate) fn send(&mut self, socket: &Socket, frames: Bytes) {
         self.transmit(socket, Packet::Data(frames));
     }
 
     /// Sends `frames` on the first connection between two nodes, as if `sender` had.
-    pub fn inject_frames(&mut self, sender: &str, receiver: &str, frames: Bytes) {
+    pub(crate) fn inject_frames(&mut self, sender: &str, receiver: &str, frames: Bytes) {
         let sockets = self
             .peers
             .iter()
@@ -165,7 +165,7 @@ impl Network {
         self.send(&sockets.expect("the nodes are connected").0.clone(), frames);
     }
 
-    pub fn close(&mut self, socket: &Socket) {
+    pub(crate) fn close(&mut self, socket: &Socket) {
         self.transmit(socket, Packet::Closed);
         self.peers.remove(socket);
     }
@@ -210,7 +210,7 @@ impl Network {
     }
 
     /// Handles everything that is due, and advances the time to the next event or to `deadline`.
-    pub fn step(&mut self, deadline: Time) {
+    pub(crate) fn step(&mut self, deadline: Time) {
         let now = self.now;
         let is_due = |pipe: &Pipe| pipe.packets.front().is_some_and(|(time, _)| *time <= now);
         let due_pipes = self
