@@ -1,0 +1,75 @@
+# The landing queue
+
+## The problem
+
+In 0.3.0 each leaf merged all heads of `main` itself. After 16 concurrent `land`s had succeeded, `main` had 11 of their 16 files, and with 3,000 agents
+it had 90 heads after four minutes. Ordering the landings on one leader fixes that, but the leaf's merge could not run there. It resolved every path on
+which the tip and the source differ, which took 46 to 49 ms for a task forked 500 landings earlier: 21 landings a second. A prototype that visited only
+the source's paths took 3.7 to 4.6 ms for 20 popular files and 0.15 ms for 4 uniform ones. It was given the merge base, and knew no renames.
+
+Other systems keep one queue for each branch, batch it, and replicate the result rather than the request. weir does the same. Every replica then agrees
+whatever version of the merge it runs.
+
+## Finding the merge base
+
+| Option | Cost for one landing | Decision |
+|---|---|---|
+| The general walk from both sides | Every commit since the fork: 4,500 for 500 landings of 8 commits (calculated) | Kept for several bases, off the sequencer |
+| Skip pointers in each landing manifest | Logarithmic for a mainline commit | Not built. A fast-forwarded commit has none, and they cannot say whether a task's commit has landed |
+| A table in the store, from commit to landing | One lookup for each of the source's commits | Not built. Every hub would write it for each commit, and need a migration |
+| **That table in the leader's memory, filled on demand** | The same | Chosen |
+
+The index starts with the tip, grows upwards with each landing, and downwards by generation as far as a source asks. Its labels also answer a repeated
+request with the landing that brought the source in, so there is no table of requests. On a mainline of 10,000 commits, a fork 10 back labels 11.
+
+The first version trimmed the index by dropping its whole frontier. A comparison with a brute-force walk failed at the sixth seed: a side branch
+with an old root was still in the frontier, so a landed commit looked new.
+
+## Where the work runs
+
+Only one job at a time can extend a branch, so its CPU time sets the ceiling. The figures are from `perf` on the leader under `weir-bench landing-throughput`,
+at 400 landings a second before and 500 after. The machine had a load average of 60 on 32 cores, so each may be off by half.
+
+| On the sequencer, µs a landing | Before | After | Change |
+|---|---|---|---|
+| Reading the source's chain | 89 | 0 | When the queue is busy, every source first gets a job of its own |
+| A first attempt without content, to learn whether a job is needed | 82 | 0 | The same |
+| The diff from the base to the source | 45 | 23 | The job reduces the source to one delta on its base |
+| Content merges and their deltas | 116 | about 35 | The job merges with a recent tip; only files that changed since are merged again. Part of this gain is the busier queue |
+| Building the manifest | 54 | 14 | A collapse is one sorted merge, with lookups only for files that were set and are gone again |
+| Compressing and verifying | 95 | 0 | A separate job, while the sequencer goes on |
+| Testing whether the merge needs a search for renames | 0 | 37 | See below |
+| **All** | **670** | **257** | |
+
+The price is more work in total: the jobs went from 302 to 561 µs, besides the verification. An idle queue skips the job for a small merge.
+
+**The wrong guess** was that most sources need no content merge, and should stay on the sequencer. At a lag of 500 many overlap a popular file, and
+reading a source cost more than merging it.
+
+Sending every content merge to a job cannot work either. A file that many landings change is outdated again whenever the job returns. So the sequencer merges
+what is left, up to 512 KiB of reads. A larger merge goes back to a job, and from then on reserves the paths that changed under it against younger landings, or
+it could starve. Reserving paths for an agent that resolves a conflict is different, and cut a model to 15 landings a minute.
+
+**Overload fed itself.** At 2,000 offered, only 384 and 400 landed a second, against 723 and 609 at 1,200. One cause: a source that edits a deleted file compares all that
+the tip has changed since the fork. Both that cost and its frequency grow with the backlog, and it was already 23% of the sequencer's time with a backlog of 3 s. The sequencer
+now takes such a merge from its job, unless a landing in between could change it. The gain in throughput was below the noise: the next run, at a higher load average, landed 316.
+
+**Tasks for each job, 32 against 128,** alternately: 723 and 609 against 1,031 and 797 landings a second at 1,200 offered; 384 and 400 against 491 and 592 at 2,000.
+
+**All changes together,** alternately at 1,000 offered: 520, 599 and 555 landings a second before, and 728, 720 and 544 after. In a profile of such an overload the sequencer ran 13% of
+the time and the whole leader got 1.3 cores, so these runs measure the busy machine. By CPU time the sequencer allows about 3,900 a second, and the state machine's thread about 2,900.
+
+## What the simulator found
+
+- A source that had landed inside another got `already_landed`, and its leader was deposed before it closed it. No landing manifest names such a source. Closing every
+  head that a landing brings in would also close branches that were only merged, so that answer now waits until a majority shows the closing manifest.
+- A leader began a transfer, failed, and led again in the same term. It had forgotten a manifest that it had written, which only a later term may close. It now keeps
+  its queues during a transfer, and resumes them.
+
+## Smaller choices
+
+- **Manifests travel in the leader's ordinary stream,** not inside the entry. Peers get a batch before its fsync, on the connection that then carries the entry, so it costs no round trip.
+- **One entry for each landing,** not for each batch. A conflict must name a committed tip, and the entries share their fsync anyway.
+- **A conflict or a refusal waits for a confirmation of the leader.** It commits nothing, so a deposed leader could otherwise give it.
+- **The forwarding hub asks the voters about the source.** That saves half a round trip with five voters. With three, it and the leader are already a majority.
+- **Whether a branch's earlier heads have been landed is replicated state.** Otherwise a leader that died halfway would leave acknowledged work of 0.3.0 as forks, or every new leader would land all forks.
