@@ -225,24 +225,22 @@ pub struct BatchIdentity {
     pub hash: BatchHash,
 }
 
-/// A hash of the artifacts of a batch, in order. It does not depend on their encoding, which the
+/// A hash of the artifacts of a batch. It does not depend on their encoding, which the
 /// repair of a damaged batch may change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BatchHash(pub [u8; 16]);
 
 impl BatchHash {
-    /// Returns the first 16 bytes of the BLAKE3 hash of the references of `records`.
+    /// Returns the sum of the first 16 bytes of each id, which are hashes already. It tells apart batches
+    /// that a rollback gave one number; no client chooses when that happens.
     pub fn from_records(records: &[Record]) -> Self {
-        let mut references = Vec::with_capacity(records.len() * size_of::<Reference>());
+        let mut sum = 0u128;
         for record in records {
-            weir_format::codec::write_reference(&mut references, record.reference());
+            sum = sum.wrapping_add(u128::from_le_bytes(
+                *record.id.0.first_chunk().expect("an id has 32 bytes"),
+            ));
         }
-        Self(
-            *blake3::hash(&references)
-                .as_bytes()
-                .first_chunk()
-                .expect("a hash has 32 bytes"),
-        )
+        Self(sum.to_le_bytes())
     }
 }
 

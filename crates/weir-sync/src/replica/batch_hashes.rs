@@ -1,6 +1,6 @@
 //! The hashes of a hub's recent batches, with which it confirms them to their writers.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use weir_format::Origin;
 
@@ -11,7 +11,7 @@ const CAPACITY: usize = 1 << 16;
 
 #[derive(Default)]
 pub(crate) struct BatchHashes {
-    hashes: HashMap<(Origin, u64), BatchHash>,
+    hashes: BTreeMap<(Origin, u64), BatchHash>,
     /// The keys in order of insertion.
     keys: VecDeque<(Origin, u64)>,
 }
