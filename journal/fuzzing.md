@@ -40,3 +40,22 @@ The likely reason for no findings is that all four read through one bounds-check
 - Inputs are at most 4 KiB, libFuzzer's default.
 - The fuzzer cannot forge a hash, so mutated manifests reach the parser through the manifest target, not as valid records.
 - Sequences of messages are the simulator's job. The store's own files and the HTTP API's JSON are not fuzzed.
+
+## The parsers of protected branches
+
+The leader now parses what clients wrote into manifests and files, so one bad input could stop each leader in turn.
+
+| Target | Property | Inputs in 90 s | Findings |
+|---|---|---|---|
+| Consensus message | A joining hub accepts exactly what parses, and what it then sends parses | 957,000 | 0 |
+| Tip log | A hub refuses the file, or runs on it and reopens it with the same last index | 811,000 | 0 |
+| Merge record | A merge whose base has any such record succeeds, and takes an unrelated new file | 33,000 | 0 |
+| `.gitattributes` | Two appended lines conflict, or are both kept | 149,000 | 0 |
+| Wire, with the new messages | As before, also for the body of an ordering message | 5,838,000 | 0 |
+
+The tip log's frames have checksums, which a fuzzer cannot forge, so the target adds them.
+
+**The rule that some mutants must be refused paid off.** The first two histories of the merge record's target accepted 30,000 mutants of 30,000:
+the record had no effect on either merge. It matters only where one base has an edit that no other commit has, so the third history has one.
+
+A voter is not fuzzed with well-formed lies, since hubs trust each other.

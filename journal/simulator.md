@@ -5,6 +5,8 @@
 The faults that break P1 to P5 need three or four rare events in one window of milliseconds. Tests with real processes
 reach a few of those windows a minute, cannot drop unsynced writes, and cannot repeat a failure.
 
+[checking-landings.md](checking-landings.md) covers protected branches, the scripted schedules and the planted bugs.
+
 ## Choices
 
 **Drive the state machines, not an asynchronous runtime.** A simulated tokio would also cover TLS and the driver, at the
