@@ -3,7 +3,7 @@
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind};
 use std::os::fd::IntoRawFd;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 /// Turns the errors which say that a path names nothing, `ENOENT` and `ENOTDIR`, into `None`.
@@ -69,6 +69,21 @@ pub fn replace_file(
         .and_then(|()| file.sync_all())
         .and_then(|()| fs::rename(temporary_path, path))
         .inspect_err(|_| remove_temporary_file())
+}
+
+/// Durably replaces each regular file below `directory` that has other hard links with a copy, except `excluded_path`.
+/// The temporary file is beside that one.
+pub fn unshare_files(directory: &Path, excluded_path: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(directory)?.collect::<io::Result<Vec<_>>>()? {
+        let path = entry.path();
+        let Some(metadata) = allow_absence(entry.metadata())? else { continue; };
+        if metadata.is_dir() {
+            unshare_files(&path, excluded_path)?;
+        } else if metadata.is_file() && metadata.nlink() > 1 && path != excluded_path {
+            replace_file(&path, &excluded_path.with_extension("copy"), metadata.mode(), |copy| io::copy(&mut File::open(&path)?, copy).map(|_| ()))?;
+        }
+    }
+    sync_directory(directory)
 }
 
 #[cfg(test)]

@@ -196,3 +196,20 @@ fn the_configuration_files_of_a_cluster_are_committed_only_if_they_are_allowed()
         3
     );
 }
+
+#[test]
+fn leaves_that_were_copied_with_hard_links_are_independent() {
+    let (cluster, agent) = create_leaf(&[("file", "base")]);
+    run_script(&agent, &[], "cp -al . ../../copy").expect_success();
+    let copy = Agent::new(cluster.get_root().join("copy"), "copy");
+    for (tree, name) in [(&agent, "first"), (&copy, "second")] {
+        tree.write_file(name, name);
+        tree.run_json(&["commit", "-m", name]);
+        let log = tree.run_json(&["log", "--all"]);
+        assert_eq!(
+            collect_field(&log["manifests"], "message"),
+            [name, "Add files"]
+        );
+        tree.run_json(&["verify"]);
+    }
+}
