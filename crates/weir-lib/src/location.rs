@@ -123,25 +123,29 @@ impl LeafLock {
             .open(&path)
             .with_path(&path)?;
         match file.try_lock() {
-Ok(()) => {}
-Err(TryLockError::WouldBlock) => return Ok(None),
-Err(TryLockError::Error(error)) => return Err(error).with_path(&path),
-}
-let metadata = file.metadata().with_path(&path)?;
-let is_shared = metadata.nlink() > 1;
-let lock = LeafLock { identity: metadata.into(), _file: file, path };
-if lock.is_orphaned() {
-    // The previous owner replaced the file, as below.
-    return Ok(None);
-}
-if is_shared {
-    // `cp -al` made a second leaf, which would write into this one's log. The shared lock excludes it meanwhile.
-    unshare_files(leaf_directory, &lock.path).with_path(leaf_directory)?;
-    fs::remove_file(&lock.path).with_path(&lock.path)?;
-    return Self::try_acquire(leaf_directory);
-}
-Ok(Some(lock))
-}
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => return Ok(None),
+            Err(TryLockError::Error(error)) => return Err(error).with_path(&path),
+        }
+        let metadata = file.metadata().with_path(&path)?;
+        let is_shared = metadata.nlink() > 1;
+        let lock = LeafLock {
+            identity: metadata.into(),
+            _file: file,
+            path,
+        };
+        if lock.is_orphaned() {
+            // The previous owner replaced the file, as below.
+            return Ok(None);
+        }
+        if is_shared {
+            // `cp -al` made a second leaf, which would write into this one's log. The shared lock excludes it meanwhile.
+            unshare_files(leaf_directory, &lock.path).with_path(leaf_directory)?;
+            fs::remove_file(&lock.path).with_path(&lock.path)?;
+            return Self::try_acquire(leaf_directory);
+        }
+        Ok(Some(lock))
+    }
 
     /// Returns whether the leaf has been deleted, moved or replaced since the lock was taken.
     pub fn is_orphaned(&self) -> bool {

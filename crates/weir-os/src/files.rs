@@ -76,11 +76,18 @@ pub fn replace_file(
 pub fn unshare_files(directory: &Path, excluded_path: &Path) -> io::Result<()> {
     for entry in fs::read_dir(directory)?.collect::<io::Result<Vec<_>>>()? {
         let path = entry.path();
-        let Some(metadata) = allow_absence(entry.metadata())? else { continue; };
+        let Some(metadata) = allow_absence(entry.metadata())? else {
+            continue;
+        };
         if metadata.is_dir() {
             unshare_files(&path, excluded_path)?;
         } else if metadata.is_file() && metadata.nlink() > 1 && path != excluded_path {
-            replace_file(&path, &excluded_path.with_extension("copy"), metadata.mode(), |copy| io::copy(&mut File::open(&path)?, copy).map(|_| ()))?;
+            replace_file(
+                &path,
+                &excluded_path.with_extension("copy"),
+                metadata.mode(),
+                |copy| io::copy(&mut File::open(&path)?, copy).map(|_| ()),
+            )?;
         }
     }
     sync_directory(directory)

@@ -8,7 +8,7 @@ use rustix::io::Errno;
 use weir_format::FileState;
 use weir_format::path::{iterate_ancestors, split_path};
 
-use crate::disk::{DirectoryCursor, Disk, Timestamp, hash_path, open_for_reading, start_writeback};
+use crate::disk::{DirectoryCursor, Disk, Timestamp, hash_path, open_for_reading};
 use crate::error::IoContext;
 use crate::index::IndexWrite;
 use crate::journal::Readiness;
@@ -18,18 +18,13 @@ use crate::{Error, Result};
 /// A job that is awaited syncs the whole file system instead of more than this many paths.
 const MAX_AWAITED_FSYNC_COUNT: usize = 64;
 
-/// How many files are written back together. The log's fsync can queue behind that many.
-const FILES_PER_GROUP: usize = 16;
-
-/// What a path holds unless its ctime has reached the timestamp.
-type ExpectedFile = (FileState, Timestamp);
-
 /// A path of a transition in the journal.
 pub(crate) struct UnsyncedFile {
     pub path: Box<[u8]>,
     /// Whether the file was created, replaced or deleted.
     pub is_entry_changed: bool,
-    pub expected: Option<ExpectedFile>,
+    /// What the path holds unless its ctime has reached the timestamp.
+    pub expected: Option<(FileState, Timestamp)>,
 }
 
 /// The files of the journal's transitions.
@@ -136,7 +131,7 @@ impl FlushJob {
     }
 }
 
-/// Syncs a few paths at a time, so that the log's fsync never queues behind many, and other
+/// Syncs one path at a time, so that the log's fsync never queues behind more than one file, and other
 /// processes' unsynced data stays unsynced (journal/working-tree-durability.md).
 pub(crate) fn sync_files<'a>(
     disk: &Disk,
@@ -154,9 +149,7 @@ pub(crate) fn sync_files<'a>(
     }
     let mut cursor = disk.create_cursor();
     // A directory comes after its files: a later command may have replaced one of them before it was synced.
-    let paths: Vec<_> = paths.into_iter().rev().collect();
-    let mut remaining_count = paths.len();
-    for group in paths.chunks(FILES_PER_GROUP) {
+    for (remaining_count, (path, expected)) in paths.into_iter().enumerate().rev() {
         match get_priority() {
             FlushPriority::Canceled => return Err(Error::Interrupted),
             FlushPriority::Awaited if remaining_count > MAX_AWAITED_FSYNC_COUNT => {
@@ -164,22 +157,6 @@ pub(crate) fn sync_files<'a>(
             }
             FlushPriority::Awaited | FlushPriority::Background => {}
         }
-        match sync_group(&mut cursor, group)? {
-            SyncOutcome::Durable => remaining_count -= group.len(),
-            outcome => return Ok(outcome),
-        }
-    }
-    Ok(SyncOutcome::Durable)
-}
-
-/// Starts the writeback of all paths first, so that the first fsync commits the file system's journal for all of them.
-fn sync_group(
-    cursor: &mut DirectoryCursor<'_>,
-    group: &[(&[u8], Option<ExpectedFile>)],
-) -> Result<SyncOutcome> {
-    let disk = cursor.disk;
-    let mut files = Vec::new();
-    for &(path, expected) in group {
         let (prefix, name) = split_path(path);
         let Some(directory) = cursor.find(prefix)? else {
             continue;
@@ -190,17 +167,13 @@ fn sync_group(
             Err(Errno::ACCESS) => return Ok(sync_file_system(disk)),
             result => result.in_operation("open", path)?,
         };
-        start_writeback(file.as_fd());
-        files.push((path, expected, file));
-    }
-    for (path, expected, file) in files {
         match disk.system.sync_file(file.as_fd()) {
             // A special file has nothing to sync.
             Ok(()) | Err(Errno::INVAL) => {}
             Err(error) => return Ok(SyncOutcome::Failed(Error::from_io("fsync", path, error))),
         }
         if let Some((file, end_time)) = expected
-            && has_changed_silently(cursor, path, file, end_time)?
+            && has_changed_silently(&mut cursor, path, file, end_time)?
         {
             return Ok(SyncOutcome::ContentDiffers);
         }

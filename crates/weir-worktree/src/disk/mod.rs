@@ -19,7 +19,7 @@ pub(crate) use self::file_system::{FileSystem, is_mount_point};
 pub(crate) use self::lease::{has_writer, try_take_write_lease};
 pub(crate) use self::page_cache::{
     CacheIdentity, CacheState, evict_pages, is_page_cached, mark_pages_dirty, read_superblock_id,
-    start_writeback, write_back_pages,
+    write_back_pages,
 };
 pub(crate) use self::read::{hash_path, open_file, open_for_reading, read_path};
 pub(crate) use self::stat::{FileStat, Fingerprint, Timestamp};

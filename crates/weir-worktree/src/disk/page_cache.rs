@@ -46,12 +46,6 @@ pub(crate) fn write_back_pages(file: BorrowedFd<'_>) -> io::Result<()> {
     Ok(())
 }
 
-/// Starts the writeback of `file`, and does not wait for it. The next fsync reports any failure.
-pub(crate) fn start_writeback(file: BorrowedFd<'_>) {
-    // SAFETY: `file` is open, and the other arguments are integers.
-    unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
-}
-
 /// Returns whether the page of `file` at `offset` is known to be cached. Linux does not tell before 6.5.
 pub(crate) fn is_page_cached(file: BorrowedFd<'_>, offset: u64) -> bool {
     let range = [offset, 1];

@@ -29,6 +29,7 @@ const FILES_PER_THREAD: usize = 8;
 /// A file causes up to five events, and the queue holds 16,384. While one thread drains it, each of 15 others can
 /// write this many files.
 const FILES_PER_EVENT_DRAIN: usize = 128;
+const REPLACEMENT_PATH: &[u8] = b".weir/worktree/replacement";
 const PAGE_BYTES: usize = 4096;
 const MAX_PREFETCH_BYTES: usize = 32 << 20;
 
@@ -138,10 +139,45 @@ impl<'a> Writer<'a> {
 
     /// Carries out the `actions` whose outcome was [`Outcome::InUse`]. Their processes keep the old content.
     pub(crate) fn replace_files(&self, actions: &[&Action<'_>]) -> Result<Vec<Outcome>> {
-        self.disk
-            .map_with_cursors(actions, FILES_PER_THREAD, |cursor, action| {
-                self.replace_file(cursor, action, self.read_blob(action)?)
-            })
+        actions
+            .iter()
+            .map(|action| self.replace_file_atomically(action))
+            .collect()
+    }
+
+    /// A process that uses the file is likely to open it again, and must not find it absent or empty.
+    fn replace_file_atomically(&self, action: &Action<'_>) -> Result<Outcome> {
+        let path: &[u8] = &action.path;
+        let root = self.disk.root();
+        let mut cursor = self.disk.create_cursor();
+        let blob = self.read_blob(action)?;
+        // If a killed update left the file and this fails, creating it reports that.
+        let _ = self.system.unlink(root, REPLACEMENT_PATH, AtFlags::empty());
+        let temporary = Action {
+            path: REPLACEMENT_PATH.into(),
+            found: PathState::Absent,
+            old: None,
+            new: action.new,
+        };
+        self.replace_file(&mut cursor, &temporary, blob.clone())?;
+        let (prefix, name) = split_path(path);
+        if let PathState::File { stat: planned, .. } = action.found
+            && let Some(current) = cursor.stat(path)?
+        {
+            check_unmodified(path, &planned, &current)?;
+        }
+        match rustix::fs::renameat(
+            root,
+            REPLACEMENT_PATH,
+            cursor.create(prefix, self.umask)?,
+            name,
+        ) {
+            // The file is on another mount than the root.
+            Err(Errno::XDEV) => self.replace_file(&mut cursor, action, blob),
+            result => result
+                .map(|()| Outcome::Done(None))
+                .in_operation("replace", path),
+        }
     }
 
     /// Removes the directories that deletions left empty, and those that files replace.
