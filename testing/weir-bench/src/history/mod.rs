@@ -4,7 +4,7 @@ mod baselines;
 mod deltas;
 mod divergence;
 mod merges;
-mod repository;
+pub(crate) mod repository;
 mod scaling;
 
 use std::time::Instant;

@@ -4,6 +4,8 @@
 mod checkout;
 mod commands;
 mod detection;
+mod mount;
+mod mounted_tree;
 mod report;
 mod tools;
 mod writes;
@@ -34,6 +36,8 @@ enum Benchmark {
     Commands(commands::Options),
     /// Times `status` in the library with the watcher, with the parallel scan, and from a cold handle.
     Detection(detection::Options),
+    /// Compares plain files with a prototype of a tree that FUSE serves. It needs permission to mount.
+    Mount(mount::Options),
     /// Times the ways to replace a file's content, and to make many files durable.
     Writes(writes::Options),
 }
@@ -51,6 +55,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Benchmark::Checkout(options) => checkout::run_benchmark(&options, &directory, seed),
         Benchmark::Commands(options) => commands::run_benchmark(&options, &directory, seed),
         Benchmark::Detection(options) => detection::run_benchmark(&options, &directory, seed),
+        Benchmark::Mount(options) => mount::run_benchmark(&options, &directory, seed),
         Benchmark::Writes(options) => writes::run_benchmark(&options, &directory, seed),
     }?;
     println!(
