@@ -59,7 +59,7 @@ half; `write`, `ftruncate` and `futimens` 15%; opening and closing directories 1
 5%; page faults of new threads 5%. What is left in this crate is small against its risk:
 
 - **Use the file on disk as the delta base.** It is an ancestor of the target for about half of the files, and would save their
-  decompression: an estimated 7%. It needs a store interface that stops a chain at a caller's content.
+  decompression: an estimated 7%. It was added later ([below](#checkouts-of-4500-files)).
 - **`openat2` with the whole path** instead of a descriptor for each directory: at most 10%, with a second code path for kernels before 5.6 and
   for sandboxes that filter it. It was added later, since the old path is the fallback anyway ([diverging-agents.md](diverging-agents.md)).
 - **Reuse the inode of a deleted file for an added one.** It would make additions as cheap as overwrites. A process that still has the
@@ -79,3 +79,37 @@ The kernel grants a write lease only to the sole opener, and a mapping counts. T
 The journal has already said that the file is overwritten, so files that are in use are replaced in a second pass, after a second fsync. Probing in the plan would have opened every file twice.
 
 On overlayfs a mapping belongs to the upper file and no lease sees it, so every file is replaced there. That is the slow method on the usual container root, and I found no exact probe.
+
+The first version unlinked such a file and created it again. A test that polled one of its files during a checkout then found it absent. A process that has a file open is likely to open it again, so these few are now
+written to a temporary file and renamed.
+
+## Checkouts of 4,500 files
+
+Once `main` moves, a handoff changes 800 files at p50 and 5,000 at p99, and writing them is most of its tail. On two idle cores that took 306 ms against a roofline of 135, and on real machines twice as long again.
+The goal was 170 ms, or 1.26 times the roofline.
+
+`working-loop checkout` walks forward through such commits in a tree of 60,000 files, with the daemon on two cores. It ran on ext4 with a journal on a loop device in memory, so that the device's counters are its own. The machine had a
+load of 60 to 75 on 32 cores, so wall times mean little. The benchmark therefore also measures the roofline (decompress, hash, open, write, truncate, close) between its rounds. Each row is one change alone, as medians.
+
+| Change | Measure | Without | With |
+|---|---|---|---|
+| **Write an uncached last page whole** | Device reads in a checkout whose files are not cached | 4,026 | 0 |
+| **Drain the inotify queue while writing** | The daemon's CPU in the 4 s after a checkout of 9,000 files | 1,420 ms | 250 ms |
+| **Apply the deltas to the cached file** | The daemon's CPU in the checkout | 470 ms | 370 ms |
+| `openat2` of the whole path | The same, in another run | 580 ms | 580 ms |
+| `IN_CLOSE_WRITE` instead of `IN_MODIFY` on directories | The same, in two runs | 580, 730 ms | 550, 730 ms |
+| Start the writeback of 16 files, then fsync each | Device flushes of the background sync | 5,392 | 5,268 |
+
+The first and the last row come from one pair of builds, and neither change can affect the other's count. The last three were removed.
+
+- **Reads before overwrites** are my best explanation for the real machines, whose 13 trees exceed their memory. A write that ends inside a page makes the kernel read that page first, synchronously: one read for every file.
+  Padding the page with zeros and truncating avoids it. `cachestat` limits the extra `ftruncate` to uncached files. With a device in memory the cold checkout's file stage went from 518 to 264 ms.
+- **The overflow** I had not suspected. Each file queues three events or more, so from about 5,000 files the queue overflowed, and the daemon rescanned the tree and added 60,000 watches again.
+- **The file as the delta base** is what I had estimated at 7% above. zstd was 15% of the profile, and the cache of bases cost page faults besides. It applies when the new version is stored as deltas on the old one, as it is for
+  an agent that moves forward. The result's hash is checked as always, so the file need not be trusted.
+- **Grouped fsyncs** were to share a journal commit. But by the time of the flush that commit has long happened, and ext4 sends a cache flush for every fsync regardless. One fsync for a whole group would rely on the order of ext4's journal,
+  which a file system without one lacks. So the flush still costs one device flush for each file.
+
+**The goal is not shown to be met.** The checkout takes 370 ms of CPU where the roofline took 234 in the same run: 1.6 times, from 2.0. What remains is flat. In a profile from before the last change, `ftruncate` was 7%,
+`futimens` 4%, creating and deleting the 10% of files that need it about 6%, the leases 2%, and comparing and allocating paths about 10%; opening a file, which fires its watch, was 10%.
+The diff takes 9 to 13 ms, and the stat cache 10 to 12, on one core. Overlapping the fetch with the plan was not built.

@@ -26,6 +26,8 @@ six threads ran about 680 in 31 s. One `EIO` at each call is about 5,500 trials,
 | A call after `merge --abort` has taken effect | The command failed, and its repeat found no merge |
 | `git init` fails in a first export | The directory was neither empty nor a repository |
 | The last `rmdir` of `worktree remove` fails, with a daemon | The repeat was refused |
+| A lasting fault during `merge --abort` | The repeat's own recovery finished the abort, and the repeat then found no merge |
+| No thread can start | `git import` and `git export` panicked |
 | `ENOSPC` with a daemon | For 350 ms after space was freed, commands still failed with an error that is not retryable |
 
 Two failures were the injector's. A failed call is not executed, so a failed `close` kept its lease, which a real one never does; and the `close` of a directory, on which Rust's `ReadDir` panics, does not fail on Linux.

@@ -20,8 +20,8 @@ Refusing those 49 files would teach every agent to pass `--allow .`. So a privat
 exception, since real ones do end up in tests. With that, 19,501 files of crates (384 MB, 20 files with a private key's header) gave one hit, in a README, which is now a test path too. 59,343 files of `/usr` (1.4 GB, with
 binaries) gave none. Scanning ran at about 1 GB/s in a development build. Recall on real leaks was not measured.
 
-The check first ran inside the reader that stores a file, to read it once. I dropped that design before building it: blobs are pushed whether or not a manifest follows, so the other files of a refused `secrets/`
-directory would have been published. All files are now checked first, and read a second time. For five files of 12 KB that stage went from 0.48 to 0.55 ms to 0.67 to 0.79 ms, on a busy machine.
+I first meant to check inside the reader that stores a file, to read it once. But blobs are pushed whether or not a manifest follows, so the other files of a refused `secrets/`
+directory would have been published. All files are now checked first, and read a second time. For five files of 12 KB that stage takes 0.67 to 0.79 ms instead of 0.48 to 0.55, on a busy machine.
 
 A credential that the previous version had is not refused again. Otherwise `--allow` would be needed for every later edit.
 
