@@ -12,6 +12,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// A match is decided from this many bytes after its start.
 const LOOKAHEAD_BYTES: usize = 512;
+/// And from this many before it, which may be an escape sequence.
+const LOOKBEHIND_BYTES: usize = 32;
 const UNLIMITED: usize = LOOKAHEAD_BYTES;
 const PEM_PREFIX: &str = "-----BEGIN ";
 /// The first line of the smallest private key has this many base64 digits.
@@ -99,10 +101,19 @@ static SEARCHER: LazyLock<(AhoCorasick, Vec<Pattern>)> = LazyLock::new(|| {
 /// The description of each credential in a file, by a hash of the credential.
 pub(crate) type Credentials = BTreeMap<u64, &'static str>;
 
+/// Returns the description of a credential in `text`, such as "a GitHub token", if there is one.
+pub fn find_credential(text: &str) -> Option<&'static str> {
+    let scanner = CredentialScanner {
+        buffer: text.into(),
+        ..CredentialScanner::default()
+    };
+    scanner.finish(b"").into_values().next()
+}
+
 /// Searches the bytes that are written to it, in bounded memory.
 #[derive(Default)]
 pub(crate) struct CredentialScanner {
-    /// One searched byte, if there was any, and then those that are not searched yet.
+    /// Up to [`LOOKBEHIND_BYTES`] searched bytes, and then those that are not searched yet.
     buffer: Vec<u8>,
     start: usize,
     tokens: Credentials,
@@ -136,7 +147,7 @@ impl CredentialScanner {
             let rest = &text[found.len()..text.len().min(LOOKAHEAD_BYTES)];
             match patterns[found.pattern()] {
                 Pattern::Token(rule) => {
-                    if let Some(token) = match_token(rule, before.last(), found.len(), rest) {
+                    if let Some(token) = match_token(rule, before, found.len(), rest) {
                         self.tokens.insert(xxh3_64(token), rule.description);
                     }
                 }
@@ -158,8 +169,8 @@ impl Write for CredentialScanner {
         if self.buffer.len() > 2 * LOOKAHEAD_BYTES {
             let end = self.buffer.len() - LOOKAHEAD_BYTES;
             self.search_until(end);
-            self.buffer.drain(..end - 1);
-            self.start = 1;
+            self.buffer.drain(..end - LOOKBEHIND_BYTES);
+            self.start = LOOKBEHIND_BYTES;
         }
         Ok(bytes.len())
     }
@@ -169,10 +180,10 @@ impl Write for CredentialScanner {
     }
 }
 
-/// Returns the secret part of a token, given the byte before its prefix and the bytes after it.
+/// Returns the secret part of a token, given the bytes before and after its prefix.
 fn match_token<'a>(
     rule: &TokenRule,
-    previous_byte: Option<&u8>,
+    before: &[u8],
     prefix_length: usize,
     rest: &'a [u8],
 ) -> Option<&'a [u8]> {
@@ -182,14 +193,25 @@ fn match_token<'a>(
         .count();
     // A short prefix occurs by chance in other words and in base64.
     let is_inside_word = prefix_length <= 4
-        && [previous_byte, rest.get(length)]
-            .into_iter()
-            .flatten()
-            .any(u8::is_ascii_alphanumeric);
+        && (ends_in_word(before) || rest.get(length).is_some_and(u8::is_ascii_alphanumeric));
     if is_inside_word || !rule.length.contains(&length) || is_placeholder(&rest[..length]) {
         return None;
     }
     Some(&rest[..length])
+}
+
+/// Returns whether `text` ends with a letter or digit that is not the end of an escape sequence: `\n` or `\u003d` as
+/// in JSON, `%20` as in a URL, or a terminal's colour code.
+fn ends_in_word(text: &[u8]) -> bool {
+    match &text[text.len().saturating_sub(LOOKBEHIND_BYTES)..] {
+        [.., b'\\', b'n' | b'r' | b't'] | [.., b'\\', b'u', b'0', b'0', _, _] | [] => false,
+        [.., b'%', high, low] if high.is_ascii_hexdigit() && low.is_ascii_hexdigit() => false,
+        [start @ .., b'm'] => {
+            let is_parameter_byte = |byte: &u8| byte.is_ascii_digit() || *byte == b';';
+            start.iter().rfind(|byte| !is_parameter_byte(byte)) != Some(&b'[')
+        }
+        [.., last] => last.is_ascii_alphanumeric(),
+    }
 }
 
 fn is_placeholder(token: &[u8]) -> bool {
@@ -281,6 +303,35 @@ mod tests {
             assert_eq!(scan_run(&run), [rule.description], "{prefix}{run}");
             assert_eq!(scan_run(&run[1..]), [""; 0], "{prefix}{run}");
             assert_eq!(scan_run(&"0".repeat(run.len())), [""; 0], "{prefix}");
+        }
+    }
+
+    #[test]
+    fn a_token_is_found_after_an_escape_sequence_but_not_inside_a_word() {
+        let run = generate_run(
+            &mut ChaCha8Rng::seed_from_u64(0),
+            u8::is_ascii_alphanumeric,
+            36,
+        );
+        for (before, expected_count) in [
+            (r"a\n", 1),
+            (r"a\t", 1),
+            (r"key\u003d", 1),
+            ("Bearer%20", 1),
+            ("\x1b[1;32m", 1),
+            (r"\u001b[m", 1),
+            ("an", 0),
+            ("a32m", 0),
+            ("a20", 0),
+        ] {
+            for offset in 480..540 {
+                let text = format!("{before:>offset$}ghp_{run:<1000}");
+                assert_eq!(
+                    scan_text("log", &text, 1).len(),
+                    expected_count,
+                    "{before:?} at {offset}"
+                );
+            }
         }
     }
 

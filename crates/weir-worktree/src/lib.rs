@@ -51,6 +51,7 @@ pub use commands::{
     MergeRequest, PathChange, Status,
 };
 pub use context::{Context, StageTimings};
+pub use credentials::find_credential;
 pub use error::{Error, Result, list_paths};
 pub use journal::{PendingMerge, TreeState};
 pub use links::{TreeRegistry, find_linked_leaf};

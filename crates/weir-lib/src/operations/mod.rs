@@ -130,13 +130,20 @@ fn build_usage_error(message: &str) -> ApiError {
     ApiError::new(ErrorCode::Usage, message)
 }
 
-/// Fails if `message` is blank. That is usually an unset variable, and could never be amended.
+/// Fails if `message` is blank, which is usually an unset variable, or has a credential. It could never be amended.
 fn check_message(message: Option<&str>) -> ApiResult<()> {
     if message.is_some_and(|text| text.trim().is_empty()) {
         return Err(
             ApiError::new(ErrorCode::Usage, "the message of -m is blank")
                 .with_hint("describe the change with `-m MESSAGE`"),
         );
+    }
+    if let Some(credential) = message.and_then(weir_worktree::find_credential) {
+        return Err(ApiError::new(
+            ErrorCode::CredentialsFound,
+            format!("the message of -m has {credential}"),
+        )
+        .with_hint("every commit is replicated permanently; remove it from the message"));
     }
     Ok(())
 }
