@@ -48,6 +48,11 @@ impl From<Error> for ApiError {
                 create_error(ErrorCode::MergeConflict, select_conflict_hint(&conflicts))
                     .with_detail("conflicts", serde_json::json!(records))
             }
+            Error::MovedConflict { conflict, .. } => create_error(
+                ErrorCode::MergeConflict,
+                "remove the markers, or run `weir resolve` with the old path if they are intended",
+            )
+            .with_detail("conflicts", [ConflictRecord::from(&conflict)]),
             Error::NoConflict(_) => create_error(
                 ErrorCode::NotFound,
                 "run `weir status` to list the conflicts",
@@ -58,6 +63,11 @@ impl From<Error> for ApiError {
                  .weirignore, or pass `--allow PATH` if they are not secret",
             )
             .with_detail("paths", escape_paths(files.iter().map(|(path, _)| path))),
+            Error::DiscardsMergedChanges(paths) => create_error(
+                ErrorCode::InvalidState,
+                "during a merge, name each file to take from the revision; `weir status` lists the conflicts",
+            )
+            .with_detail("paths", escape_paths(&paths)),
             Error::PossiblyDamaged(paths) => create_error(ErrorCode::InvalidState, DAMAGE_HINT)
                 .with_detail("paths", escape_paths(&paths)),
             Error::IgnoredAfterMove(paths) => create_error(ErrorCode::InvalidState, MOVE_HINT)

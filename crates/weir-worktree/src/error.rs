@@ -43,6 +43,17 @@ pub enum Error {
     /// A lost write may be the cause of the changes at these paths.
     #[error("a power loss or a failed write may have damaged {}", list_paths(.0))]
     PossiblyDamaged(Vec<Vec<u8>>),
+    /// Restoring a directory from a revision would replace the merge's result at these paths, which have no conflict.
+    #[error("the restore would discard changes that merged without a conflict: {}", list_paths(.0))]
+    DiscardsMergedChanges(Vec<Vec<u8>>),
+    /// A conflicted file seems to have moved with its markers.
+    #[error("conflict markers remain in {}, and the conflicted file {} is gone", escape_path(.new_path), escape_path(&.conflict.path))]
+    MovedConflict {
+        /// The conflict, at the file's old path.
+        conflict: Conflict,
+        /// The added file that has markers.
+        new_path: Vec<u8>,
+    },
     /// The commit deletes tracked files that seem to have moved to these ignored paths.
     #[error("the commit would drop tracked files that are ignored at their new path: {}", list_paths(.0))]
     IgnoredAfterMove(Vec<Vec<u8>>),

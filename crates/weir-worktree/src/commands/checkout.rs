@@ -95,6 +95,7 @@ pub(crate) fn restore(
                 .overrides
                 .insert(change.path, (change.new, overwrite));
         }
+        check_merged_changes_are_kept(tree, &update, &named_paths)?;
     } else if let Some(merge) = &tree.state().merge {
         // The checked-out version would silently drop the other side's changes from the merge.
         for path in merge.paths.iter().filter(|path| scope.contains(path)) {
@@ -127,6 +128,37 @@ pub(crate) fn restore(
         }
     }
     apply_update(tree, context, update)
+}
+
+/// Fails if `update` replaces the clean result of a pending merge at a path that is not in `named_paths`. Taking one
+/// side of a whole directory would silently drop all of the other side's changes in it.
+fn check_merged_changes_are_kept(
+    tree: &OpenTree,
+    update: &Update,
+    named_paths: &BTreeSet<&Vec<u8>>,
+) -> Result<()> {
+    let Some(merge) = &tree.state().merge else {
+        return Ok(());
+    };
+    let conflicted_paths: Scope = merge
+        .conflicts
+        .iter()
+        .map(|conflict| conflict.path.clone())
+        .collect();
+    let mut discarded_paths = Vec::new();
+    for (path, (file, _)) in &update.overrides {
+        if !named_paths.contains(path)
+            && !conflicted_paths.contains(path)
+            && merge.find_result(path, tree.cache.index()) != Some(*file)
+        {
+            discarded_paths.push(path.clone());
+        }
+    }
+    if discarded_paths.is_empty() {
+        Ok(())
+    } else {
+        Err(Error::DiscardsMergedChanges(discarded_paths))
+    }
 }
 
 /// Returns the paths in `scope` that may differ from the manifest and are tracked or part of the pending merge.

@@ -6,7 +6,7 @@ use weir_format::{FileState, Id, Kind, Manifest, ManifestHeader, validate_path};
 use weir_history::Change;
 
 use super::candidates::find_candidates;
-use super::conflicts::list_unresolved_conflicts;
+use super::conflicts::{check_moved_conflicts, list_unresolved_conflicts};
 use super::content_check::{ContentChecker, list_ambiguous_paths};
 use super::status::{classify_candidates, get_cached_file_state, record_observations};
 use crate::disk::{DirectoryCursor, Fingerprint, Timestamp, read_path};
@@ -186,6 +186,11 @@ fn select_candidates(
     if !moved_paths.is_empty() {
         return Err(Error::IgnoredAfterMove(moved_paths));
     }
+    let added_paths = candidates
+        .iter()
+        .map(|candidate| &candidate.path)
+        .filter(|path| tree.cache.index().get(path).is_none());
+    check_moved_conflicts(tree, context.history, added_paths)?;
     let allowed_paths = allowed
         .iterate_paths()
         .filter(|path| !tree.journal.ambiguous_files().contains_key(*path));

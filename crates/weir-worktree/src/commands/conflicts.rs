@@ -25,12 +25,7 @@ pub(crate) fn list_unresolved_conflicts(
     let Some(merge) = &tree.state().merge else {
         return Ok(Vec::new());
     };
-    let mut checker = ConflictChecker {
-        merge,
-        history,
-        index: tree.cache.index(),
-        cursor: tree.disk.create_cursor(),
-    };
+    let mut checker = ConflictChecker::new(tree, merge, history);
     let mut unresolved = Vec::new();
     for conflict in &merge.conflicts {
         if !checker.is_resolved(conflict)? {
@@ -38,6 +33,45 @@ pub(crate) fn list_unresolved_conflicts(
         }
     }
     Ok(unresolved)
+}
+
+/// Fails if a conflicted file is gone, and one of `added_paths` has markers: it was moved, not resolved.
+pub(crate) fn check_moved_conflicts<'a>(
+    tree: &OpenTree,
+    history: &History,
+    added_paths: impl Iterator<Item = &'a Vec<u8>>,
+) -> Result<()> {
+    let Some(merge) = &tree.state().merge else {
+        return Ok(());
+    };
+    let mut checker = ConflictChecker::new(tree, merge, history);
+    let mut absent_conflicts = Vec::new();
+    for conflict in &merge.conflicts {
+        if conflict.kind.has_markers()
+            && !merge.resolved_paths.contains(&conflict.path)
+            && open_file(&mut checker.cursor, &conflict.path)?.is_none()
+        {
+            absent_conflicts.push(conflict);
+        }
+    }
+    if absent_conflicts.is_empty() {
+        return Ok(());
+    }
+    for path in added_paths.filter(|path| merge.paths.binary_search(path).is_err()) {
+        let counts = checker.count_markers(path)?;
+        if counts.is_empty() {
+            continue;
+        }
+        for &conflict in &absent_conflicts {
+            if checker.has_new_markers(counts.clone(), &conflict.path)? {
+                return Err(Error::MovedConflict {
+                    conflict: conflict.clone(),
+                    new_path: path.clone(),
+                });
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Durably marks the conflicts at and below `paths` as resolved, and returns their paths.
@@ -82,13 +116,23 @@ struct ConflictChecker<'a> {
     cursor: DirectoryCursor<'a>,
 }
 
-impl ConflictChecker<'_> {
+impl<'a> ConflictChecker<'a> {
+    fn new(tree: &'a OpenTree, merge: &'a PendingMerge, history: &'a History) -> Self {
+        Self {
+            merge,
+            history,
+            index: tree.cache.index(),
+            cursor: tree.disk.create_cursor(),
+        }
+    }
+
     fn is_resolved(&mut self, conflict: &Conflict) -> Result<bool> {
         if self.merge.resolved_paths.contains(&conflict.path) {
             return Ok(true);
         }
         if conflict.kind.has_markers() {
-            return Ok(!self.has_new_markers(&conflict.path)?);
+            let counts = self.count_markers(&conflict.path)?;
+            return Ok(!self.has_new_markers(counts, &conflict.path)?);
         }
         let moved_prefix = [&conflict.path, &b"~"[..]].concat();
         let start = self
@@ -119,12 +163,15 @@ impl ConflictChecker<'_> {
         }
     }
 
-    /// Returns whether `path` has a marker line more often than every parent does. A file may document markers.
-    fn has_new_markers(&mut self, path: &[u8]) -> Result<bool> {
-        let Some(file) = open_file(&mut self.cursor, path)? else {
-            return Ok(false);
-        };
-        let mut counts = count_marker_lines(file).in_operation("read", path)?;
+    fn count_markers(&mut self, path: &[u8]) -> Result<HashMap<Vec<u8>, usize>> {
+        match open_file(&mut self.cursor, path)? {
+            Some(file) => count_marker_lines(file).in_operation("read", path),
+            None => Ok(HashMap::new()),
+        }
+    }
+
+    /// Returns whether `counts` has a marker line more often than every parent's `path`. A file may document markers.
+    fn has_new_markers(&self, mut counts: HashMap<Vec<u8>, usize>, path: &[u8]) -> Result<bool> {
         if counts.is_empty() {
             return Ok(false);
         }
